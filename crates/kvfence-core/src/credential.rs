@@ -1,0 +1,169 @@
+//! Cluster secrets, the tokens derived from them and the handshake's proofs.
+//!
+//! A token is its claims and a key, which is a MAC of the claims under a cluster secret. A node
+//! recomputes the key from the claims, so both sides prove that they hold it and neither sends it.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
+
+/// Shortest cluster secret.
+pub const MIN_SECRET_BYTES: usize = 16;
+/// Number of secrets that are valid at once, during a rotation.
+pub const MAX_SECRET_COUNT: usize = 2;
+
+const TOKEN_PREFIX: &str = "kvf1.";
+
+/// A secret file or token that cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum CredentialError {
+    #[error("found {0} secrets; expected one, or two lines during a rotation")]
+    SecretCount(usize),
+    #[error("a secret has {0} bytes; expected at least {MIN_SECRET_BYTES}")]
+    ShortSecret(usize),
+    #[error("the token is malformed; expected the output of `kvfence token`")]
+    MalformedToken,
+}
+
+/// What a credential may do. Each level includes the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rights {
+    /// Get and look up blocks.
+    Read,
+    /// Also store blocks.
+    ReadWrite,
+    /// Also purge blocks.
+    Admin,
+    /// Also take part in membership. Only holders of the cluster secret have this level.
+    Member,
+}
+
+/// The tenants and rights of a credential.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    /// The permitted tenants; `None` permits all.
+    pub tenants: Option<Vec<String>>,
+    /// The rights on those tenants.
+    pub rights: Rights,
+}
+
+impl Claims {
+    /// The claims of a node, and of every client of a cluster without a secret.
+    pub const UNRESTRICTED: Self = Self { tenants: None, rights: Rights::Member };
+
+    /// Whether these claims have `rights` on `tenant`.
+    pub fn permits(&self, tenant: &str, rights: Rights) -> bool {
+        self.rights >= rights
+            && self.tenants.as_ref().is_none_or(|names| names.iter().any(|name| name == tenant))
+    }
+}
+
+/// The cluster secrets. The first one signs new tokens; both are accepted.
+#[derive(Clone)]
+pub struct Secrets(Vec<[u8; 32]>);
+
+impl FromStr for Secrets {
+    type Err = CredentialError;
+
+    /// Parses one secret per line. Surrounding white space, blank lines and a byte order mark are ignored.
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let lines =
+            text.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|line| !line.is_empty());
+        let keys = lines.map(|line| match line.len() {
+            ..MIN_SECRET_BYTES => Err(CredentialError::ShortSecret(line.len())),
+            _ => Ok(blake3::derive_key("kvfence v1 cluster secret", line.as_bytes())),
+        });
+        let keys: Vec<_> = keys.collect::<Result<_, _>>()?;
+        match keys.len() {
+            1..=MAX_SECRET_COUNT => Ok(Self(keys)),
+            count => Err(CredentialError::SecretCount(count)),
+        }
+    }
+}
+
+impl Secrets {
+    /// Returns a client token for `claims`, signed by the first secret.
+    pub fn issue_token(&self, claims: Claims) -> Token {
+        let mut token = self.derive_token(claims);
+        token.keys.truncate(1);
+        token
+    }
+
+    /// Returns a token for `claims` with one key for each secret.
+    pub fn derive_token(&self, claims: Claims) -> Token {
+        let encoded = postcard::to_stdvec(&claims).expect("claims are serializable");
+        let keys = self.0.iter().map(|secret| *blake3::keyed_hash(secret, &encoded).as_bytes());
+        Token { claims, keys: keys.collect() }
+    }
+}
+
+impl fmt::Debug for Secrets {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Secrets").finish_non_exhaustive()
+    }
+}
+
+/// A client's credential.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Token {
+    claims: Claims,
+    keys: Vec<[u8; 32]>,
+}
+
+/// The side of a connection that a proof comes from.
+#[derive(Clone, Copy, Debug)]
+pub enum Side {
+    /// The side that connected.
+    Client,
+    /// The side that accepted.
+    Server,
+}
+
+/// The client's and the server's random nonce.
+pub type Nonces = [[u8; 32]; 2];
+
+impl Token {
+    /// The token's tenants and rights.
+    pub fn claims(&self) -> &Claims {
+        &self.claims
+    }
+
+    /// Returns the text form, which is secret.
+    pub fn encode(&self) -> String {
+        let bytes = postcard::to_stdvec(self).expect("tokens are serializable");
+        format!("{TOKEN_PREFIX}{}", URL_SAFE_NO_PAD.encode(bytes))
+    }
+
+    /// Returns, for each key, a proof that `side` holds it.
+    pub fn create_proofs(&self, side: Side, nonces: &Nonces) -> Vec<[u8; 32]> {
+        let transcript = [&[side as u8], nonces.as_flattened()].concat();
+        self.keys.iter().map(|key| *blake3::keyed_hash(key, &transcript).as_bytes()).collect()
+    }
+
+    /// Whether one of `proofs` shows that `side` holds one of this token's keys.
+    pub fn verify_proofs(&self, side: Side, nonces: &Nonces, proofs: &[[u8; 32]]) -> bool {
+        // `blake3::Hash` compares in constant time.
+        let mut expected = self.create_proofs(side, nonces).into_iter().map(blake3::Hash::from);
+        expected.any(|expected| proofs.iter().take(MAX_SECRET_COUNT).any(|proof| expected == *proof))
+    }
+}
+
+impl FromStr for Token {
+    type Err = CredentialError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let encoded = text.trim().strip_prefix(TOKEN_PREFIX);
+        let bytes = encoded.and_then(|encoded| URL_SAFE_NO_PAD.decode(encoded).ok());
+        bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).ok_or(CredentialError::MalformedToken)
+    }
+}
+
+impl fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Token").field("claims", &self.claims).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,15 @@
+//! The logic of kvfence. This crate opens no socket and reads no clock: time and randomness are
+//! arguments, so tests and the simulation run the same code as production.
+
+pub mod acceptance;
+pub mod checksum;
+pub mod credential;
+pub mod frame;
+pub mod identity;
+pub mod keys;
+pub mod lease;
+pub mod limits;
+pub mod message;
+pub mod placement;
+pub mod ring;
+pub mod time;
