@@ -4,6 +4,7 @@
 pub mod acceptance;
 pub mod checksum;
 pub mod credential;
+pub mod eviction;
 pub mod frame;
 pub mod identity;
 pub mod keys;

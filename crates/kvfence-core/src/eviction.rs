@@ -1,0 +1,54 @@
+//! Eviction policies. A policy sees block ids, sizes and chain positions. It has no clock: it
+//! measures age by its own operations.
+
+mod lru;
+mod queues;
+
+pub use lru::LruPolicy;
+
+/// Identifies a block within one policy. Ids must be uniformly distributed hashes.
+pub type BlockId = u64;
+
+/// The ways in which a client refers to a resident block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UseKind {
+    /// A get returned the block.
+    Read,
+    /// A lookup reported the block without reading it.
+    Lookup,
+    /// A get named the block, but it was not sent because an earlier block was missing.
+    Skipped,
+    /// A put found the block already present.
+    DuplicatePut,
+}
+
+/// Chooses which committed block to evict. Every call takes amortized constant time.
+pub trait EvictionPolicy: Send {
+    /// Adds a committed block of `size_bytes` at `position` in its chain, if that is known. Has no
+    /// effect if `id` is resident.
+    fn insert(&mut self, id: BlockId, size_bytes: u64, position: Option<u32>);
+
+    /// Records a use. The caller reports every kind, and the policy decides which ones count. Has no
+    /// effect unless `id` is resident.
+    fn record_use(&mut self, id: BlockId, kind: UseKind);
+
+    /// Removes a block for a reason other than eviction. Returns whether it was resident.
+    fn remove(&mut self, id: BlockId) -> bool;
+
+    /// Removes and returns the next block to evict, or returns `None` if no block is resident.
+    fn pop_victim(&mut self) -> Option<BlockId>;
+
+    /// The number of resident blocks.
+    fn len(&self) -> usize;
+
+    /// Whether no block is resident.
+    fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+/// Creates the policy that nodes use. It needs no capacity, and its memory is proportional to the
+/// peak number of resident blocks, so a node can hold one instance for each tenant.
+pub fn create_default_policy() -> Box<dyn EvictionPolicy> {
+    Box::new(LruPolicy::default())
+}
