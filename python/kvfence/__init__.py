@@ -1,0 +1,27 @@
+"""Client of kvfence, a fenced distributed cache of prompt state."""
+
+from kvfence._native import (
+    BlockOutcome,
+    Client,
+    CompletionQueue,
+    Handle,
+    Identity,
+    KeyChain,
+    Outcome,
+    Regions,
+    Segments,
+    __version__,
+)
+
+__all__ = [
+    "BlockOutcome",
+    "Client",
+    "CompletionQueue",
+    "Handle",
+    "Identity",
+    "KeyChain",
+    "Outcome",
+    "Regions",
+    "Segments",
+    "__version__",
+]
