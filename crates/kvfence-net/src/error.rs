@@ -1,0 +1,41 @@
+//! Why a connection failed.
+
+use std::io;
+
+use kvfence_core::frame::FrameError;
+
+use crate::handshake::HandshakeRefusal;
+
+/// A failure that ends a connection.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum NetError {
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error(transparent)]
+    Refused(#[from] HandshakeRefusal),
+    #[error("the TLS handshake failed: {0}")]
+    Tls(io::Error),
+    #[error("the peer broke the protocol: {0}")]
+    Protocol(&'static str),
+}
+
+impl NetError {
+    /// Returns the cause as one of a fixed set of metric labels.
+    pub fn get_label(&self) -> &'static str {
+        match self {
+            Self::Closed => "closed",
+            Self::Io(_) => "io",
+            Self::Frame(FrameError::VersionMismatch(_)) => "version_mismatch",
+            Self::Frame(_) => "bad_frame",
+            Self::Refused(HandshakeRefusal::ClusterMismatch { .. }) => "cluster_mismatch",
+            Self::Refused(_) => "bad_credential",
+            Self::Tls(_) => "tls",
+            Self::Protocol(_) => "protocol",
+        }
+    }
+}

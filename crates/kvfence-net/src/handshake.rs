@@ -1,0 +1,173 @@
+//! Opens a connection: checks protocol version, cluster name and credential in both directions.
+
+use kvfence_core::credential::{Claims, Secrets, Side, Token};
+use kvfence_core::frame::FrameError;
+use kvfence_core::limits::MAX_RESPONSE_BYTES;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+
+use crate::socket::configure_socket;
+use crate::{ClientTls, Connection, NetError, ServerTls};
+
+/// The cluster name unless one is configured.
+pub const DEFAULT_CLUSTER_NAME: &str = "default";
+
+/// What the connecting side presents and expects.
+#[derive(Clone, Debug)]
+pub struct ClientSecurity {
+    /// The cluster that the server must belong to.
+    pub cluster_name: String,
+    /// The credential. With one, the server must prove that it holds the cluster secret.
+    pub token: Option<Token>,
+    /// Enables TLS.
+    pub tls: Option<ClientTls>,
+}
+
+impl Default for ClientSecurity {
+    fn default() -> Self {
+        Self { cluster_name: DEFAULT_CLUSTER_NAME.to_owned(), token: None, tls: None }
+    }
+}
+
+/// What the accepting side requires.
+#[derive(Clone, Debug)]
+pub struct ServerSecurity {
+    /// The cluster that clients must name.
+    pub cluster_name: String,
+    /// Without secrets, every client is unrestricted.
+    pub secrets: Option<Secrets>,
+    /// Requires TLS.
+    pub tls: Option<ServerTls>,
+}
+
+impl Default for ServerSecurity {
+    fn default() -> Self {
+        Self { cluster_name: DEFAULT_CLUSTER_NAME.to_owned(), secrets: None, tls: None }
+    }
+}
+
+/// The messages that open a connection, in their order. Without a token, `Welcome` follows `Hello`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Handshake {
+    /// The client's cluster, the claims of its token and a random nonce.
+    Hello { cluster_name: String, claims: Option<Claims>, nonce: [u8; 32] },
+    /// The server's random nonce.
+    Challenge { nonce: [u8; 32] },
+    /// The client's proofs that it holds the token's key.
+    Answer { proofs: Vec<[u8; 32]> },
+    /// The server's proofs that it can derive that key.
+    Welcome { proofs: Vec<[u8; 32]> },
+    /// The server ends the handshake.
+    Refused(HandshakeRefusal),
+}
+
+/// Why a handshake was refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum HandshakeRefusal {
+    #[error("the server belongs to cluster {server:?}; the client expects {client:?}")]
+    ClusterMismatch { server: String, client: String },
+    #[error("the server requires a token, and the client has none")]
+    MissingToken,
+    #[error("the client has a token, and the server has no cluster secret to check it with")]
+    MissingSecret,
+    #[error("the token does not derive from the server's cluster secret")]
+    InvalidToken,
+    #[error("the client uses another protocol version")]
+    VersionMismatch,
+}
+
+const UNEXPECTED_MESSAGE: NetError = NetError::Protocol("unexpected handshake message");
+
+async fn send(connection: &mut Connection, message: &Handshake) -> Result<(), NetError> {
+    connection.sender.queue(0, message, 0);
+    Ok(connection.sender.flush().await?)
+}
+
+async fn exchange(connection: &mut Connection, message: &Handshake) -> Result<Handshake, NetError> {
+    send(connection, message).await?;
+    match connection.receiver.receive().await?.message {
+        Handshake::Refused(refusal) => Err(refusal.into()),
+        message => Ok(message),
+    }
+}
+
+/// Connects to `address` (`HOST:PORT`) and completes the handshake. The caller sets the timeout.
+pub async fn connect(address: &str, security: &ClientSecurity) -> Result<Connection, NetError> {
+    let stream = TcpStream::connect(address).await?;
+    configure_socket(&stream)?;
+    let mut connection = match &security.tls {
+        Some(tls) => Connection::from_tls_stream(tls.connect(address, stream).await.map_err(NetError::Tls)?),
+        None => Connection::from_stream(stream),
+    };
+    let client_nonce = rand::random();
+    let claims = security.token.as_ref().map(|token| token.claims().clone());
+    let hello = Handshake::Hello { cluster_name: security.cluster_name.clone(), claims, nonce: client_nonce };
+    match (exchange(&mut connection, &hello).await?, &security.token) {
+        (Handshake::Welcome { .. }, None) => {}
+        (Handshake::Challenge { nonce }, Some(token)) => {
+            let nonces = [client_nonce, nonce];
+            let answer = Handshake::Answer { proofs: token.create_proofs(Side::Client, &nonces) };
+            match exchange(&mut connection, &answer).await? {
+                Handshake::Welcome { proofs } if token.verify_proofs(Side::Server, &nonces, &proofs) => {}
+                _ => return Err(HandshakeRefusal::InvalidToken.into()),
+            }
+        }
+        _ => return Err(UNEXPECTED_MESSAGE),
+    }
+    connection.receiver.set_message_limit(MAX_RESPONSE_BYTES);
+    Ok(connection)
+}
+
+/// Completes the handshake of an accepted stream and returns the client's verified claims. The
+/// caller sets the timeout.
+pub async fn accept(stream: TcpStream, security: &ServerSecurity) -> Result<(Connection, Claims), NetError> {
+    configure_socket(&stream)?;
+    let mut connection = match &security.tls {
+        Some(tls) => Connection::from_tls_stream(tls.accept(stream).await.map_err(NetError::Tls)?),
+        None => Connection::from_stream(stream),
+    };
+    let error = match authenticate_client(&mut connection, security).await {
+        Ok(claims) => return Ok((connection, claims)),
+        Err(error) => error,
+    };
+    let refusal = match &error {
+        NetError::Refused(refusal) => refusal.clone(),
+        // The client learns this server's version from the refusal's header.
+        NetError::Frame(FrameError::VersionMismatch(_)) => HandshakeRefusal::VersionMismatch,
+        _ => return Err(error),
+    };
+    _ = send(&mut connection, &Handshake::Refused(refusal)).await;
+    Err(error)
+}
+
+async fn authenticate_client(
+    connection: &mut Connection,
+    security: &ServerSecurity,
+) -> Result<Claims, NetError> {
+    let Handshake::Hello { cluster_name, claims, nonce } = connection.receiver.receive().await?.message
+    else {
+        return Err(UNEXPECTED_MESSAGE);
+    };
+    if cluster_name != security.cluster_name {
+        let server = security.cluster_name.clone();
+        return Err(HandshakeRefusal::ClusterMismatch { server, client: cluster_name }.into());
+    }
+    let (claims, proofs) = match (&security.secrets, claims) {
+        (None, None) => (Claims::UNRESTRICTED, Vec::new()),
+        (None, Some(_)) => return Err(HandshakeRefusal::MissingSecret.into()),
+        (Some(_), None) => return Err(HandshakeRefusal::MissingToken.into()),
+        (Some(secrets), Some(claims)) => {
+            let token = secrets.derive_token(claims.clone());
+            let nonces = [nonce, rand::random()];
+            match exchange(connection, &Handshake::Challenge { nonce: nonces[1] }).await? {
+                Handshake::Answer { proofs } if token.verify_proofs(Side::Client, &nonces, &proofs) => {}
+                _ => return Err(HandshakeRefusal::InvalidToken.into()),
+            }
+            (claims, token.create_proofs(Side::Server, &nonces))
+        }
+    };
+    send(connection, &Handshake::Welcome { proofs }).await?;
+    Ok(claims)
+}

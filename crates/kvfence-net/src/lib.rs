@@ -1,0 +1,21 @@
+//! Framed, authenticated connections, and the threads that drive them.
+
+pub mod clock;
+pub mod copy;
+mod error;
+mod handshake;
+mod receiver;
+mod sender;
+mod socket;
+mod tls;
+mod workers;
+
+pub use error::NetError;
+pub use handshake::{
+    ClientSecurity, DEFAULT_CLUSTER_NAME, Handshake, HandshakeRefusal, ServerSecurity, accept, connect,
+};
+pub use receiver::{Frame, Receiver};
+pub use sender::Sender;
+pub use socket::{Connection, bind_listener};
+pub use tls::{ClientTls, ServerTls};
+pub use workers::{WorkerPool, get_default_thread_count};

@@ -1,0 +1,129 @@
+//! Reads frames. Payloads pass through one scratch buffer per thread, which stays in the CPU's
+//! cache, so a connection needs no large buffer and an abandoned payload needs no special case.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use kvfence_core::frame::{HEADER_BYTES, Header};
+use kvfence_core::limits::MAX_REQUEST_BYTES;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, ReadBuf};
+
+use crate::NetError;
+
+const SCRATCH_BYTES: usize = 256 << 10;
+/// Each read asks for this much beyond the current frame, so the next header needs no system call.
+const READ_AHEAD_BYTES: usize = 512;
+/// A busy connection lets the thread's other tasks run after this many bytes.
+const YIELD_INTERVAL_BYTES: usize = 2 << 20;
+
+thread_local! {
+    static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; SCRATCH_BYTES + READ_AHEAD_BYTES].into());
+}
+
+/// A received frame. Its payload is still unread.
+#[derive(Debug)]
+pub struct Frame<M> {
+    /// See [`Header::request_id`].
+    pub request_id: u64,
+    /// The decoded message.
+    pub message: M,
+    /// The length of the payload.
+    pub payload_bytes: usize,
+}
+
+/// The reading half of a connection. Its futures can be dropped and created again without loss.
+pub struct Receiver {
+    stream: Box<dyn AsyncRead + Send + Unpin>,
+    /// Bytes that were read but not yet consumed.
+    buffered: Vec<u8>,
+    unread_payload_bytes: usize,
+    bytes_since_yield: usize,
+    message_limit: usize,
+}
+
+impl Receiver {
+    /// Reads frames from `stream`.
+    pub fn new(stream: Box<dyn AsyncRead + Send + Unpin>) -> Self {
+        let message_limit = MAX_REQUEST_BYTES;
+        Self { stream, buffered: Vec::new(), unread_payload_bytes: 0, bytes_since_yield: 0, message_limit }
+    }
+
+    pub(crate) fn set_message_limit(&mut self, message_limit: usize) {
+        self.message_limit = message_limit;
+    }
+
+    /// Returns the next frame, after discarding what is unread of the last one's payload.
+    pub async fn receive<M: DeserializeOwned>(&mut self) -> Result<Frame<M>, NetError> {
+        self.receive_payload(|_| ()).await?;
+        self.fill_buffer(HEADER_BYTES).await?;
+        let header_bytes = self.buffered.first_chunk().expect("the buffer holds a header");
+        let header = Header::decode(header_bytes, self.message_limit)?;
+        let end = HEADER_BYTES + header.message_bytes;
+        self.fill_buffer(end).await?;
+        let message = header.decode_message(&self.buffered[HEADER_BYTES..end])?;
+        self.buffered.drain(..end);
+        self.buffered.shrink_to(4 * READ_AHEAD_BYTES);
+        self.unread_payload_bytes = header.payload_bytes;
+        Ok(Frame { request_id: header.request_id, message, payload_bytes: header.payload_bytes })
+    }
+
+    /// Passes the unread payload of the last frame to `consume`, in pieces.
+    pub async fn receive_payload(&mut self, mut consume: impl FnMut(&[u8])) -> Result<(), NetError> {
+        let buffered_count = self.buffered.len().min(self.unread_payload_bytes);
+        if buffered_count > 0 {
+            consume(&self.buffered[..buffered_count]);
+            self.buffered.drain(..buffered_count);
+            self.unread_payload_bytes -= buffered_count;
+        }
+        while self.unread_payload_bytes > 0 {
+            if self.bytes_since_yield >= YIELD_INTERVAL_BYTES {
+                self.bytes_since_yield = 0;
+                tokio::task::yield_now().await;
+            }
+            poll_fn(|context| self.poll_read(context, self.unread_payload_bytes, &mut consume)).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a further frame has begun to arrive, so that a reply could share a write with the next.
+    pub fn has_buffered_frame(&self) -> bool {
+        self.buffered.len() > self.unread_payload_bytes
+    }
+
+    async fn fill_buffer(&mut self, byte_count: usize) -> Result<(), NetError> {
+        while self.buffered.len() < byte_count {
+            poll_fn(|context| self.poll_read(context, byte_count - self.buffered.len(), &mut |_| ())).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads once, about `needed_bytes`. Payload goes to `consume` and the rest to `buffered`.
+    fn poll_read(
+        &mut self,
+        context: &mut Context<'_>,
+        needed_bytes: usize,
+        consume: &mut impl FnMut(&[u8]),
+    ) -> Poll<Result<(), NetError>> {
+        SCRATCH.with_borrow_mut(|scratch| {
+            let limit =
+                if needed_bytes > SCRATCH_BYTES { SCRATCH_BYTES } else { needed_bytes + READ_AHEAD_BYTES };
+            let mut target = ReadBuf::new(&mut scratch[..limit]);
+            ready!(Pin::new(&mut self.stream).poll_read(context, &mut target))?;
+            let bytes = target.filled();
+            if bytes.is_empty() {
+                return Poll::Ready(Err(NetError::Closed));
+            }
+            let (payload, rest) = bytes.split_at(bytes.len().min(self.unread_payload_bytes));
+            if !payload.is_empty() {
+                consume(payload);
+            }
+            self.unread_payload_bytes -= payload.len();
+            self.bytes_since_yield += bytes.len();
+            self.buffered.extend_from_slice(rest);
+            Poll::Ready(Ok(()))
+        })
+    }
+}

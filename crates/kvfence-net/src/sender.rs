@@ -1,0 +1,96 @@
+//! Writes frames. A queued header leaves in the same system call as the start of its payload.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use kvfence_core::frame::encode_frame;
+use serde::Serialize;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+/// The most payload pieces in one system call.
+const MAX_SLICE_COUNT: usize = 63;
+/// The most memory that an empty queue keeps.
+const IDLE_QUEUE_BYTES: usize = 2048;
+
+/// The writing half of a connection.
+pub struct Sender {
+    stream: Box<dyn AsyncWrite + Send + Unpin>,
+    queued: Vec<u8>,
+    last_request_id: u64,
+}
+
+impl Sender {
+    /// Writes frames to `stream`.
+    pub fn new(stream: Box<dyn AsyncWrite + Send + Unpin>) -> Self {
+        Self { stream, queued: Vec::new(), last_request_id: 0 }
+    }
+
+    /// Returns a request id that is new on this connection and not zero.
+    pub fn allocate_request_id(&mut self) -> u64 {
+        self.last_request_id += 1;
+        self.last_request_id
+    }
+
+    /// Queues a frame. Its `payload_bytes` bytes must be sent before another frame is queued.
+    pub fn queue(&mut self, request_id: u64, message: &impl Serialize, payload_bytes: usize) {
+        encode_frame(&mut self.queued, request_id, message, payload_bytes);
+    }
+
+    /// The number of queued bytes that the kernel has not taken yet.
+    pub fn queued_bytes(&self) -> usize {
+        self.queued.len()
+    }
+
+    /// Hands everything queued to the kernel. The future can be dropped without loss.
+    pub async fn flush(&mut self) -> io::Result<()> {
+        poll_fn(|context| self.poll_send_payload(context, [].into_iter())).await?;
+        self.stream.flush().await
+    }
+
+    /// Sends everything queued and then `pieces`. The connection is unusable if the future is dropped.
+    pub async fn send_payload(&mut self, pieces: &[&[u8]]) -> io::Result<()> {
+        let mut slices: Vec<_> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
+        let mut unsent = &mut slices[..];
+        IoSlice::advance_slices(&mut unsent, 0);
+        while !unsent.is_empty() {
+            let sent =
+                poll_fn(|context| self.poll_send_payload(context, unsent.iter().map(|slice| &**slice)));
+            let byte_count = sent.await?;
+            IoSlice::advance_slices(&mut unsent, byte_count);
+        }
+        self.flush().await
+    }
+
+    /// Writes everything queued and as much of `pieces` as the kernel takes in the same call, and
+    /// returns the number of bytes taken from `pieces`. The kernel copies them before this returns.
+    pub fn poll_send_payload<'a>(
+        &mut self,
+        context: &mut Context<'_>,
+        pieces: impl Iterator<Item = &'a [u8]> + Clone,
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            let mut slices = [IoSlice::new(&self.queued); 1 + MAX_SLICE_COUNT];
+            let piece_count = slices[1..]
+                .iter_mut()
+                .zip(pieces.clone())
+                .map(|(slice, piece)| *slice = IoSlice::new(piece))
+                .count();
+            let slices = &slices[usize::from(self.queued.is_empty())..=piece_count];
+            if slices.is_empty() {
+                return Poll::Ready(Ok(0));
+            }
+            let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
+            if written == 0 {
+                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+            }
+            let from_queue = written.min(self.queued.len());
+            self.queued.drain(..from_queue);
+            if self.queued.is_empty() {
+                self.queued.shrink_to(IDLE_QUEUE_BYTES);
+                return Poll::Ready(Ok(written - from_queue));
+            }
+        }
+    }
+}
