@@ -1,0 +1,3 @@
+//! The subcommands of `kvfence-bench`.
+
+pub mod workload;

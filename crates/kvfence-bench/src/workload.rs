@@ -1,0 +1,108 @@
+//! The flags that select a request stream.
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use kvfence_standin::{Request, RequestStream, Tellwick, TraceFormat, read_trace};
+
+/// A built-in workload.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum WorkloadName {
+    /// Prompts of 8k to 32k tokens with Zipf popularity, unique tails and Poisson arrivals
+    Tellwick,
+}
+
+/// A trace file or a built-in workload.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Workload")]
+pub struct WorkloadOptions {
+    /// JSON Lines trace to read
+    #[arg(long, value_name = "FILE", required_unless_present = "workload", conflicts_with_all = [
+        "workload", "scale", "clients", "prompts", "rate", "unique_fraction", "zipf_exponent",
+        "shared_leading_blocks",
+    ])]
+    pub trace: Option<PathBuf>,
+    /// Format of the trace: kvfence or mooncake
+    #[arg(long, value_name = "FORMAT", default_value = "kvfence")]
+    pub trace_format: TraceFormat,
+    /// Divides the arrival times of the trace
+    #[arg(long, value_name = "F", default_value_t = 1.0, conflicts_with = "workload")]
+    pub speed: f64,
+    /// Built-in workload
+    #[arg(long, value_name = "NAME")]
+    pub workload: Option<WorkloadName>,
+    /// Multiplies the clients (400), the prompts (2,000) and the rate (30,000 lookups/s)
+    #[arg(long, value_name = "F", default_value_t = 1.0)]
+    pub scale: f64,
+    /// Time in which requests arrive [default: 30s, or the whole trace]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub duration: Option<Duration>,
+    /// Number of client instances; overrides --scale
+    #[arg(long, value_name = "N")]
+    pub clients: Option<usize>,
+    /// Number of shared prompts; overrides --scale
+    #[arg(long, value_name = "N")]
+    pub prompts: Option<usize>,
+    /// Block lookups per second; overrides --scale
+    #[arg(long, value_name = "N")]
+    pub rate: Option<f64>,
+    /// Share of the requested blocks that are in unique tails [default: 4/30]
+    #[arg(long, value_name = "F")]
+    pub unique_fraction: Option<f64>,
+    /// Exponent of the prompts' Zipf popularity; 0 is uniform
+    #[arg(long, value_name = "F", default_value_t = 1.0)]
+    pub zipf_exponent: f64,
+    /// Leading blocks that all prompts have in common, at most 32
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub shared_leading_blocks: usize,
+    /// Selects the prompts, the arrivals and the tails [default: random]
+    #[arg(long, value_name = "N", default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+    /// Timeout of each call [default: 1s, or the trace's deadline_ms]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub deadline: Option<Duration>,
+}
+
+impl WorkloadOptions {
+    const DEFAULT_DURATION: Duration = Duration::from_secs(30);
+
+    /// Returns the parameters of the built-in workload, if one is selected.
+    pub fn get_tellwick(&self) -> Option<Tellwick> {
+        let WorkloadName::Tellwick = self.workload?;
+        let scaled = Tellwick::new(self.scale, self.seed);
+        Some(Tellwick {
+            client_count: self.clients.unwrap_or(scaled.client_count),
+            prompt_count: self.prompts.unwrap_or(scaled.prompt_count),
+            lookups_per_second: self.rate.unwrap_or(scaled.lookups_per_second),
+            unique_fraction: self.unique_fraction.unwrap_or(scaled.unique_fraction),
+            zipf_exponent: self.zipf_exponent,
+            shared_leading_blocks: self.shared_leading_blocks,
+            deadline: self.deadline.unwrap_or(scaled.deadline),
+            ..scaled
+        })
+    }
+
+    /// Returns the selected requests. A trace is read and validated completely first.
+    pub fn load_requests(&self) -> anyhow::Result<RequestStream> {
+        if let Some(workload) = self.get_tellwick() {
+            return Ok(workload.generate_requests(self.duration.unwrap_or(Self::DEFAULT_DURATION))?);
+        }
+        let path = self.trace.as_ref().context("expected --trace or --workload")?;
+        let speed = self.speed;
+        ensure!((1e-3..=1e9).contains(&speed), "--speed is {speed}; expected a value from 0.001 to 1e9");
+        let file = File::open(path).with_context(|| format!("cannot open the trace {}", path.display()))?;
+        let requests = read_trace(BufReader::new(file), self.trace_format)
+            .with_context(|| format!("cannot read the trace {}", path.display()))?;
+        ensure!(!requests.is_empty(), "the trace {} has no request", path.display());
+        let (deadline, duration) = (self.deadline, self.duration.unwrap_or(Duration::MAX));
+        let requests = requests.into_iter().map(move |request| Request {
+            arrival: request.arrival.div_f64(speed),
+            deadline: deadline.unwrap_or(request.deadline),
+            ..request
+        });
+        Ok(Box::new(requests.take_while(move |request| request.arrival < duration)))
+    }
+}
