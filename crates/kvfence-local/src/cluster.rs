@@ -5,14 +5,16 @@ use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::admin::fetch_metric;
 use crate::config::{ClusterConfig, NodeSpec};
 use crate::process::Process;
 
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(60);
+const RING_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The line that `kvfence node` prints once it serves.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,7 +75,7 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Starts the processes and returns once every node serves.
+    /// Starts the processes and returns once every node serves and has all nodes in its ring.
     pub fn start(config: ClusterConfig) -> Result<Self> {
         let membership_url = config.membership_url.clone().unwrap_or_default();
         let mut cluster = Self { nodes: Vec::new(), coordinator: None, membership_url, config };
@@ -82,7 +84,28 @@ impl LocalCluster {
         }
         let specs = (0..cluster.config.node_count).map(|index| cluster.create_node_spec(index));
         cluster.add_nodes(specs.collect::<Result<_>>()?)?;
+        cluster.wait_for_complete_rings()?;
         Ok(cluster)
+    }
+
+    /// Waits until every node's ring has all nodes, which must all be serving.
+    pub fn wait_for_complete_rings(&self) -> Result<()> {
+        let deadline = Instant::now() + self.config.startup_timeout;
+        let fetch_revision = |node: &Node| fetch_metric(&node.admin_address, "kvfence_ring_revision");
+        // A serving node's ring includes the node, so the newest ring includes all nodes.
+        let revisions: Vec<_> = self.nodes.iter().map(fetch_revision).collect::<Result<_>>()?;
+        let newest_revision = revisions.into_iter().fold(0.0, f64::max);
+        for node in &self.nodes {
+            while fetch_revision(node)? < newest_revision {
+                ensure!(
+                    Instant::now() < deadline,
+                    "{} did not get ring revision {newest_revision}",
+                    node.name
+                );
+                std::thread::sleep(RING_POLL_INTERVAL);
+            }
+        }
+        Ok(())
     }
 
     /// Returns the address of every node.

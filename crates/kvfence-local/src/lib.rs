@@ -10,10 +10,12 @@
 //! # anyhow::Ok(())
 //! ```
 
+mod admin;
 mod cluster;
 mod config;
 mod process;
 
+pub use admin::{fetch_metric, fetch_page};
 pub use cluster::{Coordinator, CoordinatorAnnouncement, LocalCluster, Node, NodeAnnouncement};
 pub use config::{ClusterConfig, NodeSpec, find_kvfence_executable};
 pub use process::{Process, bind_lifetime_to_parent};
