@@ -1,0 +1,141 @@
+# promtool test rules deploy/prometheus/alerts_test.yml
+# Each test has a time or a series for which the alert fires, and one for which it does not.
+rule_files:
+  - alerts.yml
+
+tests:
+  - name: KvfenceNodeDown
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kvfence", instance="a"}', values: 0x10}
+      - {series: 'up{job="kvfence", instance="b"}', values: 1x10}
+      - {series: 'up{job="other", instance="c"}', values: 0x10}
+    alert_rule_test:
+      - {alertname: KvfenceNodeDown, eval_time: 4m, exp_alerts: []}
+      - alertname: KvfenceNodeDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence, instance: a}
+            exp_annotations: {summary: a does not answer scrapes.}
+
+  - name: KvfenceNodeFenced
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_serving{job="kvfence", instance="a"}', values: 1 0 1 0x5}
+    alert_rule_test:
+      - {alertname: KvfenceNodeFenced, eval_time: 2m, exp_alerts: []}
+      - alertname: KvfenceNodeFenced
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence, instance: a}
+            exp_annotations: {summary: a has no lease.}
+
+  - name: KvfenceClusterDegraded
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kvfence", instance="a"}', values: 0x10}
+      - {series: 'up{job="kvfence", instance="b"}', values: 1x10}
+      - {series: 'up{job="kvfence", instance="c"}', values: 1x10}
+      - {series: 'up{job="kvfence", instance="d"}', values: 1x10}
+      - {series: 'kvfence_serving{job="kvfence", instance="b"}', values: 1x4 0x5}
+      - {series: 'kvfence_serving{job="kvfence", instance="c"}', values: 1x10}
+      - {series: 'kvfence_serving{job="kvfence", instance="d"}', values: 1x10}
+    alert_rule_test:
+      - {alertname: KvfenceClusterDegraded, eval_time: 4m, exp_alerts: []}
+      - alertname: KvfenceClusterDegraded
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: kvfence}
+            exp_annotations: {summary: Only 50% of the nodes serve.}
+
+  - name: KvfenceRingDisagreement
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_ring_revision{job="kvfence", instance="a"}', values: 7x20}
+      - {series: 'kvfence_ring_revision{job="kvfence", instance="b"}', values: 9x20}
+      - {series: 'kvfence_serving{job="kvfence", instance="a"}', values: 0x9 1x10}
+      - {series: 'kvfence_serving{job="kvfence", instance="b"}', values: 1x20}
+    alert_rule_test:
+      - {alertname: KvfenceRingDisagreement, eval_time: 9m, exp_alerts: []}
+      - alertname: KvfenceRingDisagreement
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence}
+            exp_annotations: {summary: Serving nodes have different rings.}
+
+  - name: KvfenceEpochChurn
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_epochs_total{job="kvfence", instance="a"}', values: 1x9 2x10}
+      - {series: 'kvfence_uptime_seconds{job="kvfence", instance="a"}', values: 0+60x12 0+60x2 0+60x4}
+    alert_rule_test:
+      - {alertname: KvfenceEpochChurn, eval_time: 14m, exp_alerts: []}
+      - alertname: KvfenceEpochChurn
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence, instance: a}
+            exp_annotations: {summary: a loses its blocks repeatedly.}
+
+  - name: KvfenceHitRateDropped
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_get_blocks_total{job="kvfence", instance="a", result="hit"}', values: 0+900x120 108500+500x40}
+      - {series: 'kvfence_get_blocks_total{job="kvfence", instance="a", result="miss"}', values: 0+100x120 12500+500x40}
+    alert_rule_test:
+      - {alertname: KvfenceHitRateDropped, eval_time: 120m, exp_alerts: []}
+      - alertname: KvfenceHitRateDropped
+        eval_time: 150m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence}
+            exp_annotations: {summary: The block hit rate fell to 50%.}
+
+  - name: KvfenceWritesRefused
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_put_blocks_total{job="kvfence", instance="a", result="committed"}', values: 0+900x40}
+      - {series: 'kvfence_put_blocks_total{job="kvfence", instance="a", result="refused"}', values: 0+1x20 120+100x20}
+    alert_rule_test:
+      - {alertname: KvfenceWritesRefused, eval_time: 20m, exp_alerts: []}
+      - alertname: KvfenceWritesRefused
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence}
+            exp_annotations: {summary: 10% of the puts are refused.}
+
+  - name: KvfenceNodeOverloaded
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_overloaded_threads{job="kvfence", instance="a"}', values: 0x10 8 8 0x8 1x20}
+    alert_rule_test:
+      - {alertname: KvfenceNodeOverloaded, eval_time: 20m, exp_alerts: []}
+      - alertname: KvfenceNodeOverloaded
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence, instance: a}
+            exp_annotations: {summary: a sheds writes most of the time.}
+
+  - name: KvfenceChecksumMismatch
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_refused_puts_total{job="kvfence", instance="a", reason="checksum_mismatch"}', values: 0x5 1x5}
+      - {series: 'kvfence_refused_puts_total{job="kvfence", instance="a", reason="overloaded"}', values: 0+5x10}
+    alert_rule_test:
+      - {alertname: KvfenceChecksumMismatch, eval_time: 5m, exp_alerts: []}
+      - alertname: KvfenceChecksumMismatch
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence, instance: a, reason: checksum_mismatch}
+            exp_annotations: {summary: a refused a block whose bytes did not match its checksum.}
+
+  - name: KvfenceHandshakesRefused
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_connection_errors_total{job="kvfence", instance="a", reason="bad_credential"}', values: 0+60x20}
+      - {series: 'kvfence_connection_errors_total{job="kvfence", instance="a", reason="io"}', values: 0+60x20}
+    alert_rule_test:
+      - {alertname: KvfenceHandshakesRefused, eval_time: 5m, exp_alerts: []}
+      - alertname: KvfenceHandshakesRefused
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence, reason: bad_credential}
+            exp_annotations: {summary: Connections fail with bad_credential.}
