@@ -10,6 +10,7 @@ pub mod identity;
 pub mod keys;
 pub mod lease;
 pub mod limits;
+pub mod membership;
 pub mod message;
 pub mod placement;
 pub mod ring;

@@ -12,6 +12,7 @@ use crate::checksum::Checksum;
 use crate::identity::Namespace;
 use crate::keys::BlockKey;
 use crate::lease::LeaseGrant;
+use crate::membership::{PeerReply, PeerRequest};
 use crate::ring::{Epoch, Ring, RingVersion};
 
 /// A block in a request.
@@ -67,6 +68,9 @@ pub enum Request {
     /// Removes a tenant's blocks, or those of one model version, from the whole cluster. Answered
     /// by [`Reply::Purged`] once no matching block can be a hit.
     Purge { tenant: Arc<str>, model_version: Option<Arc<str>> },
+    /// A membership message from another node, which needs `Rights::Member`. Answered by
+    /// [`Reply::Peer`], also by a fenced node.
+    Peer(PeerRequest),
 }
 
 /// A message from a node.
@@ -104,6 +108,8 @@ pub enum Reply {
     Purged,
     /// Sent with request id 0 when the node's ring version changes.
     RingChanged,
+    /// The answer to a membership message.
+    Peer(PeerReply),
 }
 
 /// Why a node did not carry out a request.

@@ -1,0 +1,287 @@
+//! The state of one node's membership, and its inputs and outputs.
+
+mod peers;
+mod planning;
+mod results;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::monitor::Monitor;
+use super::promise::{Neighbors, PeerCall};
+use super::purge::{PurgeError, PurgeLog, PurgeScope, RunningPurges};
+use super::records::Quarantine;
+use super::registration::Registration;
+use super::store::Transaction;
+use super::timing::Timing;
+use crate::lease::Lease;
+use crate::placement::RunLayout;
+use crate::ring::{Epoch, Generation, Ring};
+use crate::time::Timestamp;
+
+/// The description of the node that a [`Machine`] registers.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// See [`Member::name`](crate::ring::Member).
+    pub name: Arc<str>,
+    /// See [`Member::address`](crate::ring::Member).
+    pub address: Arc<str>,
+    /// See [`Member::weight`](crate::ring::Member).
+    pub weight: u32,
+    /// The layout of the ring while this node is its oldest member.
+    pub run_layout: RunLayout,
+    /// The protocol's durations.
+    pub timing: Timing,
+}
+
+/// An instruction to the driver. Each must be complete before the next one starts, except that
+/// `Transact` and `CallPeer` need only be started.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output {
+    /// Execute the transaction once, then call [`Machine::handle_result`] or [`Machine::handle_store_error`].
+    Transact(Transaction),
+    /// Send the request, and pass any reply to [`Machine::handle_peer_reply`].
+    CallPeer(PeerCall),
+    /// Create an empty block store for the epoch.
+    BeginEpoch(Epoch),
+    /// Drop the epoch's block store.
+    EndEpoch,
+    /// Remove the matching blocks and reservations.
+    ApplyPurge(PurgeScope),
+    /// Replace the lease.
+    SetLease(Option<Lease>),
+    /// Replace the ring.
+    SetRing(Arc<Ring>),
+    /// Report the end of the purge that [`Machine::start_purge`] started with this id.
+    FinishPurge(u64, Result<(), PurgeError>),
+}
+
+/// A summary of a [`Machine`]'s state for operators.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// The node has no registration and is trying to create one.
+    #[default]
+    Joining,
+    /// The store has a new generation, and leases of an earlier one may still run.
+    WaitingForOldLeases,
+    /// Another registration has the node's name.
+    WaitingForPredecessor,
+    /// The lease rests on a heartbeat.
+    Serving,
+    /// The lease rests on promises, because the store is unreachable.
+    ServingOnPromises,
+    /// The node has a registration but no lease.
+    Fenced,
+    /// The node waits out its lease before it deletes its registration.
+    Leaving,
+    /// The node has left. The machine has no further output.
+    Left,
+}
+
+/// Counters since the machine was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Statistics {
+    /// The phase at the time of the call.
+    pub phase: Phase,
+    /// Heartbeats that the store acknowledged.
+    pub heartbeat_count: u64,
+    /// Transactions without a usable result.
+    pub store_error_count: u64,
+    /// Reads of the whole member list.
+    pub ring_read_count: u64,
+    /// Epochs that this node began.
+    pub epoch_count: u64,
+    /// Registrations of other processes that this node deleted.
+    pub removal_count: u64,
+    /// Promises that this node gave.
+    pub promise_count: u64,
+    /// Purges that this node applied.
+    pub purge_count: u64,
+}
+
+/// The purpose of a transaction, where its result needs more than the common handling.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Purpose {
+    Other,
+    ExtendQuarantine,
+    Join,
+    Heartbeat,
+    Remove,
+    RecordPurge { id: u64 },
+}
+
+/// The transaction in flight.
+#[derive(Clone, Debug)]
+struct Pending {
+    purpose: Purpose,
+    sent_at: Timestamp,
+    /// The members that it reads, or `None` if it reads all members and the purge log.
+    names: Option<Vec<Arc<str>>>,
+}
+
+/// What the node knows about the store's current generation.
+#[derive(Clone, Debug, Default)]
+struct View {
+    generation: Option<Generation>,
+    highest_revision: u64,
+    /// The store has lost acknowledged writes, so the generation must be replaced.
+    is_rolled_back: bool,
+    /// The quarantine record, and a time after it was written.
+    quarantine: Option<(Quarantine, Timestamp)>,
+    ring: Arc<Ring>,
+    /// Whether `ring` and `purges` had the store's version in the last result.
+    is_ring_current: bool,
+    neighbors: Neighbors,
+    purges: PurgeLog,
+    monitor: Monitor,
+}
+
+/// One node's side of the membership protocol.
+///
+/// After each input, and at [`Machine::get_wake_time`], call [`Machine::poll`] and then drain
+/// [`Machine::pop_output`]. Every `now` must be read after the event that it accompanies.
+#[derive(Clone, Debug)]
+pub struct Machine {
+    config: Config,
+    random_state: [u8; 32],
+    view: View,
+    registration: Option<Registration>,
+    /// The incarnation of the last join attempt, which may have succeeded without an answer.
+    join_incarnation: Option<u64>,
+    /// The node took part in an earlier generation and has not yet restarted the quarantine.
+    must_extend_quarantine: bool,
+    pending: Option<Pending>,
+    /// Whether the last transaction had a result.
+    is_store_reachable: bool,
+    last_result_at: Timestamp,
+    /// The time of the next heartbeat or, without a registration, the next read.
+    next_poll_at: Timestamp,
+    /// The time between heartbeats, which is short after a ring change.
+    poll_interval: Duration,
+    purges: RunningPurges,
+    is_leaving: bool,
+    outputs: VecDeque<Output>,
+    statistics: Statistics,
+}
+
+impl Machine {
+    /// Creates a machine that starts to join. `random_seed` must differ for every machine.
+    pub fn new(config: Config, random_seed: [u8; 32]) -> Self {
+        Self {
+            poll_interval: config.timing.heartbeat_interval(),
+            config,
+            random_state: random_seed,
+            view: View::default(),
+            registration: None,
+            join_incarnation: None,
+            must_extend_quarantine: false,
+            pending: None,
+            is_store_reachable: false,
+            last_result_at: Timestamp::ZERO,
+            next_poll_at: Timestamp::ZERO,
+            purges: RunningPurges::default(),
+            is_leaving: false,
+            outputs: VecDeque::new(),
+            statistics: Statistics::default(),
+        }
+    }
+
+    /// Starts the work that is due at `now`.
+    pub fn poll(&mut self, now: Timestamp) {
+        for (id, result) in self.purges.take_finished(now) {
+            self.outputs.push_back(Output::FinishPurge(id, result));
+        }
+        if self.pending.is_none() {
+            self.plan_transaction(now);
+        }
+        self.request_promises(now);
+    }
+
+    /// Returns the next instruction to the driver.
+    pub fn pop_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// Returns the time of the next [`Machine::poll`] if no input arrives before it.
+    pub fn get_wake_time(&self) -> Option<Timestamp> {
+        let transaction_time = (self.pending.is_none() && !self.has_left()).then_some(self.next_poll_at);
+        [transaction_time, self.get_promise_round_time(), self.purges.get_wake_time()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// Starts a cluster-wide purge. [`Output::FinishPurge`] reports its end under `id`.
+    pub fn start_purge(&mut self, id: u64, scope: PurgeScope, now: Timestamp) {
+        let result = match self.registration {
+            Some(_) if !self.is_leaving => {
+                self.purges.start_purge(id, scope, now, self.config.timing.member_timeout)
+            }
+            _ => Err(PurgeError::NotMember),
+        };
+        if result.is_err() {
+            self.outputs.push_back(Output::FinishPurge(id, result));
+        }
+    }
+
+    /// Stops serving. The machine deletes the registration once the lease has run out.
+    pub fn start_leave(&mut self) {
+        self.is_leaving = true;
+        self.outputs.push_back(Output::SetLease(None));
+        if let Some(registration) = &self.registration {
+            // The margin covers clients whose clocks are slower than this node's.
+            self.next_poll_at = registration.lease_end + self.config.timing.member_timeout / 12;
+        }
+    }
+
+    /// Whether a leave is complete.
+    pub fn has_left(&self) -> bool {
+        self.is_leaving && self.registration.is_none()
+    }
+
+    /// Returns the counters and the phase at `now`.
+    pub fn get_statistics(&self, now: Timestamp) -> Statistics {
+        let phase = match &self.registration {
+            None if self.is_leaving => Phase::Left,
+            None if self.view.quarantine.is_some() => Phase::WaitingForOldLeases,
+            None if self.view.monitor.contains_member(&self.config.name) => Phase::WaitingForPredecessor,
+            None => Phase::Joining,
+            Some(_) if self.is_leaving => Phase::Leaving,
+            Some(registration) if now >= registration.lease_end => Phase::Fenced,
+            Some(Registration { renewed_at: Some(renewed_at), .. })
+                if now < *renewed_at + self.config.timing.member_timeout =>
+            {
+                Phase::Serving
+            }
+            Some(_) => Phase::ServingOnPromises,
+        };
+        Statistics { phase, ..self.statistics }
+    }
+
+    fn publish_lease(&mut self) {
+        if let Some(registration) = self.registration.as_ref().filter(|_| !self.is_leaving) {
+            self.outputs.push_back(Output::SetLease(Some(registration.get_lease())));
+        }
+    }
+
+    /// Gives up the registration, which is final.
+    fn end_epoch(&mut self) {
+        if self.registration.take().is_some() {
+            self.outputs.extend([Output::SetLease(None), Output::EndEpoch]);
+            let ids = self.purges.take_all().into_iter();
+            self.outputs.extend(ids.map(|id| Output::FinishPurge(id, Err(PurgeError::NotMember))));
+        }
+    }
+
+    fn generate_random<const N: usize>(&mut self) -> [u8; N] {
+        let mut bytes = [0; N];
+        let mut reader = blake3::Hasher::new_keyed(&self.random_state).finalize_xof();
+        reader.fill(&mut self.random_state);
+        reader.fill(&mut bytes);
+        bytes
+    }
+}

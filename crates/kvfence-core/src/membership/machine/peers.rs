@@ -1,0 +1,72 @@
+//! Sends and answers promise requests and probes.
+
+use super::{Machine, Output};
+use crate::membership::promise::{PeerCall, PeerReply, PeerRequest};
+use crate::time::Timestamp;
+
+impl Machine {
+    /// Answers a request from another node.
+    pub fn handle_peer_request(&mut self, request: &PeerRequest, now: Timestamp) -> PeerReply {
+        let own_epoch = self.registration.as_ref().map(|registration| registration.epoch);
+        match request {
+            PeerRequest::Probe { incarnation, .. } => {
+                let used = [own_epoch.map(|epoch| epoch.incarnation), self.join_incarnation];
+                if used.contains(&Some(*incarnation)) { PeerReply::Declined } else { PeerReply::Absent }
+            }
+            PeerRequest::Promise { remover, name, epoch, sequence, duration } => {
+                let is_named = own_epoch
+                    .is_some_and(|own| (own.generation, own.incarnation) == (epoch.generation, *remover));
+                // A remover that reaches the store declines, so a node that alone is cut off is removed.
+                let is_granted = is_named
+                    && self.has_missed_results(now)
+                    && self.view.monitor.grant_promise(name, epoch.incarnation, *sequence, *duration, now);
+                self.statistics.promise_count += u64::from(is_granted);
+                if is_granted { PeerReply::Promised } else { PeerReply::Declined }
+            }
+        }
+    }
+
+    /// Reports the reply to an [`Output::CallPeer`]. A call without a reply needs no report.
+    pub fn handle_peer_reply(&mut self, call: &PeerCall, reply: PeerReply, now: Timestamp) {
+        match (&call.request, reply) {
+            (PeerRequest::Probe { name, incarnation }, PeerReply::Absent) => {
+                self.view.monitor.mark_absent(name, *incarnation, now);
+            }
+            (PeerRequest::Promise { remover, epoch, .. }, PeerReply::Promised) => {
+                let registration =
+                    self.registration.as_mut().filter(|own| own.epoch == *epoch && !self.is_leaving);
+                if registration.is_some_and(|own| own.renew_by_promise(*remover, call.sent_at)) {
+                    self.publish_lease();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the time of the next promise requests, unless a heartbeat renews the lease before it.
+    pub(super) fn get_promise_round_time(&self) -> Option<Timestamp> {
+        let registration = self.registration.as_ref().filter(|_| !self.is_leaving)?;
+        let first_round_at = registration.renewed_at? + self.config.timing.heartbeat_interval() * 2;
+        Some(first_round_at.max(registration.next_promise_round_at))
+    }
+
+    pub(super) fn request_promises(&mut self, now: Timestamp) {
+        let is_due = self.get_promise_round_time().is_some_and(|time| time <= now);
+        let Some(registration) = self.registration.as_mut().filter(|_| is_due) else { return };
+        registration.next_promise_round_at = now + self.config.timing.heartbeat_interval();
+        for member in &self.view.ring.members {
+            let remover = member.epoch.incarnation;
+            if registration.list_possible_removers().any(|removers| removers.contains(&remover)) {
+                let request = PeerRequest::Promise {
+                    remover,
+                    name: self.config.name.clone(),
+                    epoch: registration.epoch,
+                    sequence: registration.record.sequence,
+                    duration: self.config.timing.member_timeout,
+                };
+                let call = PeerCall { address: member.address.clone(), request, sent_at: now };
+                self.outputs.push_back(Output::CallPeer(call));
+            }
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Chooses the next transaction.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::{Machine, Output, Pending, Purpose};
+use crate::limits::MAX_MEMBER_COUNT;
+use crate::membership::records::{
+    GENERATION_KEY, MEMBER_PREFIX, MemberRecord, PURGES_KEY, QUARANTINE_KEY, Quarantine, VERSION_KEY,
+    bump_version, delete_key, format_member_key, put_value, require_value,
+};
+use crate::membership::store::{Condition, Selector, Transaction, Write};
+use crate::ring::Generation;
+use crate::time::Timestamp;
+
+/// The largest number of members beyond its neighbors that a node monitors because they name it.
+const MAX_DEPENDENT_COUNT: usize = 32;
+
+/// A transaction without its generation condition and its reads, which all transactions share.
+struct Plan(Purpose, Vec<Condition>, Vec<Write>);
+
+impl Machine {
+    pub(super) fn plan_transaction(&mut self, now: Timestamp) {
+        let is_due = now >= self.next_poll_at;
+        let plan = match (&self.registration, self.is_leaving) {
+            (None, true) => None,
+            (Some(_), true) if is_due => self.plan_leave(),
+            (Some(_), true) => None,
+            (Some(_), false) if is_due => self.plan_heartbeat(),
+            (Some(_), false) if self.is_store_reachable => {
+                self.plan_purge_record().or_else(|| self.plan_removal(now))
+            }
+            (Some(_), false) => None,
+            (None, false) => {
+                let step = if self.is_store_reachable { self.plan_join_step(now) } else { None };
+                step.or(is_due.then_some(Plan(Purpose::Other, Vec::new(), Vec::new())))
+            }
+        };
+        if let Some(plan) = plan {
+            self.send_transaction(plan, now);
+        }
+    }
+
+    fn send_transaction(&mut self, Plan(purpose, mut conditions, writes): Plan, now: Timestamp) {
+        conditions.push(require_value(GENERATION_KEY, self.view.generation.as_ref()));
+        let reads_all = !self.view.is_ring_current
+            || self.purges.is_awaiting_members()
+            || matches!(purpose, Purpose::Join | Purpose::Remove | Purpose::RecordPurge { .. });
+        let names = (!reads_all).then(|| {
+            let mut names = self.list_monitored_names();
+            names.insert(self.config.name.clone());
+            Vec::from_iter(names)
+        });
+        let mut reads =
+            Vec::from([GENERATION_KEY, QUARANTINE_KEY, VERSION_KEY].map(|key| Selector::Key(key.into())));
+        match &names {
+            Some(names) => reads.extend(names.iter().map(|name| Selector::Key(format_member_key(name)))),
+            None => reads.extend([Selector::Key(PURGES_KEY.into()), Selector::Prefix(MEMBER_PREFIX.into())]),
+        }
+        self.pending = Some(Pending { purpose, sent_at: now, names });
+        self.outputs.push_back(Output::Transact(Transaction { conditions, writes, reads }));
+    }
+
+    /// Returns the members that this node may remove: its predecessor under the same name while it
+    /// has no registration, and a few peers afterwards.
+    fn list_monitored_names(&self) -> BTreeSet<Arc<str>> {
+        let Some(registration) = &self.registration else {
+            return BTreeSet::from([self.config.name.clone()]);
+        };
+        let dependents = self.view.monitor.list_dependents(registration.epoch.incarnation);
+        self.view.neighbors.predecessors.iter().chain(dependents.take(MAX_DEPENDENT_COUNT)).cloned().collect()
+    }
+
+    fn list_removers(&self) -> Vec<u64> {
+        let successors = self.view.neighbors.successors.iter();
+        let is_enabled = !self.config.timing.outage_limit.is_zero();
+        successors.filter(|_| is_enabled).map(|member| member.epoch.incarnation).collect()
+    }
+
+    fn plan_join_step(&mut self, now: Timestamp) -> Option<Plan> {
+        if self.view.generation.is_none() || self.view.is_rolled_back {
+            return Some(self.plan_new_generation());
+        }
+        if let Some((quarantine, seen_at)) = self.view.quarantine {
+            return self.plan_quarantine_step(quarantine, seen_at, now);
+        }
+        if self.view.monitor.contains_member(&self.config.name) {
+            return self.plan_removal(now);
+        }
+        (self.view.ring.members.len() < MAX_MEMBER_COUNT).then(|| self.plan_join())
+    }
+
+    fn plan_new_generation(&mut self) -> Plan {
+        let generation = Generation(self.generate_random());
+        let nonce = u64::from_le_bytes(self.generate_random());
+        let writes = vec![
+            put_value(GENERATION_KEY, &generation),
+            put_value(QUARANTINE_KEY, &Quarantine { nonce, duration: self.config.timing.member_timeout }),
+            Write::Delete(Selector::Prefix(MEMBER_PREFIX.into())),
+            delete_key(PURGES_KEY),
+            bump_version(),
+        ];
+        Plan(Purpose::Other, Vec::new(), writes)
+    }
+
+    fn plan_quarantine_step(
+        &mut self,
+        quarantine: Quarantine,
+        seen_at: Timestamp,
+        now: Timestamp,
+    ) -> Option<Plan> {
+        let duration = quarantine.duration.max(self.config.timing.member_timeout);
+        if self.must_extend_quarantine {
+            // This node's last lease and promises may have started after the generation was created.
+            // The write needs no condition on the old value: at worst it starts another wait.
+            let renewed = Quarantine { nonce: u64::from_le_bytes(self.generate_random()), duration };
+            return Some(Plan(
+                Purpose::ExtendQuarantine,
+                Vec::new(),
+                vec![put_value(QUARANTINE_KEY, &renewed)],
+            ));
+        }
+        let conditions = vec![require_value(QUARANTINE_KEY, Some(&quarantine))];
+        (now >= seen_at + duration)
+            .then(|| Plan(Purpose::Other, conditions, vec![delete_key(QUARANTINE_KEY)]))
+    }
+
+    fn plan_join(&mut self) -> Plan {
+        let incarnation = u64::from_le_bytes(self.generate_random());
+        self.join_incarnation = Some(incarnation);
+        let record = MemberRecord {
+            address: self.config.address.clone(),
+            weight: self.config.weight,
+            run_layout: self.config.run_layout,
+            incarnation,
+            sequence: 0,
+            member_timeout: self.config.timing.member_timeout,
+            outage_limit: self.config.timing.outage_limit,
+            purge_sequence: self.view.purges.sequence,
+            removers: self.list_removers(),
+            votes: Vec::new(),
+        };
+        let key = format_member_key(&self.config.name);
+        let conditions = vec![
+            require_value::<MemberRecord>(&key, None),
+            require_value::<Quarantine>(QUARANTINE_KEY, None),
+        ];
+        Plan(Purpose::Join, conditions, vec![put_value(&key, &record), bump_version()])
+    }
+
+    fn plan_heartbeat(&mut self) -> Option<Plan> {
+        let (key, removers) = (format_member_key(&self.config.name), self.list_removers());
+        let registration = self.registration.as_mut()?;
+        let writes = vec![put_value(&key, &registration.build_heartbeat(removers))];
+        Some(Plan(Purpose::Heartbeat, vec![require_value(&key, Some(&registration.record))], writes))
+    }
+
+    fn plan_leave(&self) -> Option<Plan> {
+        let key = format_member_key(&self.config.name);
+        let conditions = vec![require_value(&key, Some(&self.registration.as_ref()?.record))];
+        Some(Plan(Purpose::Other, conditions, vec![delete_key(&key), bump_version()]))
+    }
+
+    fn plan_purge_record(&self) -> Option<Plan> {
+        let (id, scope) = self.purges.find_unrecorded()?;
+        let current = &self.view.purges;
+        let mut log = current.clone();
+        log.append_scope(scope);
+        let conditions = vec![require_value(PURGES_KEY, Some(current).filter(|log| log.sequence > 0))];
+        Some(Plan(Purpose::RecordPurge { id }, conditions, vec![put_value(PURGES_KEY, &log), bump_version()]))
+    }
+
+    fn plan_removal(&mut self, now: Timestamp) -> Option<Plan> {
+        if self.has_missed_results(now) {
+            return None;
+        }
+        let voter = self.registration.as_ref().map(|registration| registration.epoch.incarnation);
+        let names = self.list_monitored_names();
+        let monitor = &mut self.view.monitor;
+        self.outputs
+            .extend(names.iter().filter_map(|name| monitor.plan_probe(name, now)).map(Output::CallPeer));
+        let removal = names.iter().find_map(|name| monitor.plan_removal(name, voter, now))?;
+        let key = format_member_key(&removal.name);
+        let conditions = vec![require_value(&key, Some(&removal.expected))];
+        Some(match removal.replacement {
+            Some(record) => Plan(Purpose::Other, conditions, vec![put_value(&key, &record)]),
+            None => Plan(Purpose::Remove, conditions, vec![delete_key(&key), bump_version()]),
+        })
+    }
+}

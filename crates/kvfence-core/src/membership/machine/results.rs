@@ -1,0 +1,165 @@
+//! Applies the result of a transaction.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Machine, Output, Pending, Purpose, View};
+use crate::membership::promise::Neighbors;
+use crate::membership::records::{FormatError, Snapshot};
+use crate::membership::registration::Registration;
+use crate::membership::store::TransactionResult;
+use crate::time::Timestamp;
+
+impl Machine {
+    /// Reports that the transaction in flight failed or timed out. It may still take effect.
+    pub fn handle_store_error(&mut self, now: Timestamp) {
+        self.pending = None;
+        self.is_store_reachable = false;
+        self.statistics.store_error_count += 1;
+        let retry_at = now + self.config.timing.retry_interval();
+        // A leave must not be brought forward.
+        self.next_poll_at = if self.is_leaving { self.next_poll_at.max(retry_at) } else { retry_at };
+    }
+
+    /// Reports the result of the transaction in flight. An undecodable result counts as a store error.
+    pub fn handle_result(&mut self, result: &TransactionResult, now: Timestamp) -> Result<(), FormatError> {
+        let snapshot = Snapshot::decode(&result.entries).inspect_err(|_| self.handle_store_error(now))?;
+        let Some(pending) = self.pending.take() else { return Ok(()) };
+        if now.duration_since(self.last_result_at) > self.config.timing.heartbeat_interval() * 5 / 2 {
+            self.view.monitor.restart_timers(now);
+        }
+        (self.is_store_reachable, self.last_result_at) = (true, now);
+
+        self.check_history(&snapshot, result.revision);
+        if !self.view.is_rolled_back {
+            self.observe_own_record(&snapshot);
+            self.observe_cluster(&snapshot, &pending, now);
+            if result.succeeded {
+                self.complete_purpose(&snapshot, &pending, now);
+            }
+        }
+        if self.registration.is_none() {
+            self.next_poll_at = now + self.config.timing.retry_interval();
+        }
+        Ok(())
+    }
+
+    /// Whether the store has not answered for longer than the time between heartbeats explains.
+    pub(super) fn has_missed_results(&self, now: Timestamp) -> bool {
+        now.duration_since(self.last_result_at) > self.config.timing.heartbeat_interval() * 3 / 2
+    }
+
+    /// Detects a wiped, replaced or restored store.
+    fn check_history(&mut self, snapshot: &Snapshot, revision: u64) {
+        if snapshot.generation != self.view.generation {
+            self.must_extend_quarantine |= self.view.generation.is_some();
+            self.end_epoch();
+            self.view = View { generation: snapshot.generation, ..View::default() };
+        }
+        // The revision alone can miss a restore if other users of the store write quickly.
+        let stored = snapshot.members.get(&self.config.name).map(|member| &member.record);
+        let is_record_older = self.registration.as_ref().zip(stored).is_some_and(|(own, stored)| {
+            stored.incarnation == own.record.incarnation && stored.sequence < own.record.sequence
+        });
+        if revision < self.view.highest_revision || is_record_older {
+            self.view.is_rolled_back = true;
+            self.end_epoch();
+        }
+        self.view.highest_revision = self.view.highest_revision.max(revision);
+    }
+
+    /// Begins, continues or ends the epoch according to the node's own key.
+    fn observe_own_record(&mut self, snapshot: &Snapshot) {
+        let stored = snapshot.members.get(&self.config.name).zip(snapshot.generation);
+        let stored = stored.map(|(member, generation)| (member.get_epoch(generation), &member.record));
+        match (&mut self.registration, stored) {
+            (Some(own), Some((epoch, record))) if own.epoch == epoch => own.observe_record(record),
+            (Some(_), _) => self.end_epoch(),
+            (None, Some((epoch, record))) if self.join_incarnation == Some(epoch.incarnation) => {
+                self.join_incarnation = None;
+                self.registration = Some(Registration::new(epoch, record.clone()));
+                self.next_poll_at = Timestamp::ZERO;
+                self.statistics.epoch_count += 1;
+                self.outputs.push_back(Output::BeginEpoch(epoch));
+            }
+            (None, _) => {}
+        }
+    }
+
+    fn observe_cluster(&mut self, snapshot: &Snapshot, pending: &Pending, now: Timestamp) {
+        if snapshot.quarantine != self.view.quarantine.map(|(quarantine, _)| quarantine) {
+            self.view.quarantine = snapshot.quarantine.map(|quarantine| (quarantine, now));
+        }
+        if snapshot.generation.is_some() && snapshot.quarantine.is_none() {
+            self.must_extend_quarantine = false;
+        }
+        let version = self.view.ring.version;
+        self.view.is_ring_current =
+            (Some(version.generation), version.revision) == (snapshot.generation, snapshot.ring_revision);
+        if let Some(names) = &pending.names {
+            for name in names {
+                self.view.monitor.observe_member(name, snapshot.members.get(name), now);
+            }
+            return;
+        }
+        self.statistics.ring_read_count += 1;
+        self.view.monitor.observe_all(&snapshot.members, now);
+        self.purges.observe_members(snapshot, now);
+        self.view.purges = snapshot.purges.clone();
+        self.apply_purges();
+        // A ring without the old generation's members must not be published while their leases may run.
+        let is_open = snapshot.quarantine.is_none() || !snapshot.members.is_empty();
+        if !self.view.is_ring_current && snapshot.generation.is_some() && is_open {
+            self.publish_ring(snapshot);
+        }
+    }
+
+    fn publish_ring(&mut self, snapshot: &Snapshot) {
+        let ring = Arc::new(snapshot.build_ring());
+        self.view.neighbors = Neighbors::select(&ring, &self.config.name);
+        // Changes come in bursts, so the next heartbeats follow sooner, except in a large cluster.
+        self.poll_interval =
+            self.config.timing.heartbeat_interval() / 256 * (ring.members.len() as u32).max(8);
+        (self.view.ring, self.view.is_ring_current) = (ring.clone(), true);
+        self.outputs.push_back(Output::SetRing(ring));
+    }
+
+    fn apply_purges(&mut self) {
+        let Some(registration) = &mut self.registration else { return };
+        let log = &self.view.purges;
+        let scopes =
+            log.list_scopes_after(registration.purge_sequence).map(Iterator::cloned).map(Vec::from_iter);
+        let Some(scopes) = scopes else {
+            // The log has dropped purges that this node has not applied, so no block can be kept.
+            return self.end_epoch();
+        };
+        registration.purge_sequence = log.sequence;
+        self.statistics.purge_count += scopes.len() as u64;
+        self.outputs.extend(scopes.into_iter().map(Output::ApplyPurge));
+    }
+
+    fn complete_purpose(&mut self, snapshot: &Snapshot, pending: &Pending, now: Timestamp) {
+        match pending.purpose {
+            Purpose::Other => {}
+            Purpose::ExtendQuarantine => self.must_extend_quarantine = false,
+            Purpose::Remove => self.statistics.removal_count += 1,
+            Purpose::RecordPurge { id } => self.purges.mark_recorded(id, snapshot.purges.sequence),
+            Purpose::Join | Purpose::Heartbeat => self.complete_heartbeat(pending.sent_at, now),
+        }
+    }
+
+    fn complete_heartbeat(&mut self, sent_at: Timestamp, now: Timestamp) {
+        let Some(registration) = self.registration.as_mut().filter(|_| !self.is_leaving) else { return };
+        self.statistics.heartbeat_count += 1;
+        let is_purge_reported = registration.record.purge_sequence == registration.purge_sequence;
+        self.poll_interval = self.poll_interval.min(self.config.timing.heartbeat_interval());
+        let is_settled = self.view.is_ring_current && is_purge_reported;
+        self.next_poll_at = sent_at + if is_settled { self.poll_interval } else { Duration::ZERO };
+        self.poll_interval = self.poll_interval * 3 / 2;
+        // A node that was fenced reads the ring and applies the purges before it serves again.
+        if self.view.is_ring_current || now < registration.lease_end {
+            registration.renew_by_heartbeat(sent_at);
+            self.publish_lease();
+        }
+    }
+}

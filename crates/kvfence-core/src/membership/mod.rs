@@ -1,0 +1,18 @@
+//! The membership protocol as a state machine without I/O. `docs/membership.md` has the argument.
+//!
+//! A driver feeds a [`Machine`] with clock readings, store results and peer messages, and carries
+//! out its [`Output`]s in order.
+
+mod machine;
+mod monitor;
+mod promise;
+mod purge;
+pub mod records;
+mod registration;
+pub mod store;
+mod timing;
+
+pub use machine::{Config, Machine, Output, Phase, Statistics};
+pub use promise::{PeerCall, PeerReply, PeerRequest};
+pub use purge::{PurgeError, PurgeScope};
+pub use timing::Timing;

@@ -1,0 +1,160 @@
+//! Decides when another registration may be removed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::promise::{PeerCall, PeerRequest, get_vote_quorum};
+use super::records::{MemberRecord, StoredMember};
+use crate::time::Timestamp;
+
+/// What this node knows about one registration.
+#[derive(Clone, Debug)]
+struct Peer {
+    member: StoredMember,
+    /// A time after the store applied the heartbeat in `member`.
+    silent_since: Timestamp,
+    /// A time after the process stopped using the registration, if a probe showed that.
+    absent_since: Option<Timestamp>,
+    next_probe_at: Timestamp,
+    /// This node casts no vote before this time.
+    promised_until: Timestamp,
+    /// The last heartbeat that this node may have voted against.
+    voted_sequence: Option<u64>,
+}
+
+/// A conditional change to a silent member's key.
+#[derive(Clone, Debug)]
+pub(super) struct Removal {
+    pub name: Arc<str>,
+    pub expected: MemberRecord,
+    /// The record with this node's vote, or `None` to delete the key.
+    pub replacement: Option<MemberRecord>,
+}
+
+/// The last record read of every member, with its timers.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Monitor {
+    peers: BTreeMap<Arc<str>, Peer>,
+}
+
+impl Monitor {
+    /// Records what a read of `name`'s key returned. `now` is after the receipt of the result.
+    pub fn observe_member(&mut self, name: &Arc<str>, member: Option<&StoredMember>, now: Timestamp) {
+        let Some(member) = member else {
+            self.peers.remove(name);
+            return;
+        };
+        match self.peers.get_mut(name) {
+            Some(peer) if peer.member.record.incarnation == member.record.incarnation => {
+                if peer.member.record.sequence != member.record.sequence {
+                    peer.silent_since = now;
+                }
+                peer.member = member.clone();
+            }
+            _ => {
+                let peer = Peer {
+                    member: member.clone(),
+                    silent_since: now,
+                    absent_since: None,
+                    next_probe_at: now,
+                    promised_until: now,
+                    voted_sequence: None,
+                };
+                self.peers.insert(name.clone(), peer);
+            }
+        }
+    }
+
+    /// Records a read of all members.
+    pub fn observe_all(&mut self, members: &BTreeMap<Arc<str>, StoredMember>, now: Timestamp) {
+        self.peers.retain(|name, _| members.contains_key(name));
+        members.iter().for_each(|(name, member)| self.observe_member(name, Some(member), now));
+    }
+
+    /// Gives every member a full timeout again, because the store may have been down for them too.
+    pub fn restart_timers(&mut self, now: Timestamp) {
+        self.peers.values_mut().for_each(|peer| peer.silent_since = now);
+    }
+
+    pub fn contains_member(&self, name: &str) -> bool {
+        self.peers.contains_key(name)
+    }
+
+    /// Returns the members whose last record names `incarnation` as a remover.
+    pub fn list_dependents(&self, incarnation: u64) -> impl Iterator<Item = &Arc<str>> {
+        let peers = self.peers.iter();
+        peers
+            .filter(move |(_, peer)| peer.member.record.removers.contains(&incarnation))
+            .map(|(name, _)| name)
+    }
+
+    /// Promises to cast no vote against `incarnation` for `duration`, unless a vote may still count.
+    pub fn grant_promise(
+        &mut self,
+        name: &str,
+        incarnation: u64,
+        sequence: u64,
+        duration: Duration,
+        now: Timestamp,
+    ) -> bool {
+        // A vote against a heartbeat before `sequence` was cleared, or will fail its condition.
+        let peer = self.find_peer(name, incarnation).filter(|peer| peer.voted_sequence < Some(sequence));
+        peer.map(|peer| peer.promised_until = peer.promised_until.max(now + duration)).is_some()
+    }
+
+    /// Records that no process uses `incarnation` any more.
+    pub fn mark_absent(&mut self, name: &str, incarnation: u64, now: Timestamp) {
+        if let Some(peer) = self.find_peer(name, incarnation) {
+            peer.absent_since.get_or_insert(now);
+        }
+    }
+
+    /// Returns a probe for `name` if it has missed heartbeats and votes might not suffice to remove it.
+    pub fn plan_probe(&mut self, name: &Arc<str>, now: Timestamp) -> Option<PeerCall> {
+        let peer = self.peers.get_mut(name)?;
+        let MemberRecord { address, incarnation, member_timeout, removers, .. } = &peer.member.record;
+        if now < peer.silent_since + *member_timeout / 3 {
+            // A member that sends heartbeats is not absent, whatever a probe returned.
+            peer.absent_since = None;
+            return None;
+        }
+        if removers.is_empty() || peer.absent_since.is_some() || now < peer.next_probe_at {
+            return None;
+        }
+        peer.next_probe_at = now + *member_timeout / 6;
+        let request = PeerRequest::Probe { name: name.clone(), incarnation: *incarnation };
+        Some(PeerCall { address: address.clone(), request, sent_at: now })
+    }
+
+    /// Returns the vote against `name`, or its deletion, if one is safe at `now`. `voter` is this
+    /// node's incarnation.
+    pub fn plan_removal(&mut self, name: &Arc<str>, voter: Option<u64>, now: Timestamp) -> Option<Removal> {
+        let peer = self.peers.get_mut(name)?;
+        let record = &peer.member.record;
+        let silence = now.duration_since(peer.silent_since);
+        if silence < record.member_timeout {
+            return None;
+        }
+        let cannot_hold_promises = record.removers.is_empty()
+            || silence >= record.outage_limit
+            || peer.absent_since.is_some_and(|since| now >= since + record.member_timeout);
+        let mut replacement = None;
+        if !cannot_hold_promises {
+            let voter = voter.filter(|voter| record.removers.contains(voter))?;
+            if record.votes.contains(&voter) || now < peer.promised_until {
+                return None;
+            }
+            peer.voted_sequence = peer.voted_sequence.max(Some(record.sequence));
+            let votes = [record.votes.as_slice(), &[voter]].concat();
+            if votes.len() < get_vote_quorum(record.removers.len()) {
+                replacement = Some(MemberRecord { votes, ..record.clone() });
+            }
+        }
+        Some(Removal { name: name.clone(), expected: record.clone(), replacement })
+    }
+
+    fn find_peer(&mut self, name: &str, incarnation: u64) -> Option<&mut Peer> {
+        self.peers.get_mut(name).filter(|peer| peer.member.record.incarnation == incarnation)
+    }
+}

@@ -1,0 +1,174 @@
+//! The keys and values that the protocol keeps in the store.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::purge::PurgeLog;
+use super::store::{Condition, Entry, Selector, Transaction, Write};
+use crate::placement::RunLayout;
+use crate::ring::{Epoch, Generation, Member, Ring, RingVersion};
+
+/// Holds the [`Generation`]. Every write is conditional on it.
+pub const GENERATION_KEY: &str = "generation";
+/// Present while leases of an earlier generation may still run. No node joins until it is deleted.
+pub const QUARANTINE_KEY: &str = "quarantine";
+/// Rewritten by every join, removal and purge. Its revision is the ring version.
+pub const VERSION_KEY: &str = "version";
+/// Holds the most recent purges.
+pub const PURGES_KEY: &str = "purges";
+/// Followed by a node name, holds that node's [`MemberRecord`].
+pub const MEMBER_PREFIX: &str = "members/";
+
+/// The first byte of every value.
+const FORMAT_VERSION: u8 = 1;
+
+/// A node's registration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberRecord {
+    /// See [`Member::address`].
+    pub address: Arc<str>,
+    /// See [`Member::weight`].
+    pub weight: u32,
+    /// The node's configured layout. The ring uses that of the oldest member.
+    pub run_layout: RunLayout,
+    /// See [`Epoch::incarnation`].
+    pub incarnation: u64,
+    /// Increases with every heartbeat attempt, so that no value occurs twice.
+    pub sequence: u64,
+    /// The node's [`Timing::member_timeout`](super::Timing).
+    pub member_timeout: Duration,
+    /// The node's [`Timing::outage_limit`](super::Timing).
+    pub outage_limit: Duration,
+    /// The sequence number of the last purge that the node applied.
+    pub purge_sequence: u64,
+    /// The incarnations whose promises extend the node's lease, and whose votes remove it.
+    pub removers: Vec<u64>,
+    /// The removers that have voted to remove the node. A heartbeat clears the list.
+    pub votes: Vec<u64>,
+}
+
+/// A [`MemberRecord`] as it was read from the store.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredMember {
+    /// The value.
+    pub record: MemberRecord,
+    /// The revision that created the key.
+    pub create_revision: u64,
+}
+
+impl StoredMember {
+    /// Returns the epoch of this registration.
+    pub fn get_epoch(&self, generation: Generation) -> Epoch {
+        Epoch { generation, revision: self.create_revision, incarnation: self.record.incarnation }
+    }
+}
+
+/// The value of [`QUARANTINE_KEY`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quarantine {
+    /// Random, so that each rewrite restarts the wait.
+    pub nonce: u64,
+    /// The time for which the value must stay unchanged.
+    pub duration: Duration,
+}
+
+/// A value that this version cannot decode.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the value of key {0:?} in the membership store is not in format version {FORMAT_VERSION}")]
+pub struct FormatError(String);
+
+/// The decoded entries of one transaction result.
+#[derive(Clone, Debug, Default)]
+pub struct Snapshot {
+    /// The value of [`GENERATION_KEY`].
+    pub generation: Option<Generation>,
+    /// The value of [`QUARANTINE_KEY`].
+    pub quarantine: Option<Quarantine>,
+    /// The revision of [`VERSION_KEY`].
+    pub ring_revision: u64,
+    /// The value of [`PURGES_KEY`].
+    pub(super) purges: PurgeLog,
+    /// The members that were read, by name.
+    pub members: BTreeMap<Arc<str>, StoredMember>,
+}
+
+impl Snapshot {
+    /// Decodes `entries`.
+    pub fn decode<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Result<Self, FormatError> {
+        let mut snapshot = Self::default();
+        for entry in entries {
+            match entry.key.as_str() {
+                GENERATION_KEY => snapshot.generation = Some(decode_value(entry)?),
+                QUARANTINE_KEY => snapshot.quarantine = Some(decode_value(entry)?),
+                VERSION_KEY => snapshot.ring_revision = entry.modify_revision,
+                PURGES_KEY => snapshot.purges = decode_value(entry)?,
+                key => {
+                    let name = key.strip_prefix(MEMBER_PREFIX).ok_or_else(|| FormatError(key.into()))?;
+                    let (record, create_revision) = (decode_value(entry)?, entry.create_revision);
+                    snapshot.members.insert(name.into(), StoredMember { record, create_revision });
+                }
+            }
+        }
+        Ok(snapshot)
+    }
+
+    /// Returns the ring. The snapshot must contain all members.
+    pub fn build_ring(&self) -> Ring {
+        let generation = self.generation.unwrap_or_default();
+        let members = self.members.iter().map(|(name, member)| Member {
+            name: name.clone(),
+            address: member.record.address.clone(),
+            epoch: member.get_epoch(generation),
+            weight: member.record.weight,
+        });
+        let oldest = self.members.values().min_by_key(|member| member.create_revision);
+        Ring {
+            version: RingVersion { generation, revision: self.ring_revision },
+            members: members.collect(),
+            run_layout: oldest.map(|member| member.record.run_layout).unwrap_or_default(),
+        }
+    }
+}
+
+/// Returns the transaction that gives an empty store a generation without a quarantine. It is safe
+/// only if no node has ever used a store at this address.
+pub fn build_new_cluster_transaction(generation: Generation) -> Transaction {
+    Transaction {
+        conditions: vec![require_value::<Generation>(GENERATION_KEY, None)],
+        writes: vec![put_value(GENERATION_KEY, &generation), bump_version()],
+        reads: Vec::new(),
+    }
+}
+
+pub(super) fn format_member_key(name: &str) -> String {
+    format!("{MEMBER_PREFIX}{name}")
+}
+
+pub(super) fn require_value<T: Serialize>(key: &str, expected: Option<&T>) -> Condition {
+    Condition { key: key.into(), expected: expected.map(encode_value) }
+}
+
+pub(super) fn put_value<T: Serialize>(key: &str, value: &T) -> Write {
+    Write::Put(key.into(), encode_value(value))
+}
+
+pub(super) fn delete_key(key: &str) -> Write {
+    Write::Delete(Selector::Key(key.into()))
+}
+
+pub(super) fn bump_version() -> Write {
+    put_value(VERSION_KEY, &())
+}
+
+fn encode_value<T: Serialize>(value: &T) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT_VERSION]).expect("records are serializable")
+}
+
+fn decode_value<T: DeserializeOwned>(entry: &Entry) -> Result<T, FormatError> {
+    let bytes = entry.value.strip_prefix(&[FORMAT_VERSION]);
+    bytes.and_then(|bytes| postcard::from_bytes(bytes).ok()).ok_or_else(|| FormatError(entry.key.clone()))
+}

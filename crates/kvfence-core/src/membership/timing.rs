@@ -1,0 +1,42 @@
+//! The durations of the membership protocol.
+
+use std::time::Duration;
+
+/// The two configured durations. All others derive from them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// The time without a heartbeat after which peers may remove the node.
+    pub member_timeout: Duration,
+    /// The time without a heartbeat after which promises no longer protect the node. Zero
+    /// disables serving through a store outage.
+    pub outage_limit: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self { member_timeout: Duration::from_secs(6), outage_limit: Duration::from_secs(15 * 60) }
+    }
+}
+
+impl Timing {
+    /// The time between heartbeats, and between rounds of promise requests.
+    pub fn heartbeat_interval(&self) -> Duration {
+        self.member_timeout / 6
+    }
+
+    /// The time after which a driver abandons a transaction or a peer call.
+    pub fn request_timeout(&self) -> Duration {
+        self.member_timeout / 6
+    }
+
+    /// The time between attempts after an error, and between reads while waiting to join.
+    pub fn retry_interval(&self) -> Duration {
+        self.member_timeout / 30
+    }
+}
+
+/// Returns the part of `duration` that a lease may use. The rest covers clock rates that differ by up to 4%
+/// between each pair of node, remover and client.
+pub(super) fn subtract_drift_margin(duration: Duration) -> Duration {
+    duration - duration / 12
+}

@@ -1,0 +1,104 @@
+//! The embedded coordinator: an in-memory membership store that nodes reach over TCP.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use clap::Args;
+use kvfence_core::credential::Rights;
+use kvfence_core::limits::MAX_MEMBER_COUNT;
+use kvfence_core::membership::records::build_new_cluster_transaction;
+use kvfence_core::membership::store::{
+    MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, TransactionResult, Write,
+};
+use kvfence_core::ring::Generation;
+use kvfence_net::{NetError, ServerSecurity, accept};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+const MAX_CONNECTION_COUNT: usize = 3 * MAX_MEMBER_COUNT;
+const MAX_KEY_COUNT: usize = 2 * MAX_MEMBER_COUNT;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The coordinator's answer to a [`Transaction`]. An error means that it was not executed.
+pub(crate) type CoordinatorReply = Result<TransactionResult, String>;
+
+/// The coordinator's flags.
+#[derive(Args, Clone, Copy, Debug, Default)]
+pub struct CoordinatorOptions {
+    /// Let the first nodes serve at once instead of after one member timeout. Only for the first start:
+    /// after a restart, nodes of the earlier coordinator still hold leases
+    #[arg(long)]
+    pub new_cluster: bool,
+}
+
+/// Serves transactions on `listener` until the future is dropped.
+pub async fn run_coordinator(
+    listener: std::net::TcpListener,
+    security: ServerSecurity,
+    options: CoordinatorOptions,
+) -> io::Result<()> {
+    let listener = TcpListener::from_std(listener)?;
+    let mut store = MemoryStore::default();
+    if options.new_cluster {
+        store.execute(&build_new_cluster_transaction(Generation(rand::random())));
+    }
+    let (store, security) = (Arc::new(Mutex::new(store)), Arc::new(security));
+    let mut connections = JoinSet::new();
+    loop {
+        let accepted = listener.accept().await;
+        while connections.try_join_next().is_some() {}
+        match accepted {
+            Ok((stream, peer)) if connections.len() < MAX_CONNECTION_COUNT => {
+                let (store, security) = (store.clone(), security.clone());
+                connections.spawn(async move {
+                    match serve_connection(stream, &security, &store).await {
+                        Ok(()) | Err(NetError::Closed | NetError::Io(_)) => {}
+                        Err(error) => tracing::warn!(%peer, %error, "closed a connection"),
+                    }
+                });
+            }
+            Ok((_, peer)) => tracing::warn!(%peer, "refused a connection beyond {MAX_CONNECTION_COUNT}"),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    security: &ServerSecurity,
+    store: &Mutex<MemoryStore>,
+) -> Result<(), NetError> {
+    let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept(stream, security));
+    let (mut connection, claims) = handshake.await.map_err(io::Error::from)??;
+    loop {
+        let frame = connection.receiver.receive::<Transaction>().await?;
+        let reply = match claims.rights {
+            Rights::Member => {
+                execute_transaction(&mut store.lock().expect("no holder panics"), &frame.message)
+            }
+            _ => Err("membership needs the cluster secret, not a client token".into()),
+        };
+        connection.sender.queue(frame.request_id, &reply, 0);
+        connection.sender.flush().await?;
+    }
+}
+
+fn execute_transaction(store: &mut MemoryStore, transaction: &Transaction) -> CoordinatorReply {
+    let Transaction { conditions, writes, reads } = transaction;
+    let operation_count = conditions.len().max(writes.len() + reads.len());
+    if operation_count > MAX_OPERATION_COUNT {
+        return Err(format!(
+            "the transaction has {operation_count} operations; the limit is {MAX_OPERATION_COUNT}"
+        ));
+    }
+    let creates_key = |write: &Write| matches!(write, Write::Put(key, _) if store.select_entries(&Selector::Key(key.clone())).next().is_none());
+    if store.count_keys() >= MAX_KEY_COUNT && writes.iter().any(creates_key) {
+        return Err(format!("the store has reached its limit of {MAX_KEY_COUNT} keys"));
+    }
+    Ok(store.execute(transaction))
+}

@@ -1,0 +1,241 @@
+//! The event loop that connects the state machine to the clock, the store, the peers and the node.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::Result;
+use kvfence_core::membership::store::{Transaction, TransactionResult};
+use kvfence_core::membership::{
+    Machine, Output, PeerCall, PeerReply, PeerRequest, Phase, PurgeError, PurgeScope, Statistics, Timing,
+};
+use kvfence_core::time::Timestamp;
+use kvfence_net::clock::read_clock;
+use kvfence_net::{ClientSecurity, Connection};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::handle::NodeHooks;
+use crate::peers::call_peer;
+use crate::store::StoreClient;
+
+/// A request from the node, with the channel for its result.
+pub(crate) enum Command {
+    Purge(PurgeScope, oneshot::Sender<Result<(), PurgeError>>),
+    Leave(oneshot::Sender<()>),
+    AnswerPeer(PeerRequest, oneshot::Sender<PeerReply>),
+}
+
+/// The end of a background task.
+enum Completion {
+    Transaction(Box<StoreClient>, Result<TransactionResult>),
+    PeerCall(PeerCall, Option<(PeerReply, Option<Connection>)>),
+}
+
+pub(crate) struct Driver {
+    machine: Machine,
+    timing: Timing,
+    hooks: Arc<dyn NodeHooks>,
+    security: watch::Receiver<ClientSecurity>,
+    statistics: watch::Sender<Statistics>,
+    /// `None` while a transaction is in flight.
+    store: Option<Box<StoreClient>>,
+    tasks: JoinSet<Completion>,
+    /// Idle connections to peers, with the time of their last use.
+    peer_connections: HashMap<Arc<str>, (Connection, Timestamp)>,
+    purge_replies: HashMap<u64, oneshot::Sender<Result<(), PurgeError>>>,
+    last_purge_id: u64,
+    /// The callers of `leave` return when these are dropped.
+    leave_replies: Vec<oneshot::Sender<()>>,
+    leave_deadline: Option<Timestamp>,
+    /// The time of the last warning about the store, while it keeps failing.
+    store_warning_at: Option<Timestamp>,
+}
+
+impl Driver {
+    pub fn new(
+        machine: Machine,
+        timing: Timing,
+        store: StoreClient,
+        hooks: Arc<dyn NodeHooks>,
+        security: watch::Receiver<ClientSecurity>,
+        statistics: watch::Sender<Statistics>,
+    ) -> Self {
+        Self {
+            machine,
+            timing,
+            hooks,
+            security,
+            statistics,
+            store: Some(Box::new(store)),
+            tasks: JoinSet::new(),
+            peer_connections: HashMap::new(),
+            purge_replies: HashMap::new(),
+            last_purge_id: 0,
+            leave_replies: Vec::new(),
+            leave_deadline: None,
+            store_warning_at: None,
+        }
+    }
+
+    pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
+        loop {
+            let is_polled = self.leave_deadline.is_some() || self.hooks.is_making_progress();
+            if is_polled {
+                self.machine.poll(read_clock());
+            }
+            while let Some(output) = self.machine.pop_output() {
+                self.apply_output(output);
+            }
+            let now = read_clock();
+            self.publish_statistics(now);
+            if self.machine.has_left() || self.leave_deadline.is_some_and(|deadline| now >= deadline) {
+                return;
+            }
+            self.peer_connections.retain(|_, (_, used_at)| now < *used_at + self.timing.member_timeout);
+            // The loop wakes unconditionally, so no lost event can stop the heartbeats.
+            let latest = now + self.timing.heartbeat_interval();
+            let wake_at = if is_polled {
+                self.machine.get_wake_time().map_or(latest, |time| time.min(latest))
+            } else {
+                now + self.timing.retry_interval()
+            };
+            tokio::select! {
+                command = commands.recv() => match command {
+                    Some(command) => self.handle_command(command),
+                    None => return,
+                },
+                Some(completion) = self.tasks.join_next() => {
+                    self.handle_completion(completion.expect("membership tasks do not panic"));
+                }
+                () = sleep(wake_at.duration_since(now)) => {}
+            }
+        }
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        let now = read_clock();
+        match command {
+            Command::Purge(scope, reply) => {
+                self.last_purge_id += 1;
+                self.purge_replies.insert(self.last_purge_id, reply);
+                self.machine.start_purge(self.last_purge_id, scope, now);
+            }
+            Command::Leave(reply) => {
+                self.leave_replies.push(reply);
+                self.leave_deadline.get_or_insert(now + self.timing.member_timeout * 3 / 2);
+                self.machine.start_leave();
+            }
+            Command::AnswerPeer(request, reply) => {
+                let _ = reply.send(self.machine.handle_peer_request(&request, now));
+            }
+        }
+    }
+
+    fn handle_completion(&mut self, completion: Completion) {
+        let now = read_clock();
+        match completion {
+            Completion::Transaction(store, result) => {
+                self.store = Some(store);
+                let result = result.inspect_err(|_| self.machine.handle_store_error(now));
+                let outcome = result.and_then(|result| Ok(self.machine.handle_result(&result, now)?));
+                self.log_store_state(outcome, now);
+            }
+            Completion::PeerCall(call, Some((reply, connection))) => {
+                self.machine.handle_peer_reply(&call, reply, now);
+                self.peer_connections.extend(connection.map(|connection| (call.address, (connection, now))));
+            }
+            Completion::PeerCall(_, None) => {}
+        }
+    }
+
+    fn apply_output(&mut self, output: Output) {
+        match output {
+            Output::Transact(transaction) => self.start_transaction(transaction),
+            Output::CallPeer(call) => self.start_peer_call(call),
+            Output::BeginEpoch(epoch) => {
+                tracing::info!(%epoch, "joined the ring");
+                self.hooks.begin_epoch(epoch);
+            }
+            Output::EndEpoch => {
+                tracing::info!("the epoch has ended; dropping all blocks");
+                self.hooks.end_epoch();
+            }
+            Output::ApplyPurge(PurgeScope { tenant, model_version }) => {
+                tracing::info!(?tenant, ?model_version, "applying a purge");
+                self.hooks.apply_purge(&tenant, model_version.as_deref());
+            }
+            Output::SetLease(lease) => self.hooks.set_lease(lease),
+            Output::SetRing(ring) => {
+                tracing::debug!(
+                    revision = ring.version.revision,
+                    member_count = ring.members.len(),
+                    "new ring"
+                );
+                self.hooks.set_ring(ring);
+            }
+            Output::FinishPurge(id, result) => {
+                if let Some(reply) = self.purge_replies.remove(&id) {
+                    let _ = reply.send(result);
+                }
+            }
+        }
+    }
+
+    fn start_transaction(&mut self, transaction: Transaction) {
+        let mut store = self.store.take().expect("the machine has one transaction in flight at most");
+        self.tasks.spawn(async move {
+            let result = store.execute(&transaction).await;
+            Completion::Transaction(store, result)
+        });
+    }
+
+    fn start_peer_call(&mut self, call: PeerCall) {
+        let idle = self.peer_connections.remove(&call.address).map(|(connection, _)| connection);
+        let (security, request_timeout) = (self.security.borrow().clone(), self.timing.request_timeout());
+        self.tasks.spawn(async move {
+            let result = timeout(request_timeout, call_peer(&call, idle, &security)).await.ok();
+            if let Some(Err(error)) = &result {
+                tracing::debug!(address = %call.address, %error, "a membership message failed");
+            }
+            Completion::PeerCall(call, result.and_then(Result::ok))
+        });
+    }
+
+    fn log_store_state(&mut self, outcome: Result<()>, now: Timestamp) {
+        match outcome {
+            Ok(()) if self.store_warning_at.take().is_some() => {
+                tracing::info!("the membership store answers again");
+            }
+            Err(error)
+                if self.store_warning_at.is_none_or(|time| now > time + self.timing.member_timeout * 10) =>
+            {
+                self.store_warning_at = Some(now);
+                tracing::warn!(error = format!("{error:#}"), "a membership transaction failed; retrying");
+            }
+            _ => {}
+        }
+    }
+
+    fn publish_statistics(&self, now: Timestamp) {
+        let statistics = self.machine.get_statistics(now);
+        if self.statistics.send_replace(statistics).phase == statistics.phase {
+            return;
+        }
+        match statistics.phase {
+            Phase::WaitingForOldLeases => {
+                tracing::info!(
+                    "the store has a new generation; waiting until earlier leases must have ended"
+                );
+            }
+            Phase::WaitingForPredecessor => {
+                tracing::info!(
+                    "the name is registered; waiting until that registration stops sending heartbeats"
+                );
+            }
+            Phase::ServingOnPromises => tracing::warn!("serving on peers' promises until the store answers"),
+            Phase::Fenced => tracing::warn!("the node has no lease and refuses data requests"),
+            phase => tracing::info!(?phase, "membership phase changed"),
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The interface between a node and its membership thread.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use kvfence_core::lease::Lease;
+use kvfence_core::limits::MAX_NAME_BYTES;
+use kvfence_core::membership::{Config, Machine, PeerReply, PeerRequest, PurgeError, PurgeScope, Statistics};
+use kvfence_core::placement::RunLayout;
+use kvfence_core::ring::{Epoch, Ring};
+use kvfence_net::ClientSecurity;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::driver::{Command, Driver};
+use crate::options::MembershipOptions;
+use crate::store::StoreClient;
+
+const COMMAND_QUEUE_LENGTH: usize = 256;
+
+/// The node as the membership thread sees it. Calls come from that one thread and delay heartbeats,
+/// so they must not free large amounts of memory inline. Each takes effect before it returns.
+pub trait NodeHooks: Send + Sync {
+    /// Creates an empty block store for `epoch`. The node has no lease yet.
+    fn begin_epoch(&self, epoch: Epoch);
+    /// Drops the block store. The lease is already `None`.
+    fn end_epoch(&self);
+    /// Removes the matching blocks and reservations.
+    fn apply_purge(&self, tenant: &str, model_version: Option<&str>);
+    /// Replaces the lease.
+    fn set_lease(&self, lease: Option<Lease>);
+    /// Replaces the ring.
+    fn set_ring(&self, ring: Arc<Ring>);
+    /// Whether the data path works. Heartbeats stop while it does not.
+    fn is_making_progress(&self) -> bool;
+}
+
+/// A handle to the membership thread, which stops without leaving when the last clone is dropped.
+#[derive(Clone)]
+pub struct Membership {
+    commands: mpsc::Sender<Command>,
+    security: watch::Sender<ClientSecurity>,
+    statistics: watch::Receiver<Statistics>,
+}
+
+impl Membership {
+    /// Starts the thread, which joins in the background and retries for as long as it must.
+    ///
+    /// The node must already listen at `address` and keep listening while it has a lease, because
+    /// peers take a refused connection as proof that it has exited. `security` needs `Rights::Member`.
+    pub fn start(
+        options: MembershipOptions,
+        name: &str,
+        address: &str,
+        weight: u32,
+        security: ClientSecurity,
+        hooks: Arc<dyn NodeHooks>,
+    ) -> Result<Self> {
+        for (parameter, value) in [("name", name), ("address", address)] {
+            let length = value.len();
+            ensure!(
+                (1..=MAX_NAME_BYTES).contains(&length),
+                "{parameter} has {length} bytes; expected 1 to {MAX_NAME_BYTES}"
+            );
+        }
+        ensure!(weight > 0, "weight is 0; expected at least 1");
+        let timing = options.get_timing();
+        let run_layout = RunLayout::default();
+        let config = Config { name: name.into(), address: address.into(), weight, run_layout, timing };
+        let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
+        let security = watch::Sender::new(security);
+        let (statistics_sender, statistics) = watch::channel(Statistics::default());
+        let store = StoreClient::new(&options, security.subscribe())?;
+        let machine = Machine::new(config, rand::random());
+        let driver = Driver::new(machine, timing, store, hooks, security.subscribe(), statistics_sender);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let thread = std::thread::Builder::new().name("membership".into());
+        thread.spawn(move || runtime.block_on(driver.run(command_receiver)))?;
+        Ok(Self { commands, security, statistics })
+    }
+
+    /// Purges the whole cluster. Returns once no matching block can pass a client's final check.
+    pub async fn purge(&self, tenant: Arc<str>, model_version: Option<Arc<str>>) -> Result<(), PurgeError> {
+        let scope = PurgeScope { tenant, model_version };
+        self.send_command(|reply| Command::Purge(scope, reply)).await.unwrap_or(Err(PurgeError::NotMember))
+    }
+
+    /// Stops serving, waits out the lease and deletes the registration. Gives up after 1.5 member
+    /// timeouts, in which case peers remove the node.
+    pub async fn leave(&self) {
+        self.send_command(Command::Leave).await;
+    }
+
+    /// Answers a `Request::Peer`. The caller must have checked that its sender has `Rights::Member`.
+    pub async fn handle_peer_request(&self, request: PeerRequest) -> PeerReply {
+        self.send_command(|reply| Command::AnswerPeer(request, reply)).await.unwrap_or(PeerReply::Declined)
+    }
+
+    /// Replaces the credential for new connections.
+    pub fn set_security(&self, security: ClientSecurity) {
+        self.security.send_replace(security);
+    }
+
+    /// Returns the phase and the counters.
+    pub fn get_statistics(&self) -> Statistics {
+        *self.statistics.borrow()
+    }
+
+    async fn send_command<T>(&self, build_command: impl FnOnce(oneshot::Sender<T>) -> Command) -> Option<T> {
+        let (reply, result) = oneshot::channel();
+        self.commands.send(build_command(reply)).await.ok()?;
+        result.await.ok()
+    }
+}

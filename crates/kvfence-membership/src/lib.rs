@@ -1,0 +1,14 @@
+//! Runs the membership protocol of [`kvfence_core::membership`] over etcd or the embedded coordinator.
+
+mod coordinator;
+mod driver;
+mod handle;
+mod options;
+mod peers;
+mod store;
+
+pub use coordinator::{CoordinatorOptions, run_coordinator};
+pub use handle::{Membership, NodeHooks};
+pub use kvfence_core::membership::{Phase, PurgeError, Statistics};
+pub use options::{MembershipOptions, StoreUrl};
+pub use store::StoreClient;
