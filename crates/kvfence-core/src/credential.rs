@@ -93,6 +93,11 @@ impl Secrets {
         token
     }
 
+    /// Whether every secret of `other` is also one of these.
+    pub fn contains_all(&self, other: &Self) -> bool {
+        other.0.iter().all(|secret| self.0.contains(secret))
+    }
+
     /// Returns a token for `claims` with one key for each secret.
     pub fn derive_token(&self, claims: Claims) -> Token {
         let encoded = postcard::to_stdvec(&claims).expect("claims are serializable");

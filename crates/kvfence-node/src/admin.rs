@@ -1,0 +1,74 @@
+//! The admin address: `/metrics`, `/healthz` and `/readyz`. It needs no credential and changes nothing.
+
+mod exposition;
+
+use std::convert::Infallible;
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use kvfence_core::credential::Claims;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+use crate::listener::accept_stream;
+use crate::node::Node;
+use crate::status::NodeStatus;
+
+const MAX_CONNECTION_COUNT: usize = 32;
+/// A connection serves one request and ends within this time.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Serves the admin address until the future is dropped.
+pub(crate) async fn serve_admin(listener: TcpListener, node: Arc<Node>) -> Infallible {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    loop {
+        let permit = permits.clone().acquire_owned().await;
+        let (stream, node) = (accept_stream(&listener, &node).await, node.clone());
+        tokio::spawn(async move {
+            let service = service_fn(|request| {
+                ready(Ok::<_, Infallible>(create_response(&node, request.method(), request.uri().path())))
+            });
+            let connection = http1::Builder::new()
+                .keep_alive(false)
+                .half_close(true)
+                .max_buf_size(MAX_REQUEST_BYTES)
+                .serve_connection(TokioIo::new(stream), service);
+            _ = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
+            drop(permit);
+        });
+    }
+}
+
+fn create_response(node: &Node, method: &Method, path: &str) -> Response<String> {
+    let (status, text) = match path {
+        _ if !matches!(*method, Method::GET | Method::HEAD) => {
+            (StatusCode::METHOD_NOT_ALLOWED, "expected GET")
+        }
+        "/metrics" => {
+            let body = exposition::encode_metrics(NodeStatus::collect(node, &Claims::UNRESTRICTED));
+            return build_response(StatusCode::OK, METRICS_CONTENT_TYPE, body);
+        }
+        "/healthz" | "/readyz" if !node.is_making_progress() => {
+            (StatusCode::SERVICE_UNAVAILABLE, "an I/O thread is stuck")
+        }
+        "/readyz" if node.get_grant().is_none() => (StatusCode::SERVICE_UNAVAILABLE, "the node has no lease"),
+        "/healthz" | "/readyz" => (StatusCode::OK, "ok"),
+        _ => (StatusCode::NOT_FOUND, "expected /metrics, /healthz or /readyz"),
+    };
+    build_response(status, "text/plain; charset=utf-8", format!("{text}\n"))
+}
+
+fn build_response(status: StatusCode, content_type: &'static str, body: String) -> Response<String> {
+    let mut response = Response::new(body);
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}

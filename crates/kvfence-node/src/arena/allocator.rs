@@ -1,0 +1,170 @@
+//! Bookkeeping of the arena's free memory. This module touches no block memory.
+//!
+//! A page is free, owned by one block, or shared. Shared pages hold the *tails* of blocks: what
+//! remains after a block's whole pages. A tail can be split over any free ranges, so it fits
+//! whenever enough bytes are free.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{GRANULE_BYTES, PAGE_BYTES};
+
+/// A range of the arena within one page. Both fields are multiples of [`GRANULE_BYTES`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub(super) offset: usize,
+    pub(super) length: usize,
+}
+
+impl Extent {
+    fn span_page(page_index: usize) -> Self {
+        Self { offset: page_index * PAGE_BYTES, length: PAGE_BYTES }
+    }
+
+    pub(super) fn page_index(self) -> usize {
+        self.offset / PAGE_BYTES
+    }
+
+    fn end(self) -> usize {
+        self.offset + self.length
+    }
+}
+
+/// A shared page and its allocated extents, each with the tag that it was allocated under.
+pub struct SharedPage {
+    /// The page's index in the arena.
+    pub index: usize,
+    /// The allocated extents, in address order.
+    pub extents: Vec<(Extent, u64)>,
+}
+
+#[derive(Default)]
+pub(super) struct Allocator {
+    /// A stack, so that the page that was released last is reused first.
+    free_pages: Vec<usize>,
+    /// The free ranges of shared pages, as offset to length. Neighbours in one page are merged.
+    free_ranges: BTreeMap<usize, usize>,
+    /// The same ranges as (length, offset).
+    free_ranges_by_length: BTreeSet<(usize, usize)>,
+    free_range_bytes: usize,
+    /// The allocated extents of shared pages, as offset to (length, tag).
+    tail_extents: BTreeMap<usize, (usize, u64)>,
+    /// The allocated bytes of each shared page; zero for other pages.
+    page_usage: Vec<usize>,
+    /// The shared pages as (allocated bytes, index).
+    pages_by_usage: BTreeSet<(usize, usize)>,
+}
+
+impl Allocator {
+    pub(super) fn new(page_count: usize) -> Self {
+        Self {
+            free_pages: (0..page_count).rev().collect(),
+            page_usage: vec![0; page_count],
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn free_bytes(&self) -> usize {
+        self.free_pages.len() * PAGE_BYTES + self.free_range_bytes
+    }
+
+    /// Allocates the whole pages of `byte_count` bytes, then the tail.
+    pub(super) fn allocate(&mut self, byte_count: usize, tag: u64) -> Option<Vec<Extent>> {
+        let page_count = byte_count / PAGE_BYTES;
+        let mut tail_bytes = (byte_count % PAGE_BYTES).next_multiple_of(GRANULE_BYTES);
+        if page_count > self.free_pages.len() || page_count * PAGE_BYTES + tail_bytes > self.free_bytes() {
+            return None;
+        }
+        let mut extents = Vec::with_capacity(byte_count.div_ceil(PAGE_BYTES));
+        extents.extend(self.free_pages.drain(self.free_pages.len() - page_count..).map(Extent::span_page));
+        while tail_bytes > 0 {
+            // Best fit, else the largest range. A page becomes shared only if no range is free.
+            let best_fit = self.free_ranges_by_length.range((tail_bytes, 0)..).next();
+            let range = match best_fit.or(self.free_ranges_by_length.last()) {
+                Some(&(length, offset)) => self.remove_free_range(Extent { offset, length }),
+                None => Extent::span_page(self.free_pages.pop().expect("free_bytes covers the tail")),
+            };
+            let extent = Extent { offset: range.offset, length: range.length.min(tail_bytes) };
+            if extent != range {
+                self.insert_free_range(Extent { offset: extent.end(), length: range.length - extent.length });
+            }
+            self.register_tail_extent(extent, tag);
+            tail_bytes -= extent.length;
+            extents.push(extent);
+        }
+        Some(extents)
+    }
+
+    /// Allocates every free range of a shared page, so that no other allocation lands in it.
+    pub(super) fn allocate_rest_of_page(&mut self, page_index: usize, tag: u64) -> Vec<Extent> {
+        let page = Extent::span_page(page_index);
+        let ranges = self.free_ranges.range(page.offset..page.end());
+        let extents: Vec<_> = ranges.map(|(&offset, &length)| Extent { offset, length }).collect();
+        for &extent in &extents {
+            self.remove_free_range(extent);
+            self.register_tail_extent(extent, tag);
+        }
+        extents
+    }
+
+    pub(super) fn release(&mut self, extent: Extent) {
+        let page_index = extent.page_index();
+        let mut range = extent;
+        if self.tail_extents.remove(&extent.offset).is_some() {
+            self.set_page_usage(page_index, self.page_usage[page_index] - extent.length);
+            let page = Extent::span_page(page_index);
+            if let Some((&offset, &length)) = self.free_ranges.range(page.offset..range.offset).next_back()
+                && offset + length == range.offset
+            {
+                self.remove_free_range(Extent { offset, length });
+                range = Extent { offset, length: length + range.length };
+            }
+            if range.end() < page.end()
+                && let Some(&length) = self.free_ranges.get(&range.end())
+            {
+                range.length += self.remove_free_range(Extent { offset: range.end(), length }).length;
+            }
+        }
+        if range.length == PAGE_BYTES {
+            self.free_pages.push(page_index);
+        } else {
+            self.insert_free_range(range);
+        }
+    }
+
+    /// Returns the shared page with the `rank`-th fewest allocated bytes, if its extents fit into
+    /// the free ranges of the other shared pages.
+    pub(super) fn find_sparse_page(&self, rank: usize) -> Option<SharedPage> {
+        let &(_, index) =
+            self.pages_by_usage.iter().nth(rank).filter(|_| self.free_range_bytes >= PAGE_BYTES)?;
+        let page = Extent::span_page(index);
+        let extents = self.tail_extents.range(page.offset..page.end());
+        let extents = extents.map(|(&offset, &(length, tag))| (Extent { offset, length }, tag)).collect();
+        Some(SharedPage { index, extents })
+    }
+
+    fn register_tail_extent(&mut self, extent: Extent, tag: u64) {
+        self.tail_extents.insert(extent.offset, (extent.length, tag));
+        self.set_page_usage(extent.page_index(), self.page_usage[extent.page_index()] + extent.length);
+    }
+
+    fn set_page_usage(&mut self, page_index: usize, byte_count: usize) {
+        let previous_bytes = std::mem::replace(&mut self.page_usage[page_index], byte_count);
+        self.pages_by_usage.remove(&(previous_bytes, page_index));
+        if byte_count > 0 {
+            self.pages_by_usage.insert((byte_count, page_index));
+        }
+    }
+
+    fn insert_free_range(&mut self, range: Extent) {
+        self.free_ranges.insert(range.offset, range.length);
+        self.free_ranges_by_length.insert((range.length, range.offset));
+        self.free_range_bytes += range.length;
+    }
+
+    fn remove_free_range(&mut self, range: Extent) -> Extent {
+        self.free_ranges.remove(&range.offset);
+        self.free_ranges_by_length.remove(&(range.length, range.offset));
+        self.free_range_bytes -= range.length;
+        range
+    }
+}

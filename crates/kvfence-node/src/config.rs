@@ -1,0 +1,156 @@
+//! The node's flags. Each also has an environment variable and a key in the configuration file.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use clap::builder::RangedU64ValueParser;
+use kvfence_core::credential::{Claims, Secrets};
+use kvfence_core::identity::{RangeError, check_range};
+use kvfence_core::limits::MAX_NAME_BYTES;
+use kvfence_net::{ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, ServerSecurity, ServerTls};
+
+use crate::store::Quotas;
+
+/// The settings of one node.
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeConfig {
+    /// TOML file whose keys are these flags; flags and the environment override it
+    #[arg(long, env = "KVFENCE_CONFIG", value_name = "FILE")]
+    pub config: Option<PathBuf>,
+
+    /// Name that is unique in the cluster and stable across restarts; placement hashes it
+    #[arg(long, env = "KVFENCE_NAME", value_parser = parse_name)]
+    pub name: String,
+
+    /// Address to accept clients on; any other than loopback needs --secret-file
+    #[arg(long, env = "KVFENCE_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:7401")]
+    pub listen: String,
+
+    /// Address that clients connect to [default: the listen address]
+    #[arg(long, env = "KVFENCE_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_address)]
+    pub advertise: Option<String>,
+
+    /// Address to serve /metrics, /healthz and /readyz on [default: none]
+    #[arg(long, env = "KVFENCE_ADMIN_LISTEN", value_name = "HOST:PORT")]
+    pub admin_listen: Option<String>,
+
+    /// Block memory, such as 16GiB; all of it is allocated at start
+    #[arg(long, env = "KVFENCE_MEMORY", value_name = "SIZE")]
+    pub memory: ByteSize,
+
+    /// Share of the keys, relative to the other nodes' weights
+    #[arg(long, env = "KVFENCE_WEIGHT", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    pub weight: u32,
+
+    /// Number of I/O threads [default: the number of cores, at most 32]
+    #[arg(long, env = "KVFENCE_THREADS", value_name = "COUNT")]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=256))]
+    pub threads: Option<usize>,
+
+    /// Most client connections; the descriptor limit can lower it
+    #[arg(long, env = "KVFENCE_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 65_536)]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=1 << 20))]
+    pub max_connections: usize,
+
+    /// Most memory that a tenant without --tenant-quota holds on this node [default: no limit]
+    #[arg(long, env = "KVFENCE_DEFAULT_TENANT_QUOTA", value_name = "SIZE")]
+    pub default_tenant_quota: Option<ByteSize>,
+
+    /// Most memory that one tenant holds on this node; repeat it or separate values with commas
+    #[arg(long, env = "KVFENCE_TENANT_QUOTA", value_name = "TENANT=SIZE", value_delimiter = ',')]
+    #[arg(value_parser = parse_tenant_quota)]
+    pub tenant_quota: Vec<(String, ByteSize)>,
+
+    /// Cluster name, secret and TLS.
+    #[command(flatten)]
+    pub security: SecurityOptions,
+}
+
+impl NodeConfig {
+    pub(crate) fn collect_quotas(&self) -> anyhow::Result<Quotas> {
+        let mut quotas =
+            Quotas { default_bytes: self.default_tenant_quota.map(|size| size.0), ..Quotas::default() };
+        for (tenant, size) in &self.tenant_quota {
+            let is_first = quotas.tenant_bytes.insert(tenant.clone(), size.0).is_none();
+            ensure!(is_first, "--tenant-quota names tenant {tenant:?} twice");
+        }
+        Ok(quotas)
+    }
+}
+
+/// The security flags of a node or coordinator.
+#[derive(Clone, Debug, clap::Args)]
+pub struct SecurityOptions {
+    /// Name that all nodes, the coordinator and the clients of one cluster share
+    #[arg(long, env = "KVFENCE_CLUSTER_NAME", value_name = "NAME", default_value = DEFAULT_CLUSTER_NAME)]
+    #[arg(value_parser = parse_name)]
+    pub cluster_name: String,
+
+    /// File with the cluster secret, or with two lines during a rotation
+    #[arg(long, env = "KVFENCE_SECRET_FILE", value_name = "FILE")]
+    pub secret_file: Option<PathBuf>,
+
+    /// PEM certificate chain; with it, every connection must use TLS
+    #[arg(long, env = "KVFENCE_TLS_CERTIFICATE_FILE", value_name = "FILE")]
+    pub tls_certificate_file: Option<PathBuf>,
+
+    /// PEM private key of the certificate
+    #[arg(long, env = "KVFENCE_TLS_KEY_FILE", value_name = "FILE")]
+    pub tls_key_file: Option<PathBuf>,
+
+    /// PEM authorities to trust; with them, connections to the coordinator and to peers use TLS
+    #[arg(long, env = "KVFENCE_TLS_AUTHORITY_FILE", value_name = "FILE")]
+    pub tls_authority_file: Option<PathBuf>,
+
+    /// Name that the coordinator's and the peers' certificates must have [default: their host]
+    #[arg(long, env = "KVFENCE_TLS_SERVER_NAME", value_name = "NAME")]
+    pub tls_server_name: Option<String>,
+}
+
+impl SecurityOptions {
+    /// Reads the files for accepting connections.
+    pub fn load_server_security(&self) -> anyhow::Result<ServerSecurity> {
+        let tls = match (&self.tls_certificate_file, &self.tls_key_file) {
+            (Some(certificate_file), Some(key_file)) => Some(ServerTls::load(certificate_file, key_file)?),
+            (None, None) => None,
+            _ => anyhow::bail!("--tls-certificate-file and --tls-key-file must be given together"),
+        };
+        let secrets = self.secret_file.as_deref().map(read_secrets).transpose()?;
+        Ok(ServerSecurity { cluster_name: self.cluster_name.clone(), secrets, tls })
+    }
+
+    /// Reads the files for connecting as a member of the cluster that `server` describes.
+    pub(crate) fn load_client_security(&self, server: &ServerSecurity) -> anyhow::Result<ClientSecurity> {
+        let load_tls = |file| ClientTls::load(file, self.tls_server_name.as_deref());
+        Ok(ClientSecurity {
+            cluster_name: self.cluster_name.clone(),
+            token: server.secrets.as_ref().map(|secrets| secrets.derive_token(Claims::UNRESTRICTED)),
+            tls: self.tls_authority_file.as_deref().map(load_tls).transpose()?,
+        })
+    }
+}
+
+/// Reads a secret file.
+pub fn read_secrets(path: &Path) -> anyhow::Result<Secrets> {
+    let read = || anyhow::Ok(std::fs::read_to_string(path)?.parse()?);
+    read().with_context(|| format!("cannot use secret file {}", path.display()))
+}
+
+fn parse_name(text: &str) -> Result<String, RangeError> {
+    check_range("the byte length", text.len(), 1, MAX_NAME_BYTES).map(|()| text.to_owned())
+}
+
+fn parse_address(text: &str) -> anyhow::Result<String> {
+    let parts = text.rsplit_once(':');
+    let is_valid =
+        parts.is_some_and(|(host, port)| !host.is_empty() && matches!(port.parse::<u16>(), Ok(1..)));
+    ensure!(is_valid, "expected HOST:PORT with a port from 1 to 65535");
+    Ok(parse_name(text)?)
+}
+
+fn parse_tenant_quota(text: &str) -> anyhow::Result<(String, ByteSize)> {
+    let (tenant, size) = text.rsplit_once('=').context("expected TENANT=SIZE")?;
+    Ok((parse_name(tenant.trim())?, size.trim().parse().map_err(anyhow::Error::msg)?))
+}

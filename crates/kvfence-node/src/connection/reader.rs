@@ -1,0 +1,213 @@
+//! Reads a connection's requests. It carries out puts itself and queues everything else.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::checksum::Checksum;
+use kvfence_core::credential::{Claims, Rights};
+use kvfence_core::identity::check_range;
+use kvfence_core::limits::MAX_NAME_BYTES;
+use kvfence_core::message::{
+    Batch, CommitOutcome, Refusal, Rejection, Reply, Request, ReservationId, ReserveOutcome,
+};
+use kvfence_core::time::Timestamp;
+use kvfence_net::clock::read_clock;
+use kvfence_net::{Frame, NetError, Receiver};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{MissedTickBehavior, timeout};
+
+use super::{ConnectionError, Job, MAX_QUEUE_BYTES, Work, authorize_batch, compute_transfer_timeout};
+use crate::load_monitor::LoadMonitor;
+use crate::node::Node;
+use crate::store::{NotReserved, ReservationTable};
+
+/// How often a connection with open reservations looks for expired ones.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Reader<'a> {
+    receiver: Receiver,
+    node: &'a Node,
+    claims: &'a Claims,
+    load_monitor: &'a Arc<LoadMonitor>,
+    jobs: mpsc::UnboundedSender<Job<'a>>,
+    queue_bytes: &'a Semaphore,
+    reservations: ReservationTable,
+}
+
+impl<'a> Reader<'a> {
+    pub(super) fn new(
+        receiver: Receiver,
+        node: &'a Node,
+        claims: &'a Claims,
+        load_monitor: &'a Arc<LoadMonitor>,
+        jobs: mpsc::UnboundedSender<Job<'a>>,
+        queue_bytes: &'a Semaphore,
+    ) -> Self {
+        Self {
+            receiver,
+            node,
+            claims,
+            load_monitor,
+            jobs,
+            queue_bytes,
+            reservations: ReservationTable::default(),
+        }
+    }
+
+    /// Reads until the connection fails, and aborts the open reservations.
+    pub(super) async fn run(mut self) -> ConnectionError {
+        let Err(error) = self.read_requests().await;
+        self.node.metrics.aborted_puts.inc_by(self.reservations.clear() as u64);
+        if matches!(error, ConnectionError::Net(NetError::Frame(_) | NetError::Protocol(_))) {
+            self.queue(0, Work::Send(Reply::Rejected(Rejection::Invalid(error.to_string())))).await;
+        }
+        error
+    }
+
+    async fn read_requests(&mut self) -> Result<std::convert::Infallible, ConnectionError> {
+        let mut expiry_timer = tokio::time::interval(EXPIRY_INTERVAL);
+        expiry_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                _ = expiry_timer.tick(), if !self.reservations.is_empty() => {
+                    self.node.metrics.expired_puts.inc_by(self.reservations.expire(read_clock()) as u64);
+                }
+                frame = self.receiver.receive() => self.handle_frame(frame?).await?,
+            }
+        }
+    }
+
+    async fn handle_frame(&mut self, frame: Frame<Request>) -> Result<(), ConnectionError> {
+        let now = read_clock();
+        self.load_monitor.record_request(now);
+        let work = match frame.message {
+            Request::Data { reservation } => {
+                return self.receive_data(reservation, frame.payload_bytes, now).await;
+            }
+            _ if frame.payload_bytes > 0 => return Err(NetError::Protocol("only Data has a payload").into()),
+            Request::Abort { reservation } => {
+                self.node.metrics.aborted_puts.inc_by(self.reservations.remove(reservation).is_some().into());
+                return Ok(());
+            }
+            _ if frame.request_id == 0 => return Err(NetError::Protocol("a request has id 0").into()),
+            Request::Ping => Ok(Work::Ping),
+            Request::GetRing => Ok(Work::GetRing),
+            Request::GetStatus => Ok(Work::GetStatus),
+            Request::Lookup(batch) => authorize_batch(&batch, self.claims, Rights::Read)
+                .map(|()| Work::Lookup { deadline: now + batch.timeout, batch }),
+            Request::Get(batch) => authorize_batch(&batch, self.claims, Rights::Read)
+                .map(|()| Work::Get { deadline: now + batch.timeout, batch }),
+            Request::Reserve(batch) => self.reserve(&batch, now).map(Work::Send),
+            Request::Commit { reservation, checksum } => {
+                self.commit(reservation, checksum, now).map(Work::Send)
+            }
+            Request::Purge { tenant, model_version } => self.authorize_purge(tenant, model_version),
+        };
+        self.queue(frame.request_id, work.unwrap_or_else(|rejection| Work::Send(Reply::Rejected(rejection))))
+            .await;
+        Ok(())
+    }
+
+    /// Waits until the queue has room for `work`.
+    async fn queue(&mut self, request_id: u64, work: Work) {
+        let heap_bytes = match &work {
+            Work::Lookup { batch, .. } | Work::Get { batch, .. } => {
+                size_of_val(&*batch.blocks)
+                    + batch.namespace.tenant.len()
+                    + batch.namespace.model_version.len()
+            }
+            Work::Send(Reply::Reserved { outcomes, .. }) => size_of_val(&**outcomes),
+            _ => 0,
+        };
+        let byte_count = (size_of::<Job>() + heap_bytes).min(MAX_QUEUE_BYTES);
+        let permit =
+            self.queue_bytes.acquire_many(byte_count as u32).await.expect("the semaphore stays open");
+        // The send fails only if the responder has ended, which ends the connection.
+        _ = self.jobs.send(Job { request_id, work, _permit: permit });
+    }
+
+    fn reserve(&mut self, batch: &Batch, now: Timestamp) -> Result<Reply, Rejection> {
+        authorize_batch(batch, self.claims, Rights::ReadWrite)?;
+        let (store, grant) = self.node.check_lease(batch.epoch, now)?;
+        if batch.timeout.is_zero() {
+            return Err(Rejection::Expired);
+        }
+        let is_overloaded = self.load_monitor.is_overloaded(now);
+        let outcomes = batch.blocks.iter().map(|&block| {
+            let result = if !is_overloaded && !self.reservations.is_full() {
+                store.reserve(&batch.namespace, block, now)
+            } else if store.contains(&batch.namespace, &block.key) {
+                Err(NotReserved::AlreadyPresent)
+            } else {
+                Err(NotReserved::Refused(Refusal::Overloaded))
+            };
+            match result {
+                Ok(reservation) => return ReserveOutcome::Granted(self.reservations.insert(reservation)),
+                Err(NotReserved::AlreadyPresent) => {
+                    self.node.metrics.duplicate_puts.inc();
+                    ReserveOutcome::AlreadyPresent
+                }
+                Err(NotReserved::InProgress) => {
+                    self.node.metrics.in_progress_puts.inc();
+                    ReserveOutcome::InProgress
+                }
+                Err(NotReserved::Refused(refusal)) => {
+                    self.node.metrics.record_refusal(refusal);
+                    ReserveOutcome::Refused(refusal)
+                }
+            }
+        });
+        Ok(Reply::Reserved { grant, outcomes: outcomes.collect() })
+    }
+
+    async fn receive_data(
+        &mut self,
+        id: ReservationId,
+        byte_count: usize,
+        now: Timestamp,
+    ) -> Result<(), ConnectionError> {
+        let mut reservation = self.reservations.begin_write(id, now);
+        let transfer = self.receiver.receive_payload(|bytes| {
+            if let Some(reservation) = &mut reservation {
+                reservation.write(bytes);
+                reservation.record_progress(read_clock());
+            }
+        });
+        timeout(compute_transfer_timeout(byte_count), transfer)
+            .await
+            .map_err(|_| ConnectionError::StalledWriter)??;
+        self.node.metrics.received_bytes.inc_by(byte_count as u64);
+        Ok(())
+    }
+
+    fn commit(&mut self, id: ReservationId, checksum: Checksum, now: Timestamp) -> Result<Reply, Rejection> {
+        let (grant, outcome) = match self.reservations.remove(id) {
+            Some(reservation) => {
+                let (_, grant) = self.node.check_lease(reservation.epoch(), now)?;
+                (grant, reservation.commit(checksum))
+            }
+            None => {
+                let grant = self.node.get_grant().ok_or(Rejection::NoLease)?;
+                (grant, CommitOutcome::Refused(Refusal::UnknownReservation))
+            }
+        };
+        match outcome {
+            CommitOutcome::Committed => _ = self.node.metrics.committed_puts.inc(),
+            CommitOutcome::AlreadyPresent => _ = self.node.metrics.duplicate_puts.inc(),
+            CommitOutcome::Refused(refusal) => self.node.metrics.record_refusal(refusal),
+        }
+        Ok(Reply::Committed { grant, outcome })
+    }
+
+    fn authorize_purge(&self, tenant: Arc<str>, model_version: Option<Arc<str>>) -> Result<Work, Rejection> {
+        let version_bytes = model_version.as_deref().map_or(1, str::len);
+        check_range("the byte length of tenant", tenant.len(), 1, MAX_NAME_BYTES)
+            .and_then(|()| check_range("the byte length of model_version", version_bytes, 1, MAX_NAME_BYTES))
+            .map_err(|error| Rejection::Invalid(error.to_string()))?;
+        if !self.claims.permits(&tenant, Rights::Admin) {
+            return Err(Rejection::Denied);
+        }
+        Ok(Work::Purge { tenant, model_version })
+    }
+}

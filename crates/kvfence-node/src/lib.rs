@@ -1,0 +1,21 @@
+//! The kvfence cache node.
+//!
+//! [`run_node`] starts one. A request goes from `listener` to `connection`, passes the checks of
+//! `node` and reaches the [`store`] of the current epoch, whose blocks live in the [`arena`].
+
+mod admin;
+pub mod arena;
+mod config;
+mod config_file;
+mod connection;
+mod listener;
+mod load_monitor;
+mod metrics;
+mod node;
+pub mod status;
+pub mod store;
+#[cfg(test)]
+mod test_support;
+
+pub use config::{NodeConfig, SecurityOptions, read_secrets};
+pub use config_file::apply_config_file;

@@ -1,0 +1,75 @@
+//! Accepts connections up to a limit and distributes them over the I/O threads.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_net::WorkerPool;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+
+use crate::connection::serve_connection;
+use crate::node::Node;
+
+/// Descriptors kept for membership, the admin address and files.
+const RESERVED_DESCRIPTOR_COUNT: usize = 128;
+/// Descriptors of one I/O thread's event loop.
+const DESCRIPTORS_PER_THREAD: usize = 4;
+/// The pause after a failed accept, which otherwise would fail again at once.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// Raises the soft descriptor limit to the hard one, and returns the connections that it permits.
+pub(crate) fn raise_descriptor_limit(thread_count: usize) -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the soft descriptor limit");
+    }
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_THREAD * thread_count).max(1)
+}
+
+/// Returns the next connection, retrying after errors.
+pub(crate) async fn accept_stream(listener: &TcpListener, node: &Node) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error) => node.metrics.record_connection_error("accept", None, &error),
+        }
+        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+    }
+}
+
+/// Serves clients until the future is dropped, which also ends `workers` and all connections.
+pub(crate) async fn serve_clients(
+    listener: TcpListener,
+    node: Arc<Node>,
+    workers: WorkerPool,
+    connection_limit: usize,
+) -> Infallible {
+    let permits = Arc::new(Semaphore::new(connection_limit));
+    let mut thread_index = 0;
+    loop {
+        let stream = accept_stream(&listener, &node).await;
+        let peer = stream.peer_addr().ok();
+        let Ok(permit) = permits.clone().try_acquire_owned() else {
+            let cause = format_args!("the node is at its limit of {connection_limit} connections");
+            node.metrics.record_connection_error("connection_limit", peer, &cause);
+            continue;
+        };
+        thread_index = (thread_index + 1) % workers.thread_count();
+        let (node, stream) = (node.clone(), stream.into_std());
+        workers.get_handle(thread_index).spawn(async move {
+            node.metrics.connections.inc();
+            let serve = async {
+                let stream = TcpStream::from_std(stream?)?;
+                serve_connection(stream, &node, &node.load_monitors[thread_index]).await
+            };
+            if let Err(error) = serve.await {
+                node.metrics.record_connection_error(error.get_label(), peer, &error);
+            }
+            node.metrics.connections.dec();
+            drop(permit);
+        });
+    }
+}

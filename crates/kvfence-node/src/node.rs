@@ -1,0 +1,170 @@
+//! The state that all connections share, and the check that admits a data request.
+
+use std::sync::Arc;
+
+use kvfence_core::lease::{Lease, LeaseGrant};
+use kvfence_core::message::{Rejection, Reply};
+use kvfence_core::ring::{Epoch, Ring, RingVersion};
+use kvfence_core::time::Timestamp;
+use kvfence_net::ServerSecurity;
+use kvfence_net::clock::read_clock;
+use parking_lot::RwLock;
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
+
+use crate::load_monitor::LoadMonitor;
+use crate::metrics::Metrics;
+use crate::store::{BlockStore, StoreContext};
+
+/// The most notices that wait for a slow connection.
+const NOTICE_QUEUE_LENGTH: usize = 64;
+
+/// A client's purge, on its way to the membership protocol.
+pub(crate) struct PurgeRequest {
+    pub(crate) tenant: Arc<str>,
+    pub(crate) model_version: Option<Arc<str>>,
+    pub(crate) result: oneshot::Sender<Result<(), String>>,
+}
+
+/// What the membership protocol has granted.
+#[derive(Default)]
+struct Registration {
+    store: Option<Arc<BlockStore>>,
+    lease: Option<Lease>,
+    ring: Arc<Ring>,
+}
+
+pub(crate) struct Node {
+    pub(crate) name: String,
+    pub(crate) started_at: Timestamp,
+    pub(crate) store_context: StoreContext,
+    pub(crate) metrics: Metrics,
+    /// One for each I/O thread.
+    pub(crate) load_monitors: Vec<Arc<LoadMonitor>>,
+    pub(crate) security: RwLock<Arc<ServerSecurity>>,
+    /// A change closes all connections.
+    pub(crate) revocations: watch::Sender<()>,
+    /// Every connection sends these with request id 0.
+    pub(crate) notices: broadcast::Sender<Reply>,
+    pub(crate) purge_requests: mpsc::Sender<PurgeRequest>,
+    registration: RwLock<Registration>,
+}
+
+impl Node {
+    pub(crate) fn new(
+        name: String,
+        store_context: StoreContext,
+        security: ServerSecurity,
+        thread_count: usize,
+        purge_requests: mpsc::Sender<PurgeRequest>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            name,
+            started_at: read_clock(),
+            store_context,
+            metrics: Metrics::default(),
+            load_monitors: (0..thread_count).map(|_| Arc::default()).collect(),
+            security: RwLock::new(Arc::new(security)),
+            revocations: watch::Sender::new(()),
+            notices: broadcast::Sender::new(NOTICE_QUEUE_LENGTH),
+            purge_requests,
+            registration: RwLock::default(),
+        })
+    }
+
+    /// The only way from a data request to the blocks: needs a running lease for `expected_epoch`.
+    pub(crate) fn check_lease(
+        &self,
+        expected_epoch: Epoch,
+        now: Timestamp,
+    ) -> Result<(Arc<BlockStore>, LeaseGrant), Rejection> {
+        let registration = self.registration.read();
+        let grant = registration.lease.and_then(|lease| lease.check(now)).ok_or(Rejection::NoLease)?;
+        let store = registration.store.as_ref().filter(|store| store.epoch() == grant.epoch);
+        let store = store.ok_or(Rejection::NoLease)?;
+        if grant.epoch != expected_epoch {
+            return Err(Rejection::EpochMismatch);
+        }
+        Ok((store.clone(), grant))
+    }
+
+    /// Returns the lease; `None` if the node is fenced.
+    pub(crate) fn get_grant(&self) -> Option<LeaseGrant> {
+        self.registration.read().lease?.check(read_clock())
+    }
+
+    /// Returns the current epoch's store without a lease check, for accounting and purges.
+    pub(crate) fn get_store(&self) -> Option<Arc<BlockStore>> {
+        self.registration.read().store.clone()
+    }
+
+    pub(crate) fn get_ring(&self) -> Arc<Ring> {
+        self.registration.read().ring.clone()
+    }
+
+    pub(crate) fn get_ring_version(&self) -> RingVersion {
+        self.registration.read().ring.version
+    }
+
+    /// Replaces the security settings. If a secret is no longer valid, all clients must reconnect,
+    /// because any of them may have authenticated with it.
+    pub(crate) fn set_security(&self, security: ServerSecurity) {
+        let security = Arc::new(security);
+        let previous = std::mem::replace(&mut *self.security.write(), security.clone());
+        if let (Some(previous), Some(current)) = (&previous.secrets, &security.secrets)
+            && !current.contains_all(previous)
+        {
+            tracing::info!("a cluster secret was removed; closing all client connections");
+            self.revocations.send_replace(());
+        }
+    }
+
+    /// Sends `notice` to every connection.
+    pub(crate) fn push_notice(&self, notice: Reply) {
+        _ = self.notices.send(notice);
+    }
+}
+
+impl Node {
+    pub(crate) fn begin_epoch(&self, epoch: Epoch) {
+        self.end_epoch();
+        self.registration.write().store = Some(BlockStore::new(epoch, self.store_context.clone()));
+        self.metrics.epochs.inc();
+        tracing::info!(%epoch, "began an epoch with an empty block store");
+    }
+
+    pub(crate) fn end_epoch(&self) {
+        let mut registration = self.registration.write();
+        registration.lease = None;
+        let Some(store) = registration.store.take() else { return };
+        drop(registration);
+        let block_count = store.get_usage().block_count;
+        store.close();
+        tracing::info!(epoch = %store.epoch(), block_count, "ended the epoch and dropped its blocks");
+    }
+
+    pub(crate) fn apply_purge(&self, tenant: &str, model_version: Option<&str>) {
+        let block_count = self.get_store().map_or(0, |store| store.purge(tenant, model_version));
+        tracing::info!(?tenant, ?model_version, block_count, "applied a purge");
+    }
+
+    pub(crate) fn set_lease(&self, lease: Option<Lease>) {
+        self.registration.write().lease = lease;
+    }
+
+    pub(crate) fn set_ring(&self, ring: Arc<Ring>) {
+        let previous = std::mem::replace(&mut self.registration.write().ring, ring.clone());
+        if previous.version != ring.version {
+            tracing::debug!(
+                revision = ring.version.revision,
+                member_count = ring.members.len(),
+                "the ring changed"
+            );
+            self.push_notice(Reply::RingChanged);
+        }
+    }
+
+    pub(crate) fn is_making_progress(&self) -> bool {
+        let now = read_clock();
+        !self.load_monitors.iter().any(|monitor| monitor.is_stuck(now))
+    }
+}

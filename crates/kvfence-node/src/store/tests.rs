@@ -1,0 +1,255 @@
+use std::time::Duration;
+
+use kvfence_core::checksum::Checksum;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::test_support::*;
+
+const START: Timestamp = Timestamp::ZERO;
+const REVOKED: CommitOutcome = CommitOutcome::Refused(Refusal::UnknownReservation);
+
+fn create_store(memory_bytes: usize) -> Arc<BlockStore> {
+    BlockStore::new(EPOCH, create_context(memory_bytes, Quotas::default()))
+}
+
+fn get_time(milliseconds: u64) -> Timestamp {
+    START + Duration::from_millis(milliseconds)
+}
+
+fn write_and_commit(mut reservation: Reservation, namespace: &Namespace, number: u64) -> CommitOutcome {
+    let bytes = generate_content(number, namespace.block_bytes);
+    reservation.write(&bytes);
+    reservation.commit(Checksum::compute(&create_reference(number).key, &bytes))
+}
+
+fn put_block(store: &Arc<BlockStore>, namespace: &Namespace, number: u64) {
+    let reservation = store.reserve(namespace, create_reference(number), START).unwrap();
+    assert_eq!(write_and_commit(reservation, namespace, number), CommitOutcome::Committed);
+}
+
+fn assert_content(block: &CommittedBlock, number: u64) {
+    let bytes = block.memory().iter_slices().collect::<Vec<_>>().concat();
+    assert!(bytes == generate_content(number, block.memory().byte_count()), "block {number} changed");
+}
+
+/// Returns whether the block is a hit, and checks its bytes if so.
+fn read_block(store: &BlockStore, namespace: &Namespace, number: u64) -> bool {
+    store
+        .get(namespace, &create_reference(number).key)
+        .inspect(|block| assert_content(block, number))
+        .is_some()
+}
+
+fn assert_empty(store: &BlockStore) {
+    assert_eq!((store.get_usage(), store.list_tenants()), (Usage::default(), Vec::new()));
+    assert_eq!(store.context.arena.free_bytes(), store.context.arena.capacity_bytes());
+}
+
+#[test]
+fn blocks_of_every_size_read_back_only_under_their_tenant_size_and_key() {
+    let store = create_store(80 * MIB);
+    for block_bytes in [1, 4097, 2 * MIB - 1, 2 * MIB, 5 * MIB + 3, 64 * MIB] {
+        let namespace = create_namespace("acme", block_bytes);
+        assert!(!read_block(&store, &namespace, 1));
+        put_block(&store, &namespace, 1);
+        assert!(read_block(&store, &namespace, 1));
+        assert!(!read_block(&store, &namespace, 2));
+        assert!(!read_block(&store, &create_namespace("other", block_bytes), 1));
+    }
+    assert_eq!(store.get_usage().block_count, 6);
+}
+
+#[test]
+fn an_incomplete_oversized_corrupt_or_aborted_put_is_never_readable() {
+    let (store, namespace, block) =
+        (create_store(2 * MIB), create_namespace("acme", 100), create_reference(1));
+    let bytes = generate_content(1, 101);
+    for (written, summed, refusal) in [
+        (&bytes[..0], &bytes[..0], Refusal::LengthMismatch),
+        (&bytes[..99], &bytes[..99], Refusal::LengthMismatch),
+        (&bytes[..], &bytes[..100], Refusal::LengthMismatch),
+        (&bytes[1..], &bytes[..100], Refusal::ChecksumMismatch),
+    ] {
+        let mut reservation = store.reserve(&namespace, block, START).unwrap();
+        written.chunks(50).for_each(|piece| reservation.write(piece));
+        assert!(!store.contains(&namespace, &block.key));
+        assert_eq!(
+            reservation.commit(Checksum::compute(&block.key, summed)),
+            CommitOutcome::Refused(refusal)
+        );
+    }
+    store.reserve(&namespace, block, START).unwrap().write(&bytes[..100]);
+    assert!(!store.contains(&namespace, &block.key));
+    assert_empty(&store);
+}
+
+#[test]
+fn stalled_writers_block_a_key_for_less_than_a_second_and_the_first_commit_wins() {
+    let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 100));
+    let reserve = |milliseconds| store.reserve(&namespace, create_reference(1), get_time(milliseconds));
+    let first = reserve(0).unwrap();
+    assert_eq!(reserve(400).err(), Some(NotReserved::InProgress));
+    let second = reserve(600).unwrap();
+    assert_eq!(reserve(700).err(), Some(NotReserved::InProgress));
+    let third = reserve(1200).unwrap();
+    assert_eq!(write_and_commit(first, &namespace, 1), REVOKED);
+    assert_eq!(write_and_commit(second, &namespace, 1), CommitOutcome::Committed);
+    assert_eq!(write_and_commit(third, &namespace, 1), CommitOutcome::AlreadyPresent);
+    assert_eq!(reserve(1300).err(), Some(NotReserved::AlreadyPresent));
+    assert_eq!(store.get_usage(), Usage { block_count: 1, committed_bytes: 4096, reserved_bytes: 0 });
+}
+
+#[test]
+fn a_slow_writer_admits_one_more_and_two_active_writers_admit_none() {
+    let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 100));
+    let reserve = |milliseconds| store.reserve(&namespace, create_reference(1), get_time(milliseconds));
+    let first = reserve(0).unwrap();
+    first.record_progress(get_time(700));
+    assert_eq!(reserve(800).err(), Some(NotReserved::InProgress));
+    let second = reserve(1000).unwrap();
+    [&first, &second].iter().for_each(|reservation| reservation.record_progress(get_time(3000)));
+    assert_eq!(reserve(3100).err(), Some(NotReserved::InProgress));
+}
+
+#[test]
+fn a_reservation_expires_unless_it_or_an_earlier_one_receives_data() {
+    let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 100));
+    let mut table = ReservationTable::default();
+    let ids = [1, 2, 3]
+        .map(|number| table.insert(store.reserve(&namespace, create_reference(number), START).unwrap()));
+    table.begin_write(ids[1], get_time(1000)).unwrap();
+    assert_eq!(table.expire(START + RESERVATION_TIMEOUT), 1);
+    assert!(table.begin_write(ids[0], get_time(5000)).is_none());
+    assert_eq!(table.expire(get_time(1000) + RESERVATION_TIMEOUT), 2);
+    assert_empty(&store);
+}
+
+#[test]
+fn a_pinned_block_keeps_its_bytes_after_eviction() {
+    let (store, namespace) = (create_store(4 * MIB), create_namespace("acme", 2 * MIB));
+    put_block(&store, &namespace, 0);
+    let pinned = store.get(&namespace, &create_reference(0).key).unwrap();
+    store.purge("acme", None);
+    (1..10).for_each(|number| put_block(&store, &namespace, number));
+    let _also_pinned = store.get(&namespace, &create_reference(9).key).unwrap();
+    let outcome = store.reserve(&namespace, create_reference(10), START);
+    assert_eq!(outcome.err(), Some(NotReserved::Refused(Refusal::OutOfMemory)));
+    assert_content(&pinned, 0);
+    drop(pinned);
+    put_block(&store, &namespace, 10);
+}
+
+#[test]
+fn reserved_memory_is_bounded_and_a_refusal_evicts_nothing() {
+    let store = create_store(300 * MIB);
+    let (small, large) = (create_namespace("acme", 100), create_namespace("acme", 50 * MIB));
+    put_block(&store, &small, 0);
+    let outcomes: Vec<_> =
+        (0..6).map(|number| store.reserve(&large, create_reference(number), START)).collect();
+    assert_eq!(outcomes.iter().flatten().count(), 3);
+    assert!(read_block(&store, &small, 0));
+
+    let store = create_store(4 * MIB);
+    put_block(&store, &small, 0);
+    let outcome = store.reserve(&large, create_reference(1), START);
+    assert_eq!(outcome.err(), Some(NotReserved::Refused(Refusal::OutOfMemory)));
+    assert!(read_block(&store, &small, 0));
+}
+
+#[test]
+fn a_change_of_the_block_size_evicts_only_the_bytes_that_it_needs() {
+    let store = create_store(64 * MIB);
+    let (small, large) = (create_namespace("acme", 64 << 10), create_namespace("acme", 2 * MIB));
+    (0..1024).for_each(|number| put_block(&store, &small, number));
+    // Reads in random order make the eviction order independent of the addresses.
+    let mut random = StdRng::seed_from_u64(1);
+    (0..4096).for_each(|_| assert!(read_block(&store, &small, random.random_range(0..1024))));
+    let reservations: Vec<_> =
+        (0..8).map(|number| store.reserve(&large, create_reference(number), START).unwrap()).collect();
+    for (number, reservation) in (0..).zip(reservations) {
+        assert_eq!(write_and_commit(reservation, &large, number), CommitOutcome::Committed);
+    }
+    assert_eq!((0..1024).filter(|&number| read_block(&store, &small, number)).count(), 768);
+    assert!((0..8).all(|number| read_block(&store, &large, number)));
+}
+
+#[test]
+fn a_tenant_at_its_quota_evicts_only_its_own_blocks() {
+    let quotas = Quotas {
+        default_bytes: Some(2 * MIB as u64),
+        tenant_bytes: [("large".into(), 4 * MIB as u64)].into(),
+    };
+    let store = BlockStore::new(EPOCH, create_context(8 * MIB, quotas));
+    for (tenant, block_count) in [("quiet", 2), ("large", 20), ("small", 20)] {
+        (0..block_count).for_each(|number| put_block(&store, &create_namespace(tenant, MIB), number));
+    }
+    for (tenant, expected_count) in [("quiet", 2), ("large", 4), ("small", 2)] {
+        let namespace = create_namespace(tenant, MIB);
+        assert_eq!((0..20).filter(|&number| read_block(&store, &namespace, number)).count(), expected_count);
+    }
+    let outcome = store.reserve(&create_namespace("quiet", 3 * MIB), create_reference(0), START);
+    assert_eq!(outcome.err(), Some(NotReserved::Refused(Refusal::QuotaExceeded)));
+    assert_eq!(store.get_usage().block_count, 8);
+}
+
+#[test]
+fn a_purge_removes_matching_blocks_and_open_puts() {
+    let store = create_store(2 * MIB);
+    let (purged, other_tenant) = (create_namespace("acme", 100), create_namespace("other", 100));
+    let other_version = Namespace { model_version: "v2".into(), ..purged.clone() };
+    let cases = [(&purged, 0, false), (&other_version, 10, true), (&other_tenant, 20, true)];
+    let reservations = cases.map(|(namespace, number, _)| {
+        put_block(&store, namespace, number);
+        store.reserve(namespace, create_reference(number + 1), START).unwrap()
+    });
+    assert_eq!(store.purge("acme", Some("v1")), 1);
+    for ((namespace, number, is_kept), reservation) in cases.into_iter().zip(reservations) {
+        let expected = if is_kept { CommitOutcome::Committed } else { REVOKED };
+        assert_eq!(write_and_commit(reservation, namespace, number + 1), expected);
+        assert_eq!([number, number + 1].map(|number| read_block(&store, namespace, number)), [is_kept; 2]);
+    }
+    put_block(&store, &purged, 1);
+    assert_eq!(store.purge("acme", None), 3);
+}
+
+#[test]
+fn a_closed_store_releases_its_memory_and_takes_nothing() {
+    let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 100));
+    put_block(&store, &namespace, 0);
+    let reservation = store.reserve(&namespace, create_reference(1), START).unwrap();
+    store.close();
+    assert_eq!(write_and_commit(reservation, &namespace, 1), REVOKED);
+    assert!(store.reserve(&namespace, create_reference(2), START).is_err());
+    assert_empty(&store);
+}
+
+#[test]
+fn concurrent_puts_gets_and_purges_of_mixed_sizes_keep_bytes_and_accounts_exact() {
+    let quotas = Quotas { default_bytes: None, tenant_bytes: [("limited".into(), 8 * MIB as u64)].into() };
+    let store = BlockStore::new(EPOCH, create_context(48 * MIB, quotas));
+    let run_operations = |seed| {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut hit_count = 0;
+        for step in 0..3000 {
+            let block_bytes =
+                [1, 5000, 70_000, 70_000, 300_001, 2 * MIB, 3 * MIB + 1][random.random_range(0..7)];
+            let namespace = create_namespace(["acme", "limited"][random.random_range(0..2)], block_bytes);
+            let number = random.random_range(0..60);
+            if read_block(&store, &namespace, number) {
+                hit_count += 1;
+            } else if let Ok(reservation) = store.reserve(&namespace, create_reference(number), START) {
+                write_and_commit(reservation, &namespace, number);
+            }
+            if step % 1500 == 700 {
+                store.purge(&namespace.tenant, None);
+            }
+        }
+        assert!(hit_count > 0);
+    };
+    std::thread::scope(|scope| (0..4).for_each(|seed| _ = scope.spawn(move || run_operations(seed))));
+    assert!(store.context.counters.compacted_pages.get() > 0);
+    store.close();
+    assert_empty(&store);
+}
