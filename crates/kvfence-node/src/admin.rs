@@ -13,6 +13,7 @@ use hyper::service::service_fn;
 use hyper::{Method, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use kvfence_core::credential::Claims;
+use kvfence_membership::NodeHooks;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 

@@ -8,6 +8,7 @@ use clap::builder::RangedU64ValueParser;
 use kvfence_core::credential::{Claims, Secrets};
 use kvfence_core::identity::{RangeError, check_range};
 use kvfence_core::limits::MAX_NAME_BYTES;
+use kvfence_membership::MembershipOptions;
 use kvfence_net::{ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, ServerSecurity, ServerTls};
 
 use crate::store::Quotas;
@@ -66,6 +67,10 @@ pub struct NodeConfig {
     /// Cluster name, secret and TLS.
     #[command(flatten)]
     pub security: SecurityOptions,
+
+    /// The membership store and its timing.
+    #[command(flatten)]
+    pub membership: MembershipOptions,
 }
 
 impl NodeConfig {

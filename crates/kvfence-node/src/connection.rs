@@ -15,6 +15,7 @@ use std::time::Duration;
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::identity::check_range;
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
+use kvfence_core::membership::PeerRequest;
 use kvfence_core::message::{Batch, Rejection, Reply};
 use kvfence_core::time::Timestamp;
 use kvfence_net::{Connection, NetError};
@@ -62,7 +63,7 @@ impl ConnectionError {
     }
 }
 
-/// What the responder does for a request. Batches and purges are already validated and authorized.
+/// What the responder does for a request. The request is already validated and authorized.
 enum Work {
     Send(Reply),
     Ping,
@@ -70,6 +71,7 @@ enum Work {
     GetStatus,
     Lookup { batch: Batch, deadline: Timestamp },
     Get { batch: Batch, deadline: Timestamp },
+    Peer(PeerRequest),
     Purge { tenant: Arc<str>, model_version: Option<Arc<str>> },
 }
 

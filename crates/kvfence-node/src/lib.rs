@@ -12,6 +12,7 @@ mod listener;
 mod load_monitor;
 mod metrics;
 mod node;
+mod run;
 pub mod status;
 pub mod store;
 #[cfg(test)]
@@ -19,3 +20,4 @@ mod test_support;
 
 pub use config::{NodeConfig, SecurityOptions, read_secrets};
 pub use config_file::apply_config_file;
+pub use run::{NodeInfo, run_node};

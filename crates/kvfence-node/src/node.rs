@@ -1,15 +1,16 @@
 //! The state that all connections share, and the check that admits a data request.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use kvfence_core::lease::{Lease, LeaseGrant};
 use kvfence_core::message::{Rejection, Reply};
 use kvfence_core::ring::{Epoch, Ring, RingVersion};
 use kvfence_core::time::Timestamp;
+use kvfence_membership::{Membership, NodeHooks};
 use kvfence_net::ServerSecurity;
 use kvfence_net::clock::read_clock;
 use parking_lot::RwLock;
-use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tokio::sync::{Notify, broadcast, watch};
 
 use crate::load_monitor::LoadMonitor;
 use crate::metrics::Metrics;
@@ -17,13 +18,6 @@ use crate::store::{BlockStore, StoreContext};
 
 /// The most notices that wait for a slow connection.
 const NOTICE_QUEUE_LENGTH: usize = 64;
-
-/// A client's purge, on its way to the membership protocol.
-pub(crate) struct PurgeRequest {
-    pub(crate) tenant: Arc<str>,
-    pub(crate) model_version: Option<Arc<str>>,
-    pub(crate) result: oneshot::Sender<Result<(), String>>,
-}
 
 /// What the membership protocol has granted.
 #[derive(Default)]
@@ -45,7 +39,9 @@ pub(crate) struct Node {
     pub(crate) revocations: watch::Sender<()>,
     /// Every connection sends these with request id 0.
     pub(crate) notices: broadcast::Sender<Reply>,
-    pub(crate) purge_requests: mpsc::Sender<PurgeRequest>,
+    pub(crate) lease_granted: Notify,
+    /// Weak, because the membership thread holds this node and runs until its handle is dropped.
+    membership: OnceLock<Weak<Membership>>,
     registration: RwLock<Registration>,
 }
 
@@ -55,7 +51,6 @@ impl Node {
         store_context: StoreContext,
         security: ServerSecurity,
         thread_count: usize,
-        purge_requests: mpsc::Sender<PurgeRequest>,
     ) -> Arc<Self> {
         Arc::new(Self {
             name,
@@ -66,9 +61,19 @@ impl Node {
             security: RwLock::new(Arc::new(security)),
             revocations: watch::Sender::new(()),
             notices: broadcast::Sender::new(NOTICE_QUEUE_LENGTH),
-            purge_requests,
+            lease_granted: Notify::new(),
+            membership: OnceLock::new(),
             registration: RwLock::default(),
         })
+    }
+
+    pub(crate) fn attach_membership(&self, membership: &Arc<Membership>) {
+        self.membership.get_or_init(|| Arc::downgrade(membership));
+    }
+
+    pub(crate) fn get_membership(&self) -> Result<Arc<Membership>, Rejection> {
+        let membership = self.membership.get().and_then(Weak::upgrade);
+        membership.ok_or_else(|| Rejection::Failed("the node is stopping".to_owned()))
     }
 
     /// The only way from a data request to the blocks: needs a running lease for `expected_epoch`.
@@ -124,34 +129,41 @@ impl Node {
     }
 }
 
-impl Node {
-    pub(crate) fn begin_epoch(&self, epoch: Epoch) {
+impl NodeHooks for Node {
+    fn begin_epoch(&self, epoch: Epoch) {
         self.end_epoch();
         self.registration.write().store = Some(BlockStore::new(epoch, self.store_context.clone()));
         self.metrics.epochs.inc();
         tracing::info!(%epoch, "began an epoch with an empty block store");
     }
 
-    pub(crate) fn end_epoch(&self) {
+    fn end_epoch(&self) {
         let mut registration = self.registration.write();
         registration.lease = None;
         let Some(store) = registration.store.take() else { return };
         drop(registration);
         let block_count = store.get_usage().block_count;
-        store.close();
-        tracing::info!(epoch = %store.epoch(), block_count, "ended the epoch and dropped its blocks");
+        tracing::info!(epoch = %store.epoch(), block_count, "ended the epoch; dropping its blocks");
+        // No request can reach the store any more, and releasing its blocks must not delay heartbeats.
+        let closing_store = store.clone();
+        if std::thread::Builder::new().spawn(move || closing_store.close()).is_err() {
+            store.close();
+        }
     }
 
-    pub(crate) fn apply_purge(&self, tenant: &str, model_version: Option<&str>) {
+    fn apply_purge(&self, tenant: &str, model_version: Option<&str>) {
         let block_count = self.get_store().map_or(0, |store| store.purge(tenant, model_version));
         tracing::info!(?tenant, ?model_version, block_count, "applied a purge");
     }
 
-    pub(crate) fn set_lease(&self, lease: Option<Lease>) {
+    fn set_lease(&self, lease: Option<Lease>) {
         self.registration.write().lease = lease;
+        if lease.is_some() {
+            self.lease_granted.notify_one();
+        }
     }
 
-    pub(crate) fn set_ring(&self, ring: Arc<Ring>) {
+    fn set_ring(&self, ring: Arc<Ring>) {
         let previous = std::mem::replace(&mut self.registration.write().ring, ring.clone());
         if previous.version != ring.version {
             tracing::debug!(
@@ -163,7 +175,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn is_making_progress(&self) -> bool {
+    fn is_making_progress(&self) -> bool {
         let now = read_clock();
         !self.load_monitors.iter().any(|monitor| monitor.is_stuck(now))
     }

@@ -36,12 +36,34 @@ pub struct NodeStatus {
     pub thread_count: u64,
     /// The I/O threads that shed writes.
     pub overloaded_thread_count: u64,
+    /// The membership protocol.
+    pub membership: MembershipStatus,
     /// The arena.
     pub memory: MemoryStatus,
     /// Totals since the process started.
     pub counters: Counters,
     /// The tenants that hold memory and that the credential names, largest first.
     pub tenants: Vec<TenantStatus>,
+}
+
+/// The node's part in the membership protocol. The counts are cumulative.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MembershipStatus {
+    /// What the node is doing, such as `serving`, `serving_on_promises` or `fenced`.
+    pub phase: String,
+    /// Heartbeats that the membership store acknowledged.
+    pub heartbeat_count: u64,
+    /// Failed transactions with the membership store.
+    pub store_error_count: u64,
+    /// Reads of the whole member list.
+    pub ring_read_count: u64,
+    /// Registrations of other nodes that this node deleted.
+    pub removal_count: u64,
+    /// Promises that this node gave to peers.
+    pub promise_count: u64,
+    /// Purges that this node applied.
+    pub purge_count: u64,
 }
 
 /// The use of the arena.
@@ -148,6 +170,7 @@ impl NodeStatus {
             connection_count: node.metrics.connections.get() as u64,
             thread_count: node.load_monitors.len() as u64,
             overloaded_thread_count: overloaded_monitors.count() as u64,
+            membership: MembershipStatus::collect(node),
             memory: MemoryStatus {
                 capacity_bytes: arena.capacity_bytes() as u64,
                 used_bytes: (arena.capacity_bytes() - arena.free_bytes()) as u64,
@@ -158,6 +181,15 @@ impl NodeStatus {
             counters: Counters::collect(node),
             tenants,
         }
+    }
+}
+
+impl MembershipStatus {
+    /// Copies the statistics by field name, which also turns the phase into its name.
+    fn collect(node: &Node) -> Self {
+        let statistics =
+            node.get_membership().map(|membership| membership.get_statistics()).unwrap_or_default();
+        serde_json::to_value(statistics).and_then(serde_json::from_value).expect("the field types agree")
     }
 }
 

@@ -122,7 +122,7 @@ pub struct BlockStore {
 }
 
 impl BlockStore {
-    /// Creates an empty store. Close the previous store of the same arena first.
+    /// Creates an empty store. The arena's previous store holds its memory until it is closed.
     pub fn new(epoch: Epoch, context: StoreContext) -> Arc<Self> {
         let state = State { index: Index::new(), claims: ClaimTable::default(), is_closed: false };
         Arc::new(Self { epoch, context, state: Mutex::new(state) })

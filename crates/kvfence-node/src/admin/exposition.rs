@@ -7,7 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
-use crate::status::{Counters, NodeStatus, TenantStatus};
+use crate::status::{Counters, MembershipStatus, NodeStatus, TenantStatus};
 
 type Labels = [(&'static str, String); 1];
 
@@ -83,6 +83,22 @@ impl Exposition {
         self.add_tenant_gauges("tenant_quota_bytes", "Quota by tenant", tenants, |tenant| tenant.quota_bytes);
     }
 
+    fn add_membership(&mut self, status: &MembershipStatus) {
+        let phase = Family::<Labels, Gauge>::default();
+        phase.get_or_create(&[("phase", status.phase.clone())]).set(1);
+        self.0.register("membership_phase", "1 for the current phase", phase);
+        for (name, help, value) in [
+            ("membership_heartbeats", "Acknowledged heartbeats", status.heartbeat_count),
+            ("membership_store_errors", "Failed transactions", status.store_error_count),
+            ("membership_ring_reads", "Reads of the member list", status.ring_read_count),
+            ("membership_removals", "Registrations of other nodes deleted", status.removal_count),
+            ("membership_promises", "Promises given to peers", status.promise_count),
+            ("membership_purges", "Purges applied", status.purge_count),
+        ] {
+            self.add_counter(name, help, value);
+        }
+    }
+
     fn add_totals(&mut self, counters: &Counters) {
         fn iter_counts(counts: &BTreeMap<String, u64>) -> impl Iterator<Item = (&str, u64)> {
             counts.iter().map(|(label, &count)| (label.as_str(), count))
@@ -130,6 +146,7 @@ impl Exposition {
 pub(super) fn encode_metrics(status: NodeStatus) -> String {
     let mut exposition = Exposition(Registry::with_prefix("kvfence"));
     exposition.add_state(&status);
+    exposition.add_membership(&status.membership);
     exposition.add_totals(&status.counters);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &exposition.0)

@@ -102,6 +102,8 @@ impl<'a> Reader<'a> {
             Request::Commit { reservation, checksum } => {
                 self.commit(reservation, checksum, now).map(Work::Send)
             }
+            Request::Peer(request) if self.claims.rights >= Rights::Member => Ok(Work::Peer(request)),
+            Request::Peer(_) => Err(Rejection::Denied),
             Request::Purge { tenant, model_version } => self.authorize_purge(tenant, model_version),
         };
         self.queue(frame.request_id, work.unwrap_or_else(|rejection| Work::Send(Reply::Rejected(rejection))))

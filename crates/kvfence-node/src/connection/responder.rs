@@ -9,11 +9,11 @@ use kvfence_core::message::{Batch, Rejection, Reply, Response};
 use kvfence_core::time::Timestamp;
 use kvfence_net::Sender;
 use kvfence_net::clock::read_clock;
-use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::sync::{broadcast, mpsc};
 use tokio::time::timeout;
 
 use super::{ConnectionError, Job, Work, compute_transfer_timeout};
-use crate::node::{Node, PurgeRequest};
+use crate::node::Node;
 use crate::status::NodeStatus;
 use crate::store::{BlockStore, CommittedBlock};
 
@@ -79,6 +79,10 @@ impl<'a> Responder<'a> {
                 self.look_up(&batch, deadline).unwrap_or_else(Reply::Rejected)
             }
             Work::Get { batch, deadline } => return self.send_blocks(request_id, &batch, deadline).await,
+            Work::Peer(request) => match self.node.get_membership() {
+                Ok(membership) => Reply::Peer(membership.handle_peer_request(request).await),
+                Err(rejection) => Reply::Rejected(rejection),
+            },
             Work::Purge { tenant, model_version } => {
                 self.flush().await?;
                 self.purge(tenant, model_version).await.map_or_else(Reply::Rejected, |()| Reply::Purged)
@@ -153,10 +157,8 @@ impl<'a> Responder<'a> {
     }
 
     async fn purge(&mut self, tenant: Arc<str>, model_version: Option<Arc<str>>) -> Result<(), Rejection> {
-        let (result, completion) = oneshot::channel();
-        let request = PurgeRequest { tenant, model_version, result };
-        self.node.purge_requests.try_send(request).map_err(|_| Rejection::Overloaded)?;
-        completion.await.unwrap_or_else(|_| Err("the node is stopping".to_owned())).map_err(Rejection::Failed)
+        let result = self.node.get_membership()?.purge(tenant, model_version).await;
+        result.map_err(|error| Rejection::Failed(error.to_string()))
     }
 
     fn queue_missing(&mut self, request_id: u64, block_count: u32) {

@@ -10,6 +10,7 @@ use kvfence_core::lease::Lease;
 use kvfence_core::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_BYTES};
 use kvfence_core::message::{CommitOutcome, Refusal, Request, ReservationId, ReserveOutcome, Response};
 use kvfence_core::ring::{Epoch, Ring, RingVersion};
+use kvfence_membership::NodeHooks;
 use kvfence_net::clock::read_clock;
 use kvfence_net::{ClientSecurity, ServerSecurity, WorkerPool};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -38,7 +39,7 @@ fn create_security(secret_text: &str) -> ServerSecurity {
 impl TestNode {
     async fn start(memory_bytes: usize) -> Self {
         let context = create_context(memory_bytes, Quotas::default());
-        let node = Node::new("cache-0".into(), context, create_security(SECRET), 2, mpsc::channel(1).0);
+        let node = Node::new("cache-0".into(), context, create_security(SECRET), 2);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let admin_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let [address, admin_address] =

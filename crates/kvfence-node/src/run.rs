@@ -1,0 +1,129 @@
+//! A node's life cycle: start, join, reload and leave.
+
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use kvfence_membership::Membership;
+use kvfence_net::{ServerSecurity, WorkerPool, bind_listener, get_default_thread_count};
+use serde::Serialize;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::admin::serve_admin;
+use crate::arena::Arena;
+use crate::config::{NodeConfig, SecurityOptions};
+use crate::listener::{raise_descriptor_limit, serve_clients};
+use crate::node::Node;
+use crate::store::{StoreContext, StoreCounters};
+
+/// Where a running node can be reached.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeInfo {
+    /// The node's name.
+    pub name: String,
+    /// The address that the node advertises to clients.
+    pub address: String,
+    /// The admin address, if the node has one.
+    pub admin_address: Option<SocketAddr>,
+    /// The process id.
+    pub pid: u32,
+}
+
+/// Runs a node until `shutdown` completes and the node has left the ring. Calls `on_ready` when the
+/// node obtains its first lease. SIGHUP rereads the secret and TLS files.
+pub async fn run_node(
+    config: NodeConfig,
+    on_ready: impl FnOnce(&NodeInfo),
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let mut hangups = signal(SignalKind::hangup())?;
+    let quotas = config.collect_quotas()?;
+    let security = config.security.load_server_security()?;
+    let client_security = config.security.load_client_security(&security)?;
+    let listener = open_listener(&config.listen, &security)?;
+    let admin_listener =
+        config.admin_listen.as_deref().map(|address| open_listener(address, &security)).transpose()?;
+    let info = NodeInfo {
+        name: config.name.clone(),
+        address: choose_advertised_address(config.advertise, listener.local_addr()?)?,
+        admin_address: admin_listener.as_ref().map(TcpListener::local_addr).transpose()?,
+        pid: std::process::id(),
+    };
+
+    let thread_count = config.threads.unwrap_or_else(get_default_thread_count);
+    let connection_limit = raise_descriptor_limit(thread_count).min(config.max_connections);
+    let arena = tokio::task::spawn_blocking(move || Arena::new(config.memory)).await??;
+    let workers = WorkerPool::new("kvfence-io", thread_count).context("cannot start the I/O threads")?;
+    let memory_bytes = arena.capacity_bytes();
+    let context =
+        StoreContext { arena, quotas, counters: StoreCounters::default(), hash_seed: rand::random() };
+    let node = Node::new(config.name, context, security, thread_count);
+    let membership = Arc::new(Membership::start(
+        config.membership,
+        &info.name,
+        &info.address,
+        config.weight,
+        client_security,
+        node.clone(),
+    )?);
+    node.attach_membership(&membership);
+    tracing::info!(
+        info.name,
+        info.address,
+        memory_bytes,
+        thread_count,
+        connection_limit,
+        "joining the cluster"
+    );
+
+    let supervise = async {
+        let mut shutdown = pin!(shutdown);
+        let mut on_ready = Some(on_ready);
+        loop {
+            tokio::select! {
+                () = &mut shutdown => break,
+                () = node.lease_granted.notified(), if on_ready.is_some() => {
+                    on_ready.take().into_iter().for_each(|on_ready| on_ready(&info));
+                }
+                _ = hangups.recv() => match reload_security(&config.security, &node, &membership) {
+                    Ok(()) => tracing::info!("reloaded the secret and TLS files"),
+                    Err(error) => tracing::error!(error = format!("{error:#}"), "kept the previous secret and TLS settings"),
+                },
+            }
+        }
+        // The node keeps listening while it leaves, so that clients get a rejection and the new ring.
+        tracing::info!("leaving the cluster");
+        membership.leave().await;
+    };
+    let serve_optional_admin = async {
+        match admin_listener {
+            Some(listener) => serve_admin(listener, node.clone()).await,
+            None => std::future::pending().await,
+        }
+    };
+    tokio::select! {
+        () = supervise => Ok(()),
+        never = serve_clients(listener, node.clone(), workers, connection_limit) => match never {},
+        never = serve_optional_admin => match never {},
+    }
+}
+
+fn open_listener(address: &str, security: &ServerSecurity) -> std::io::Result<TcpListener> {
+    TcpListener::from_std(bind_listener(address, security)?)
+}
+
+fn choose_advertised_address(advertise: Option<String>, bound: SocketAddr) -> anyhow::Result<String> {
+    let address = advertise.unwrap_or_else(|| bound.to_string());
+    let is_wildcard = address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified());
+    ensure!(!is_wildcard, "clients cannot connect to {address}; set --advertise to this node's HOST:PORT");
+    Ok(address)
+}
+
+fn reload_security(options: &SecurityOptions, node: &Node, membership: &Membership) -> anyhow::Result<()> {
+    let security = options.load_server_security()?;
+    membership.set_security(options.load_client_security(&security)?);
+    node.set_security(security);
+    Ok(())
+}

@@ -1,0 +1,63 @@
+//! Flags and the configuration file.
+
+use bytesize::ByteSize;
+use clap::{Args, Command, FromArgMatches};
+use kvfence_node::{NodeConfig, apply_config_file, run_node};
+
+const REQUIRED_KEYS: &str =
+    "name = 'cache-0'\r\nmemory = '4 mib'\r\nmembership = 'embedded://127.0.0.1:1'\r\n";
+
+fn parse_config(file_text: &str, flags: &[&str]) -> anyhow::Result<NodeConfig> {
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&file, file_text)?;
+    let arguments = [&["kvfence", "node", "--config", file.path().to_str().unwrap()], flags].concat();
+    let command = Command::new("kvfence").subcommand(NodeConfig::augment_args(Command::new("node")));
+    let matches = apply_config_file(command, "node", &arguments)?.try_get_matches_from(&arguments)?;
+    Ok(NodeConfig::from_arg_matches(matches.subcommand_matches("node").unwrap())?)
+}
+
+#[test]
+fn the_file_supplies_values_and_flags_override_it() {
+    let text = format!(
+        "\u{feff}{REQUIRED_KEYS}weight = 3\nmax-connections = 9\n[tenant_quota]\nacme = '1GiB'\n'a=b' = 4096"
+    );
+    let config = parse_config(&text, &["--weight", "5"]).unwrap();
+    assert_eq!((&*config.name, config.memory), ("cache-0", ByteSize::mib(4)));
+    assert_eq!((config.weight, config.max_connections), (5, 9));
+    assert_eq!(config.tenant_quota, [("a=b".into(), ByteSize(4096)), ("acme".into(), ByteSize::gib(1))]);
+}
+
+#[test]
+fn an_error_in_the_file_names_its_cause() {
+    for (line, expected_cause) in [
+        ("memroy = '1GiB'", "unknown key \"memroy\""),
+        ("config = 'other.toml'", "unknown key \"config\""),
+        ("threads = 0", "--threads"),
+        ("threads = [1, 2]", "expected one"),
+        ("advertise = 'host'", "expected HOST:PORT"),
+        ("weight = ", "line 4"),
+    ] {
+        let error = parse_config(&format!("{REQUIRED_KEYS}{line}"), &[]).unwrap_err();
+        assert!(format!("{error:#}").contains(expected_cause), "{line}: {error:#}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_start_names_the_cause() {
+    let occupied = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let occupied_flag = format!("--admin-listen={}", occupied.local_addr().unwrap());
+    for (flag, expected_cause) in [
+        ("--memory=1PiB", "exceeds"),
+        ("--memory=1MiB", "expected at least 2.0 MiB"),
+        ("--admin-listen=0.0.0.0:0", "needs a cluster secret"),
+        (&occupied_flag, "Address already in use"),
+        ("--advertise=0.0.0.0:7401", "set --advertise"),
+        ("--secret-file=/nonexistent", "cannot use secret file /nonexistent"),
+        ("--tls-key-file=key.pem", "must be given together"),
+        ("--tenant-quota=acme=1MiB,acme=2MiB", "twice"),
+    ] {
+        let config = parse_config(REQUIRED_KEYS, &["--listen=127.0.0.1:0", flag]).unwrap();
+        let error = run_node(config, |_| (), std::future::ready(())).await.unwrap_err();
+        assert!(format!("{error:#}").contains(expected_cause), "{flag}: {error:#}");
+    }
+}
