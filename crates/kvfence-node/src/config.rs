@@ -128,6 +128,11 @@ impl SecurityOptions {
 
     /// Reads the files for connecting as a member of the cluster that `server` describes.
     pub(crate) fn load_client_security(&self, server: &ServerSecurity) -> anyhow::Result<ClientSecurity> {
+        // A node without authorities could serve clients but not reach its peers.
+        ensure!(
+            server.tls.is_some() == self.tls_authority_file.is_some(),
+            "a node needs --tls-certificate-file and --tls-authority-file together"
+        );
         let load_tls = |file| ClientTls::load(file, self.tls_server_name.as_deref());
         Ok(ClientSecurity {
             cluster_name: self.cluster_name.clone(),

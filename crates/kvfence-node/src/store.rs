@@ -35,6 +35,8 @@ use crate::arena::{Allocation, Arena, compute_footprint};
 const MIN_RESERVED_LIMIT_BYTES: usize = 128 << 20;
 /// One reservation evicts at most this many blocks whose memory readers still hold.
 const MAX_PINNED_VICTIM_COUNT: usize = 32;
+/// The most evictions between two releases of the lock, so that gets do not wait for a large put.
+const MAX_VICTIMS_PER_ATTEMPT: usize = 512;
 /// One reservation tries this often to allocate. Each attempt compacts a page or evicts.
 const MAX_ALLOCATION_ATTEMPTS: usize = 256;
 /// An allocation that finds nothing to evict waits this often for other threads to release victims.
@@ -262,6 +264,7 @@ impl BlockStore {
             }
             let mut victims = Vec::new();
             while lacking_bytes > 0
+                && victims.len() < MAX_VICTIMS_PER_ATTEMPT
                 && pinned_count < MAX_PINNED_VICTIM_COUNT
                 && let Some(victim) = state.index.evict()
             {

@@ -54,6 +54,7 @@ async fn a_node_that_cannot_start_names_the_cause() {
         ("--advertise=0.0.0.0:7401", "set --advertise"),
         ("--secret-file=/nonexistent", "cannot use secret file /nonexistent"),
         ("--tls-key-file=key.pem", "must be given together"),
+        ("--tls-authority-file=ca.pem", "--tls-authority-file together"),
         ("--tenant-quota=acme=1MiB,acme=2MiB", "twice"),
     ] {
         let config = parse_config(REQUIRED_KEYS, &["--listen=127.0.0.1:0", flag]).unwrap();

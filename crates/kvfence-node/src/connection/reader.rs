@@ -145,7 +145,7 @@ impl<'a> Reader<'a> {
                 Err(NotReserved::Refused(Refusal::Overloaded))
             };
             match result {
-                Ok(reservation) => return ReserveOutcome::Granted(self.reservations.insert(reservation)),
+                Ok(reservation) => ReserveOutcome::Granted(self.reservations.insert(reservation)),
                 Err(NotReserved::AlreadyPresent) => {
                     self.node.metrics.duplicate_puts.inc();
                     ReserveOutcome::AlreadyPresent

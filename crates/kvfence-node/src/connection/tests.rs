@@ -30,6 +30,7 @@ struct TestNode {
     node: Arc<Node>,
     address: String,
     admin_address: String,
+    io_threads: [tokio::runtime::Handle; 2],
 }
 
 fn create_security(secret_text: &str) -> ServerSecurity {
@@ -44,14 +45,11 @@ impl TestNode {
         let admin_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let [address, admin_address] =
             [&listener, &admin_listener].map(|bound| bound.local_addr().unwrap().to_string());
-        tokio::spawn(serve_clients(
-            listener,
-            node.clone(),
-            WorkerPool::new("test", 2).unwrap(),
-            CONNECTION_LIMIT,
-        ));
+        let workers = WorkerPool::new("test", 2).unwrap();
+        let io_threads = [0, 1].map(|index| workers.get_handle(index).clone());
+        tokio::spawn(serve_clients(listener, node.clone(), workers, CONNECTION_LIMIT));
         tokio::spawn(serve_admin(admin_listener, node.clone()));
-        let started = Self { node, address, admin_address };
+        let started = Self { node, address, admin_address, io_threads };
         started.node.begin_epoch(EPOCH);
         started.grant_lease(EPOCH, Duration::from_secs(3600));
         started
@@ -418,4 +416,37 @@ async fn metrics_count_blocks_and_escape_tenant_names() {
         assert!(page.lines().any(|actual| actual == line), "{line} is not in {page}");
     }
     assert!(node.fetch_page("/other").await.starts_with("HTTP/1.1 404"));
+}
+
+#[tokio::test]
+async fn an_overloaded_thread_sheds_writes_serves_reads_and_recovers() {
+    let (node, namespace) = (TestNode::start(2 * MIB).await, create_namespace("acme", 100));
+    let mut client = node.connect().await;
+    client.put(&namespace, 1).await;
+    let backlogs = node.io_threads.each_ref().map(|thread| {
+        thread.spawn(async {
+            loop {
+                std::thread::sleep(Duration::from_millis(100));
+                tokio::task::yield_now().await;
+            }
+        })
+    });
+    let requests = async {
+        loop {
+            client.call(Request::Ping).await;
+        }
+    };
+    tokio::select! {
+        () = node.wait_until(|status| status.overloaded_thread_count == 1) => {}
+        () = requests => {}
+    }
+    let expected = [ReserveOutcome::AlreadyPresent, ReserveOutcome::Refused(Refusal::Overloaded)];
+    let reply = client.call(Request::Reserve(create_batch(&namespace, &[1, 2]))).await;
+    assert!(matches!(&reply, Reply::Reserved { outcomes, .. } if *outcomes == expected), "{reply:?}");
+    client.send(&Request::Get(create_batch(&namespace, &[1])), &[]).await;
+    client.expect_block(&namespace, 1).await;
+
+    backlogs.iter().for_each(|backlog| backlog.abort());
+    node.wait_until(|status| status.overloaded_thread_count == 0).await;
+    client.put(&namespace, 2).await;
 }
