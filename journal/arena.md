@@ -1,0 +1,56 @@
+# The arena
+
+## Problem
+
+One node holds blocks of 1 byte to 64 MiB under a hard limit, and the mix changes when a model is rolled out.
+Each whole 2 MiB of a block must also be an aligned huge page of its own, so that a send can hand pages to the
+kernel without exposing a neighbour. A large block therefore needs *whole* free pages, while eviction frees small
+blocks in an order that has nothing to do with their addresses.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One extent size | Not built. 2 MiB extents waste 97% on 64 KiB blocks; small extents give up whole pages. |
+| Slabs by power-of-two class, a tail split by its binary digits | Not built. Each class holds a partly used page, so one 100,001-byte block takes several pages and a small node cannot store it. |
+| Free ranges in shared pages; evict in policy order until a page is free | Measured below as "without". |
+| Evict all blocks of the victim's page | Not built. It evicts the right number of bytes but ignores the policy for 31 of 32 blocks of 64 KiB, and one lost leading block ends a prefix. |
+| Free ranges in shared pages; evict the lacking bytes, then compact | Chosen. Measured below as "with". |
+
+A block is its whole pages and a tail. The tail takes the best-fitting free range, or is split over the largest
+ones, so it fits whenever enough bytes are free. If bytes suffice but pages are lacking, the store moves the
+extents of the emptiest shared page into the others' free ranges. It moves only committed blocks that no reader has
+pinned (`Arc::get_mut`), tries 16 pages, and otherwise evicts one more block.
+
+## Measurements
+
+A single-threaded program on the store alone: 1 GiB arena, LRU, release build, one run each on a shared 32-core
+machine, so times are indicative. "Without" sets `MAX_COMPACTION_CANDIDATES` to 0 and lifts the attempt limit.
+
+The arena is filled with small blocks, which are read in random order. Then 64 MiB of large blocks are stored.
+
+| Small, then large | Evicted without | Evicted with | Longest reserve without | Longest reserve with |
+|---|---|---|---|---|
+| 64 KiB, 2 MiB | 937 MiB | 64 MiB | 35 ms | 0.6 ms |
+| 64 KiB, 64 MiB | 940 MiB | 64 MiB | 36 ms | 10 ms |
+| 4 KiB, 2 MiB | 1,018 MiB | 64 MiB | 1,761 ms | 3 ms |
+| 4 KiB, 64 MiB | 1,018 MiB | 64 MiB | 1,777 ms | 113 ms |
+
+A steady mix: 8 GiB of puts with uniformly chosen sizes, and three reads of recent blocks after each.
+
+| Sizes | Committed share without | With | Pages compacted | Reserve p50, p99 with |
+|---|---|---|---|---|
+| 64 KiB, 2 MiB | 99.6% | 99.9% | 98 in 7,827 puts | 1.5 µs, 16 µs |
+| 7 sizes from 1,000 bytes to 32 MiB | 97.6% | 98.7% | 128 in 1,411 puts | 4.7 µs, 235 µs (69 µs without) |
+
+No put was refused. In the second mix a block had 1.4 tail extents on average and 28 at most.
+
+Compaction gains little in a steady mix, where tails keep refilling the holes. It matters when the mix changes:
+without it, the first large block flushes almost the whole node. The 113 ms case led to a limit of 512 victims for
+each hold of the store's lock.
+
+## The 4 KiB unit
+
+The index, the policy and the allocator took 398 bytes a block outside the arena (resident memory, 262,144
+blocks). With a 64-byte unit, 16 GiB of tiny blocks would need 100 GB of index, so a smaller unit would need a
+separate limit on the block count. The 4 KiB unit is that limit, and bounds the index at 10% of the arena.
