@@ -20,9 +20,9 @@ fn load_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
     }
 }
 
-/// Returns ring's algorithms with AES-128-GCM first, which is the fastest of them.
+/// Returns the default algorithms with AES-128-GCM first, which is the fastest of them.
 fn create_provider() -> Arc<rustls::crypto::CryptoProvider> {
-    let mut provider = rustls::crypto::ring::default_provider();
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
     provider
         .cipher_suites
         .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);

@@ -1,0 +1,133 @@
+//! Requests that are not about blocks. Each opens a connection of its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::message::{Rejection, Reply, Request, Response};
+use kvfence_core::ring::{Epoch, Ring};
+use kvfence_net::clock::read_clock;
+use kvfence_net::{ClientSecurity, NetError, connect};
+use tokio::task::JoinSet;
+
+use crate::config::ClientConfig;
+
+const UNEXPECTED_REPLY: NetError = NetError::Protocol("the reply does not fit the request");
+/// How long [`fetch_ring`] waits for further seeds once one has answered.
+const SEED_GRACE_PERIOD: Duration = Duration::from_millis(100);
+
+/// Why a request failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum AdminError {
+    #[error("no seed address was given")]
+    NoSeeds,
+    #[error("{address}: {error}")]
+    Connection { address: String, error: NetError },
+    #[error("{address}: {rejection}")]
+    Rejected { address: String, rejection: Rejection },
+    #[error("{address}: no answer within {timeout:?}")]
+    Timeout { address: String, timeout: Duration },
+}
+
+/// A node's answer to a ring request.
+pub(crate) struct RingOffer {
+    pub(crate) ring: Arc<Ring>,
+    /// The node's epoch, if its lease was valid when the answer arrived.
+    pub(crate) confirming_epoch: Option<Epoch>,
+}
+
+pub(crate) async fn send_request(
+    address: &str,
+    security: &ClientSecurity,
+    request: &Request,
+) -> Result<Reply, NetError> {
+    Ok(connect(address, security).await?.call::<Response>(request).await?.reply)
+}
+
+pub(crate) async fn request_ring(address: &str, security: &ClientSecurity) -> Result<RingOffer, NetError> {
+    let sent_at = read_clock();
+    let Reply::Ring { ring, grant } = send_request(address, security, &Request::GetRing).await? else {
+        return Err(UNEXPECTED_REPLY);
+    };
+    let grant = grant.filter(|grant| read_clock() < sent_at + grant.remaining);
+    Ok(RingOffer { ring, confirming_epoch: grant.map(|grant| grant.epoch) })
+}
+
+async fn limit_time<T>(
+    address: &str,
+    timeout: Duration,
+    request: impl Future<Output = Result<T, NetError>>,
+) -> Result<T, AdminError> {
+    let address = address.to_owned();
+    match tokio::time::timeout(timeout, request).await {
+        Ok(result) => result.map_err(|error| AdminError::Connection { address, error }),
+        Err(_) => Err(AdminError::Timeout { address, timeout }),
+    }
+}
+
+fn describe_reply(address: &str, reply: Reply) -> AdminError {
+    let address = address.to_owned();
+    match reply {
+        Reply::Rejected(rejection) => AdminError::Rejected { address, rejection },
+        _ => AdminError::Connection { address, error: UNEXPECTED_REPLY },
+    }
+}
+
+/// Returns the seed with the best ring: confirmed if possible, then the newest.
+async fn find_best_seed(config: &ClientConfig, timeout: Duration) -> Result<(String, RingOffer), AdminError> {
+    let mut requests = JoinSet::new();
+    for seed in &config.seeds {
+        let (seed, security) = (seed.clone(), config.to_security());
+        requests.spawn(async move {
+            limit_time(&seed, timeout, request_ring(&seed, &security)).await.map(|offer| (seed, offer))
+        });
+    }
+    let rank = |result: &Result<(String, RingOffer), _>| {
+        result.as_ref().ok().map(|(_, offer)| (offer.confirming_epoch.is_some(), offer.ring.version.revision))
+    };
+    let mut best = Err(AdminError::NoSeeds);
+    let mut wait_limit = Duration::MAX;
+    while let Ok(Some(Ok(result))) = tokio::time::timeout(wait_limit, requests.join_next()).await {
+        if rank(&result) >= rank(&best) {
+            best = result;
+        }
+        if best.is_ok() {
+            wait_limit = SEED_GRACE_PERIOD;
+        }
+    }
+    best
+}
+
+/// Returns the newest ring that a seed offers.
+pub async fn fetch_ring(config: &ClientConfig, timeout: Duration) -> Result<Arc<Ring>, AdminError> {
+    Ok(find_best_seed(config, timeout).await?.1.ring)
+}
+
+/// Returns the JSON status of the node at `address`.
+pub async fn fetch_status(
+    address: &str,
+    config: &ClientConfig,
+    timeout: Duration,
+) -> Result<String, AdminError> {
+    match limit_time(address, timeout, send_request(address, &config.to_security(), &Request::GetStatus))
+        .await?
+    {
+        Reply::Status { json } => Ok(json),
+        reply => Err(describe_reply(address, reply)),
+    }
+}
+
+/// Removes the blocks of `tenant`, or of one of its model versions. Returns once none can be a hit.
+pub async fn purge(
+    config: &ClientConfig,
+    tenant: &str,
+    model_version: Option<&str>,
+    timeout: Duration,
+) -> Result<(), AdminError> {
+    let (address, _) = find_best_seed(config, timeout).await?;
+    let request = Request::Purge { tenant: tenant.into(), model_version: model_version.map(Into::into) };
+    match limit_time(&address, timeout, send_request(&address, &config.to_security(), &request)).await? {
+        Reply::Purged => Ok(()),
+        reply => Err(describe_reply(&address, reply)),
+    }
+}

@@ -1,0 +1,217 @@
+//! The shared state of one call: which blocks are settled, and when the call ends.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Condvar, MutexGuard, OnceLock};
+use std::time::{Duration, Instant};
+
+use kvfence_core::keys::KeyChain;
+use kvfence_core::ring::Member;
+
+use crate::config::CallOptions;
+use crate::memory::CallerMemory;
+use crate::metrics::Metrics;
+use crate::outcome::{BlockOutcome, Outcome, Reason, Status};
+use crate::sync::Mutex;
+
+/// Longer timeouts are cut to this, so that deadline arithmetic cannot overflow.
+const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Operation {
+    Restore,
+    Lookup,
+    Store,
+}
+
+impl Operation {
+    pub(crate) fn as_str(self) -> &'static str {
+        match self {
+            Self::Restore => "restore",
+            Self::Lookup => "lookup",
+            Self::Store => "store",
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum BlockState {
+    Pending,
+    /// The attempt can no longer be reported as aborted.
+    CommitSent,
+    Settled(Status, Reason),
+}
+
+struct Progress {
+    blocks: Vec<BlockState>,
+    /// The number of leading settled blocks.
+    settled_count: usize,
+    outcome: Option<Outcome>,
+    callbacks: Vec<Box<dyn FnOnce() + Send>>,
+}
+
+pub(crate) struct CallState {
+    pub(crate) operation: Operation,
+    pub(crate) keys: KeyChain,
+    pub(crate) deadline: Instant,
+    pub(crate) memory: CallerMemory,
+    /// The owner of each block, once the call is routed.
+    pub(crate) owners: OnceLock<Vec<Arc<Member>>>,
+    stops_at_hole: bool,
+    /// Blocks from this index on cannot change the outcome. Written under the `progress` lock.
+    needed_count: AtomicUsize,
+    progress: Mutex<Progress>,
+    finished: Condvar,
+    metrics: Arc<Metrics>,
+}
+
+impl CallState {
+    pub(crate) fn new(
+        operation: Operation,
+        keys: &KeyChain,
+        memory: CallerMemory,
+        options: CallOptions,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        let blocks = vec![BlockState::Pending; keys.len()];
+        Self {
+            operation,
+            keys: keys.clone(),
+            deadline: Instant::now() + options.timeout.min(MAX_TIMEOUT),
+            memory,
+            owners: OnceLock::new(),
+            stops_at_hole: operation != Operation::Store && !options.allow_holes,
+            needed_count: AtomicUsize::new(keys.len()),
+            progress: Mutex::new(Progress { blocks, settled_count: 0, outcome: None, callbacks: Vec::new() }),
+            finished: Condvar::new(),
+            metrics,
+        }
+    }
+
+    pub(crate) fn block_bytes(&self) -> usize {
+        self.keys.identity().block_bytes()
+    }
+
+    /// The number of payload bytes that one block of this call moves.
+    pub(crate) fn get_transfer_bytes(&self) -> usize {
+        if self.operation == Operation::Lookup { 0 } else { self.block_bytes() }
+    }
+
+    /// Whether work on block `index` can still change the outcome.
+    pub(crate) fn is_needed(&self, index: usize) -> bool {
+        index < self.needed_count.load(Ordering::Relaxed)
+    }
+
+    /// Records that block `index` is about to be committed. `false` forbids the commit: the call
+    /// has ended and reported the block as aborted.
+    pub(crate) fn begin_commit(&self, index: usize) -> bool {
+        let mut progress = self.progress.lock();
+        let is_permitted = progress.outcome.is_none() && progress.blocks[index] == BlockState::Pending;
+        if is_permitted {
+            progress.blocks[index] = BlockState::CommitSent;
+        }
+        is_permitted
+    }
+
+    /// Settles blocks with the node's accepted answers.
+    pub(crate) fn settle(&self, answers: impl IntoIterator<Item = (usize, Reason)>) {
+        self.update_blocks(answers, |_| BlockState::Pending);
+    }
+
+    /// Settles blocks that got no acceptable answer. One whose commit was sent becomes `unknown`.
+    pub(crate) fn fail(&self, indexes: impl IntoIterator<Item = usize>, reason: Reason) {
+        self.update_blocks(indexes.into_iter().map(|index| (index, reason)), |state| state);
+    }
+
+    fn get_result(&self, state: BlockState, reason: Reason) -> (Status, Reason) {
+        match state {
+            BlockState::Settled(status, reason) => (status, reason),
+            BlockState::CommitSent => (Status::Unknown, reason),
+            BlockState::Pending if self.operation == Operation::Store => (reason.to_store_status(), reason),
+            BlockState::Pending => (reason.to_read_status(), reason),
+        }
+    }
+
+    fn update_blocks(
+        &self,
+        reasons: impl IntoIterator<Item = (usize, Reason)>,
+        rewind: fn(BlockState) -> BlockState,
+    ) {
+        let mut progress = self.progress.lock();
+        if progress.outcome.is_some() {
+            return;
+        }
+        for (index, reason) in reasons {
+            if self.is_needed(index) && !matches!(progress.blocks[index], BlockState::Settled(..)) {
+                let (status, reason) = self.get_result(rewind(progress.blocks[index]), reason);
+                progress.blocks[index] = BlockState::Settled(status, reason);
+                if self.stops_at_hole && status != Status::Hit {
+                    self.needed_count.store(index + 1, Ordering::Relaxed);
+                }
+            }
+        }
+        while matches!(progress.blocks.get(progress.settled_count), Some(BlockState::Settled(..))) {
+            progress.settled_count += 1;
+        }
+        if !self.is_needed(progress.settled_count) {
+            self.finish_locked(progress, Reason::BehindHole);
+        }
+    }
+
+    /// Ends the call, giving unsettled blocks `reason`. Afterwards the memory is the caller's again.
+    pub(crate) fn finish(&self, reason: Reason) {
+        let progress = self.progress.lock();
+        if progress.outcome.is_none() {
+            self.finish_locked(progress, reason);
+        }
+    }
+
+    fn finish_locked(&self, mut progress: MutexGuard<'_, Progress>, reason: Reason) {
+        self.needed_count.store(0, Ordering::Relaxed);
+        self.memory.revoke();
+        let mut is_behind_hole = false;
+        let blocks = progress.blocks.iter().enumerate().map(|(index, &state)| {
+            let (status, reason) = if is_behind_hole {
+                (Status::Skipped, Reason::BehindHole)
+            } else {
+                self.get_result(state, reason)
+            };
+            is_behind_hole = self.stops_at_hole && status != Status::Hit;
+            BlockOutcome { status, reason, member: self.owners.get().map(|owners| owners[index].clone()) }
+        });
+        let blocks: Vec<_> = blocks.collect();
+        let is_usable = |block: &&BlockOutcome| matches!(block.reason, Reason::Ok | Reason::AlreadyPresent);
+        let outcome = Outcome { prefix_blocks: blocks.iter().take_while(is_usable).count(), blocks };
+        self.metrics.count_call(self.operation, &outcome);
+        progress.outcome = Some(outcome);
+        let callbacks = std::mem::take(&mut progress.callbacks);
+        drop(progress);
+        self.finished.notify_all();
+        callbacks.into_iter().for_each(|callback| callback());
+    }
+
+    pub(crate) fn is_done(&self) -> bool {
+        self.progress.lock().outcome.is_some()
+    }
+
+    /// Blocks until the call ends or `limit` passes. The waiting thread enforces the deadline
+    /// itself, so that it does not depend on any other thread being scheduled.
+    pub(crate) fn wait_until(&self, limit: Instant) -> Option<Outcome> {
+        let timeout = limit.min(self.deadline).saturating_duration_since(Instant::now());
+        let mut progress =
+            self.progress.wait_while(&self.finished, timeout, |progress| progress.outcome.is_none());
+        if progress.outcome.is_none() && limit >= self.deadline {
+            self.finish_locked(progress, Reason::Deadline);
+            progress = self.progress.lock();
+        }
+        progress.outcome.clone()
+    }
+
+    pub(crate) fn add_callback(&self, callback: impl FnOnce() + Send + 'static) {
+        let mut progress = self.progress.lock();
+        if progress.outcome.is_none() {
+            return progress.callbacks.push(Box::new(callback));
+        }
+        drop(progress);
+        callback();
+    }
+}

@@ -1,0 +1,204 @@
+//! The public calls: checks their arguments and lends the caller's memory to them.
+#![allow(unsafe_code)]
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::keys::KeyChain;
+use kvfence_core::ring::Ring;
+use tokio::task::AbortHandle;
+
+use crate::call::{CallState, Operation};
+use crate::config::{CallOptions, ClientConfig, Runtime};
+use crate::discovery::run_discovery;
+use crate::memory::{CallerMemory, Destination, Segment, Source};
+use crate::outcome::{Outcome, Reason};
+use crate::pending::{Call, CancelOnDrop, Pending};
+use crate::router::Router;
+
+/// A programming error in a call's arguments. Cluster failures are statuses, never errors.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum UsageError {
+    #[error("the buffer has {actual} bytes; restoring {block_count} blocks needs at least {expected}")]
+    BufferTooSmall { actual: usize, block_count: usize, expected: usize },
+    #[error("the buffer has {actual} bytes; storing {block_count} blocks needs exactly {expected}")]
+    BufferSizeMismatch { actual: usize, block_count: usize, expected: usize },
+}
+
+/// A thread-safe client of one cluster. It starts even if the cluster is down.
+///
+/// Block `i` of a call's keys is at offset `i * block_bytes` of its buffer, or of its concatenated
+/// segments. The memory of a restored block that is not a hit is unspecified.
+pub struct Client {
+    router: Arc<Router>,
+    discovery: AbortHandle,
+}
+
+impl Client {
+    /// Starts a client on a runtime of its own.
+    pub fn new(config: ClientConfig) -> io::Result<Self> {
+        Ok(Self::with_runtime(config, &Runtime::new(None)?))
+    }
+
+    /// Starts a client, with its own connections and ring, on `runtime`.
+    pub fn with_runtime(config: ClientConfig, runtime: &Runtime) -> Self {
+        let router = Arc::new(Router::new(config, runtime.clone()));
+        Self { discovery: runtime.control().spawn(run_discovery(router.clone())).abort_handle(), router }
+    }
+
+    /// Restores the longest committed prefix of `keys` into `buffer`.
+    pub fn restore(
+        &self,
+        keys: &KeyChain,
+        buffer: &mut [u8],
+        options: impl Into<CallOptions>,
+    ) -> Result<Outcome, UsageError> {
+        self.restore_scattered(keys, &mut [buffer], options)
+    }
+
+    /// Like [`Self::restore`], into the concatenation of `segments`.
+    pub fn restore_scattered(
+        &self,
+        keys: &KeyChain,
+        segments: &mut [&mut [u8]],
+        options: impl Into<CallOptions>,
+    ) -> Result<Outcome, UsageError> {
+        // SAFETY: the segments are borrowed exclusively until the guard has ended the call.
+        let memory =
+            unsafe { CallerMemory::new(segments.iter_mut().map(|segment| Segment::from(&mut **segment))) };
+        Ok(self.start_call(Operation::Restore, keys, memory, options.into())?.0.wait())
+    }
+
+    /// Stores the blocks of `keys` from `buffer`, which must have exactly their size.
+    pub fn store(
+        &self,
+        keys: &KeyChain,
+        buffer: &[u8],
+        options: impl Into<CallOptions>,
+    ) -> Result<Outcome, UsageError> {
+        self.store_scattered(keys, &[buffer], options)
+    }
+
+    /// Like [`Self::store`], from the concatenation of `segments`.
+    pub fn store_scattered(
+        &self,
+        keys: &KeyChain,
+        segments: &[&[u8]],
+        options: impl Into<CallOptions>,
+    ) -> Result<Outcome, UsageError> {
+        // SAFETY: the segments are borrowed until the guard has ended the call, which only reads them.
+        let memory = unsafe { CallerMemory::new(segments.iter().map(|&segment| Segment::from(segment))) };
+        Ok(self.start_call(Operation::Store, keys, memory, options.into())?.0.wait())
+    }
+
+    /// Finds the longest committed prefix of `keys`. Nothing is reserved, so a later restore may miss.
+    pub fn lookup(&self, keys: &KeyChain, options: impl Into<CallOptions>) -> Outcome {
+        self.route_call(Operation::Lookup, keys, CallerMemory::create_empty(), options.into()).0.wait()
+    }
+
+    /// Starts a [`Self::restore`] in the background.
+    pub fn submit_restore<B: Destination>(
+        &self,
+        keys: &KeyChain,
+        mut buffer: B,
+        options: impl Into<CallOptions>,
+    ) -> Result<Pending<B>, UsageError> {
+        // SAFETY: `Pending` releases `buffer` only after the call has ended.
+        let memory = unsafe { CallerMemory::new(buffer.get_segments_mut()) };
+        Ok(self.create_pending(self.start_call(Operation::Restore, keys, memory, options.into())?, buffer))
+    }
+
+    /// Starts a [`Self::store`] in the background.
+    pub fn submit_store<B: Source>(
+        &self,
+        keys: &KeyChain,
+        buffer: B,
+        options: impl Into<CallOptions>,
+    ) -> Result<Pending<B>, UsageError> {
+        // SAFETY: `Pending` releases `buffer` only after the call has ended.
+        let memory = unsafe { CallerMemory::new(buffer.get_segments()) };
+        Ok(self.create_pending(self.start_call(Operation::Store, keys, memory, options.into())?, buffer))
+    }
+
+    /// Starts a [`Self::lookup`] in the background.
+    pub fn submit_lookup(&self, keys: &KeyChain, options: impl Into<CallOptions>) -> Pending<()> {
+        self.create_pending(
+            self.route_call(Operation::Lookup, keys, CallerMemory::create_empty(), options.into()),
+            (),
+        )
+    }
+
+    /// Returns the client's current ring, which is empty until a seed has answered.
+    pub fn get_ring(&self) -> Arc<Ring> {
+        self.router.get_ring()
+    }
+
+    /// Blocks until the ring has a member, and returns whether that happened within `timeout`.
+    pub fn wait_until_ready(&self, timeout: Duration) -> bool {
+        self.router.wait_for_ring(timeout)
+    }
+
+    /// Returns each nonzero counter under its Prometheus series name.
+    pub fn get_metrics(&self) -> BTreeMap<String, u64> {
+        self.router.metrics.get_series()
+    }
+
+    /// Closes the connections. Running and later calls end with the reason `client_closed`.
+    pub fn close(&self) {
+        self.discovery.abort();
+        self.router.close();
+    }
+
+    fn start_call(
+        &self,
+        operation: Operation,
+        keys: &KeyChain,
+        memory: CallerMemory,
+        options: CallOptions,
+    ) -> Result<CancelOnDrop, UsageError> {
+        let (actual, block_count) = (memory.byte_count(), keys.len());
+        let expected = block_count * keys.identity().block_bytes();
+        if operation == Operation::Store && actual != expected {
+            Err(UsageError::BufferSizeMismatch { actual, block_count, expected })
+        } else if actual < expected {
+            Err(UsageError::BufferTooSmall { actual, block_count, expected })
+        } else {
+            Ok(self.route_call(operation, keys, memory, options))
+        }
+    }
+
+    fn route_call(
+        &self,
+        operation: Operation,
+        keys: &KeyChain,
+        memory: CallerMemory,
+        options: CallOptions,
+    ) -> CancelOnDrop {
+        let call = Arc::new(CallState::new(operation, keys, memory, options, self.router.metrics.clone()));
+        let guard = CancelOnDrop(Call(call.clone()));
+        self.router.route(call);
+        guard
+    }
+
+    /// Gives the call a timer, because no thread may be waiting for it at its deadline.
+    fn create_pending<B>(&self, guard: CancelOnDrop, buffer: B) -> Pending<B> {
+        let (call, runtime) = (guard.0.clone(), self.router.runtime.clone());
+        self.router.runtime.control().spawn(async move {
+            if tokio::time::timeout_at(call.0.deadline.into(), call.wait_async()).await.is_err() {
+                call.0.finish(Reason::Deadline);
+            }
+            // The timer keeps its thread alive even if the client is dropped first.
+            drop(runtime);
+        });
+        Pending { guard, buffer }
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.close();
+    }
+}

@@ -1,0 +1,85 @@
+//! Settings of a client and of a call, and the threads that clients run on.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::credential::Token;
+use kvfence_net::{ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, WorkerPool, get_default_thread_count};
+use tokio::runtime::Handle;
+
+/// How a client reaches its cluster.
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// `HOST:PORT` of some nodes. A name may resolve to several nodes.
+    pub seeds: Vec<String>,
+    /// The credential, if the cluster has a secret.
+    pub token: Option<Token>,
+    /// The cluster that the nodes must belong to.
+    pub cluster_name: String,
+    /// Enables TLS.
+    pub tls: Option<ClientTls>,
+    /// The most connections that one call uses for one node. By default a client has about one
+    /// connection for each I/O thread, and at least one for each node.
+    pub connections_per_node: Option<usize>,
+    /// How long a read waits for a node that sends nothing, before the client gives up on the node.
+    pub stall_timeout: Duration,
+}
+
+impl ClientConfig {
+    /// Returns the default settings for `seeds`.
+    pub fn new(seeds: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self {
+            seeds: seeds.into_iter().map(Into::into).collect(),
+            token: None,
+            cluster_name: DEFAULT_CLUSTER_NAME.to_owned(),
+            tls: None,
+            connections_per_node: None,
+            stall_timeout: Duration::from_millis(200),
+        }
+    }
+
+    /// Returns the settings of the handshake.
+    pub fn to_security(&self) -> ClientSecurity {
+        ClientSecurity {
+            cluster_name: self.cluster_name.clone(),
+            token: self.token.clone(),
+            tls: self.tls.clone(),
+        }
+    }
+}
+
+/// Settings of one call. A `Duration` converts to options with that timeout.
+#[derive(Clone, Copy, Debug)]
+pub struct CallOptions {
+    /// The time from the call's entry to its deadline.
+    pub timeout: Duration,
+    /// Whether a restore or lookup continues behind the first block that is not a hit.
+    pub allow_holes: bool,
+}
+
+impl From<Duration> for CallOptions {
+    fn from(timeout: Duration) -> Self {
+        Self { timeout, allow_holes: false }
+    }
+}
+
+/// The threads that clients run on. Clones share them.
+#[derive(Clone)]
+pub struct Runtime {
+    pub(crate) workers: Arc<WorkerPool>,
+    /// Deadlines and discovery have a thread of their own, so that transfers cannot delay them.
+    control: Arc<WorkerPool>,
+}
+
+impl Runtime {
+    /// Starts `thread_count` I/O threads; by default one for each core, at most 32.
+    pub fn new(thread_count: Option<usize>) -> io::Result<Self> {
+        let workers = WorkerPool::new("kvfence-io", thread_count.unwrap_or_else(get_default_thread_count))?;
+        Ok(Self { workers: Arc::new(workers), control: Arc::new(WorkerPool::new("kvfence-control", 1)?) })
+    }
+
+    pub(crate) fn control(&self) -> &Handle {
+        self.control.get_handle(0)
+    }
+}

@@ -1,0 +1,115 @@
+//! One connection to one node. Three loops share its [`Pipeline`] on one I/O thread: `send` writes
+//! requests, `receive` settles blocks from replies, and `watchdog` gives up on a silent node.
+
+mod pipeline;
+mod receive;
+mod send;
+mod watchdog;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use kvfence_net::{Connection, NetError, connect};
+use tokio::sync::{Notify, oneshot};
+
+use self::pipeline::Pipeline;
+use crate::call::CallState;
+use crate::outcome::Reason;
+use crate::peer::Peer;
+use crate::router::Router;
+use crate::sync::Mutex;
+
+#[derive(Default)]
+struct Shared {
+    pipeline: Mutex<Pipeline>,
+    send_requested: Notify,
+    work_submitted: Notify,
+    /// Increases whenever this connection makes progress.
+    progress_count: AtomicU64,
+}
+
+/// The peer's handle of a lane.
+pub(crate) struct LaneHandle {
+    shared: Arc<Shared>,
+    close_sender: oneshot::Sender<Reason>,
+}
+
+impl LaneHandle {
+    /// Starts connecting on I/O thread `thread_index`.
+    pub(crate) fn spawn(router: &Arc<Router>, peer: &Arc<Peer>, thread_index: usize) -> Self {
+        let (shared, (close_sender, close_receiver)) = (Arc::<Shared>::default(), oneshot::channel());
+        let lane = Lane { router: router.clone(), peer: peer.clone(), shared: shared.clone() };
+        router.runtime.workers.get_handle(thread_index).spawn(lane.run(close_receiver));
+        Self { shared, close_sender }
+    }
+
+    /// The payload bytes that this lane still has to move.
+    pub(crate) fn get_backlog_bytes(&self) -> usize {
+        self.shared.pipeline.lock().get_backlog_bytes()
+    }
+
+    /// Queues blocks of `call`, in ascending order. `false` if the queue is full.
+    pub(crate) fn submit(&self, call: &Arc<CallState>, indexes: VecDeque<usize>) -> bool {
+        let is_queued = self.shared.pipeline.lock().push_task(call, indexes);
+        self.shared.send_requested.notify_one();
+        self.shared.work_submitted.notify_one();
+        is_queued
+    }
+
+    /// Closes the connection and fails its blocks with `reason`.
+    pub(crate) fn close(self, reason: Reason) {
+        _ = self.close_sender.send(reason);
+    }
+}
+
+struct Lane {
+    router: Arc<Router>,
+    peer: Arc<Peer>,
+    shared: Arc<Shared>,
+}
+
+impl Lane {
+    async fn run(self, mut close_receiver: oneshot::Receiver<Reason>) {
+        let reason = tokio::select! {
+            biased;
+            reason = &mut close_receiver => reason.unwrap_or(Reason::ClientClosed),
+            error = self.drive_connection() => {
+                tracing::debug!(node = ?self.peer.member.name, %error, "connection failed");
+                self.report_failure(Reason::from(&error), &mut close_receiver)
+            }
+            () = self.wait_for_stall() => self.report_failure(Reason::NodeStalled, &mut close_receiver),
+        };
+        // The peer has dropped this lane's handle by now, so no task can arrive after this.
+        let pipeline = std::mem::take(&mut *self.shared.pipeline.lock());
+        pipeline.fail_all(reason);
+    }
+
+    /// Trips the circuit breaker, unless another cause closed this lane first.
+    fn report_failure(&self, reason: Reason, close_receiver: &mut oneshot::Receiver<Reason>) -> Reason {
+        close_receiver.try_recv().unwrap_or_else(|_| {
+            self.peer.trip(&self.router, reason);
+            reason
+        })
+    }
+
+    async fn drive_connection(&self) -> NetError {
+        let Connection { mut receiver, mut sender } =
+            match connect(&self.peer.member.address, &self.router.security).await {
+                Ok(connection) => connection,
+                Err(error) => return error,
+            };
+        self.record_progress();
+        let Err(error) = tokio::select! {
+            biased;
+            result = self.send_requests(&mut sender) => result,
+            result = self.receive_replies(&mut receiver) => result,
+        };
+        error
+    }
+
+    fn record_progress(&self) {
+        self.shared.progress_count.fetch_add(1, Ordering::Relaxed);
+        self.peer.progress_count.fetch_add(1, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,198 @@
+//! What one connection has yet to request, to upload and to hear back.
+//!
+//! Only a window of blocks is requested ahead. That bounds the work that a cancelled call wastes,
+//! the node's queue, and the time that one call can make another wait.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
+use kvfence_core::limits::MAX_REQUEST_BLOCKS;
+use kvfence_core::message::ReservationId;
+use kvfence_core::time::Timestamp;
+
+use crate::call::{CallState, Operation};
+use crate::outcome::Reason;
+
+/// The most calls that wait on one connection.
+const MAX_TASK_COUNT: usize = 4096;
+/// The most requests that await a reply on one connection.
+const MAX_REQUEST_COUNT: usize = 1024;
+const MIN_WINDOW_BYTES: usize = 4 << 20;
+const MAX_WINDOW_BYTES: usize = 64 << 20;
+/// The window covers one round trip at this rate, which is about the most that one TCP stream reaches.
+const STREAM_BYTES_PER_SECOND: f64 = 4e9;
+/// A block takes at least this much of the window, which bounds the number of small blocks in it.
+const MIN_BLOCK_CHARGE: usize = 16 << 10;
+
+/// Blocks of one call, in ascending order.
+pub(super) struct Blocks {
+    pub(super) call: Arc<CallState>,
+    pub(super) indexes: VecDeque<usize>,
+}
+
+impl Blocks {
+    pub(super) fn from_index(call: Arc<CallState>, index: usize) -> Self {
+        Self { call, indexes: VecDeque::from([index]) }
+    }
+
+    pub(super) fn fail(self, reason: Reason) {
+        self.call.fail(self.indexes, reason);
+    }
+
+    fn is_needed(&self) -> bool {
+        self.indexes.front().is_some_and(|&index| self.call.is_needed(index))
+    }
+}
+
+/// The reply that a request expects.
+pub(super) enum Expected {
+    /// The answers to a get, lookup or reserve, as the call's operation says.
+    Batch(Blocks),
+    Commit(Blocks),
+    /// A pong that renews the lease of an answer.
+    Renewal(Box<Answer>),
+}
+
+pub(super) struct SentRequest {
+    pub(super) request_id: u64,
+    pub(super) sent_at: Timestamp,
+    pub(super) expected: Expected,
+}
+
+/// An answer that has yet to pass the client's final check.
+pub(super) struct Answer {
+    pub(super) call: Arc<CallState>,
+    /// The result of each block if the check passes.
+    pub(super) results: Vec<(usize, Reason)>,
+    /// The payload's hash, for a restored block.
+    pub(super) block: Option<ReceivedBlock>,
+    pub(super) evidence: LeaseEvidence,
+}
+
+impl Answer {
+    pub(super) fn fail(&self, reason: Reason) {
+        self.call.fail(self.results.iter().map(|&(index, _)| index), reason);
+    }
+}
+
+/// A reserved block whose commit or abort is not queued yet.
+#[derive(Clone)]
+pub(super) struct Upload {
+    pub(super) call: Arc<CallState>,
+    pub(super) index: usize,
+    pub(super) reservation: ReservationId,
+}
+
+#[derive(Default)]
+pub(super) struct Pipeline {
+    /// Blocks not yet requested. Calls take turns.
+    tasks: VecDeque<Blocks>,
+    /// In the order of their replies.
+    pub(super) requests: VecDeque<SentRequest>,
+    pub(super) uploads: VecDeque<Upload>,
+    /// Answers that outlasted their lease and need a ping.
+    pub(super) expired_answers: Vec<Answer>,
+    /// The block whose payload is arriving.
+    pub(super) arriving: Option<Blocks>,
+    /// The part of the read window and of the write window that is in use.
+    window_use: [usize; 2],
+    min_round_trip: Option<Duration>,
+}
+
+fn get_direction(call: &CallState) -> usize {
+    usize::from(call.operation == Operation::Store)
+}
+
+fn get_charge(call: &CallState) -> usize {
+    if call.operation == Operation::Lookup { 0 } else { call.block_bytes().max(MIN_BLOCK_CHARGE) }
+}
+
+impl Pipeline {
+    pub(super) fn push_task(&mut self, call: &Arc<CallState>, indexes: VecDeque<usize>) -> bool {
+        self.tasks.retain(Blocks::is_needed);
+        let has_room = self.tasks.len() < MAX_TASK_COUNT;
+        if has_room {
+            self.tasks.push_back(Blocks { call: call.clone(), indexes });
+        }
+        has_room
+    }
+
+    pub(super) fn get_backlog_bytes(&self) -> usize {
+        let queued = self.tasks.iter().map(|task| task.indexes.len() * task.call.get_transfer_bytes());
+        queued.chain(self.window_use).sum()
+    }
+
+    pub(super) fn observe_round_trip(&mut self, round_trip: Duration) {
+        self.min_round_trip = Some(self.min_round_trip.map_or(round_trip, |known| known.min(round_trip)));
+    }
+
+    pub(super) fn get_min_round_trip(&self) -> Duration {
+        self.min_round_trip.unwrap_or_default()
+    }
+
+    /// Removes the next blocks to request from the queue and charges them to their window.
+    pub(super) fn pop_batch(&mut self) -> Option<Blocks> {
+        self.tasks.retain(Blocks::is_needed);
+        if self.requests.len() >= MAX_REQUEST_COUNT {
+            return None;
+        }
+        let round_trip_bytes = (self.get_min_round_trip().as_secs_f64() * STREAM_BYTES_PER_SECOND) as usize;
+        let window_bytes = (2 * round_trip_bytes).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        // Refilling only a half-empty window keeps the batches of small blocks large.
+        let has_room = |call: &CallState| {
+            get_charge(call) == 0 || self.window_use[get_direction(call)] <= window_bytes / 2
+        };
+        let position = self.tasks.iter().position(|task| has_room(&task.call))?;
+        let mut task = self.tasks.remove(position)?;
+        let (charge, window_use) = (get_charge(&task.call), &mut self.window_use[get_direction(&task.call)]);
+        let block_limit = window_bytes.saturating_sub(*window_use).checked_div(charge).unwrap_or(usize::MAX);
+        let needed_count = task.indexes.partition_point(|&index| task.call.is_needed(index));
+        let block_count = block_limit.clamp(1, MAX_REQUEST_BLOCKS).min(needed_count.max(1));
+        *window_use += block_count * charge;
+        let batch = Blocks { call: task.call.clone(), indexes: task.indexes.drain(..block_count).collect() };
+        if !task.indexes.is_empty() {
+            self.tasks.push_back(task);
+        }
+        Some(batch)
+    }
+
+    /// Returns the window share of `block_count` blocks of `call`.
+    pub(super) fn release_window(&mut self, call: &CallState, block_count: usize) {
+        self.window_use[get_direction(call)] -= block_count * get_charge(call);
+    }
+
+    pub(super) fn has_tasks(&self) -> bool {
+        !self.tasks.is_empty()
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.tasks.is_empty()
+            && self.requests.is_empty()
+            && self.uploads.is_empty()
+            && self.arriving.is_none()
+    }
+
+    /// Whether a restore or lookup is waiting for this connection.
+    pub(super) fn has_waiting_read(&self) -> bool {
+        let requested = self.requests.iter().filter_map(|request| match &request.expected {
+            Expected::Batch(blocks) => Some(blocks),
+            _ => None,
+        });
+        let mut waiting = self.tasks.iter().chain(requested).chain(&self.arriving);
+        waiting.any(|blocks| blocks.call.operation != Operation::Store)
+    }
+
+    pub(super) fn fail_all(self, reason: Reason) {
+        self.arriving.into_iter().chain(self.tasks).for_each(|blocks| blocks.fail(reason));
+        self.uploads.iter().for_each(|upload| upload.call.fail([upload.index], reason));
+        self.expired_answers.iter().for_each(|answer| answer.fail(reason));
+        for request in self.requests {
+            match request.expected {
+                Expected::Batch(blocks) | Expected::Commit(blocks) => blocks.fail(reason),
+                Expected::Renewal(answer) => answer.fail(reason),
+            }
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! The kvfence client: restores and stores verified prompt state.
+//!
+//! ```
+//! use std::time::Duration;
+//! use kvfence_client::{Client, ClientConfig, Identity};
+//!
+//! # fn serve(tokens: &[u32]) -> Result<(), Box<dyn std::error::Error>> {
+//! let identity = Identity::builder("acme", "m-2027-01", "fp8-tp1").build()?;
+//! let keys = identity.derive_keys(tokens)?;
+//! let client = Client::new(ClientConfig::new(["127.0.0.1:7401"]))?;
+//!
+//! let mut state = vec![0; keys.len() * identity.block_bytes()];
+//! let count = client.restore(&keys, &mut state, Duration::from_millis(250))?.prefix_blocks;
+//! let computed = &mut state[count * identity.block_bytes()..];
+//! // The engine computes the remaining blocks here.
+//! client.store(&keys.slice(count..), computed, Duration::from_secs(1))?;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! A call (`call`) is split by owner (`router`), then over that node's connections (`peer`). Each
+//! connection (`lane`) runs on one I/O thread and settles the call's blocks as replies arrive.
+
+pub mod admin;
+mod call;
+mod client;
+mod config;
+mod discovery;
+mod lane;
+mod memory;
+mod metrics;
+mod outcome;
+mod peer;
+mod pending;
+mod router;
+mod sync;
+
+pub use client::{Client, UsageError};
+pub use config::{CallOptions, ClientConfig, Runtime};
+pub use kvfence_core::credential::Token;
+pub use kvfence_core::identity::Identity;
+pub use kvfence_core::keys::{HashOrder, KeyChain};
+pub use kvfence_core::ring::{Member, Ring};
+pub use kvfence_net::ClientTls;
+pub use memory::{Destination, Segment, Source};
+pub use outcome::{BlockOutcome, Outcome, Reason, Status};
+pub use pending::{Call, Pending};

@@ -1,0 +1,161 @@
+//! The caller's memory. I/O threads reach it only through [`CallerMemory`], for one non-blocking
+//! copy at a time, and a call revokes that access before it reports its end.
+#![allow(unsafe_code)]
+
+use std::ops::Range;
+
+use kvfence_net::copy::copy_streaming;
+
+use crate::sync::RwLock;
+
+/// A contiguous piece of the caller's memory.
+#[derive(Clone, Copy, Debug)]
+pub struct Segment {
+    /// The first byte.
+    pub address: *mut u8,
+    /// The number of bytes.
+    pub length: usize,
+}
+
+// SAFETY: a segment is only an address; whoever dereferences it argues for that access.
+unsafe impl Send for Segment {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Segment {}
+
+impl From<&[u8]> for Segment {
+    fn from(bytes: &[u8]) -> Self {
+        Self { address: bytes.as_ptr().cast_mut(), length: bytes.len() }
+    }
+}
+
+impl From<&mut [u8]> for Segment {
+    fn from(bytes: &mut [u8]) -> Self {
+        Self { address: bytes.as_mut_ptr(), length: bytes.len() }
+    }
+}
+
+/// Owned memory that a background store reads. Its segments are concatenated.
+///
+/// # Safety
+/// The segments must stay readable and unchanged until the value is dropped or used again, also
+/// if it is moved.
+pub unsafe trait Source: Send + 'static {
+    /// Returns the memory.
+    fn get_segments(&self) -> Vec<Segment>;
+}
+
+/// Owned memory that a background restore writes. Its segments are concatenated.
+///
+/// # Safety
+/// The segments must not overlap. They must stay writable, and unused by anything else, until the
+/// value is dropped or used again, also if it is moved.
+pub unsafe trait Destination: Send + 'static {
+    /// Returns the memory.
+    fn get_segments_mut(&mut self) -> Vec<Segment>;
+}
+
+macro_rules! implement_for_heap_bytes {
+    ($type:ty) => {
+        // SAFETY: the value owns its heap memory, which a move leaves in place.
+        unsafe impl Source for $type {
+            fn get_segments(&self) -> Vec<Segment> {
+                vec![Segment::from(&self[..])]
+            }
+        }
+
+        // SAFETY: as for `Source`.
+        unsafe impl Destination for $type {
+            fn get_segments_mut(&mut self) -> Vec<Segment> {
+                vec![Segment::from(&mut self[..])]
+            }
+        }
+    };
+}
+implement_for_heap_bytes!(Vec<u8>);
+implement_for_heap_bytes!(Box<[u8]>);
+
+/// Revocable access to concatenated segments.
+pub(crate) struct CallerMemory {
+    /// Each segment with the offset of its end; `None` once revoked.
+    segments: RwLock<Option<Vec<(usize, Segment)>>>,
+    byte_count: usize,
+}
+
+/// Returns the parts of `segments` that cover `range`.
+fn find_pieces(segments: &[(usize, Segment)], range: Range<usize>) -> impl Iterator<Item = Segment> + Clone {
+    let first = segments.partition_point(|(end, _)| *end <= range.start);
+    segments[first..].iter().map_while(move |(end, segment)| {
+        let start = end - segment.length;
+        let piece = range.start.max(start)..range.end.min(*end);
+        let address = segment.address.wrapping_add(piece.start - start);
+        (!piece.is_empty()).then_some(Segment { address, length: piece.len() })
+    })
+}
+
+impl CallerMemory {
+    /// # Safety
+    /// Until [`Self::revoke`] returns, `segments` must meet the contract of [`Source`] if the
+    /// call reads them, and that of [`Destination`] if it writes them.
+    pub(crate) unsafe fn new(segments: impl IntoIterator<Item = Segment>) -> Self {
+        let mut byte_count = 0usize;
+        let segments = segments.into_iter().filter(|segment| segment.length > 0).map(|segment| {
+            byte_count = byte_count.saturating_add(segment.length);
+            (byte_count, segment)
+        });
+        Self { segments: RwLock::new(Some(segments.collect())), byte_count }
+    }
+
+    pub(crate) fn create_empty() -> Self {
+        Self { segments: RwLock::new(None), byte_count: 0 }
+    }
+
+    pub(crate) fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Waits for running copies and prevents later ones.
+    pub(crate) fn revoke(&self) {
+        *self.segments.write() = None;
+    }
+
+    /// Copies `bytes` to `offset` of a restore's memory, unless access is revoked.
+    pub(crate) fn write(&self, offset: usize, mut bytes: &[u8]) {
+        let Some(segments) = &*self.segments.read() else { return };
+        for piece in find_pieces(segments, offset..offset + bytes.len()) {
+            let source = bytes.split_off(..piece.length).expect("the pieces cover at most `bytes`");
+            // SAFETY: the read lock excludes `revoke`, so the contract of `new` holds. Each block is
+            // requested once, on one connection, so no other thread writes this range.
+            copy_streaming(unsafe { std::slice::from_raw_parts_mut(piece.address, piece.length) }, source);
+        }
+    }
+
+    /// Passes `range` of a store's memory to `read`, which must not block. `None` if access is revoked.
+    pub(crate) fn read<T>(&self, range: Range<usize>, read: impl FnOnce(&[&[u8]]) -> T) -> Option<T> {
+        let guard = self.segments.read();
+        let pieces = find_pieces(guard.as_ref()?, range).map(|piece| {
+            // SAFETY: the read lock excludes `revoke`, so the contract of `new` holds, and the
+            // slices cannot outlive `read`.
+            unsafe { std::slice::from_raw_parts(piece.address.cast_const(), piece.length) }
+        });
+        Some(read(&pieces.collect::<Vec<_>>()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_cross_segments_and_stop_after_revocation() {
+        let mut buffers = [vec![0; 3], vec![], vec![0; 1], vec![0; 4]];
+        // SAFETY: `buffers` is unused until `revoke` returns.
+        let memory =
+            unsafe { CallerMemory::new(buffers.iter_mut().map(|buffer| Segment::from(&mut buffer[..]))) };
+        memory.write(1, &[1, 2, 3, 4, 5]);
+        assert_eq!(memory.read(2..7, |pieces| pieces.concat()), Some(vec![2, 3, 4, 5, 0]));
+        memory.revoke();
+        memory.write(0, &[9; 8]);
+        assert_eq!(memory.read(0..1, |_| ()), None);
+        assert_eq!(buffers.concat(), [0, 1, 2, 3, 4, 5, 0, 0]);
+    }
+}

@@ -1,0 +1,244 @@
+//! The result of a call, block by block.
+
+use std::fmt;
+use std::sync::Arc;
+
+use kvfence_core::acceptance::Violation;
+use kvfence_core::frame::FrameError;
+use kvfence_core::message::{Refusal, Rejection};
+use kvfence_core::ring::Member;
+use kvfence_net::{HandshakeRefusal, NetError};
+
+/// Defines an enum whose variants have a fixed name in results and metrics.
+macro_rules! define_named_enum {
+    ($(#[$meta:meta])* $type:ident { $($(#[$variant_meta:meta])* $variant:ident = $name:literal,)* }) => {
+        $(#[$meta])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum $type { $($(#[$variant_meta])* $variant,)* }
+
+        impl $type {
+            /// Every variant, in the order of its discriminant.
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            /// Returns the name that results and metrics use.
+            pub fn as_str(self) -> &'static str {
+                match self { $(Self::$variant => $name,)* }
+            }
+        }
+
+        impl fmt::Display for $type {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str(self.as_str())
+            }
+        }
+    };
+}
+
+define_named_enum! {
+    /// What happened to a block.
+    Status {
+        /// Restore: the caller's memory holds the verified block. Lookup: the block is committed.
+        Hit = "hit",
+        /// The owner does not have the block.
+        Miss = "miss",
+        /// The call ended, or gave up on the node, before the block arrived.
+        Timeout = "timeout",
+        /// The owner cannot be used.
+        Unavailable = "unavailable",
+        /// The owner has no lease, or not the expected epoch.
+        Fenced = "fenced",
+        /// The response failed verification.
+        Corrupt = "corrupt",
+        /// The credential does not permit the call.
+        Denied = "denied",
+        /// An earlier block is not a hit.
+        Skipped = "skipped",
+        /// The block is stored.
+        Committed = "committed",
+        /// The key was committed before.
+        AlreadyPresent = "already_present",
+        /// Another writer is storing the key.
+        InProgress = "in_progress",
+        /// The node did not take the block.
+        Refused = "refused",
+        /// The attempt ended without a commit, and its bytes never become readable.
+        Aborted = "aborted",
+        /// The commit was sent but not acknowledged under a valid lease.
+        Unknown = "unknown",
+    }
+}
+
+define_named_enum! {
+    /// The cause of a block's [`Status`].
+    Reason {
+        /// The block was verified, found or committed.
+        Ok = "ok",
+        /// The owner does not have the key.
+        NotFound = "not_found",
+        /// An earlier block is not a hit.
+        BehindHole = "behind_hole",
+        /// The key was committed before.
+        AlreadyPresent = "already_present",
+        /// Another writer holds the key's reservation.
+        OtherWriter = "other_writer",
+        /// The call's deadline passed.
+        Deadline = "deadline",
+        /// The caller cancelled the call.
+        Cancelled = "cancelled",
+        /// The node sent nothing for the stall timeout.
+        NodeStalled = "node_stalled",
+        /// The client stopped using the node after a stall, and the node has not recovered.
+        NodeSuspected = "node_suspected",
+        /// No seed offered a ring with a member.
+        NoRing = "no_ring",
+        /// The connection could not be opened or broke.
+        ConnectionFailed = "connection_failed",
+        /// The node uses another protocol version.
+        VersionMismatch = "version_mismatch",
+        /// The node belongs to another cluster.
+        ClusterMismatch = "cluster_mismatch",
+        /// The TLS handshake failed.
+        TlsFailed = "tls_failed",
+        /// A frame was damaged or answered another request.
+        BadFrame = "bad_frame",
+        /// The client was closed.
+        ClientClosed = "client_closed",
+        /// The client's queue for the node is full.
+        QueueFull = "queue_full",
+        /// The node sheds load.
+        Overloaded = "overloaded",
+        /// The node reported that it could not carry out the request.
+        NodeError = "node_error",
+        /// The node has no lease.
+        NoLease = "no_lease",
+        /// The node has another epoch than the client's ring.
+        EpochMismatch = "epoch_mismatch",
+        /// The ring removed the node's epoch.
+        EpochRemoved = "epoch_removed",
+        /// The node's lease may have ended before the client's final check.
+        LeaseExpired = "lease_expired",
+        /// The response names another key.
+        KeyMismatch = "key_mismatch",
+        /// The block has another size than the identity says.
+        LengthMismatch = "length_mismatch",
+        /// The bytes do not match their checksum.
+        ChecksumMismatch = "checksum_mismatch",
+        /// The handshake refused the token, or its absence.
+        BadCredential = "bad_credential",
+        /// The token lacks the tenant or the rights.
+        NotPermitted = "not_permitted",
+        /// The node could not free memory.
+        OutOfMemory = "out_of_memory",
+        /// The tenant is at its quota.
+        QuotaExceeded = "quota_exceeded",
+        /// The reservation expired or was purged before the commit.
+        ReservationExpired = "reservation_expired",
+    }
+}
+
+impl Reason {
+    /// Returns the status of a restored or looked-up block.
+    pub(crate) fn to_read_status(self) -> Status {
+        match self {
+            Self::Ok => Status::Hit,
+            Self::NotFound => Status::Miss,
+            Self::BehindHole => Status::Skipped,
+            Self::Deadline | Self::Cancelled | Self::NodeStalled => Status::Timeout,
+            Self::NoLease | Self::EpochMismatch | Self::EpochRemoved | Self::LeaseExpired => Status::Fenced,
+            Self::KeyMismatch | Self::LengthMismatch | Self::ChecksumMismatch => Status::Corrupt,
+            Self::BadCredential | Self::NotPermitted => Status::Denied,
+            _ => Status::Unavailable,
+        }
+    }
+
+    /// Returns the status of a stored block that has no commit outstanding.
+    pub(crate) fn to_store_status(self) -> Status {
+        match self {
+            Self::Ok => Status::Committed,
+            Self::AlreadyPresent => Status::AlreadyPresent,
+            Self::OtherWriter => Status::InProgress,
+            Self::BadCredential | Self::NotPermitted => Status::Denied,
+            Self::OutOfMemory
+            | Self::QuotaExceeded
+            | Self::Overloaded
+            | Self::QueueFull
+            | Self::ReservationExpired
+            | Self::LengthMismatch
+            | Self::ChecksumMismatch => Status::Refused,
+            _ => Status::Aborted,
+        }
+    }
+}
+
+impl From<Violation> for Reason {
+    fn from(violation: Violation) -> Self {
+        match violation {
+            Violation::KeyMismatch => Self::KeyMismatch,
+            Violation::LengthMismatch => Self::LengthMismatch,
+            Violation::ChecksumMismatch => Self::ChecksumMismatch,
+            Violation::EpochMismatch => Self::EpochMismatch,
+            Violation::EpochRemoved => Self::EpochRemoved,
+            Violation::LeaseExpired => Self::LeaseExpired,
+        }
+    }
+}
+
+impl From<&Rejection> for Reason {
+    fn from(rejection: &Rejection) -> Self {
+        match rejection {
+            Rejection::NoLease => Self::NoLease,
+            Rejection::EpochMismatch => Self::EpochMismatch,
+            Rejection::Denied => Self::NotPermitted,
+            Rejection::Expired => Self::Deadline,
+            Rejection::Overloaded => Self::Overloaded,
+            Rejection::Invalid(_) | Rejection::Failed(_) => Self::NodeError,
+        }
+    }
+}
+
+impl From<Refusal> for Reason {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::OutOfMemory => Self::OutOfMemory,
+            Refusal::QuotaExceeded => Self::QuotaExceeded,
+            Refusal::Overloaded => Self::Overloaded,
+            Refusal::UnknownReservation => Self::ReservationExpired,
+            Refusal::LengthMismatch => Self::LengthMismatch,
+            Refusal::ChecksumMismatch => Self::ChecksumMismatch,
+        }
+    }
+}
+
+impl From<&NetError> for Reason {
+    fn from(error: &NetError) -> Self {
+        match error {
+            NetError::Closed | NetError::Io(_) => Self::ConnectionFailed,
+            NetError::Frame(FrameError::VersionMismatch(_)) => Self::VersionMismatch,
+            NetError::Frame(_) | NetError::Protocol(_) => Self::BadFrame,
+            NetError::Refused(HandshakeRefusal::VersionMismatch) => Self::VersionMismatch,
+            NetError::Refused(HandshakeRefusal::ClusterMismatch { .. }) => Self::ClusterMismatch,
+            NetError::Refused(_) => Self::BadCredential,
+            NetError::Tls(_) => Self::TlsFailed,
+        }
+    }
+}
+
+/// The result for one block.
+#[derive(Clone, Debug)]
+pub struct BlockOutcome {
+    /// What happened.
+    pub status: Status,
+    /// Why.
+    pub reason: Reason,
+    /// The block's owner in the ring that the call used; `None` if there was no ring.
+    pub member: Option<Arc<Member>>,
+}
+
+/// The result of a call.
+#[derive(Clone, Debug, Default)]
+pub struct Outcome {
+    /// The number of leading hits. For a store, of leading blocks that are committed or already present.
+    pub prefix_blocks: usize,
+    /// One result for each key.
+    pub blocks: Vec<BlockOutcome>,
+}
