@@ -2,12 +2,14 @@
 
 mod coordinator;
 mod driver;
+mod etcd;
 mod handle;
 mod options;
 mod peers;
 mod store;
 
 pub use coordinator::{CoordinatorOptions, run_coordinator};
+pub use etcd::{CompactionMode, EtcdOptions};
 pub use handle::{Membership, NodeHooks};
 pub use kvfence_core::membership::{Phase, PurgeError, Statistics};
 pub use options::{MembershipOptions, StoreUrl};

@@ -7,6 +7,8 @@ use anyhow::{Result, bail, ensure};
 use clap::{Args, Command, FromArgMatches};
 use kvfence_core::membership::Timing;
 
+use crate::etcd::EtcdOptions;
+
 const MEMBER_TIMEOUT_RANGE: std::ops::RangeInclusive<Duration> =
     Duration::from_millis(300)..=Duration::from_secs(600);
 const MAX_OUTAGE_LIMIT: Duration = Duration::from_secs(24 * 3600);
@@ -55,6 +57,9 @@ pub struct MembershipOptions {
     #[arg(long, env = "KVFENCE_OUTAGE_LIMIT", value_name = "DURATION", default_value = "15m")]
     #[arg(value_parser = parse_outage_limit)]
     pub outage_limit: Duration,
+    /// The flags for an `etcd://` URL.
+    #[command(flatten)]
+    pub etcd: EtcdOptions,
 }
 
 impl MembershipOptions {

@@ -2,62 +2,84 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use kvfence_core::membership::store::{Transaction, TransactionResult};
 use kvfence_net::{ClientSecurity, Connection, connect};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::coordinator::CoordinatorReply;
+use crate::etcd::EtcdClient;
 use crate::options::{MembershipOptions, StoreUrl};
 
 enum Backend {
-    Embedded { address: String, security: watch::Receiver<ClientSecurity>, connection: Option<Connection> },
+    Embedded(Box<CoordinatorClient>),
+    Etcd(Box<EtcdClient>),
 }
 
 /// Executes transactions on the store that the options name. It connects on demand.
-pub struct StoreClient {
-    backend: Backend,
-    timeout: Duration,
-}
+pub struct StoreClient(Backend);
 
 impl StoreClient {
     /// Creates a client without connecting. Each new connection uses the current value of `security`.
     pub fn new(options: &MembershipOptions, security: watch::Receiver<ClientSecurity>) -> Result<Self> {
-        let backend = match &options.url {
+        let request_timeout = options.get_timing().request_timeout();
+        Ok(Self(match &options.url {
             StoreUrl::Embedded(address) => {
-                Backend::Embedded { address: address.clone(), security, connection: None }
+                let address = address.clone();
+                Backend::Embedded(Box::new(CoordinatorClient {
+                    address,
+                    security,
+                    request_timeout,
+                    idle: None,
+                }))
             }
-            StoreUrl::Etcd(_) => bail!("this build has no etcd driver"),
-        };
-        Ok(Self { backend, timeout: options.get_timing().request_timeout() })
+            StoreUrl::Etcd(addresses) => {
+                let cluster_name = &security.borrow().cluster_name;
+                Backend::Etcd(Box::new(EtcdClient::new(
+                    addresses,
+                    &options.etcd,
+                    cluster_name,
+                    request_timeout,
+                )?))
+            }
+        }))
     }
 
     /// Sends `transaction` at most once. After an error it may or may not take effect.
     pub async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
-        let timeout = self.timeout;
-        let attempt = tokio::time::timeout(timeout, self.backend.execute(transaction));
-        attempt.await.map_err(|_| anyhow!("the membership store did not answer within {timeout:?}"))?
+        match &mut self.0 {
+            Backend::Embedded(client) => {
+                let request_timeout = client.request_timeout;
+                let result = timeout(request_timeout, client.execute(transaction)).await.ok();
+                result
+                    .with_context(|| format!("the coordinator did not answer within {request_timeout:?}"))?
+            }
+            Backend::Etcd(client) => client.execute(transaction).await,
+        }
     }
 }
 
-impl Backend {
-    /// A connection is kept only after a success, so an error or a timeout closes it.
+struct CoordinatorClient {
+    address: String,
+    security: watch::Receiver<ClientSecurity>,
+    request_timeout: Duration,
+    /// Kept only after an answer, so an error or a timeout closes the connection.
+    idle: Option<Connection>,
+}
+
+impl CoordinatorClient {
     async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
-        match self {
-            Self::Embedded { address, security, connection: idle } => {
-                let mut connection = match idle.take() {
-                    Some(connection) => connection,
-                    None => {
-                        let security = security.borrow().clone();
-                        let connected = connect(address, &security).await;
-                        connected
-                            .with_context(|| format!("cannot connect to the coordinator at {address}"))?
-                    }
-                };
-                let reply: CoordinatorReply = connection.call(transaction).await?;
-                *idle = Some(connection);
-                reply.map_err(|cause| anyhow!("the coordinator refused the transaction: {cause}"))
+        let mut connection = match self.idle.take() {
+            Some(connection) => connection,
+            None => {
+                let security = self.security.borrow().clone();
+                let connected = connect(&self.address, &security).await;
+                connected.with_context(|| format!("cannot connect to the coordinator at {}", self.address))?
             }
-        }
+        };
+        let reply: CoordinatorReply = connection.call(transaction).await?;
+        self.idle = Some(connection);
+        reply.map_err(|cause| anyhow!("the coordinator refused the transaction: {cause}"))
     }
 }

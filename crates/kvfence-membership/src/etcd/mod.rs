@@ -1,0 +1,162 @@
+//! etcd as the membership store. The driver uses transactions only: no etcd leases and no watches.
+
+mod compaction;
+mod key_space;
+mod options;
+mod session;
+mod wire;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use kvfence_core::membership::records::GENERATION_KEY;
+use kvfence_core::membership::store::{Selector, Transaction, TransactionResult};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tonic::metadata::AsciiMetadataValue;
+use tonic::transport::Channel;
+
+use self::compaction::{COMPACTION_INTERVAL_REVISIONS, compact_history};
+use self::key_space::KeySpace;
+pub use self::options::{CompactionMode, EtcdOptions};
+use self::session::{Session, describe_status, is_request_error};
+use self::wire::{KeyRange, RANGE_METHOD, TXN_METHOD};
+
+/// etcd checks passwords with bcrypt, which is slow when many nodes start together.
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node repeats the warning about skipped compaction after this many of its turns.
+const COMPACTION_WARNING_INTERVAL: u64 = 64;
+
+pub(crate) struct EtcdClient {
+    addresses: Vec<String>,
+    options: EtcdOptions,
+    key_space: KeySpace,
+    request_timeout: Duration,
+    /// The index in `addresses` of the member that was selected last.
+    selected_index: Option<usize>,
+    /// The connection to that member, unless its last call failed.
+    channel: Option<Channel>,
+    /// `Some(None)` if etcd needs no token, and `None` before authentication.
+    token: Option<Option<AsciiMetadataValue>>,
+    compaction_count: u64,
+}
+
+impl EtcdClient {
+    /// Checks the options and their files, without connecting.
+    pub fn new(
+        addresses: &[String],
+        options: &EtcdOptions,
+        cluster_name: &str,
+        request_timeout: Duration,
+    ) -> Result<Self> {
+        for address in addresses {
+            options.create_endpoint(address).with_context(|| format!("cannot use etcd at {address}"))?;
+        }
+        options.read_credentials()?;
+        Ok(Self {
+            addresses: addresses.to_vec(),
+            options: options.clone(),
+            key_space: KeySpace::for_cluster(&options.etcd_prefix, cluster_name),
+            request_timeout,
+            selected_index: None,
+            channel: None,
+            token: None,
+            compaction_count: 0,
+        })
+    }
+
+    pub async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
+        let session = self.open_session().await?;
+        let call = session.call(TXN_METHOD, self.key_space.encode_transaction(transaction));
+        let response = timeout(self.request_timeout, call).await.ok();
+        let response =
+            response.with_context(|| format!("etcd did not answer within {:?}", self.request_timeout))?;
+        let response = response.inspect_err(|status| {
+            if is_request_error(status) {
+                self.token = None;
+            }
+        });
+        let result = self.key_space.decode_result(response.map_err(describe_status)?)?;
+        if result.succeeded && !transaction.writes.is_empty() {
+            self.start_compaction(&session, result.revision);
+        }
+        self.channel = Some(session.channel);
+        Ok(result)
+    }
+
+    /// Takes the connection out of `self`, so that any failure leads to a new selection.
+    async fn open_session(&mut self) -> Result<Session> {
+        let channel = match self.channel.take() {
+            Some(channel) => channel,
+            None => self.select_member().await?,
+        };
+        let mut session = Session { channel, token: self.token.clone().flatten() };
+        if self.token.is_none() {
+            if let Some(credentials) = self.options.read_credentials()? {
+                let token = timeout(AUTHENTICATION_TIMEOUT, session.fetch_token(credentials)).await;
+                session.token = token.context("etcd did not answer the authentication request")??;
+            }
+            self.token = Some(session.token.clone());
+        }
+        Ok(session)
+    }
+
+    /// Returns the first member that answers a local read while it has a leader. Trying members in
+    /// turn would spend a whole timeout on a paused one.
+    async fn select_member(&mut self) -> Result<Channel> {
+        let probe = self.key_space.encode_selector(&Selector::Key(GENERATION_KEY.into()));
+        let probe = KeyRange { serializable: true, count_only: true, ..probe };
+        let mut attempts = JoinSet::new();
+        for (index, address) in self.addresses.iter().enumerate() {
+            let (endpoint, probe) = (self.options.create_endpoint(address)?, probe.clone());
+            // The member that failed may answer local reads and still be unable to commit.
+            let is_delayed = self.selected_index == Some(index) && self.addresses.len() > 1;
+            let delay = if is_delayed { self.request_timeout / 8 } else { Duration::ZERO };
+            let attempt = timeout(self.request_timeout, async move {
+                sleep(delay).await;
+                let session = Session { channel: endpoint.connect().await?, token: None };
+                match session.call::<()>(RANGE_METHOD, probe).await {
+                    Err(status) if !is_request_error(&status) => Err(describe_status(status)),
+                    _ => Ok(session.channel),
+                }
+            });
+            attempts.spawn(async move { (index, attempt.await.context("no answer").flatten()) });
+        }
+        let mut causes = Vec::new();
+        while let Some(attempt) = attempts.join_next().await {
+            match attempt? {
+                (index, Ok(channel)) => {
+                    self.selected_index = Some(index);
+                    return Ok(channel);
+                }
+                (index, Err(error)) => {
+                    causes.push(format!("{}: {}", self.addresses[index], error.root_cause()))
+                }
+            }
+        }
+        bail!("no etcd member is available ({})", causes.join("; "))
+    }
+
+    fn start_compaction(&mut self, session: &Session, revision: u64) {
+        let mode = self.options.etcd_compaction;
+        let is_turn = revision > COMPACTION_INTERVAL_REVISIONS
+            && revision.is_multiple_of(COMPACTION_INTERVAL_REVISIONS);
+        if mode == CompactionMode::Never || !is_turn {
+            return;
+        }
+        let is_warning_due = self.compaction_count.is_multiple_of(COMPACTION_WARNING_INTERVAL);
+        self.compaction_count += 1;
+        let (session, key_space) = (session.clone(), self.key_space.clone());
+        tokio::spawn(timeout(COMPACTION_TIMEOUT, async move {
+            match compact_history(&session, &key_space, mode, revision).await {
+                Err(error) if is_warning_due => tracing::warn!(
+                    %error,
+                    "did not compact etcd's history; run etcd with --auto-compaction-retention and set \
+                     --etcd-compaction never, or set --etcd-compaction always"
+                ),
+                _ => {}
+            }
+        }));
+    }
+}

@@ -1,0 +1,60 @@
+//! A connection to one etcd member.
+
+use anyhow::{Result, anyhow};
+use prost::Message;
+use tonic::client::Grpc;
+use tonic::metadata::AsciiMetadataValue;
+use tonic::transport::Channel;
+use tonic::{Code, Request, Status};
+use tonic_prost::ProstCodec;
+
+use super::wire::{AUTHENTICATE_METHOD, AuthenticateRequest, AuthenticateResponse};
+
+/// Above the member list of the largest ring with the longest names.
+const MAX_RESPONSE_BYTES: usize = 16 << 20;
+
+#[derive(Clone)]
+pub struct Session {
+    pub channel: Channel,
+    pub token: Option<AsciiMetadataValue>,
+}
+
+impl Session {
+    /// Performs one unary call. A member without a leader fails it at once.
+    pub async fn call<R: Message + Default + 'static>(
+        &self,
+        method: &'static str,
+        message: impl Message + 'static,
+    ) -> Result<R, Status> {
+        let mut request = Request::new(message);
+        request.metadata_mut().insert("hasleader", AsciiMetadataValue::from_static("true"));
+        if let Some(token) = &self.token {
+            request.metadata_mut().insert("token", token.clone());
+        }
+        let mut client = Grpc::new(self.channel.clone()).max_decoding_message_size(MAX_RESPONSE_BYTES);
+        client.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
+        let path = method.parse().expect("method names are valid paths");
+        Ok(client.unary(request, path, ProstCodec::default()).await?.into_inner())
+    }
+
+    /// Returns a token, which every member accepts, or `None` if etcd has authentication disabled.
+    pub async fn fetch_token(&self, credentials: AuthenticateRequest) -> Result<Option<AsciiMetadataValue>> {
+        match self.call::<AuthenticateResponse>(AUTHENTICATE_METHOD, credentials).await {
+            Ok(response) => Ok(Some(response.token.parse()?)),
+            Err(status) if status.code() == Code::FailedPrecondition => Ok(None),
+            Err(status) => Err(describe_status(status)),
+        }
+    }
+}
+
+/// Whether a working etcd member produced `status`, as opposed to a broken connection or a member
+/// without a leader.
+pub fn is_request_error(status: &Status) -> bool {
+    matches!(status.code(), Code::InvalidArgument | Code::Unauthenticated | Code::PermissionDenied)
+        || status.message().contains("auth store")
+}
+
+pub fn describe_status(status: Status) -> anyhow::Error {
+    let causes = anyhow::Chain::new(&status).skip(1).map(|cause| format!(": {cause}"));
+    anyhow!("{}{}", status.message(), causes.collect::<String>())
+}

@@ -1,0 +1,111 @@
+//! Membership on the embedded coordinator, with real threads, sockets and clocks.
+
+mod support;
+
+use std::time::Duration;
+
+use kvfence_core::credential::{Claims, Rights, Secrets};
+use kvfence_core::membership::store::Transaction;
+use kvfence_membership::{Phase, PurgeError};
+use kvfence_net::{ClientSecurity, ServerSecurity};
+use support::{LONG_TIMEOUT_FLAGS, TestCluster, TestCoordinator, TestNode, create_store_client, wait_until};
+use tokio::time::sleep;
+
+#[tokio::test]
+async fn coordinator_requires_the_cluster_secret() {
+    let secrets: Secrets = "a-secret-of-sufficient-length".parse().unwrap();
+    let other_secrets: Secrets = "another-secret-of-sufficient-length".parse().unwrap();
+    let security = ServerSecurity { secrets: Some(secrets.clone()), ..ServerSecurity::default() };
+    let coordinator = TestCoordinator::start("127.0.0.1:0", security, false);
+    for (token, expected) in [
+        (None, false),
+        (Some(other_secrets.derive_token(Claims::UNRESTRICTED)), false),
+        (Some(secrets.issue_token(Claims { tenants: None, rights: Rights::Admin })), false),
+        (Some(secrets.derive_token(Claims::UNRESTRICTED)), true),
+    ] {
+        let security = ClientSecurity { token, ..ClientSecurity::default() };
+        let mut store = create_store_client(&coordinator.url, &LONG_TIMEOUT_FLAGS, security);
+        assert_eq!(store.execute(&Transaction::default()).await.is_ok(), expected);
+    }
+}
+
+#[tokio::test]
+async fn stalled_node_is_removed_and_rejoins_under_a_new_epoch() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let cluster = TestCluster::start(&coordinator.url, &[], 5).await;
+    let epochs = cluster.list_epochs();
+    cluster.nodes[0].set_paused(true);
+    wait_until("the node is removed", || cluster.nodes[1].get_ring().members.len() == 4).await;
+    cluster.nodes[0].set_paused(false);
+    cluster.wait_until_converged().await;
+    assert_ne!(cluster.list_epochs()[0], epochs[0]);
+    assert_eq!(cluster.list_epochs()[1..], epochs[1..]);
+}
+
+#[tokio::test]
+async fn fully_restarted_cluster_replaces_its_predecessors() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let mut cluster = TestCluster::start(&coordinator.url, &[], 4).await;
+    cluster.nodes.clear();
+    cluster.add_node("cache-0");
+    cluster.add_node("renamed");
+    cluster.wait_until_converged().await;
+    assert_eq!(
+        Vec::from_iter(cluster.nodes[0].get_ring().members.iter().map(|member| &*member.name)),
+        ["cache-0", "renamed"]
+    );
+}
+
+#[tokio::test]
+async fn leave_deletes_the_registration_after_the_lease() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let mut cluster = TestCluster::start(&coordinator.url, &[], 1).await;
+    let node = cluster.nodes.pop().unwrap();
+    node.membership.leave().await;
+    assert!(!node.is_serving());
+    assert_eq!(node.membership.get_statistics().phase, Phase::Left);
+    assert_eq!(node.membership.purge("acme".into(), None).await, Err(PurgeError::NotMember));
+    cluster.add_node("cache-0");
+    cluster.wait_until_converged().await;
+    assert_eq!(cluster.nodes[0].membership.get_statistics().removal_count, 0);
+}
+
+#[tokio::test]
+async fn purge_reaches_every_node_that_stays_a_member() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let cluster = TestCluster::start(&coordinator.url, &[], 4).await;
+    cluster.nodes[3].set_paused(true);
+    cluster.nodes[0].membership.purge("acme".into(), Some("v1".into())).await.unwrap();
+    assert_eq!(cluster.nodes[0].get_ring().members.len(), 3);
+    for node in &cluster.nodes[..3] {
+        let state = node.hooks.state.lock().unwrap();
+        assert_eq!(state.purges, [("acme".into(), Some("v1".into()))]);
+        assert_eq!(state.lease.unwrap().purge_revision, 1);
+    }
+}
+
+#[tokio::test]
+async fn outage_fences_only_the_stalled_node_and_a_restart_starts_a_new_generation() {
+    let mut coordinator = TestCoordinator::start_new_cluster();
+    let cluster = TestCluster::start(&coordinator.url, &[], 5).await;
+    let old_epoch = cluster.nodes[0].get_epoch().unwrap();
+    // The next heartbeats name the complete remover lists.
+    let count_heartbeats =
+        || cluster.nodes.iter().map(|node| node.membership.get_statistics().heartbeat_count);
+    let initial_counts: Vec<_> = count_heartbeats().collect();
+    wait_until("each node sent a heartbeat", || {
+        count_heartbeats().zip(&initial_counts).all(|(count, initial)| count > initial + 1)
+    })
+    .await;
+
+    coordinator.stop().await;
+    cluster.nodes[0].set_paused(true);
+    sleep(Duration::from_secs(9)).await;
+    assert!(!cluster.nodes[0].is_serving());
+    assert!(cluster.nodes[1..].iter().all(TestNode::was_never_fenced));
+    assert_eq!(cluster.nodes[1].membership.get_statistics().phase, Phase::ServingOnPromises);
+
+    let _restarted = TestCoordinator::start(&coordinator.address, ServerSecurity::default(), false);
+    cluster.nodes[0].set_paused(false);
+    cluster.wait_for_new_generation(old_epoch).await;
+}

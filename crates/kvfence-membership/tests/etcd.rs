@@ -1,0 +1,191 @@
+//! Membership on a real etcd, through its failures and with its security features.
+
+mod support;
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use kvfence_core::membership::store::{Selector, Transaction, Write};
+use kvfence_local::{EtcdCluster, EtcdConfig, EtcdTlsFiles};
+use kvfence_membership::StoreClient;
+use kvfence_net::ClientSecurity;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use support::{LONG_TIMEOUT_FLAGS, TestCluster, TestNode, create_store_client, wait_until};
+use tokio::time::sleep;
+
+fn start_single_member(tls: Option<EtcdTlsFiles>) -> EtcdCluster {
+    EtcdCluster::start(EtcdConfig { member_count: 1, tls }).unwrap()
+}
+
+fn connect_to_etcd(etcd: &EtcdCluster, cluster_name: &str, flags: &[&str]) -> StoreClient {
+    let security = ClientSecurity { cluster_name: cluster_name.into(), ..ClientSecurity::default() };
+    create_store_client(&etcd.get_membership_url(), &[flags, &LONG_TIMEOUT_FLAGS].concat(), security)
+}
+
+fn build_put(key: &str) -> Transaction {
+    let (writes, reads) = (vec![Write::Put(key.into(), Vec::new())], vec![Selector::Prefix(String::new())]);
+    Transaction { conditions: Vec::new(), writes, reads }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_pause_fences_no_node_even_without_promises() {
+    let mut etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
+    let cluster = TestCluster::start(&etcd.get_membership_url(), &["--outage-limit", "0s"], 6).await;
+    let epochs = cluster.list_epochs();
+    let leader_index = etcd.find_leader().unwrap();
+    etcd.get_process(leader_index).unwrap().pause().unwrap();
+    sleep(Duration::from_secs(8)).await;
+    etcd.get_process(leader_index).unwrap().resume().unwrap();
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(cluster.list_epochs(), epochs);
+    assert!(cluster.nodes.iter().all(TestNode::was_never_fenced));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nodes_serve_through_an_outage_and_a_restart() {
+    let mut etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
+    let mut cluster = TestCluster::start(&etcd.get_membership_url(), &[], 4).await;
+    let epochs = cluster.list_epochs();
+    etcd.kill_all();
+    sleep(Duration::from_secs(10)).await;
+    etcd.restart_all().unwrap();
+    cluster.add_node("late");
+    cluster.wait_until_converged().await;
+    assert_eq!(cluster.list_epochs()[..4], epochs);
+    assert!(cluster.nodes.iter().all(TestNode::was_never_fenced));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wipe_starts_a_new_generation() {
+    let mut etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
+    let cluster = TestCluster::start(&etcd.get_membership_url(), &[], 4).await;
+    let old_epoch = cluster.nodes[0].get_epoch().unwrap();
+    etcd.wipe().unwrap();
+    cluster.wait_for_new_generation(old_epoch).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn snapshot_restore_starts_a_new_generation() {
+    let mut etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
+    let mut cluster = TestCluster::start(&etcd.get_membership_url(), &[], 4).await;
+    let old_epoch = cluster.nodes[0].get_epoch().unwrap();
+    let snapshot_path = etcd.save_snapshot().unwrap();
+    cluster.add_node("late");
+    cluster.wait_until_converged().await;
+    etcd.restore_snapshot(&snapshot_path).unwrap();
+    cluster.wait_for_new_generation(old_epoch).await;
+}
+
+#[tokio::test]
+async fn clusters_on_one_etcd_have_disjoint_keys() {
+    let etcd = start_single_member(None);
+    for (cluster_name, flags) in [("a/b", &[][..]), ("a", &[]), ("a", &["--etcd-prefix", "/other/"])] {
+        let result = connect_to_etcd(&etcd, cluster_name, flags).execute(&build_put("b/key")).await.unwrap();
+        assert_eq!(result.entries.len(), 1);
+        assert_eq!(result.entries[0].create_revision, result.revision);
+    }
+    let keys = etcd.run_etcdctl(0, &["get", "", "--prefix", "--keys-only"]).unwrap();
+    assert_eq!(
+        Vec::from_iter(keys.split_whitespace()),
+        ["/kvfence/a%2Fb/b/key", "/kvfence/a/b/key", "/other/a/b/key"]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn history_is_compacted_only_without_foreign_keys_or_on_request() {
+    let etcd = start_single_member(None);
+    let has_revision =
+        |revision: u64| etcd.run_etcdctl(0, &["get", "x", &format!("--rev={revision}")]).is_ok();
+    let write_until = async |flags: &[&str], revision| {
+        let mut store = connect_to_etcd(&etcd, "cache", flags);
+        while store.execute(&build_put("key")).await.unwrap().revision < revision {}
+    };
+    etcd.run_etcdctl(0, &["put", "/registry/pod", "value"]).unwrap();
+    write_until(&[], 2500).await;
+    assert!(has_revision(2), "another application's history was compacted");
+
+    write_until(&["--etcd-compaction", "always"], 3100).await;
+    wait_until("the requested compaction has run", || !has_revision(2047)).await;
+    assert!(has_revision(2048));
+
+    etcd.run_etcdctl(0, &["del", "/registry/pod"]).unwrap();
+    write_until(&[], 4100).await;
+    wait_until("the automatic compaction has run", || !has_revision(3071)).await;
+}
+
+fn generate_tls_files(directory: &Path, name: &str) -> EtcdTlsFiles {
+    let mut authority = CertificateParams::default();
+    authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    authority.distinguished_name.push(DnType::CommonName, name);
+    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+    let key = KeyPair::generate().unwrap();
+    let parameters = CertificateParams::new([EtcdCluster::get_host().to_string()]).unwrap();
+    let write_file = |suffix: &str, contents: String| {
+        let path = directory.join(format!("{name}-{suffix}.pem"));
+        fs::write(&path, contents).unwrap();
+        path
+    };
+    EtcdTlsFiles {
+        certificate_file: write_file("certificate", parameters.signed_by(&key, &authority).unwrap().pem()),
+        authority_file: write_file("authority", authority.pem()),
+        key_file: write_file("key", key.serialize_pem()),
+    }
+}
+
+#[tokio::test]
+async fn tls_verifies_both_sides() {
+    let directory = tempfile::tempdir().unwrap();
+    let [trusted, untrusted] =
+        ["trusted", "untrusted"].map(|name| generate_tls_files(directory.path(), name));
+    let etcd = start_single_member(Some(trusted.clone()));
+    for (authority, identity, expected) in
+        [(&trusted, &trusted, true), (&untrusted, &trusted, false), (&trusted, &untrusted, false)]
+    {
+        let flags = [
+            format!("--etcd-authority-file={}", authority.authority_file.display()),
+            format!("--etcd-certificate-file={}", identity.certificate_file.display()),
+            format!("--etcd-key-file={}", identity.key_file.display()),
+        ];
+        let result = connect_to_etcd(&etcd, "cache", &flags.each_ref().map(String::as_str))
+            .execute(&build_put("key"))
+            .await;
+        assert_eq!(result.is_ok(), expected, "{flags:?}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn password_is_checked_and_the_token_is_renewed() {
+    let etcd = start_single_member(None);
+    for command in [
+        "user add root:root-password",
+        "user grant-role root root",
+        "user add cache:cache-password",
+        "role add cache",
+        "role grant-permission cache --prefix readwrite /kvfence/cache/",
+        "user grant-role cache cache",
+        "auth enable",
+    ] {
+        etcd.run_etcdctl(0, &Vec::from_iter(command.split(' '))).unwrap();
+    }
+    let error = connect_to_etcd(&etcd, "cache", &[]).execute(&build_put("key")).await.unwrap_err();
+    assert!(error.to_string().contains("user name is empty"), "{error}");
+
+    let password_file = tempfile::NamedTempFile::new().unwrap();
+    let flags = ["--etcd-user", "cache", "--etcd-password-file", password_file.path().to_str().unwrap()];
+    let mut store = connect_to_etcd(&etcd, "cache", &flags);
+    fs::write(&password_file, "wrong-password").unwrap();
+    let error = store.execute(&build_put("key")).await.unwrap_err();
+    assert!(error.to_string().contains("invalid user ID or password"), "{error}");
+    fs::write(&password_file, "cache-password\r\n").unwrap();
+    store.execute(&build_put("key")).await.unwrap();
+
+    // Deleting a user revokes its tokens. One attempt finds that out, and the next authenticates.
+    for command in ["user delete cache", "user add cache:new-password", "user grant-role cache cache"] {
+        etcd.run_etcdctl(0, &Vec::from_iter(command.split(' ').chain(["--user=root:root-password"])))
+            .unwrap();
+    }
+    fs::write(&password_file, "new-password\n").unwrap();
+    assert!(store.execute(&build_put("key")).await.is_err());
+    store.execute(&build_put("key")).await.unwrap();
+}

@@ -1,0 +1,262 @@
+//! Stores and nodes for the tests. A test node is a real membership thread and peer listener without
+//! a block store.
+
+#![allow(dead_code, reason = "each test executable uses a part of this module")]
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use kvfence_core::lease::Lease;
+use kvfence_core::message::{Reply, Request, Response};
+use kvfence_core::ring::{Epoch, Ring, RingVersion};
+use kvfence_core::time::Timestamp;
+use kvfence_membership::{
+    CoordinatorOptions, Membership, MembershipOptions, NodeHooks, StoreClient, run_coordinator,
+};
+use kvfence_net::clock::read_clock;
+use kvfence_net::{ClientSecurity, NetError, ServerSecurity, accept, bind_listener};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub async fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !is_done() {
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+pub fn parse_options(url: &str, flags: &[&str]) -> MembershipOptions {
+    MembershipOptions::parse_flags(["--membership", url].iter().chain(flags).copied()).unwrap()
+}
+
+pub fn create_store_client(url: &str, flags: &[&str], security: ClientSecurity) -> StoreClient {
+    StoreClient::new(&parse_options(url, flags), watch::channel(security).1).unwrap()
+}
+
+/// Flags for tests of the store alone. They give a request timeout of 20 s.
+pub const LONG_TIMEOUT_FLAGS: [&str; 2] = ["--member-timeout", "120s"];
+
+pub struct TestCoordinator {
+    pub address: String,
+    pub url: String,
+    tasks: JoinSet<std::io::Result<()>>,
+}
+
+impl TestCoordinator {
+    pub fn start(address: &str, security: ServerSecurity, new_cluster: bool) -> Self {
+        let listener = bind_listener(address, &security).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(run_coordinator(listener, security, CoordinatorOptions { new_cluster }));
+        Self { url: format!("embedded://{address}"), address, tasks }
+    }
+
+    pub fn start_new_cluster() -> Self {
+        Self::start(&format!("{}:0", kvfence_local::EtcdCluster::get_host()), ServerSecurity::default(), true)
+    }
+
+    pub async fn stop(&mut self) {
+        self.tasks.shutdown().await;
+    }
+}
+
+#[derive(Default)]
+pub struct NodeState {
+    pub epoch: Option<Epoch>,
+    pub lease: Option<Lease>,
+    pub ring: Arc<Ring>,
+    pub purges: Vec<(String, Option<String>)>,
+    /// The number of times that a lease ran out before its renewal.
+    pub lapse_count: usize,
+}
+
+/// The leases that the nodes of one test have held, to check every ring against them.
+#[derive(Default)]
+pub struct History {
+    /// Each epoch, and the latest end of its lease.
+    lease_ends: Mutex<Vec<(Epoch, Timestamp)>>,
+    violation_count: AtomicUsize,
+}
+
+impl History {
+    fn record_lease(&self, lease: Lease) {
+        let mut lease_ends = self.lease_ends.lock().unwrap();
+        lease_ends.retain(|(epoch, _)| *epoch != lease.epoch);
+        lease_ends.push((lease.epoch, lease.expires_at));
+    }
+
+    /// A ring must contain each epoch with a running lease, unless the epoch is newer than the ring.
+    fn check_ring(&self, ring: &Ring) {
+        let now = read_clock();
+        let is_violated = self.lease_ends.lock().unwrap().iter().any(|(epoch, lease_end)| {
+            let is_newer =
+                epoch.generation == ring.version.generation && epoch.revision > ring.version.revision;
+            now < *lease_end && !is_newer && !ring.contains_epoch(epoch)
+        });
+        self.violation_count.fetch_add(is_violated.into(), Ordering::Relaxed);
+    }
+}
+
+pub struct Hooks {
+    pub state: Mutex<NodeState>,
+    is_paused: AtomicBool,
+    history: Arc<History>,
+}
+
+impl NodeHooks for Hooks {
+    fn begin_epoch(&self, epoch: Epoch) {
+        assert_eq!(self.state.lock().unwrap().epoch.replace(epoch), None);
+    }
+
+    fn end_epoch(&self) {
+        assert!(self.state.lock().unwrap().epoch.take().is_some());
+    }
+
+    fn apply_purge(&self, tenant: &str, model_version: Option<&str>) {
+        self.state.lock().unwrap().purges.push((tenant.into(), model_version.map(Into::into)));
+    }
+
+    fn set_lease(&self, lease: Option<Lease>) {
+        lease.inspect(|lease| self.history.record_lease(*lease));
+        let mut state = self.state.lock().unwrap();
+        state.lapse_count += usize::from(state.lease.is_some_and(|old| old.check(read_clock()).is_none()));
+        state.lease = lease;
+    }
+
+    fn set_ring(&self, ring: Arc<Ring>) {
+        self.history.check_ring(&ring);
+        self.state.lock().unwrap().ring = ring;
+    }
+
+    fn is_making_progress(&self) -> bool {
+        !self.is_paused.load(Ordering::Relaxed)
+    }
+}
+
+pub struct TestNode {
+    pub membership: Membership,
+    pub hooks: Arc<Hooks>,
+    _listener: JoinSet<()>,
+}
+
+impl TestNode {
+    pub fn get_epoch(&self) -> Option<Epoch> {
+        self.hooks.state.lock().unwrap().epoch
+    }
+
+    pub fn get_ring(&self) -> Arc<Ring> {
+        self.hooks.state.lock().unwrap().ring.clone()
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.hooks.state.lock().unwrap().lease.is_some_and(|lease| lease.check(read_clock()).is_some())
+    }
+
+    pub fn was_never_fenced(&self) -> bool {
+        self.is_serving() && self.hooks.state.lock().unwrap().lapse_count == 0
+    }
+
+    /// Stops or continues the heartbeats and the answers to peers.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.hooks.is_paused.store(is_paused, Ordering::Relaxed);
+    }
+}
+
+async fn serve_peers(listener: TcpListener, membership: Membership, hooks: Arc<Hooks>) {
+    let mut connections = JoinSet::new();
+    while let Ok((stream, _)) = listener.accept().await {
+        connections.spawn(serve_peer(stream, membership.clone(), hooks.clone()));
+    }
+}
+
+async fn serve_peer(stream: TcpStream, membership: Membership, hooks: Arc<Hooks>) -> Result<(), NetError> {
+    let (mut connection, _) = accept(stream, &ServerSecurity::default()).await?;
+    loop {
+        let frame = connection.receiver.receive().await?;
+        if let (Request::Peer(request), true) = (frame.message, hooks.is_making_progress()) {
+            let reply = Reply::Peer(membership.handle_peer_request(request).await);
+            connection.sender.queue(
+                frame.request_id,
+                &Response { ring_version: RingVersion::default(), reply },
+                0,
+            );
+            connection.sender.flush().await?;
+        }
+    }
+}
+
+/// Dropping the cluster checks that no ring omitted an epoch whose lease was running.
+pub struct TestCluster {
+    pub nodes: Vec<TestNode>,
+    options: MembershipOptions,
+    history: Arc<History>,
+}
+
+impl TestCluster {
+    pub async fn start(url: &str, flags: &[&str], node_count: usize) -> Self {
+        let mut cluster =
+            Self { nodes: Vec::new(), options: parse_options(url, flags), history: Arc::default() };
+        (0..node_count).for_each(|index| cluster.add_node(&format!("cache-{index}")));
+        cluster.wait_until_converged().await;
+        cluster
+    }
+
+    pub fn add_node(&mut self, name: &str) {
+        let host = kvfence_local::EtcdCluster::get_host();
+        let listener = bind_listener(&format!("{host}:0"), &ServerSecurity::default()).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let hooks = Arc::new(Hooks {
+            state: Mutex::default(),
+            is_paused: false.into(),
+            history: self.history.clone(),
+        });
+        let (options, security) = (self.options.clone(), ClientSecurity::default());
+        let membership = Membership::start(options, name, &address, 1, security, hooks.clone()).unwrap();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(serve_peers(TcpListener::from_std(listener).unwrap(), membership.clone(), hooks.clone()));
+        self.nodes.push(TestNode { membership, hooks, _listener: tasks });
+    }
+
+    pub fn list_epochs(&self) -> Vec<Option<Epoch>> {
+        self.nodes.iter().map(TestNode::get_epoch).collect()
+    }
+
+    /// Waits until every node serves and has a ring of exactly the nodes' epochs.
+    pub async fn wait_until_converged(&self) {
+        wait_until("all nodes serve with the same ring", || {
+            let ring = self.nodes[0].get_ring();
+            ring.members.len() == self.nodes.len()
+                && self.nodes.iter().all(|node| {
+                    node.is_serving()
+                        && node.get_ring().version == ring.version
+                        && node.get_epoch().is_some_and(|epoch| ring.contains_epoch(&epoch))
+                })
+        })
+        .await;
+    }
+
+    /// Waits until the cluster has converged in a generation other than that of `old_epoch`.
+    pub async fn wait_for_new_generation(&self, old_epoch: Epoch) {
+        let is_new =
+            |node: &TestNode| node.get_epoch().is_some_and(|epoch| epoch.generation != old_epoch.generation);
+        wait_until("all nodes join a new generation", || self.nodes.iter().all(is_new)).await;
+        self.wait_until_converged().await;
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            assert_eq!(
+                self.history.violation_count.load(Ordering::Relaxed),
+                0,
+                "a ring omitted a running lease"
+            );
+        }
+    }
+}
