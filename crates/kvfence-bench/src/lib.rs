@@ -1,3 +1,8 @@
 //! The subcommands of `kvfence-bench`.
 
+pub mod compare;
+pub mod micro;
+mod peers;
+pub mod replay;
+mod worker;
 pub mod workload;

@@ -3,22 +3,34 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use kvfence_bench::{compare, micro, replay};
 
 /// Load generation, peer comparison, cache simulation and fault injection for kvfence.
 #[derive(Parser)]
 #[command(version)]
 struct Arguments {
     #[command(subcommand)]
-    command: Option<Command>,
+    command: Command,
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Replay a trace or a workload open-loop and verify every hit
+    Replay(Box<replay::ReplayOptions>),
+    /// Start kvfence and each installed peer in turn and print the ratios
+    Compare(compare::CompareOptions),
+    /// Time single calls of many sizes on an idle local cluster
+    Micro(micro::MicroOptions),
+}
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+    match command {
+        Command::Replay(options) => replay::run_replay(*options),
+        Command::Compare(options) => compare::run_compare(options),
+        Command::Micro(options) => micro::run_micro(options),
+    }
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    Arguments::parse().command.map_or(Ok(ExitCode::FAILURE), run_command)
+    run_command(Arguments::parse().command)
 }

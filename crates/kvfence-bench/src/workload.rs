@@ -67,7 +67,8 @@ pub struct WorkloadOptions {
 }
 
 impl WorkloadOptions {
-    const DEFAULT_DURATION: Duration = Duration::from_secs(30);
+    /// The length of a built-in workload without `--duration`.
+    pub const DEFAULT_DURATION: Duration = Duration::from_secs(30);
 
     /// Returns the parameters of the built-in workload, if one is selected.
     pub fn get_tellwick(&self) -> Option<Tellwick> {

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::BLOCK_TOKENS;
 use crate::state::{StandinIdentity, fill_tokens};
 
@@ -10,7 +12,7 @@ use crate::state::{StandinIdentity, fill_tokens};
 pub type RequestStream = Box<dyn Iterator<Item = Request> + Send>;
 
 /// The first `token_count` tokens of the stream of `id`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TokenSegment {
     /// Selects the token stream.
     pub id: u64,
@@ -19,7 +21,7 @@ pub struct TokenSegment {
 }
 
 /// One inference request: a restore of its prefix, then a store of the rest.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
     /// The scheduled arrival, from the start of the run.
     pub arrival: Duration,

@@ -1,0 +1,324 @@
+//! `kvfence-bench replay`: open-loop load from one or several processes.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::process::{Command, ExitCode};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use kvfence_client::{Client, ClientConfig};
+use kvfence_net::{ClientTls, DEFAULT_CLUSTER_NAME, get_default_thread_count};
+use kvfence_replay::cpu::{count_cores, read_memory_bytes};
+use kvfence_replay::{
+    Backend, BufferPool, KvfenceBackend, Replay, Report, Schedule, Statistics, Verification,
+};
+use kvfence_standin::Request;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+
+use crate::peers::{Protocol, ShardedBackend};
+use crate::worker::{WorkerProcess, read_message, write_message};
+use crate::workload::WorkloadOptions;
+
+const MAX_REQUEST_COUNT: usize = 10_000_000;
+const MAX_DEFAULT_BUFFER_BYTES: usize = 6 << 30;
+const MAX_DEFAULT_BUFFER_COUNT: usize = 32_768;
+/// Descriptors of a process that are not connections to nodes.
+const RESERVED_DESCRIPTOR_COUNT: usize = 512;
+/// Connections that a client may have open for ring requests.
+const DISCOVERY_CONNECTION_COUNT: usize = 3;
+
+/// The cache under test.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum BackendName {
+    Kvfence,
+    Memcached,
+    /// Redis or Valkey
+    Resp,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum VerifyMode {
+    /// Every byte of every hit
+    Full,
+    /// Ten words of every hit and every byte of one hit in 128
+    Sampled,
+}
+
+/// The flags of `replay`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ReplayOptions {
+    /// Seed nodes, or all servers of a peer
+    #[arg(long, env = "KVFENCE_SEEDS", value_name = "ADDRESS", value_delimiter = ',', required = true)]
+    seeds: Vec<String>,
+    /// Protocol of the servers
+    #[arg(long, default_value = "kvfence")]
+    backend: BackendName,
+    /// Size of a block of 256 tokens
+    #[arg(long, value_name = "SIZE", default_value = "2MiB")]
+    block_bytes: ByteSize,
+    /// How much of each hit is compared with the stand-in state
+    #[arg(long, default_value = "full")]
+    verify: VerifyMode,
+    /// Store all prompts of the workload before the run
+    #[arg(long, conflicts_with = "trace")]
+    prefill: bool,
+    /// Leading share of the run that the rates and latencies leave out, such as 0.2 or 20%
+    #[arg(long, value_name = "FRACTION", default_value = "20%", value_parser = parse_fraction)]
+    warmup: f64,
+    /// Length of each entry of the JSON timeline; 0s disables it
+    #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
+    interval: Duration,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+    /// Processes that share the clients [default: as few as the descriptor limit allows]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    processes: Option<u16>,
+    /// Client I/O threads of each process [default: the cores, divided among the processes]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<u8>>,
+    /// Connections from each client to each node; for a peer, from each process to each server
+    #[arg(long, value_name = "N")]
+    connections: Option<NonZero<u8>>,
+    /// Memory for the blocks of running requests, in all processes together [default: the least of
+    /// 6GiB, 32,768 blocks and an eighth of the machine's memory]
+    #[arg(long, value_name = "SIZE")]
+    buffer_memory: Option<ByteSize>,
+    /// Local server processes whose CPU time is reported
+    #[arg(long, value_name = "PID", value_delimiter = ',')]
+    server_pids: Vec<u32>,
+    /// Client token
+    #[arg(long, env = "KVFENCE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Name of the cluster
+    #[arg(long, env = "KVFENCE_CLUSTER_NAME", value_name = "NAME", default_value = DEFAULT_CLUSTER_NAME)]
+    cluster_name: String,
+    /// Use TLS and trust the certificates in this PEM file
+    #[arg(long, value_name = "FILE")]
+    tls_ca_file: Option<PathBuf>,
+    /// Name that the nodes' certificates must have [default: the host of each address]
+    #[arg(long, value_name = "NAME", requires = "tls_ca_file")]
+    tls_server_name: Option<String>,
+    /// Take a job from the parent process on the standard input
+    #[arg(long, hide = true)]
+    worker: bool,
+    #[command(flatten)]
+    workload: WorkloadOptions,
+}
+
+fn parse_fraction(text: &str) -> anyhow::Result<f64> {
+    let fraction = match text.strip_suffix('%') {
+        Some(percentage) => percentage.parse::<f64>()? / 100.0,
+        None => text.parse()?,
+    };
+    ensure!((0.0..1.0).contains(&fraction), "expected a value from 0 to below 1, or a percentage");
+    Ok(fraction)
+}
+
+/// The work of one process.
+#[derive(Serialize, Deserialize)]
+struct Job {
+    prefill: Vec<Request>,
+    schedule: Schedule,
+    process_count: usize,
+}
+
+#[derive(Serialize)]
+struct Output {
+    #[serde(flatten)]
+    report: Report,
+    seed: u64,
+    block_bytes: u64,
+    clients: usize,
+    processes: usize,
+}
+
+/// Raises the soft descriptor limit to the hard limit and returns it.
+pub fn raise_descriptor_limit() -> anyhow::Result<usize> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(maximum.map_or(usize::MAX, |limit| limit as usize))
+}
+
+/// Runs the command. Fails the exit code on a wrong hit or a deadline violation.
+pub fn run_replay(options: ReplayOptions) -> anyhow::Result<ExitCode> {
+    let descriptor_limit = raise_descriptor_limit()?;
+    if options.worker {
+        kvfence_local::bind_lifetime_to_parent()?;
+        let job = read_message(io::stdin().lock())?;
+        let statistics = options.run_job(&job, || {
+            write_message(io::stdout(), &"ready")?;
+            read_message::<String>(io::stdin().lock()).map(drop)
+        })?;
+        write_message(io::stdout(), &statistics)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+    let job = options.load_job()?;
+    let client_ids: BTreeSet<u64> =
+        job.prefill.iter().chain(&job.schedule.requests).map(|request| request.client).collect();
+    let processes = match options.processes {
+        Some(count) => count.into(),
+        None => options.choose_process_count(client_ids.len(), descriptor_limit)?,
+    };
+    let statistics = match processes {
+        1 => options.run_job(&job, || Ok(()))?,
+        _ => run_workers(split_job(job, &client_ids, processes))?,
+    };
+    let (seed, block_bytes) = (options.workload.seed, options.block_bytes.0);
+    let output =
+        Output { report: statistics.build_report(), seed, block_bytes, clients: client_ids.len(), processes };
+    if options.json {
+        write_message(io::stdout(), &output)?;
+    } else {
+        println!(
+            "{:<21}{} in {processes} process(es), seed {seed}\n{}",
+            "clients", output.clients, output.report
+        );
+    }
+    Ok(if output.report.is_correct() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl ReplayOptions {
+    fn load_job(&self) -> anyhow::Result<Job> {
+        let requests: Vec<Request> = self.workload.load_requests()?.take(MAX_REQUEST_COUNT + 1).collect();
+        ensure!(requests.len() <= MAX_REQUEST_COUNT, "the run has more than {MAX_REQUEST_COUNT} requests");
+        ensure!(!requests.is_empty(), "no request arrives within --duration");
+        let mut schedule =
+            Schedule { warmup_fraction: self.warmup, interval: self.interval, ..Schedule::new(requests) };
+        let mut prefill = Vec::new();
+        if let Some(workload) = self.workload.get_tellwick() {
+            schedule.duration = self.workload.duration.unwrap_or(WorkloadOptions::DEFAULT_DURATION);
+            if self.prefill {
+                prefill.extend(workload.generate_prefill()?);
+            }
+        }
+        Ok(Job { prefill, schedule, process_count: 1 })
+    }
+
+    fn build_client_config(&self) -> anyhow::Result<ClientConfig> {
+        let mut config = ClientConfig::new(self.seeds.clone());
+        config.cluster_name.clone_from(&self.cluster_name);
+        config.connections_per_node = self.connections.map(|count| count.get().into());
+        config.token = self.token.as_deref().map(str::parse).transpose().context("invalid token")?;
+        if let Some(path) = &self.tls_ca_file {
+            let tls = ClientTls::load(path, self.tls_server_name.as_deref());
+            config.tls = Some(tls.with_context(|| format!("cannot load {}", path.display()))?);
+        }
+        Ok(config)
+    }
+
+    /// Returns the fewest processes whose connections stay within `descriptor_limit`.
+    fn choose_process_count(&self, client_count: usize, descriptor_limit: usize) -> anyhow::Result<usize> {
+        if self.backend != BackendName::Kvfence {
+            return Ok(1);
+        }
+        let config = self.build_client_config()?;
+        let client = Client::new(config.clone())?;
+        KvfenceBackend::wait_for_ring(&client, &config)?;
+        let node_count = client.get_ring().members.len();
+        // By default a client has about one connection for each I/O thread, and one for each node.
+        let thread_count = self.threads.map_or(get_default_thread_count(), |count| count.get().into());
+        let connections_per_node =
+            config.connections_per_node.unwrap_or(thread_count.div_ceil(node_count.max(1)));
+        let descriptors_per_client = node_count * connections_per_node + DISCOVERY_CONNECTION_COUNT;
+        let clients_per_process =
+            descriptor_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT) / descriptors_per_client;
+        Ok(client_count.div_ceil(clients_per_process.max(1)))
+    }
+
+    fn create_backend(&self, process_count: usize) -> anyhow::Result<Arc<dyn Backend>> {
+        let protocol = match self.backend {
+            BackendName::Kvfence => {
+                let shared_cores = (process_count > 1).then(|| count_cores().div_ceil(process_count));
+                let thread_count = self.threads.map(|count| count.get().into()).or(shared_cores);
+                return Ok(Arc::new(KvfenceBackend::new(self.build_client_config()?, thread_count)?));
+            }
+            BackendName::Memcached => Protocol::Memcached,
+            BackendName::Resp => Protocol::Resp,
+        };
+        let connection_count = self.connections.map(|count| count.get().into());
+        Ok(Arc::new(ShardedBackend::connect(protocol, &self.seeds, connection_count)?))
+    }
+
+    /// Prepares `job`, calls `wait_for_start`, then runs the schedule.
+    fn run_job(
+        &self,
+        job: &Job,
+        wait_for_start: impl FnOnce() -> anyhow::Result<()>,
+    ) -> anyhow::Result<Statistics> {
+        let block_bytes = self.block_bytes.0 as usize;
+        let buffer_count = match self.buffer_memory {
+            Some(size) => size.0 as usize / block_bytes.max(1),
+            None => {
+                let bytes = MAX_DEFAULT_BUFFER_BYTES.min(read_memory_bytes() / 8);
+                (bytes / block_bytes.max(1)).min(MAX_DEFAULT_BUFFER_COUNT)
+            }
+        };
+        let block_counts = || job.prefill.iter().chain(&job.schedule.requests).map(Request::count_blocks);
+        let buffer_count = (buffer_count / job.process_count)
+            .min(block_counts().sum())
+            .max(block_counts().max().unwrap_or(0));
+        let verification = match self.verify {
+            VerifyMode::Full => Verification::Full,
+            VerifyMode::Sampled => Verification::Sampled,
+        };
+        let backend = self.create_backend(job.process_count)?;
+        let mut replay = Replay::new(backend, BufferPool::new(block_bytes, buffer_count, verification)?)?;
+        replay.server_pids.clone_from(&self.server_pids);
+        replay.prepare_clients(&job.schedule.requests)?;
+        let prefill = replay.run_prefill(&job.prefill)?;
+        if prefill.measured.accepted_blocks < prefill.measured.offered_blocks {
+            eprintln!(
+                "warning: the prefill did not store every block: {:?}",
+                prefill.build_report().store_reasons
+            );
+        }
+        wait_for_start()?;
+        let mut statistics = replay.run_schedule(&job.schedule)?;
+        statistics.deadline_violations += prefill.deadline_violations;
+        Ok(statistics)
+    }
+}
+
+/// Assigns the clients to the processes in turn.
+fn split_job(job: Job, client_ids: &BTreeSet<u64>, process_count: usize) -> Vec<Job> {
+    let process_indexes: HashMap<u64, usize> =
+        client_ids.iter().copied().zip((0..process_count).cycle()).collect();
+    let create_job = |_| Job {
+        prefill: Vec::new(),
+        schedule: Schedule { requests: Vec::new(), ..job.schedule },
+        process_count,
+    };
+    let mut jobs: Vec<Job> = (0..process_count).map(create_job).collect();
+    for request in job.prefill {
+        jobs[process_indexes[&request.client]].prefill.push(request);
+    }
+    for request in job.schedule.requests {
+        jobs[process_indexes[&request.client]].schedule.requests.push(request);
+    }
+    jobs
+}
+
+/// Runs each job in a copy of this process, starts their schedules together and merges the results.
+fn run_workers(jobs: Vec<Job>) -> anyhow::Result<Statistics> {
+    let mut workers = Vec::new();
+    for job in jobs {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(std::env::args_os().skip(1)).arg("--worker");
+        let mut worker = WorkerProcess::spawn(command)?;
+        worker.send(&job)?;
+        workers.push(worker);
+    }
+    workers.iter_mut().try_for_each(|worker| worker.receive::<String>().map(drop))?;
+    workers.iter_mut().try_for_each(|worker| worker.send(&"start"))?;
+    let mut total: Statistics = workers[0].receive()?;
+    for worker in &mut workers[1..] {
+        total.merge(&worker.receive()?);
+    }
+    Ok(total)
+}

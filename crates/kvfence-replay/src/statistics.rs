@@ -1,0 +1,188 @@
+//! The raw counts of a run, which can be merged across processes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::backend::BlockResult;
+use crate::histogram::LatencyHistogram;
+
+/// Block counts by status and then by reason.
+pub(crate) type StatusCounts = BTreeMap<String, BTreeMap<String, u64>>;
+
+/// What happened to one request.
+#[derive(Default)]
+pub(crate) struct RequestRecord {
+    pub is_cancelled: bool,
+    /// From the scheduled arrival to the start of the request's task.
+    pub dispatch_delay: Duration,
+    pub buffer_wait: Duration,
+    /// From the scheduled arrival to the restore's return. `None` if the request only stored.
+    pub restore_latency: Option<Duration>,
+    pub restore_blocks: Vec<BlockResult>,
+    pub prefix_blocks: usize,
+    pub store_duration: Option<Duration>,
+    pub store_blocks: Vec<BlockResult>,
+    pub verified_hits: u64,
+    pub wrong_hits: u64,
+    pub deadline_violations: u64,
+}
+
+/// Totals over some of the requests that were not cancelled.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counts {
+    /// The number of requests.
+    pub requests: u64,
+    /// Blocks that restores asked for.
+    pub requested_blocks: u64,
+    /// Leading hits.
+    pub prefix_blocks: u64,
+    /// Blocks that stores offered.
+    pub offered_blocks: u64,
+    /// Offered blocks that were `committed`, `already_present` or `in_progress`.
+    pub accepted_blocks: u64,
+    /// Offered blocks that were `committed`.
+    pub committed_blocks: u64,
+    /// From the scheduled arrival to the restore's return.
+    pub restore_latency: LatencyHistogram,
+}
+
+impl Counts {
+    fn add_record(&mut self, record: &RequestRecord) {
+        self.requests += 1;
+        self.requested_blocks += record.restore_blocks.len() as u64;
+        self.prefix_blocks += record.prefix_blocks as u64;
+        for block in &record.store_blocks {
+            self.offered_blocks += 1;
+            self.accepted_blocks +=
+                u64::from(matches!(block.status, "committed" | "already_present" | "in_progress"));
+            self.committed_blocks += u64::from(block.status == "committed");
+        }
+        if let Some(latency) = record.restore_latency {
+            self.restore_latency.record(latency);
+        }
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.requests += other.requests;
+        self.requested_blocks += other.requested_blocks;
+        self.prefix_blocks += other.prefix_blocks;
+        self.offered_blocks += other.offered_blocks;
+        self.accepted_blocks += other.accepted_blocks;
+        self.committed_blocks += other.committed_blocks;
+        self.restore_latency.merge(&other.restore_latency);
+    }
+}
+
+/// The state of a run. [`Self::build_report`] derives the rates and percentiles.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Statistics {
+    /// Completed requests, including those of the warm-up and cancelled ones.
+    pub completed_requests: u64,
+    /// Requests that were cancelled before they ended.
+    pub cancelled_requests: u64,
+    /// Hits that were compared with the stand-in state, in the whole run.
+    pub verified_hits: u64,
+    /// Hits that differed from the stand-in state, in the whole run.
+    pub wrong_hits: u64,
+    /// Calls that returned more than 50 ms after their deadline, in the whole run.
+    pub deadline_violations: u64,
+    /// Totals over the requests that arrived after the warm-up.
+    pub measured: Counts,
+    /// Totals by interval of scheduled arrival, including the warm-up.
+    pub timeline: Vec<Counts>,
+    pub(crate) block_bytes: usize,
+    pub(crate) interval: Duration,
+    pub(crate) warmup_end: Duration,
+    /// The later of the schedule's end and the last restore's return.
+    pub(crate) end: Duration,
+    pub(crate) restore_statuses: StatusCounts,
+    pub(crate) store_statuses: StatusCounts,
+    pub(crate) store_duration: LatencyHistogram,
+    pub(crate) dispatch_delay: LatencyHistogram,
+    pub(crate) buffer_wait: LatencyHistogram,
+    pub(crate) cpu: CpuSeconds,
+}
+
+/// CPU time by consumer.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CpuSeconds {
+    pub client: f64,
+    pub generator: f64,
+    pub server: Option<f64>,
+}
+
+impl Statistics {
+    pub(crate) fn add_record(&mut self, arrival: Duration, record: &RequestRecord) {
+        self.completed_requests += 1;
+        self.verified_hits += record.verified_hits;
+        self.wrong_hits += record.wrong_hits;
+        self.deadline_violations += record.deadline_violations;
+        if record.is_cancelled {
+            self.cancelled_requests += 1;
+            return;
+        }
+        if let Some(index) = arrival.as_nanos().checked_div(self.interval.as_nanos()) {
+            self.get_interval(index as usize).add_record(record);
+        }
+        if arrival < self.warmup_end {
+            return;
+        }
+        self.measured.add_record(record);
+        self.end = self.end.max(arrival + record.restore_latency.unwrap_or_default());
+        self.dispatch_delay.record(record.dispatch_delay);
+        self.buffer_wait.record(record.buffer_wait);
+        if let Some(duration) = record.store_duration {
+            self.store_duration.record(duration);
+        }
+        for (counts, blocks) in [
+            (&mut self.restore_statuses, &record.restore_blocks),
+            (&mut self.store_statuses, &record.store_blocks),
+        ] {
+            for run in blocks.chunk_by(BlockResult::eq) {
+                add_status(counts, run[0].status, run[0].reason, run.len() as u64);
+            }
+        }
+    }
+
+    /// Adds the statistics of another process that ran part of the same schedule.
+    pub fn merge(&mut self, other: &Self) {
+        self.completed_requests += other.completed_requests;
+        self.cancelled_requests += other.cancelled_requests;
+        self.verified_hits += other.verified_hits;
+        self.wrong_hits += other.wrong_hits;
+        self.deadline_violations += other.deadline_violations;
+        self.measured.merge(&other.measured);
+        for (index, counts) in other.timeline.iter().enumerate() {
+            self.get_interval(index).merge(counts);
+        }
+        self.end = self.end.max(other.end);
+        for (counts, other_counts) in [
+            (&mut self.restore_statuses, &other.restore_statuses),
+            (&mut self.store_statuses, &other.store_statuses),
+        ] {
+            for (status, reasons) in other_counts {
+                reasons.iter().for_each(|(reason, &count)| add_status(counts, status, reason, count));
+            }
+        }
+        self.store_duration.merge(&other.store_duration);
+        self.dispatch_delay.merge(&other.dispatch_delay);
+        self.buffer_wait.merge(&other.buffer_wait);
+        self.cpu.client += other.cpu.client;
+        self.cpu.generator += other.cpu.generator;
+        // Every process observes the same servers.
+        self.cpu.server = self.cpu.server.or(other.cpu.server);
+    }
+
+    fn get_interval(&mut self, index: usize) -> &mut Counts {
+        if self.timeline.len() <= index {
+            self.timeline.resize_with(index + 1, Counts::default);
+        }
+        &mut self.timeline[index]
+    }
+}
+
+fn add_status(counts: &mut StatusCounts, status: &str, reason: &str, count: u64) {
+    *counts.entry(status.to_owned()).or_default().entry(reason.to_owned()).or_default() += count;
+}
