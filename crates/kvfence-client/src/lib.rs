@@ -24,6 +24,8 @@
 pub mod admin;
 mod call;
 mod client;
+#[cfg(feature = "clap")]
+mod cluster_options;
 mod config;
 mod discovery;
 mod lane;
@@ -36,6 +38,8 @@ mod router;
 mod sync;
 
 pub use client::{Client, UsageError};
+#[cfg(feature = "clap")]
+pub use cluster_options::ClusterOptions;
 pub use config::{CallOptions, ClientConfig, Runtime};
 pub use kvfence_core::credential::Token;
 pub use kvfence_core::identity::Identity;

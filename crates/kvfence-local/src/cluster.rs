@@ -80,7 +80,9 @@ impl LocalCluster {
         let membership_url = config.membership_url.clone().unwrap_or_default();
         let mut cluster = Self { nodes: Vec::new(), coordinator: None, membership_url, config };
         if cluster.config.membership_url.is_none() {
-            cluster.start_coordinator(&cluster.config.format_address(0)?)?;
+            // At a fixed port, nodes of an earlier coordinator may still hold leases.
+            let is_new_cluster = cluster.config.base_port == 0;
+            cluster.start_coordinator(&cluster.config.format_address(0)?, is_new_cluster)?;
         }
         let specs = (0..cluster.config.node_count).map(|index| cluster.create_node_spec(index));
         cluster.add_nodes(specs.collect::<Result<_>>()?)?;
@@ -192,12 +194,13 @@ impl LocalCluster {
         let Coordinator { address, mut process } =
             self.coordinator.take().context("the membership store is external")?;
         process.kill()?;
-        self.start_coordinator(&address)
+        self.start_coordinator(&address, false)
     }
 
-    fn start_coordinator(&mut self, listen: &str) -> Result<()> {
+    fn start_coordinator(&mut self, listen: &str, is_new_cluster: bool) -> Result<()> {
         let mut command = self.create_command("coordinator", "coordinator", &[])?;
         command.args(["--listen", listen]).args(&self.config.coordinator_arguments);
+        command.args(is_new_cluster.then_some("--new-cluster"));
         let mut process = Process::spawn(command)?;
         let deadline = Instant::now() + self.config.startup_timeout;
         let CoordinatorAnnouncement { address, .. } =

@@ -16,6 +16,6 @@ pub use handshake::{
 };
 pub use receiver::{Frame, Receiver};
 pub use sender::Sender;
-pub use socket::{Connection, bind_listener};
+pub use socket::{Connection, bind_listener, raise_descriptor_limit};
 pub use tls::{ClientTls, ServerTls};
 pub use workers::{WorkerPool, get_default_thread_count};

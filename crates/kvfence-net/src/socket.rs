@@ -4,6 +4,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::time::Duration;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
@@ -15,6 +16,13 @@ use crate::{NetError, Receiver, Sender, ServerSecurity};
 const LISTEN_BACKLOG: i32 = 4096;
 /// A connection to a machine that vanished ends after about this long.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Raises the soft descriptor limit, often 1,024, to the hard limit if possible. Returns the limit in force.
+pub fn raise_descriptor_limit() -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
 
 /// Returns a non-blocking listener. Any address other than loopback needs a cluster secret.
 pub fn bind_listener(address: &str, security: &ServerSecurity) -> io::Result<TcpListener> {

@@ -50,14 +50,20 @@ pub struct Arena {
     allocator: Mutex<Allocator>,
 }
 
+/// Fails if `size` exceeds the available memory or the limit of the cgroup.
+pub fn check_available_memory(size: ByteSize) -> Result<(), ArenaError> {
+    if let Some((bound, bound_name)) = machine_memory::find_memory_bound(Path::new("/"))
+        && size.0 > bound
+    {
+        return Err(ArenaError::TooLarge { requested: size, bound: ByteSize(bound), bound_name });
+    }
+    Ok(())
+}
+
 impl Arena {
     /// Maps and prefaults `size`, rounded down to whole pages.
     pub fn new(size: ByteSize) -> Result<Arc<Self>, ArenaError> {
-        if let Some((bound, bound_name)) = machine_memory::find_memory_bound(Path::new("/"))
-            && size.0 > bound
-        {
-            return Err(ArenaError::TooLarge { requested: size, bound: ByteSize(bound), bound_name });
-        }
+        check_available_memory(size)?;
         let page_count = size.0 as usize / PAGE_BYTES;
         if page_count == 0 {
             return Err(ArenaError::TooSmall(size));

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_net::WorkerPool;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
@@ -21,11 +20,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Raises the soft descriptor limit to the hard one, and returns the connections that it permits.
 pub(crate) fn raise_descriptor_limit(thread_count: usize) -> usize {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the soft descriptor limit");
-    }
-    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let limit = kvfence_net::raise_descriptor_limit();
     limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_THREAD * thread_count).max(1)
 }
 

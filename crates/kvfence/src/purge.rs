@@ -1,0 +1,35 @@
+//! `kvfence purge`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::builder::NonEmptyStringValueParser;
+use kvfence_client::ClusterOptions;
+
+use crate::output::print_line;
+
+#[derive(clap::Args)]
+pub struct PurgeOptions {
+    /// Tenant whose blocks are removed
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    tenant: String,
+    /// Remove only the blocks of this model version
+    #[arg(long, value_name = "VERSION", value_parser = NonEmptyStringValueParser::new())]
+    model_version: Option<String>,
+    /// Time to wait for every node to apply the purge or lose its lease
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+pub async fn purge_blocks(options: PurgeOptions) -> Result<()> {
+    let PurgeOptions { tenant, model_version, timeout, cluster } = options;
+    let config = cluster.create_client_config()?;
+    let purge = kvfence_client::admin::purge(&config, &tenant, model_version.as_deref(), timeout);
+    purge.await.context("the purge is not confirmed")?;
+    match model_version {
+        Some(version) => print_line(format_args!("Purged model version {version:?} of tenant {tenant:?}.")),
+        None => print_line(format_args!("Purged tenant {tenant:?}.")),
+    }
+}

@@ -1,0 +1,50 @@
+//! `kvfence node` and `kvfence coordinator`.
+
+use anyhow::{Result, bail};
+use kvfence_local::CoordinatorAnnouncement;
+use kvfence_node::{NodeConfig, SecurityOptions};
+use tokio::sync::oneshot;
+
+use crate::output::print_json;
+use crate::signals::StopSignals;
+
+#[derive(clap::Args)]
+pub struct CoordinatorConfig {
+    /// Address to accept nodes on; any other than loopback needs --secret-file
+    #[arg(long, env = "KVFENCE_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
+    listen: String,
+    #[command(flatten)]
+    security: SecurityOptions,
+    #[command(flatten)]
+    store: kvfence_membership::CoordinatorOptions,
+}
+
+/// The first stop signal starts a graceful leave, and the second ends the process at once.
+pub async fn run_node(config: NodeConfig) -> Result<()> {
+    let mut signals = StopSignals::install()?;
+    let (request_shutdown, shutdown) = oneshot::channel();
+    // A server keeps running when nobody reads its standard output.
+    let node = kvfence_node::run_node(config, |info| _ = print_json(info), async { _ = shutdown.await });
+    let forward_signals = async {
+        signals.wait_for_signal().await;
+        _ = request_shutdown.send(());
+        signals.wait_for_signal().await;
+    };
+    tokio::select! {
+        result = node => result,
+        () = forward_signals => bail!("a second signal stopped the node before it left the ring"),
+    }
+}
+
+pub async fn run_coordinator(options: CoordinatorConfig) -> Result<()> {
+    let mut signals = StopSignals::install()?;
+    let security = options.security.load_server_security()?;
+    let listener = kvfence_net::bind_listener(&options.listen, &security)?;
+    let address = listener.local_addr()?.to_string();
+    tracing::info!(address, "the coordinator listens");
+    _ = print_json(&CoordinatorAnnouncement { address, pid: std::process::id() });
+    tokio::select! {
+        result = kvfence_membership::run_coordinator(listener, security, options.store) => Ok(result?),
+        () = signals.wait_for_signal() => Ok(()),
+    }
+}

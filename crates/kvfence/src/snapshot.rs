@@ -1,0 +1,60 @@
+//! The state of every member at one time, for `status` and `top`.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use kvfence_client::ClientConfig;
+use kvfence_client::admin::fetch_status;
+use kvfence_core::ring::{Member, Ring};
+use kvfence_node::status::NodeStatus;
+
+pub struct MemberSnapshot {
+    pub member: Member,
+    /// The node's answer, or the reason for its absence.
+    pub status: Result<NodeStatus, String>,
+}
+
+impl MemberSnapshot {
+    /// Returns `serving`, `fenced` or `unreachable`.
+    pub fn get_state(&self) -> &'static str {
+        match &self.status {
+            Ok(status)
+                if status.lease_remaining_seconds.is_some()
+                    && status.epoch == Some(self.member.epoch.to_string()) =>
+            {
+                "serving"
+            }
+            Ok(_) => "fenced",
+            Err(_) => "unreachable",
+        }
+    }
+
+    /// Returns the epoch without its generation, which all members share.
+    pub fn format_short_epoch(&self) -> String {
+        format!("{}-{:04x}", self.member.epoch.revision, self.member.epoch.incarnation >> 48)
+    }
+}
+
+/// Asks all members concurrently. The result is in natural order: `cache-2` precedes `cache-10`.
+pub async fn collect_snapshots(ring: &Ring, config: &ClientConfig, timeout: Duration) -> Vec<MemberSnapshot> {
+    let requests = ring.members.iter().map(|member| async move {
+        let json = fetch_status(&member.address, config, timeout).await.map_err(|error| error.to_string());
+        let status = json.and_then(|json| serde_json::from_str(&json).map_err(|error| error.to_string()));
+        MemberSnapshot { member: member.clone(), status }
+    });
+    let mut snapshots = join_all(requests).await;
+    snapshots.sort_by_cached_key(|snapshot| {
+        let name = &snapshot.member.name;
+        (name.trim_end_matches(|character: char| character.is_ascii_digit()).to_owned(), name.len())
+    });
+    snapshots
+}
+
+pub fn format_summary(ring: &Ring, snapshots: &[MemberSnapshot]) -> String {
+    let serving_count = snapshots.iter().filter(|snapshot| snapshot.get_state() == "serving").count();
+    let (revision, generation) = (ring.version.revision, ring.version.generation);
+    format!(
+        "{serving_count} of {} members serving; ring revision {revision} of generation {generation}",
+        snapshots.len()
+    )
+}

@@ -1,0 +1,77 @@
+//! `kvfence status`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use kvfence_client::ClusterOptions;
+use kvfence_client::admin::fetch_ring;
+use serde_json::{Value, json};
+
+use crate::output::{escape_control_characters, format_percentage, print_json, print_line, print_table};
+use crate::snapshot::{MemberSnapshot, collect_snapshots, format_summary};
+
+#[derive(clap::Args)]
+pub struct StatusOptions {
+    /// Print one line of JSON, with all counters
+    #[arg(long)]
+    json: bool,
+    /// Time limit for the ring request and for the nodes' answers
+    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+pub async fn print_status(options: StatusOptions) -> Result<()> {
+    let config = options.cluster.create_client_config()?;
+    let ring = fetch_ring(&config, options.timeout).await?;
+    let snapshots = collect_snapshots(&ring, &config, options.timeout).await;
+    if options.json {
+        return print_json(&json!({
+            "generation": ring.version.generation.to_string(),
+            "revision": ring.version.revision,
+            "nodes": snapshots.iter().map(convert_to_json).collect::<Vec<_>>(),
+        }));
+    }
+    print_line(format_summary(&ring, &snapshots))?;
+    let header =
+        ["NODE", "ADDRESS", "STATE", "EPOCH", "WEIGHT", "MEMORY", "USED", "BLOCKS", "CONNECTIONS", "UPTIME"];
+    print_table(header, snapshots.iter().map(format_row))?;
+    for snapshot in &snapshots {
+        if let Err(error) = &snapshot.status {
+            print_line(escape_control_characters(&format!("{}: {error}", snapshot.member.name)))?;
+        }
+    }
+    Ok(())
+}
+
+fn convert_to_json(snapshot: &MemberSnapshot) -> Value {
+    json!({
+        "name": snapshot.member.name,
+        "address": snapshot.member.address,
+        "epoch": snapshot.member.epoch.to_string(),
+        "weight": snapshot.member.weight,
+        "state": snapshot.get_state(),
+        "status": snapshot.status.as_ref().ok(),
+        "error": snapshot.status.as_ref().err(),
+    })
+}
+
+fn format_row(snapshot: &MemberSnapshot) -> [String; 10] {
+    let [memory, used, blocks, connections, uptime] = match &snapshot.status {
+        Ok(status) => [
+            ByteSize(status.memory.capacity_bytes).to_string(),
+            format_percentage(status.memory.used_bytes as f64, status.memory.capacity_bytes as f64),
+            status.memory.block_count.to_string(),
+            status.connection_count.to_string(),
+            humantime::format_duration(Duration::from_secs(status.uptime_seconds as u64)).to_string(),
+        ],
+        Err(_) => ["-"; 5].map(str::to_owned),
+    };
+    let member = &snapshot.member;
+    let (name, address, state) =
+        (member.name.to_string(), member.address.to_string(), snapshot.get_state().into());
+    let (epoch, weight) = (snapshot.format_short_epoch(), member.weight.to_string());
+    [name, address, state, epoch, weight, memory, used, blocks, connections, uptime]
+}

@@ -1,0 +1,183 @@
+//! The screen of `kvfence top`.
+
+use bytesize::ByteSize;
+use ratatui::Frame;
+use ratatui::crossterm::event::KeyCode;
+use ratatui::layout::{Constraint, Layout, Rect};
+use ratatui::style::{Color, Style, Stylize};
+use ratatui::text::Line;
+use ratatui::widgets::{Block, RenderDirection, Row, Sparkline, Table, TableState};
+
+use super::model::{Model, NodeRow, Rates};
+use crate::output::{escape_control_characters, format_percentage};
+
+/// The title and width of each column after the name, the state and the epoch.
+const VALUE_COLUMNS: [(&str, u16); 10] = [
+    ("READ/s", 7),
+    ("HIT", 6),
+    ("WRITE/s", 7),
+    ("MEMORY", 6),
+    ("OUT/s", 9),
+    ("IN/s", 9),
+    ("EVICT/s", 7),
+    ("REFUSE/s", 8),
+    ("BLOCKS", 8),
+    ("CONNS", 6),
+];
+const STATE_WIDTH: u16 = 11;
+const PAGE_ROW_COUNT: u16 = 20;
+
+#[derive(Default)]
+pub struct View {
+    table_state: TableState,
+    is_sorted_by_load: bool,
+}
+
+impl View {
+    pub fn handle_key(&mut self, key: KeyCode) {
+        match key {
+            KeyCode::Char('s') => self.is_sorted_by_load ^= true,
+            KeyCode::Down | KeyCode::Char('j') => self.table_state.select_next(),
+            KeyCode::Up | KeyCode::Char('k') => self.table_state.select_previous(),
+            KeyCode::PageDown => self.table_state.scroll_down_by(PAGE_ROW_COUNT),
+            KeyCode::PageUp => self.table_state.scroll_up_by(PAGE_ROW_COUNT),
+            _ => {}
+        }
+    }
+
+    pub fn render_model(&mut self, frame: &mut Frame, model: &Model) {
+        let heights =
+            [Constraint::Length(1), Constraint::Length(5), Constraint::Fill(1), Constraint::Length(1)];
+        let [title_area, history_area, table_area, help_area] = Layout::vertical(heights).areas(frame.area());
+        frame.render_widget(model.summary.as_str().bold(), title_area);
+        render_history(frame, history_area, model);
+        self.render_table(frame, table_area, model);
+        let other_order = if self.is_sorted_by_load { "name" } else { "load" };
+        frame.render_widget(
+            format!("q quit   s sort by {other_order}   ↑ ↓ PgUp PgDn scroll").dim(),
+            help_area,
+        );
+    }
+
+    fn render_table(&mut self, frame: &mut Frame, area: Rect, model: &Model) {
+        let mut rows: Vec<_> = model.rows.iter().collect();
+        if self.is_sorted_by_load {
+            rows.sort_by_key(|row| std::cmp::Reverse(row.rates.map(|rates| rates.get_read_rate() as u64)));
+        }
+        let measure_column = |title: &str, get_length: fn(&NodeRow) -> usize| {
+            model.rows.iter().map(get_length).fold(title.len(), usize::max).min(32) as u16
+        };
+        let name_width = measure_column("NODE", |row| row.snapshot.member.name.len());
+        let epoch_width = measure_column("EPOCH", |row| row.snapshot.format_short_epoch().len());
+        let all_widths =
+            [name_width, STATE_WIDTH, epoch_width].into_iter().chain(VALUE_COLUMNS.map(|column| column.1));
+        // A narrow terminal omits the last columns instead of cutting digits.
+        let mut used_width = 0;
+        let widths = all_widths.take_while(|width| {
+            used_width += width + 1;
+            used_width <= area.width + 1
+        });
+        let header = create_row(
+            ["NODE", "STATE", "EPOCH"].map(str::to_owned),
+            VALUE_COLUMNS.map(|column| column.0.into()),
+        );
+        let table = Table::new(rows.into_iter().map(create_node_row), widths)
+            .header(header.bold())
+            .row_highlight_style(Style::new().reversed());
+        frame.render_stateful_widget(table, area, &mut self.table_state);
+    }
+}
+
+fn render_history(frame: &mut Frame, area: Rect, model: &Model) {
+    let total = model.history.front().copied().unwrap_or_default();
+    let [read_area, hit_area, write_area] = Layout::horizontal([Constraint::Fill(1); 3]).areas(area);
+    let create_chart = |title: String, get_value: fn(&Rates) -> f64| {
+        let values = model.history.iter().map(|rates| get_value(rates) as u64);
+        Sparkline::default()
+            .block(Block::bordered().title(title))
+            .data(values)
+            .direction(RenderDirection::RightToLeft)
+    };
+    let title = format!("Read {:.0}/s {}/s", total.get_read_rate(), format_bytes(total.sent_bytes));
+    frame.render_widget(create_chart(title, Rates::get_read_rate).cyan(), read_area);
+    let title = format!("Block hit rate {}", format_percentage(total.hits, total.get_read_rate()));
+    let hit_chart = create_chart(title, |rates| 100.0 * rates.hits / rates.get_read_rate());
+    frame.render_widget(hit_chart.max(100).green(), hit_area);
+    let title = format!("Write {:.0}/s {}/s", total.writes, format_bytes(total.received_bytes));
+    frame.render_widget(create_chart(title, |rates| rates.writes).magenta(), write_area);
+}
+
+fn format_bytes(byte_count: f64) -> String {
+    ByteSize(byte_count as u64).display().si().to_string()
+}
+
+fn create_node_row(row: &NodeRow) -> Row<'static> {
+    let NodeRow { snapshot, rates } = row;
+    let format_rate = |format: fn(Rates) -> String| rates.map_or_else(|| "-".into(), format);
+    let [memory, blocks, connections] = match &snapshot.status {
+        Ok(status) => [
+            format_percentage(status.memory.used_bytes as f64, status.memory.capacity_bytes as f64),
+            status.memory.block_count.to_string(),
+            status.connection_count.to_string(),
+        ],
+        Err(_) => ["-"; 3].map(str::to_owned),
+    };
+    let values = [
+        format_rate(|rates| format!("{:.0}", rates.get_read_rate())),
+        format_rate(|rates| format_percentage(rates.hits, rates.get_read_rate())),
+        format_rate(|rates| format!("{:.0}", rates.writes)),
+        memory,
+        format_rate(|rates| format_bytes(rates.sent_bytes)),
+        format_rate(|rates| format_bytes(rates.received_bytes)),
+        format_rate(|rates| format!("{:.0}", rates.evictions)),
+        format_rate(|rates| format!("{:.0}", rates.refusals)),
+        blocks,
+        connections,
+    ];
+    let state = snapshot.get_state();
+    let labels =
+        [escape_control_characters(&snapshot.member.name), state.into(), snapshot.format_short_epoch()];
+    create_row(labels, values).fg(if state == "serving" { Color::Reset } else { Color::Red })
+}
+
+fn create_row(labels: [String; 3], values: [String; VALUE_COLUMNS.len()]) -> Row<'static> {
+    Row::new(labels.map(Line::from).into_iter().chain(values.map(|value| Line::from(value).right_aligned())))
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfence_client::Ring;
+    use ratatui::Terminal;
+    use ratatui::backend::TestBackend;
+
+    use super::*;
+    use crate::top::model::tests::create_snapshot;
+
+    fn render_screen(view: &mut View, width: u16, height: u16) -> String {
+        let mut model = Model::default();
+        for (uptime, hit_count) in [(1.0, 0), (2.0, 1234)] {
+            let snapshots =
+                vec![create_snapshot("idle", 1, uptime, 0), create_snapshot("busy\n", 2, uptime, hit_count)];
+            model.apply_snapshots(&Ring::default(), snapshots);
+        }
+        let mut terminal = Terminal::new(TestBackend::new(width, height)).unwrap();
+        terminal.draw(|frame| view.render_model(frame, &model)).unwrap();
+        terminal.backend().to_string()
+    }
+
+    #[test]
+    fn sort_key_moves_the_busiest_node_to_the_top() {
+        let mut view = View::default();
+        let is_busy_first = |screen: String| screen.find("busy\\n").unwrap() < screen.find("idle").unwrap();
+        assert!(!is_busy_first(render_screen(&mut view, 120, 24)));
+        view.handle_key(KeyCode::Char('s'));
+        assert!(is_busy_first(render_screen(&mut view, 120, 24)));
+    }
+
+    #[test]
+    fn narrow_terminal_omits_whole_columns() {
+        let screen = render_screen(&mut View::default(), 50, 24);
+        assert!(screen.contains("1234 100.0%") && !screen.contains("CONNS"), "{screen}");
+        assert!(!render_screen(&mut View::default(), 1, 1).contains("NODE"));
+    }
+}
