@@ -1,4 +1,4 @@
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Coroutine, Generator, Mapping, Sequence
 from os import PathLike
 from typing import Any, Protocol, Self, TypeAlias, final
 
@@ -31,15 +31,18 @@ _Memory: TypeAlias = _Buffer | Sequence[_Buffer] | Segments
 
 @final
 class Identity:
-    """Everything besides the tokens that determines a block's bytes. Immutable, hashable, picklable."""
+    """Everything besides the tokens that determines a block's bytes. Immutable, hashable, picklable.
+
+    By default a block has 256 tokens and 2 MiB.
+    """
 
     def __new__(
         cls,
         tenant: str,
         model_version: str,
         layout: str,
-        block_tokens: int = 256,
-        block_bytes: int = 2097152,
+        block_tokens: int = ...,
+        block_bytes: int = ...,
         extras: Mapping[str, str] | None = None,
     ) -> Self: ...
     @property
@@ -133,7 +136,7 @@ class Outcome:
 
     @property
     def prefix_blocks(self) -> int:
-        """The number of leading hits."""
+        """The number of leading hits; for a store, of leading committed or already present blocks."""
 
     @property
     def blocks(self) -> list[BlockOutcome]: ...
@@ -142,7 +145,7 @@ class Outcome:
         """The `status` of each block, without creating an object for each."""
 
 @final
-class Handle:
+class Handle(Coroutine[Any, Any, Outcome]):
     """A submitted call. Dropping the last reference cancels it. Hashable by identity."""
 
     def result(self) -> Outcome:
@@ -154,7 +157,11 @@ class Handle:
     def cancel(self) -> None:
         """End the call. On return the buffer is the caller's again and `result()` does not block."""
 
+    # The coroutine protocol, which lets asyncio cancel the call through its task.
     def __await__(self) -> Generator[Any, None, Outcome]: ...
+    def send(self, value: Any, /) -> Any: ...
+    def throw(self, exception: Any, value: Any = None, traceback: Any = None, /) -> Any: ...
+    def close(self) -> None: ...
 
 @final
 class CompletionQueue:
@@ -163,6 +170,9 @@ class CompletionQueue:
     def __new__(cls) -> Self: ...
     def fileno(self) -> int:
         """Return an eventfd that is readable when `drain()` has handles to return."""
+
+    def add(self, handle: Handle) -> None:
+        """Hold `handle`, and return it from `drain()` once it has ended."""
 
     def drain(self) -> list[Handle]:
         """Return the handles that ended since the last call. Never blocks."""
@@ -184,9 +194,10 @@ class Client:
         token: str | None = None,
         *,
         cluster_name: str | None = None,
-        tls_ca_file: str | PathLike[str] | None = None,
+        tls_authority_file: str | PathLike[str] | None = None,
         tls_server_name: str | None = None,
         default_timeout: float = 1.0,
+        stall_timeout: float | None = None,
         max_background_bytes: int = 1073741824,
         connections_per_node: int | None = None,
         thread_count: int | None = None,
@@ -251,9 +262,12 @@ class Client:
     def wait_until_ready(self, timeout: float | None = None) -> bool:
         """Wait until the client has a ring; return whether it has."""
 
-    def get_metrics(self) -> dict[str, int]: ...
+    def get_metrics(self) -> dict[str, int]:
+        """Return this process's counters under their Prometheus series names. Zero counters may be absent."""
+
     def close(self) -> None:
         """Cancel all calls and close the connections. Later calls raise `ValueError`."""
 
     def __enter__(self) -> Self: ...
     def __exit__(self, *exception: object) -> None: ...
+    def __getnewargs_ex__(self) -> tuple[tuple[()], dict[str, Any]]: ...

@@ -10,8 +10,9 @@ import kvfence
 
 _CLIENT_OPTION_NAMES = (
     "cluster_name",
-    "tls_ca_file",
+    "tls_authority_file",
     "tls_server_name",
+    "stall_timeout",
     "max_background_bytes",
     "connections_per_node",
     "thread_count",

@@ -1,0 +1,94 @@
+//! Conversion of integer and timeout arguments. A value out of range is a `ValueError`.
+
+use std::any::type_name;
+use std::fmt::Display;
+use std::time::Duration;
+
+use pyo3::buffer::{Element, PyUntypedBuffer};
+use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::{PyByteArray, PyBytes, PyList, PySequence, PyString};
+
+const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
+
+pub(crate) fn create_value_error(error: impl Display) -> PyErr {
+    PyValueError::new_err(error.to_string())
+}
+
+pub(crate) fn convert_timeout(name: &str, seconds: f64) -> PyResult<Duration> {
+    Duration::try_from_secs_f64(seconds).ok().filter(|timeout| *timeout <= MAX_TIMEOUT).ok_or_else(|| {
+        create_value_error(format!("{name} is {seconds}; expected 0 to {} seconds", MAX_TIMEOUT.as_secs()))
+    })
+}
+
+fn create_range_error<T>(name: &str, value: impl Display) -> PyErr {
+    create_value_error(format!("{name} has the value {value}, which is outside {}", type_name::<T>()))
+}
+
+/// Converts a signed argument, so that a negative one is a `ValueError` and not an `OverflowError`.
+pub(crate) fn convert_integer<T: TryFrom<i128>>(name: &str, value: i128) -> PyResult<T> {
+    T::try_from(value).map_err(|_| create_range_error::<T>(name, value))
+}
+
+/// Reads a sequence of `int` or a one-dimensional integer array.
+pub(crate) fn extract_integers<T: TryFrom<i128>>(name: &str, object: &Bound<'_, PyAny>) -> PyResult<Vec<T>> {
+    if let Ok(list) = object.cast::<PyList>() {
+        return convert_list(name, list);
+    }
+    let create_type_error = || {
+        let actual = object.get_type();
+        PyTypeError::new_err(format!("{name} is a {actual}; expected a sequence of int or an integer array"))
+    };
+    // The width of the integers in raw bytes is unknown.
+    if object.is_instance_of::<PyBytes>()
+        || object.is_instance_of::<PyByteArray>()
+        || object.is_instance_of::<PyString>()
+    {
+        return Err(create_type_error());
+    }
+    if let Ok(buffer) = PyUntypedBuffer::get(object) {
+        if buffer.dimensions() != 1 {
+            return Err(create_value_error(format!(
+                "{name} has {} dimensions; expected 1",
+                buffer.dimensions()
+            )));
+        }
+        let converted = convert_array::<u32, T>(object.py(), name, &buffer)
+            .or_else(|| convert_array::<i64, T>(object.py(), name, &buffer))
+            .or_else(|| convert_array::<i32, T>(object.py(), name, &buffer))
+            .or_else(|| convert_array::<u64, T>(object.py(), name, &buffer));
+        if let Some(values) = converted {
+            return values;
+        }
+    }
+    // Tensors, and arrays of other item types.
+    if object.hasattr("tolist")? {
+        return convert_list(name, object.call_method0("tolist")?.cast().map_err(|_| create_type_error())?);
+    }
+    convert_list(name, &object.cast::<PySequence>().map_err(|_| create_type_error())?.to_list()?)
+}
+
+fn convert_list<T: TryFrom<i128>>(name: &str, list: &Bound<'_, PyList>) -> PyResult<Vec<T>> {
+    let mut values = Vec::with_capacity(list.len());
+    for item in list {
+        values.push(match item.extract::<i64>() {
+            Ok(value) => convert_integer(name, value.into())?,
+            Err(error) if error.is_instance_of::<PyOverflowError>(list.py()) => {
+                return Err(create_range_error::<T>(name, item));
+            }
+            Err(error) => return Err(error),
+        });
+    }
+    Ok(values)
+}
+
+/// Returns `None` unless `buffer` holds items of type `Item` in native byte order.
+fn convert_array<Item: Element + Into<i128>, T: TryFrom<i128>>(
+    py: Python<'_>,
+    name: &str,
+    buffer: &PyUntypedBuffer,
+) -> Option<PyResult<Vec<T>>> {
+    let has_byte_order_prefix = buffer.format().count_bytes() > 1;
+    let items = buffer.as_typed::<Item>().ok().filter(|_| !has_byte_order_prefix)?.to_vec(py).ok()?;
+    Some(items.into_iter().map(|item| convert_integer(name, item.into())).collect())
+}

@@ -1,0 +1,405 @@
+//! `Client`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use kvfence_client::{CallOptions, ClientConfig, ClientTls, Runtime, Status, Token};
+use kvfence_core::identity::check_range;
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyTuple};
+
+use crate::arguments::{convert_integer, convert_timeout, create_value_error};
+use crate::background::BackgroundUsage;
+use crate::completion::CompletionQueue;
+use crate::handle::{Handle, SIGNAL_CHECK_INTERVAL, Submission};
+use crate::keys::KeyChain;
+use crate::memory::Segments;
+use crate::outcome::Outcome;
+use crate::process::{ProcessLocal, acquire_lock};
+
+const MAX_THREAD_COUNT: usize = 256;
+const MAX_CONNECTIONS_PER_NODE: usize = 64;
+
+/// The connections and counters of one `Client` in one process.
+pub(crate) struct Session {
+    client: kvfence_client::Client,
+    background: Arc<BackgroundUsage>,
+}
+
+impl Session {
+    fn start(config: &ClientConfig, thread_count: Option<usize>) -> PyResult<Arc<Self>> {
+        let runtime =
+            if thread_count.is_some() { Runtime::new(thread_count)? } else { get_shared_runtime()? };
+        let client = kvfence_client::Client::with_runtime(config.clone(), &runtime);
+        Ok(Arc::new(Self { client, background: Arc::default() }))
+    }
+}
+
+/// Returns the I/O threads of all clients in this process that did not ask for their own.
+fn get_shared_runtime() -> std::io::Result<Runtime> {
+    static SHARED: Mutex<Option<ProcessLocal<Runtime>>> = Mutex::new(None);
+    let mut shared = acquire_lock(&SHARED);
+    if let Some(runtime) = shared.as_ref().and_then(ProcessLocal::get) {
+        return Ok(runtime.clone());
+    }
+    let runtime = Runtime::new(None)?;
+    *shared = Some(ProcessLocal::new(runtime.clone()));
+    Ok(runtime)
+}
+
+/// A thread-safe client. It starts even if the cluster is down, and reconnects after `fork`.
+#[pyclass(module = "kvfence", frozen, weakref)]
+pub(crate) struct Client {
+    config: ClientConfig,
+    tls_authority_file: Option<PathBuf>,
+    tls_server_name: Option<String>,
+    default_timeout: Duration,
+    max_background_bytes: usize,
+    thread_count: Option<usize>,
+    /// `None` after `close`.
+    session: Mutex<Option<ProcessLocal<Arc<Session>>>>,
+}
+
+impl Client {
+    /// Returns this process's session. The first call in a forked child starts one.
+    fn get_session(&self) -> PyResult<Arc<Session>> {
+        let mut guard = acquire_lock(&self.session);
+        let slot = guard.as_mut().ok_or_else(|| create_value_error("the client is closed"))?;
+        if let Some(session) = slot.get() {
+            return Ok(session.clone());
+        }
+        let session = Session::start(&self.config, self.thread_count)?;
+        *slot = ProcessLocal::new(session.clone());
+        Ok(session)
+    }
+
+    fn create_options(&self, timeout: Option<f64>, allow_holes: bool) -> PyResult<CallOptions> {
+        let timeout =
+            timeout.map_or(Ok(self.default_timeout), |seconds| convert_timeout("timeout", seconds))?;
+        Ok(CallOptions { timeout, allow_holes })
+    }
+
+    fn start_restore(
+        &self,
+        keys: &KeyChain,
+        buffer: &Bound<'_, PyAny>,
+        options: CallOptions,
+    ) -> PyResult<Handle> {
+        let memory = Segments::from_argument(buffer)?;
+        let destination = memory.lend_for_writing()?;
+        let session = self.get_session()?;
+        let pending =
+            session.client.submit_restore(&keys.0, destination, options).map_err(create_value_error)?;
+        Ok(Handle::new(Submission::new(session, pending), Some(memory), keys.0.len(), Status::Unavailable))
+    }
+
+    fn start_store(
+        &self,
+        keys: &KeyChain,
+        buffer: &Bound<'_, PyAny>,
+        options: CallOptions,
+    ) -> PyResult<Handle> {
+        let memory = Segments::from_argument(buffer)?;
+        let submission = submit_borrowed_store(self.get_session()?, keys, &memory, options)?;
+        Ok(Handle::new(submission, Some(memory), keys.0.len(), Status::Unknown))
+    }
+
+    fn start_lookup(&self, keys: &KeyChain, options: CallOptions) -> PyResult<Handle> {
+        let session = self.get_session()?;
+        let pending = session.client.submit_lookup(&keys.0, options);
+        Ok(Handle::new(Submission::new(session, pending), None, keys.0.len(), Status::Unavailable))
+    }
+
+    fn start_background_store(
+        &self,
+        keys: &KeyChain,
+        buffer: &Bound<'_, PyAny>,
+        options: CallOptions,
+        copy: bool,
+    ) -> PyResult<Handle> {
+        let (py, block_count) = (buffer.py(), keys.0.len());
+        let memory = Segments::from_argument(buffer)?;
+        // Checked here as well, so that a wrong size raises even when the store is dropped.
+        let expected_bytes = block_count * keys.0.identity().block_bytes();
+        check_range("the byte length of buffer", memory.byte_count, expected_bytes, expected_bytes)
+            .map_err(create_value_error)?;
+        let session = self.get_session()?;
+        let Some(charge) = session.background.try_charge(memory.byte_count, self.max_background_bytes) else {
+            session.background.dropped_blocks.fetch_add(block_count as u64, Relaxed);
+            return Handle::create_refused(py, block_count, "background_limit");
+        };
+        let (mut submission, memory, detached) = if copy {
+            let bytes = py.detach(|| memory.copy_bytes());
+            let pending = session.client.submit_store(&keys.0, bytes, options).map_err(create_value_error)?;
+            let mut submission = Submission::new(session, pending);
+            let detached = submission._pending.take();
+            (submission, None, detached)
+        } else {
+            (submit_borrowed_store(session, keys, &memory, options)?, Some(memory), None)
+        };
+        submission.charge = Some(charge.clone());
+        submission.call.on_done(move || {
+            drop(detached);
+            charge.release();
+        });
+        Ok(Handle::new(submission, memory, block_count, Status::Unknown))
+    }
+}
+
+fn submit_borrowed_store(
+    session: Arc<Session>,
+    keys: &KeyChain,
+    memory: &Segments,
+    options: CallOptions,
+) -> PyResult<Submission> {
+    let pending = session.client.submit_store(&keys.0, memory.lend_for_reading(), options);
+    Ok(Submission::new(session, pending.map_err(create_value_error)?))
+}
+
+/// Moves `handle` to the Python heap and adds it to `queue`.
+fn publish_handle(py: Python<'_>, handle: Handle, queue: Option<&CompletionQueue>) -> PyResult<Py<Handle>> {
+    let handle = Py::new(py, handle)?;
+    queue.map(|queue| queue.add(handle.clone_ref(py))).transpose()?;
+    Ok(handle)
+}
+
+fn convert_count(name: &'static str, value: Option<i128>, maximum: usize) -> PyResult<Option<usize>> {
+    let count = value.map(|value| convert_integer(name, value)).transpose()?;
+    count.map(|count| check_range(name, count, 1, maximum)).transpose().map_err(create_value_error)?;
+    Ok(count)
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    #[pyo3(signature = (
+        seeds, token = None, *, cluster_name = None, tls_authority_file = None, tls_server_name = None,
+        default_timeout = 1.0, stall_timeout = None, max_background_bytes = 1073741824,
+        connections_per_node = None, thread_count = None
+    ))]
+    #[expect(clippy::too_many_arguments, reason = "these are Python keyword arguments")]
+    fn new(
+        seeds: Vec<String>,
+        token: Option<&str>,
+        cluster_name: Option<String>,
+        tls_authority_file: Option<PathBuf>,
+        tls_server_name: Option<String>,
+        default_timeout: f64,
+        stall_timeout: Option<f64>,
+        max_background_bytes: i128,
+        connections_per_node: Option<i128>,
+        thread_count: Option<i128>,
+    ) -> PyResult<Self> {
+        check_seeds(&seeds)?;
+        if tls_server_name.is_some() && tls_authority_file.is_none() {
+            return Err(create_value_error("tls_server_name requires tls_authority_file"));
+        }
+        let mut config = ClientConfig::new(seeds);
+        config.token = token.map(|text| text.parse::<Token>()).transpose().map_err(create_value_error)?;
+        config.cluster_name = cluster_name.unwrap_or(config.cluster_name);
+        config.tls = tls_authority_file
+            .as_ref()
+            .map(|file| ClientTls::load(file, tls_server_name.as_deref()))
+            .transpose()?;
+        config.connections_per_node =
+            convert_count("connections_per_node", connections_per_node, MAX_CONNECTIONS_PER_NODE)?;
+        if let Some(seconds) = stall_timeout {
+            config.stall_timeout = convert_timeout("stall_timeout", seconds)?;
+        }
+        let thread_count = convert_count("thread_count", thread_count, MAX_THREAD_COUNT)?;
+        Ok(Self {
+            default_timeout: convert_timeout("default_timeout", default_timeout)?,
+            max_background_bytes: convert_integer("max_background_bytes", max_background_bytes)?,
+            session: Mutex::new(Some(ProcessLocal::new(Session::start(&config, thread_count)?))),
+            config,
+            tls_authority_file,
+            tls_server_name,
+            thread_count,
+        })
+    }
+
+    /// Write block `i` to offset `i * block_bytes`. The memory of a non-hit is unspecified.
+    #[pyo3(signature = (keys, buffer, timeout = None, *, allow_holes = false))]
+    fn restore(
+        &self,
+        keys: &KeyChain,
+        buffer: &Bound<'_, PyAny>,
+        timeout: Option<f64>,
+        allow_holes: bool,
+    ) -> PyResult<Py<Outcome>> {
+        self.start_restore(keys, buffer, self.create_options(timeout, allow_holes)?)?.result(buffer.py())
+    }
+
+    /// Store `buffer`, which must have exactly `len(keys) * block_bytes` bytes.
+    #[pyo3(signature = (keys, buffer, timeout = None))]
+    fn store(
+        &self,
+        keys: &KeyChain,
+        buffer: &Bound<'_, PyAny>,
+        timeout: Option<f64>,
+    ) -> PyResult<Py<Outcome>> {
+        self.start_store(keys, buffer, self.create_options(timeout, false)?)?.result(buffer.py())
+    }
+
+    /// Return the prefix length; for several chains (one per shard), the shortest. Reserves nothing.
+    #[pyo3(signature = (keys, timeout = None))]
+    fn lookup(&self, keys: &Bound<'_, PyAny>, timeout: Option<f64>) -> PyResult<usize> {
+        let options = self.create_options(timeout, false)?;
+        let chains: Vec<Bound<'_, KeyChain>> = match keys.cast::<KeyChain>() {
+            Ok(chain) => vec![chain.clone()],
+            Err(_) => keys.extract()?,
+        };
+        let handles: Vec<_> =
+            chains.iter().map(|chain| self.start_lookup(chain.get(), options)).collect::<PyResult<_>>()?;
+        let lengths = handles.iter().map(|handle| Ok(handle.result(keys.py())?.get().prefix_blocks));
+        let shortest = lengths.collect::<PyResult<Vec<_>>>()?.into_iter().min();
+        shortest
+            .ok_or_else(|| create_value_error("keys is an empty sequence; expected at least one KeyChain"))
+    }
+
+    /// Look up every block, also those behind a hole.
+    #[pyo3(signature = (keys, timeout = None))]
+    fn lookup_blocks(&self, py: Python<'_>, keys: &KeyChain, timeout: Option<f64>) -> PyResult<Py<Outcome>> {
+        self.start_lookup(keys, self.create_options(timeout, true)?)?.result(py)
+    }
+
+    /// Start a restore.
+    #[pyo3(signature = (keys, buffer, timeout = None, *, allow_holes = false, completion_queue = None))]
+    fn submit_restore(
+        &self,
+        keys: &KeyChain,
+        buffer: &Bound<'_, PyAny>,
+        timeout: Option<f64>,
+        allow_holes: bool,
+        completion_queue: Option<&CompletionQueue>,
+    ) -> PyResult<Py<Handle>> {
+        let handle = self.start_restore(keys, buffer, self.create_options(timeout, allow_holes)?)?;
+        publish_handle(buffer.py(), handle, completion_queue)
+    }
+
+    /// Start a store. `buffer` must not change until the handle is done or cancelled.
+    #[pyo3(signature = (keys, buffer, timeout = None, *, completion_queue = None))]
+    fn submit_store(
+        &self,
+        keys: &KeyChain,
+        buffer: &Bound<'_, PyAny>,
+        timeout: Option<f64>,
+        completion_queue: Option<&CompletionQueue>,
+    ) -> PyResult<Py<Handle>> {
+        let handle = self.start_store(keys, buffer, self.create_options(timeout, false)?)?;
+        publish_handle(buffer.py(), handle, completion_queue)
+    }
+
+    /// Start a lookup.
+    #[pyo3(signature = (keys, timeout = None, *, allow_holes = false, completion_queue = None))]
+    fn submit_lookup(
+        &self,
+        py: Python<'_>,
+        keys: &KeyChain,
+        timeout: Option<f64>,
+        allow_holes: bool,
+        completion_queue: Option<&CompletionQueue>,
+    ) -> PyResult<Py<Handle>> {
+        publish_handle(
+            py,
+            self.start_lookup(keys, self.create_options(timeout, allow_holes)?)?,
+            completion_queue,
+        )
+    }
+
+    /// Start a store that is dropped if the background stores would exceed `max_background_bytes`.
+    #[pyo3(signature = (keys, buffer, timeout = None, *, copy = true, completion_queue = None))]
+    fn submit_background_store(
+        &self,
+        keys: &KeyChain,
+        buffer: &Bound<'_, PyAny>,
+        timeout: Option<f64>,
+        copy: bool,
+        completion_queue: Option<&CompletionQueue>,
+    ) -> PyResult<Py<Handle>> {
+        let handle = self.start_background_store(keys, buffer, self.create_options(timeout, false)?, copy)?;
+        publish_handle(buffer.py(), handle, completion_queue)
+    }
+
+    /// Wait until the client has a ring; return whether it has.
+    #[pyo3(signature = (timeout = None))]
+    fn wait_until_ready(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<bool> {
+        let deadline = Instant::now() + self.create_options(timeout, false)?.timeout;
+        loop {
+            let session = self.get_session()?;
+            let interval = deadline.saturating_duration_since(Instant::now()).min(SIGNAL_CHECK_INTERVAL);
+            let is_ready = py.detach(move || session.client.wait_until_ready(interval));
+            if is_ready || Instant::now() >= deadline {
+                return Ok(is_ready);
+            }
+            py.check_signals()?;
+        }
+    }
+
+    /// Return the counters of this client in this process.
+    fn get_metrics(&self) -> PyResult<BTreeMap<String, u64>> {
+        let session = self.get_session()?;
+        let mut metrics = session.client.get_metrics();
+        metrics.insert(
+            "kvfence_client_background_pending_bytes".into(),
+            session.background.pending_bytes.load(Relaxed) as u64,
+        );
+        metrics.insert(
+            "kvfence_client_background_dropped_blocks_total".into(),
+            session.background.dropped_blocks.load(Relaxed),
+        );
+        Ok(metrics)
+    }
+
+    /// Cancel all calls and close the connections. Later calls raise `ValueError`.
+    fn close(&self, py: Python<'_>) {
+        let slot = acquire_lock(&self.session).take();
+        py.detach(move || slot.as_ref().and_then(ProcessLocal::get).map(|session| session.client.close()));
+    }
+
+    fn __enter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    #[pyo3(signature = (*_exception))]
+    fn __exit__(&self, _exception: &Bound<'_, PyTuple>) {
+        self.close(_exception.py());
+    }
+
+    fn __getnewargs_ex__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyTuple>, Bound<'py, PyDict>)> {
+        let keywords = PyDict::new(py);
+        keywords.set_item("seeds", &self.config.seeds)?;
+        keywords.set_item("token", self.config.token.as_ref().map(Token::encode))?;
+        keywords.set_item("cluster_name", &self.config.cluster_name)?;
+        keywords.set_item("tls_authority_file", &self.tls_authority_file)?;
+        keywords.set_item("tls_server_name", &self.tls_server_name)?;
+        keywords.set_item("default_timeout", self.default_timeout.as_secs_f64())?;
+        keywords.set_item("stall_timeout", self.config.stall_timeout.as_secs_f64())?;
+        keywords.set_item("max_background_bytes", self.max_background_bytes)?;
+        keywords.set_item("connections_per_node", self.config.connections_per_node)?;
+        keywords.set_item("thread_count", self.thread_count)?;
+        Ok((PyTuple::empty(py), keywords))
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<Client of {:?}>", self.config.seeds)
+    }
+}
+
+/// Refuses addresses that can never work. The client would report them as an unavailable cluster.
+fn check_seeds(seeds: &[String]) -> PyResult<()> {
+    let is_address = |seed: &str| {
+        seed.rsplit_once(':').is_some_and(|(host, port)| {
+            !host.is_empty() && !host.contains([',', '/', ' ']) && port.parse::<u16>().is_ok()
+        })
+    };
+    if seeds.is_empty() || !seeds.iter().all(|seed| is_address(seed)) {
+        return Err(create_value_error(format!(
+            "seeds is {seeds:?}; expected a list of HOST:PORT addresses"
+        )));
+    }
+    Ok(())
+}

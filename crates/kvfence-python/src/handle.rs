@@ -1,0 +1,191 @@
+//! `Handle`: a submitted call, and the owner of its buffer until it has ended.
+
+use std::any::Any;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use kvfence_client::{Call, Pending, Status};
+use pyo3::exceptions::PyStopIteration;
+use pyo3::prelude::*;
+
+use crate::background::Charge;
+use crate::client::Session;
+use crate::memory::Segments;
+use crate::outcome::Outcome;
+use crate::process::{ProcessLocal, acquire_lock};
+
+/// How often a blocked thread takes the GIL to run signal handlers.
+pub(crate) const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The client's side of a call.
+pub(crate) struct Submission {
+    pub(crate) call: Call,
+    /// Cancels the call when dropped. `None` if the call outlives its handle.
+    pub(crate) _pending: Option<Box<dyn Any + Send>>,
+    pub(crate) charge: Option<Arc<Charge>>,
+    /// Keeps the connections open if the `Client` is dropped first.
+    pub(crate) _session: Arc<Session>,
+}
+
+impl Submission {
+    pub(crate) fn new<B: Send + 'static>(session: Arc<Session>, pending: Pending<B>) -> Self {
+        Self {
+            call: pending.call().clone(),
+            _pending: Some(Box::new(pending)),
+            charge: None,
+            _session: session,
+        }
+    }
+}
+
+enum State {
+    Running { submission: ProcessLocal<Submission>, memory: Option<Segments> },
+    Ended(Py<Outcome>),
+}
+
+/// A submitted call. Dropping the last reference cancels it.
+#[pyclass(module = "kvfence", frozen, weakref)]
+pub(crate) struct Handle {
+    state: Mutex<State>,
+    block_count: usize,
+    /// The status of every block as a forked child sees it.
+    status_after_fork: Status,
+}
+
+impl Handle {
+    pub(crate) fn new(
+        submission: Submission,
+        memory: Option<Segments>,
+        block_count: usize,
+        status_after_fork: Status,
+    ) -> Self {
+        let state = Mutex::new(State::Running { submission: ProcessLocal::new(submission), memory });
+        Self { state, block_count, status_after_fork }
+    }
+
+    /// Returns the handle of a store that was refused before its submission.
+    pub(crate) fn create_refused(py: Python<'_>, block_count: usize, reason: &'static str) -> PyResult<Self> {
+        let outcome = Py::new(py, Outcome::create_failure(block_count, Status::Refused, reason))?;
+        Ok(Self { state: Mutex::new(State::Ended(outcome)), block_count, status_after_fork: Status::Refused })
+    }
+
+    /// Returns the call, unless its outcome has been recorded or it belongs to the parent process.
+    pub(crate) fn get_call(&self) -> Option<Call> {
+        match &*acquire_lock(&self.state) {
+            State::Running { submission, .. } => submission.get().map(|submission| submission.call.clone()),
+            State::Ended(_) => None,
+        }
+    }
+
+    /// Returns the outcome if the call has ended, and then releases the buffer.
+    pub(crate) fn poll_outcome(&self, py: Python<'_>) -> PyResult<Option<Py<Outcome>>> {
+        let outcome = match &*acquire_lock(&self.state) {
+            State::Ended(outcome) => return Ok(Some(outcome.clone_ref(py))),
+            State::Running { submission, .. } => match submission.get() {
+                None => Outcome::create_failure(self.block_count, self.status_after_fork, "forked"),
+                Some(submission) if submission.call.is_done() => {
+                    submission.charge.iter().for_each(|charge| charge.release());
+                    submission.call.wait().into()
+                }
+                Some(_) => return Ok(None),
+            },
+        };
+        let outcome = Py::new(py, outcome)?;
+        let previous =
+            std::mem::replace(&mut *acquire_lock(&self.state), State::Ended(outcome.clone_ref(py)));
+        // Releasing a buffer can run Python code, so it happens after the lock is released.
+        drop(previous);
+        Ok(Some(outcome))
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        // The fields, and so the exports, are dropped only after the call has ended.
+        let has_memory = matches!(&*acquire_lock(&self.state), State::Running { memory: Some(_), .. });
+        if let Some(call) = self.get_call().filter(|_| has_memory) {
+            end_call(&call);
+        }
+    }
+}
+
+fn end_call(call: &Call) {
+    call.cancel();
+    call.wait();
+}
+
+#[pymethods]
+impl Handle {
+    /// Wait until the call ends. If a signal handler raises meanwhile, the call is cancelled.
+    pub(crate) fn result(&self, py: Python<'_>) -> PyResult<Py<Outcome>> {
+        loop {
+            if let Some(outcome) = self.poll_outcome(py)? {
+                return Ok(outcome);
+            }
+            if let Some(call) = self.get_call()
+                && py.detach(|| call.wait_timeout(SIGNAL_CHECK_INTERVAL)).is_none()
+            {
+                // A signal handler may fork.
+                drop(call);
+                if let Err(error) = py.check_signals() {
+                    self.cancel(py)?;
+                    return Err(error);
+                }
+            }
+        }
+    }
+
+    /// Whether the call has ended, so that the buffer is the caller's again.
+    fn done(&self, py: Python<'_>) -> PyResult<bool> {
+        Ok(self.poll_outcome(py)?.is_some())
+    }
+
+    /// End the call. On return the buffer is the caller's again and `result()` does not block.
+    fn cancel(&self, py: Python<'_>) -> PyResult<()> {
+        if let Some(call) = self.get_call() {
+            py.detach(|| end_call(&call));
+        }
+        self.poll_outcome(py).map(drop)
+    }
+
+    // The methods below are the coroutine protocol. With `__await__` alone, asyncio would wrap the handle
+    // in a coroutine of its own, and a task cancelled before its first step would leave the call running.
+
+    fn __await__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    fn __iter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    fn __next__<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        let py = this.py();
+        if let Some(outcome) = this.get().poll_outcome(py)? {
+            return Err(PyStopIteration::new_err((outcome,)));
+        }
+        let suspension =
+            py.import("kvfence._asyncio").and_then(|module| module.call_method1("suspend_task", (this,)));
+        suspension.or_else(|error| this.get().cancel(py).and(Err(error)))
+    }
+
+    #[pyo3(signature = (_value, /))]
+    fn send<'py>(this: &Bound<'py, Self>, _value: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        Self::__next__(this)
+    }
+
+    #[pyo3(signature = (exception, value = None, _traceback = None, /))]
+    fn throw<'py>(
+        &self,
+        exception: Bound<'py, PyAny>,
+        value: Option<Bound<'py, PyAny>>,
+        _traceback: Option<Bound<'py, PyAny>>,
+    ) -> PyResult<()> {
+        self.cancel(exception.py())?;
+        Err(PyErr::from_value(value.unwrap_or(exception)))
+    }
+
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        self.cancel(py)
+    }
+}

@@ -1,0 +1,168 @@
+//! The caller's memory: exported Python buffers and byte ranges inside them.
+#![allow(unsafe_code)]
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use kvfence_client::{Destination, Segment, Source};
+use pyo3::buffer::PyUntypedBuffer;
+use pyo3::prelude::*;
+use pyo3::types::{PyList, PyMemoryView, PyTuple};
+
+use crate::arguments::create_value_error;
+
+/// Exported buffers. While one is exported, its object can neither free nor move its memory.
+pub(crate) struct Exports(Vec<PyUntypedBuffer>);
+
+impl Exports {
+    pub(crate) fn new(objects: &[Bound<'_, PyAny>]) -> PyResult<Self> {
+        objects.iter().map(export_buffer).collect::<PyResult<_>>().map(Self)
+    }
+
+    /// Returns the address range of each buffer.
+    pub(crate) fn list_ranges(&self) -> Vec<Range<usize>> {
+        let get_range = |buffer: &PyUntypedBuffer| {
+            let start = buffer.buf_ptr().expose_provenance();
+            start..start + buffer.len_bytes()
+        };
+        self.0.iter().map(get_range).collect()
+    }
+}
+
+fn export_buffer(object: &Bound<'_, PyAny>) -> PyResult<PyUntypedBuffer> {
+    // A memoryview supplies the strides that some exporters, such as ctypes, leave out.
+    let buffer = PyUntypedBuffer::get(PyMemoryView::from(object)?.as_any())
+        .map_err(|error| create_value_error(format!("buffer is not an array of bytes: {error}")))?;
+    if !buffer.is_c_contiguous() {
+        return Err(create_value_error("buffer is not C-contiguous"));
+    }
+    // Structure formats enclose field names in colons.
+    let mut type_codes = buffer.format().to_bytes().split(|&byte| byte == b':').step_by(2).flatten();
+    if type_codes.any(|&code| code == b'O') {
+        return Err(create_value_error("buffer holds references to Python objects; expected plain data"));
+    }
+    Ok(buffer)
+}
+
+/// An immutable list of byte ranges, accepted wherever a buffer is.
+#[pyclass(module = "kvfence", frozen)]
+#[derive(Clone)]
+pub(crate) struct Segments {
+    exports: Arc<Exports>,
+    /// Each range lies inside one of `exports`.
+    ranges: Arc<[Range<usize>]>,
+    #[pyo3(get)]
+    pub(crate) byte_count: usize,
+}
+
+#[pymethods]
+impl Segments {
+    fn __len__(&self) -> usize {
+        self.ranges.len()
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<Segments: {} bytes in {} ranges>", self.byte_count, self.ranges.len())
+    }
+}
+
+impl Segments {
+    /// Selects `(buffer index, offset, length)` ranges of `exports`, and checks their bounds.
+    pub(crate) fn select(
+        exports: &Arc<Exports>,
+        selections: impl Iterator<Item = (usize, usize, usize)>,
+    ) -> PyResult<Self> {
+        let regions = exports.list_ranges();
+        let ranges = selections.map(|(index, offset, length)| {
+            let region = regions.get(index).ok_or_else(|| {
+                create_value_error(format!("region index is {index}; there are {} regions", regions.len()))
+            })?;
+            if offset.checked_add(length).is_none_or(|end| end > region.len()) {
+                let size = region.len();
+                return Err(create_value_error(format!(
+                    "the range at offset {offset} with length {length} exceeds region {index} of {size} bytes"
+                )));
+            }
+            Ok(region.start + offset..region.start + offset + length)
+        });
+        Ok(Self::from_ranges(exports.clone(), ranges.collect::<PyResult<Vec<_>>>()?))
+    }
+
+    fn from_ranges(exports: Arc<Exports>, ranges: Vec<Range<usize>>) -> Self {
+        let byte_count = ranges.iter().map(Range::len).fold(0, usize::saturating_add);
+        Self { exports, ranges: ranges.into(), byte_count }
+    }
+
+    /// Reads a `buffer` argument: one buffer, a list or tuple of buffers, or `Segments`.
+    pub(crate) fn from_argument(argument: &Bound<'_, PyAny>) -> PyResult<Self> {
+        if let Ok(segments) = argument.cast::<Self>() {
+            return Ok(segments.get().clone());
+        }
+        let exports = if argument.is_instance_of::<PyList>() || argument.is_instance_of::<PyTuple>() {
+            Exports::new(&argument.extract::<Vec<_>>()?)?
+        } else {
+            Exports::new(std::slice::from_ref(argument))?
+        };
+        let ranges = exports.list_ranges();
+        Ok(Self::from_ranges(Arc::new(exports), ranges))
+    }
+
+    /// Returns the addresses for a store. See [`Addresses`] for the caller's obligation.
+    pub(crate) fn lend_for_reading(&self) -> Addresses {
+        Addresses(self.ranges.clone())
+    }
+
+    /// Returns the addresses for a restore. See [`Addresses`] for the caller's obligation.
+    pub(crate) fn lend_for_writing(&self) -> PyResult<WritableAddresses> {
+        if self.exports.0.iter().any(PyUntypedBuffer::readonly) {
+            return Err(create_value_error("buffer is read-only"));
+        }
+        // With an overlap, one block could overwrite another that has already been verified.
+        let mut sorted: Vec<_> = self.ranges.iter().filter(|range| !range.is_empty()).collect();
+        sorted.sort_by_key(|range| range.start);
+        if let Some(pair) = sorted.windows(2).find(|pair| pair[0].end > pair[1].start) {
+            return Err(create_value_error(format!(
+                "parts of buffer overlap at address {:#x}",
+                pair[1].start
+            )));
+        }
+        Ok(WritableAddresses(self.lend_for_reading()))
+    }
+
+    /// Returns the concatenated bytes.
+    pub(crate) fn copy_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(self.byte_count);
+        for Segment { address, length } in self.lend_for_reading().get_segments() {
+            // SAFETY: the range is not empty and lies inside a buffer that `self` keeps exported.
+            bytes.extend_from_slice(unsafe { std::slice::from_raw_parts(address, length) });
+        }
+        bytes
+    }
+}
+
+/// The ranges of a [`Segments`] without its Python objects, so that an I/O thread may drop them.
+///
+/// Whoever submits them must keep the `Segments` until the call has ended. `Handle` does so.
+pub(crate) struct Addresses(Arc<[Range<usize>]>);
+
+/// [`Addresses`] that are writable and disjoint.
+pub(crate) struct WritableAddresses(Addresses);
+
+// SAFETY: the ranges lie inside exported buffers, and the call's `Handle` releases the exports only
+// after the call has ended. The Python interface forbids changing the buffer until then.
+unsafe impl Source for Addresses {
+    fn get_segments(&self) -> Vec<Segment> {
+        let convert = |range: &Range<usize>| Segment {
+            address: std::ptr::with_exposed_provenance_mut(range.start),
+            length: range.len(),
+        };
+        self.0.iter().filter(|range| !range.is_empty()).map(convert).collect()
+    }
+}
+
+// SAFETY: as for `Addresses`; `lend_for_writing` has checked that the ranges are writable and disjoint.
+unsafe impl Destination for WritableAddresses {
+    fn get_segments_mut(&mut self) -> Vec<Segment> {
+        self.0.get_segments()
+    }
+}

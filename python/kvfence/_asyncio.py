@@ -1,0 +1,41 @@
+"""Suspends asyncio tasks on handles. All tasks of an event loop share one completion queue."""
+
+import asyncio
+from weakref import WeakValueDictionary
+
+from kvfence._native import CompletionQueue, Handle
+
+
+class _Dispatcher:
+    """Resolves the futures of ended calls."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop
+        self._queue = CompletionQueue()
+        self._futures: dict[Handle, list[asyncio.Future[None]]] = {}
+        loop.add_reader(self._queue.fileno(), self._resolve_futures)
+
+    def create_future(self, handle: Handle) -> asyncio.Future[None]:
+        future = self._loop.create_future()
+        self._futures.setdefault(handle, []).append(future)
+        self._queue.add(handle)
+        return future
+
+    def _resolve_futures(self) -> None:
+        for handle in self._queue.drain():
+            for future in self._futures.pop(handle, ()):
+                if not future.cancelled():
+                    future.set_result(None)
+
+
+# Keyed by `id(loop)`. The loop's reader keeps its dispatcher alive, and the dispatcher keeps the id in use.
+_dispatchers: WeakValueDictionary[int, _Dispatcher] = WeakValueDictionary()
+
+
+def suspend_task(handle: Handle) -> object:
+    """Return the object to yield to the running task so that it resumes when `handle` has ended."""
+    loop = asyncio.get_running_loop()
+    dispatcher = _dispatchers.get(id(loop))
+    if dispatcher is None:
+        dispatcher = _dispatchers[id(loop)] = _Dispatcher(loop)
+    return next(dispatcher.create_future(handle).__await__())
