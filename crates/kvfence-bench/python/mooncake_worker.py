@@ -18,7 +18,9 @@ LOCAL_BUFFER_BYTES = 16 << 20
 
 def open_store(master_address: str, segment_bytes: int) -> Any:
     store = importlib.import_module("mooncake.store").MooncakeDistributedStore()
-    status = store.setup("127.0.0.1", "P2PHANDSHAKE", segment_bytes, LOCAL_BUFFER_BYTES, "tcp", "", master_address)
+    status = store.setup(
+        "127.0.0.1", "P2PHANDSHAKE", segment_bytes, LOCAL_BUFFER_BYTES, "tcp", "", master_address
+    )
     if status:
         raise RuntimeError(f"MooncakeDistributedStore.setup returned {status}")
     return store

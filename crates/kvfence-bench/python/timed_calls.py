@@ -53,7 +53,9 @@ def prepare_keys_round(token_count: int) -> Round:
     return lambda: [time_call(identity.derive_keys, tokens)[1]]
 
 
-def prepare_transfer_round(client: kvfence.Client, block_count: int, block_bytes: int, segment_bytes: int) -> Round:
+def prepare_transfer_round(
+    client: kvfence.Client, block_count: int, block_bytes: int, segment_bytes: int
+) -> Round:
     """Store, look up and restore under new keys. NumPy generates slowly, so each round reuses the blocks."""
     identity = kvfence.Identity(*FIELDS, block_bytes=block_bytes)
     source, destination = (allocate_blocks(block_count, block_bytes) for _ in range(2))
@@ -66,13 +68,17 @@ def prepare_transfer_round(client: kvfence.Client, block_count: int, block_bytes
     )
 
     def run_round() -> list[float]:
-        keys = identity.derive_keys(standin.generate_tokens(random.getrandbits(63), block_count * BLOCK_TOKENS))
+        keys = identity.derive_keys(
+            standin.generate_tokens(random.getrandbits(63), block_count * BLOCK_TOKENS)
+        )
         _, store_seconds = time_call(client.store, keys, source_segments, TIMEOUT_SECONDS)
         destination.fill(0)
         found_count, lookup_seconds = time_call(client.lookup, keys, TIMEOUT_SECONDS)
         restored, restore_seconds = time_call(client.restore, keys, destination_segments, TIMEOUT_SECONDS)
         if not found_count == restored.prefix_blocks == block_count:
-            raise RuntimeError(f"found {found_count} and restored {restored.prefix_blocks} of {block_count} blocks")
+            raise RuntimeError(
+                f"found {found_count} and restored {restored.prefix_blocks} of {block_count} blocks"
+            )
         if not np.array_equal(source, destination):
             raise RuntimeError("wrong hit: the restored blocks differ from the stored ones")
         return [store_seconds, lookup_seconds, restore_seconds]
@@ -80,7 +86,9 @@ def prepare_transfer_round(client: kvfence.Client, block_count: int, block_bytes
     return run_round
 
 
-def prepare_idle_round(client: kvfence.Client, segment_ids: list[int], block_count: int, block_bytes: int) -> Round:
+def prepare_idle_round(
+    client: kvfence.Client, segment_ids: list[int], block_count: int, block_bytes: int
+) -> Round:
     """Derive keys and restore stored prompts. Compares the first words of every hit and one whole hit."""
     identity = kvfence.Identity(*FIELDS, block_bytes=block_bytes)
     blocks = allocate_blocks(block_count, block_bytes)
@@ -88,13 +96,17 @@ def prepare_idle_round(client: kvfence.Client, segment_ids: list[int], block_cou
     for segment_id in segment_ids:
         tokens = standin.generate_tokens(segment_id, block_count * BLOCK_TOKENS)
         seeds = standin.derive_seeds(*FIELDS, tokens)
-        prompts.append((tokens, seeds, np.stack([generate_words(seed, SAMPLE_WORD_COUNT * 8) for seed in seeds])))
+        prompts.append(
+            (tokens, seeds, np.stack([generate_words(seed, SAMPLE_WORD_COUNT * 8) for seed in seeds]))
+        )
     next_prompts = itertools.cycle(prompts)
 
     def run_round() -> list[float]:
         tokens, seeds, first_words = next(next_prompts)
         blocks[:, :SAMPLE_WORD_COUNT] = 0
-        restored, seconds = time_call(lambda: client.restore(identity.derive_keys(tokens), blocks, TIMEOUT_SECONDS))
+        restored, seconds = time_call(
+            lambda: client.restore(identity.derive_keys(tokens), blocks, TIMEOUT_SECONDS)
+        )
         if restored.prefix_blocks != block_count:
             raise RuntimeError(f"restored {restored.prefix_blocks} of {block_count} blocks")
         index = random.randrange(block_count)

@@ -18,7 +18,6 @@ use clap::ValueEnum;
 use kvfence_replay::cpu::read_memory_bytes;
 use serde::Serialize;
 
-use crate::replay::raise_descriptor_limit;
 use crate::worker::write_message;
 use measures::Session;
 use network::Network;
@@ -152,7 +151,7 @@ impl CompareOptions {
 /// Runs the command. Fails the exit code on a wrong hit or if a started system fails.
 pub fn run_compare(options: CompareOptions) -> anyhow::Result<ExitCode> {
     options.validate()?;
-    raise_descriptor_limit()?;
+    kvfence_net::raise_descriptor_limit();
     let network = Network::isolate()?;
     let mut comparison = Comparison::new(&options, network.is_isolated());
     for &system in System::value_variants() {

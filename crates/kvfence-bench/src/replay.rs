@@ -3,21 +3,19 @@
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::num::NonZero;
-use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use bytesize::ByteSize;
-use kvfence_client::{Client, ClientConfig};
-use kvfence_net::{ClientTls, DEFAULT_CLUSTER_NAME, get_default_thread_count};
+use kvfence_client::{Client, ClientConfig, ClusterOptions};
+use kvfence_net::{get_default_thread_count, raise_descriptor_limit};
 use kvfence_replay::cpu::{count_cores, read_memory_bytes};
 use kvfence_replay::{
     Backend, BufferPool, KvfenceBackend, Replay, Report, Schedule, Statistics, Verification,
 };
 use kvfence_standin::Request;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
 use crate::peers::{Protocol, ShardedBackend};
@@ -52,10 +50,7 @@ enum VerifyMode {
 /// The flags of `replay`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ReplayOptions {
-    /// Seed nodes, or all servers of a peer
-    #[arg(long, env = "KVFENCE_SEEDS", value_name = "ADDRESS", value_delimiter = ',', required = true)]
-    seeds: Vec<String>,
-    /// Protocol of the servers
+    /// Protocol of the servers; for a peer, --seeds lists all of them
     #[arg(long, default_value = "kvfence")]
     backend: BackendName,
     /// Size of a block of 256 tokens
@@ -92,21 +87,11 @@ pub struct ReplayOptions {
     /// Local server processes whose CPU time is reported
     #[arg(long, value_name = "PID", value_delimiter = ',')]
     server_pids: Vec<u32>,
-    /// Client token
-    #[arg(long, env = "KVFENCE_TOKEN", hide_env_values = true)]
-    token: Option<String>,
-    /// Name of the cluster
-    #[arg(long, env = "KVFENCE_CLUSTER_NAME", value_name = "NAME", default_value = DEFAULT_CLUSTER_NAME)]
-    cluster_name: String,
-    /// Use TLS and trust the certificates in this PEM file
-    #[arg(long, value_name = "FILE")]
-    tls_ca_file: Option<PathBuf>,
-    /// Name that the nodes' certificates must have [default: the host of each address]
-    #[arg(long, value_name = "NAME", requires = "tls_ca_file")]
-    tls_server_name: Option<String>,
     /// Take a job from the parent process on the standard input
     #[arg(long, hide = true)]
     worker: bool,
+    #[command(flatten)]
+    cluster: ClusterOptions,
     #[command(flatten)]
     workload: WorkloadOptions,
 }
@@ -138,16 +123,9 @@ struct Output {
     processes: usize,
 }
 
-/// Raises the soft descriptor limit to the hard limit and returns it.
-pub fn raise_descriptor_limit() -> anyhow::Result<usize> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    Ok(maximum.map_or(usize::MAX, |limit| limit as usize))
-}
-
 /// Runs the command. Fails the exit code on a wrong hit or a deadline violation.
 pub fn run_replay(options: ReplayOptions) -> anyhow::Result<ExitCode> {
-    let descriptor_limit = raise_descriptor_limit()?;
+    let descriptor_limit = raise_descriptor_limit();
     if options.worker {
         kvfence_local::bind_lifetime_to_parent()?;
         let job = read_message(io::stdin().lock())?;
@@ -201,15 +179,8 @@ impl ReplayOptions {
     }
 
     fn build_client_config(&self) -> anyhow::Result<ClientConfig> {
-        let mut config = ClientConfig::new(self.seeds.clone());
-        config.cluster_name.clone_from(&self.cluster_name);
-        config.connections_per_node = self.connections.map(|count| count.get().into());
-        config.token = self.token.as_deref().map(str::parse).transpose().context("invalid token")?;
-        if let Some(path) = &self.tls_ca_file {
-            let tls = ClientTls::load(path, self.tls_server_name.as_deref());
-            config.tls = Some(tls.with_context(|| format!("cannot load {}", path.display()))?);
-        }
-        Ok(config)
+        let connections_per_node = self.connections.map(|count| count.get().into());
+        Ok(ClientConfig { connections_per_node, ..self.cluster.create_client_config()? })
     }
 
     /// Returns the fewest processes whose connections stay within `descriptor_limit`.
@@ -242,7 +213,7 @@ impl ReplayOptions {
             BackendName::Resp => Protocol::Resp,
         };
         let connection_count = self.connections.map(|count| count.get().into());
-        Ok(Arc::new(ShardedBackend::connect(protocol, &self.seeds, connection_count)?))
+        Ok(Arc::new(ShardedBackend::connect(protocol, &self.cluster.seeds, connection_count)?))
     }
 
     /// Prepares `job`, calls `wait_for_start`, then runs the schedule.
