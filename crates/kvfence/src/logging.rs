@@ -16,7 +16,7 @@ pub enum LogFormat {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logging")]
 pub struct LogOptions {
-    /// Level, or a list such as warn,kvfence_membership=debug [default: info for node and coordinator, else warn]
+    /// Level, or a list such as warn,kvfence_membership=debug [default: info for node and coordinator, warn for up, else error]
     #[arg(long, env = "KVFENCE_LOG", global = true, value_name = "FILTER")]
     log: Option<String>,
     /// Format of the log on the standard error

@@ -1,5 +1,6 @@
 //! The `kvfence` command.
 
+mod demo;
 mod explain;
 mod logging;
 mod output;
@@ -30,6 +31,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run the main job on a local cluster, pause a node and print the result
+    Demo,
     /// Start a coordinator and nodes on loopback
     Up(up::UpOptions),
     /// Run one cache node
@@ -49,13 +52,17 @@ enum Command {
 }
 
 fn run_command(arguments: Arguments) -> Result<()> {
-    let is_server = matches!(arguments.command, Command::Node(_) | Command::Coordinator(_));
-    arguments.logging.install_subscriber(if is_server { "info" } else { "warn" })?;
+    arguments.logging.install_subscriber(match arguments.command {
+        Command::Node(_) | Command::Coordinator(_) => "info",
+        Command::Up(_) => "warn",
+        _ => "error",
+    })?;
     kvfence_local::bind_lifetime_to_parent()?;
     kvfence_net::raise_descriptor_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {
         match arguments.command {
+            Command::Demo => tokio::task::spawn_blocking(demo::run_demo).await?,
             Command::Up(options) => up::run_cluster(options, arguments.logging.format_arguments()).await,
             Command::Node(config) => serve::run_node(*config).await,
             Command::Coordinator(options) => serve::run_coordinator(options).await,

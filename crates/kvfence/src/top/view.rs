@@ -67,7 +67,8 @@ impl View {
         let measure_column = |title: &str, get_length: fn(&NodeRow) -> usize| {
             model.rows.iter().map(get_length).fold(title.len(), usize::max).min(32) as u16
         };
-        let name_width = measure_column("NODE", |row| row.snapshot.member.name.len());
+        let name_width =
+            measure_column("NODE", |row| escape_control_characters(&row.snapshot.member.name).len());
         let epoch_width = measure_column("EPOCH", |row| row.snapshot.format_short_epoch().len());
         let all_widths =
             [name_width, STATE_WIDTH, epoch_width].into_iter().chain(VALUE_COLUMNS.map(|column| column.1));
