@@ -1,0 +1,71 @@
+"""The settings in `kv_connector_extra_config`."""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, Self
+
+from kvfence.adapters.settings import Settings
+
+_GIBIBYTE = 1 << 30
+_ADAPTER_NAMES = ("model_version", "block_tokens", "lookup_timeout", "constant_weights", "force_staging")
+
+
+@dataclass(frozen=True)
+class Options:
+    """Validated settings. Timeouts are in seconds."""
+
+    settings: Settings
+    tenant: str
+    model_version: str | None
+    block_tokens: int | None
+    lookup_timeout: float
+    timeout_per_gibibyte: float
+    max_background_bytes: int
+    constant_weights: bool
+    # Off by default because CPU tensors are transferred without a copy. Turn it on to run the code
+    # path of GPU tensors on a CPU. See journal/vllm-connector.md.
+    force_staging: bool
+
+    @classmethod
+    def parse(cls, values: Mapping[str, Any]) -> Self:
+        """Raise `ValueError` for an unknown name, a missing tenant, or a value of the wrong type."""
+        settings = Settings("vLLM", values)
+        settings.refuse_unknown_names(*_ADAPTER_NAMES)
+        return cls(
+            settings=settings,
+            tenant=settings.get_tenant(),
+            model_version=(
+                settings.require_text("model_version", "it names the weights")
+                if "model_version" in values
+                else None
+            ),
+            block_tokens=_get_positive(values, "block_tokens", None, int),
+            lookup_timeout=_get_positive(values, "lookup_timeout", 0.1, int, float),
+            timeout_per_gibibyte=_get_positive(values, "timeout", 1.0, int, float),
+            max_background_bytes=_get_positive(values, "max_background_bytes", _GIBIBYTE, int),
+            constant_weights=_get_flag(values, "constant_weights"),
+            force_staging=_get_flag(values, "force_staging"),
+        )
+
+    def get_transfer_timeout(self, byte_count: int) -> float:
+        """Return the timeout of a load or store of `byte_count` bytes."""
+        return self.timeout_per_gibibyte * max(1.0, byte_count / _GIBIBYTE)
+
+
+def _get_positive(values: Mapping[str, Any], name: str, default: Any, *types: type) -> Any:
+    if name not in values:
+        return default
+    value = values[name]
+    if type(value) not in types or not 0 < value < math.inf:
+        raise ValueError(
+            f"the kvfence setting {name!r} must be a positive {types[-1].__name__}, got {value!r}"
+        )
+    return value
+
+
+def _get_flag(values: Mapping[str, Any], name: str) -> bool:
+    value = values.get(name, False)
+    if not isinstance(value, bool):
+        raise ValueError(f"the kvfence setting {name!r} must be true or false, got {value!r}")
+    return value

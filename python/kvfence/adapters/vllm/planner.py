@@ -1,0 +1,240 @@
+"""The scheduler's half of the connector: decides what to load and store, and never blocks.
+
+`request` is a `vllm.v1.request.Request` and `cache_manager` a `KVCacheManager`.
+"""
+
+import itertools
+import logging
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import kvfence
+from kvfence.adapters.vllm.messages import StepPlan, StepReport, Transfer
+from kvfence.adapters.vllm.options import Options
+
+# vLLM configures handlers only for loggers below its own.
+_logger = logging.getLogger("vllm.kvfence")
+
+
+@dataclass
+class _Admission:
+    """The state of a request from its arrival or preemption to its next preemption or its end."""
+
+    request: Any
+    preemption_count: int
+    hashes: list[bytes]
+    lookups: list[kvfence.Handle]
+    # Leading blocks that the cache is believed to hold, or that a store was started for.
+    cached_blocks: int = 0
+    # The length of vLLM's local prefix hit, where a load starts.
+    local_tokens: int = 0
+    has_loaded: bool = False
+    # The tokens that vLLM counted as computed when it first scheduled this admission.
+    initial_tokens: int | None = None
+
+    def poll_lookups(self) -> bool:
+        """Return whether `cached_blocks` is known."""
+        if self.lookups and all(lookup.done() for lookup in self.lookups):
+            self.cached_blocks = min(lookup.result().prefix_blocks for lookup in self.lookups)
+            self.lookups = []
+        return not self.lookups
+
+    def count_confirmed_tokens(self) -> int:
+        """Return the number of leading tokens whose state is known to be in the request's pages."""
+        if self.initial_tokens is None or self.request.num_preemptions != self.preemption_count:
+            return 0
+        token_count: int = self.request.num_computed_tokens - self.request.num_in_flight_tokens
+        # A local prefix hit may name pages that a step in flight is still computing. Steps end in
+        # order, so those pages are complete once this request has completed a step itself.
+        return token_count if token_count > self.initial_tokens else 0
+
+
+@dataclass
+class _PendingStore:
+    pinned_pages: list[Any]
+    byte_count: int
+    remaining_workers: int
+
+
+class Planner:
+    """Plans the transfers of one engine. `identities` has one entry for each worker."""
+
+    def __init__(
+        self,
+        client: kvfence.Client,
+        identities: Sequence[kvfence.Identity],
+        options: Options,
+        cache_manager: Any,
+        page_tokens: int,
+        *,
+        may_load: bool = True,
+        may_store: bool = True,
+    ) -> None:
+        self._client = client
+        self._identities = identities
+        self._options = options
+        self._cache_manager = cache_manager
+        self._pool = cache_manager.block_pool
+        self._local_prefix_index = self._pool.cached_block_hash_to_block
+        self._page_tokens = page_tokens
+        self._block_tokens = identities[0].block_tokens
+        self._block_bytes = identities[0].block_bytes
+        self._pages_per_block = self._block_tokens // page_tokens
+        if options.max_background_bytes < self._block_bytes:
+            raise ValueError(
+                f"max_background_bytes is {options.max_background_bytes}, "
+                f"expected at least one block of {self._block_bytes} bytes"
+            )
+        self._may_load = may_load
+        self._may_store = may_store
+        self._is_enabled = True
+        self._admissions: dict[str, _Admission] = {}
+        self._plan = StepPlan()
+        self._store_ids = itertools.count()
+        self._pending_stores: dict[int, _PendingStore] = {}
+        self._pending_store_bytes = 0
+
+    def add_request(self, request: Any) -> None:
+        """Start the lookup, so that it usually ends before the request is considered for a step."""
+        self._detect_local_reset()
+        if not self._is_enabled or not _is_cacheable(request):
+            return
+        page_count = request.num_prompt_tokens // self._page_tokens
+        hashes = list(request.block_hashes[self._pages_per_block - 1 : page_count : self._pages_per_block])
+        if not hashes:
+            return
+        try:
+            lookups = [
+                self._client.submit_lookup(
+                    identity.derive_keys_from_hashes(hashes, from_first_block=True),
+                    self._options.lookup_timeout,
+                )
+                for identity in self._identities
+            ]
+        except Exception:
+            _logger.exception("kvfence lookup failed; request %s bypasses the cache", request.request_id)
+            return
+        self._admissions[request.request_id] = _Admission(request, request.num_preemptions, hashes, lookups)
+
+    def count_loadable_tokens(self, request: Any, local_tokens: int) -> int | None:
+        """Return how many tokens after `local_tokens` to load, or `None` while the lookup runs."""
+        self._detect_local_reset()
+        admission = self._admissions.get(request.request_id)
+        if admission and admission.preemption_count != request.num_preemptions:
+            del self._admissions[request.request_id]
+            self.add_request(request)
+            admission = self._admissions.get(request.request_id)
+        # vLLM asks again after a load that failed entirely. Another load could repeat without end.
+        if not admission or admission.has_loaded or not self._may_load or request.skip_reading_prefix_cache:
+            return 0
+        # The last token is always computed, and must not be written into a loaded page.
+        block_limit = min(len(admission.hashes), (request.num_tokens - 1) // self._block_tokens)
+        if block_limit * self._block_tokens <= local_tokens:
+            return 0
+        if not admission.poll_lookups():
+            return None
+        token_count: int = min(admission.cached_blocks, block_limit) * self._block_tokens
+        admission.local_tokens = local_tokens
+        return max(0, token_count - local_tokens)
+
+    def plan_load(self, request: Any, token_count: int) -> None:
+        """Load the `token_count` tokens that `count_loadable_tokens` offered into their new pages."""
+        admission = self._admissions[request.request_id]
+        admission.has_loaded = True
+        first_page = admission.local_tokens // self._page_tokens
+        end_page = first_page + token_count // self._page_tokens
+        first_block, skipped_page_count = divmod(first_page, self._pages_per_block)
+        self._plan.loads[request.request_id] = Transfer(
+            admission.hashes[: end_page // self._pages_per_block],
+            first_block,
+            self._get_page_ids(request)[first_page:end_page],
+            skipped_page_count,
+        )
+
+    def take_plan(self, scheduled_request_ids: Iterable[str]) -> StepPlan:
+        """Return the transfers of the step in which `scheduled_request_ids` run."""
+        self._detect_local_reset()
+        for request_id in scheduled_request_ids:
+            if admission := self._admissions.get(request_id):
+                if admission.initial_tokens is None:
+                    admission.initial_tokens = admission.request.num_computed_tokens
+                self._plan_store(admission)
+        plan, self._plan = self._plan, StepPlan()
+        return plan
+
+    def finish_request(self, request: Any) -> None:
+        """Plan the last store of `request` while it still owns its pages."""
+        self._detect_local_reset()
+        if admission := self._admissions.pop(request.request_id, None):
+            self._plan_store(admission)
+
+    def apply_report(self, report: StepReport) -> None:
+        """Unpin the pages of ended stores, and arrange to store the blocks that did not load."""
+        for request_id, block_index in report.failed_loads.items():
+            if admission := self._admissions.get(request_id):
+                admission.cached_blocks = min(admission.cached_blocks, block_index)
+        for store_id, worker_count in report.ended_stores.items():
+            store = self._pending_stores[store_id]
+            store.remaining_workers -= worker_count
+            if store.remaining_workers == 0:
+                del self._pending_stores[store_id]
+                self._pending_store_bytes -= store.byte_count
+                # The pool evicts in this order, so deeper pages go first.
+                self._pool.free_blocks(reversed(store.pinned_pages))
+
+    def has_pending_stores(self) -> bool:
+        """Return whether the engine must keep stepping to start or unpin a store."""
+        return bool(self._pending_stores)
+
+    def handle_cache_reset(self) -> None:
+        """Stop using the cache, because a reset is vLLM's only sign that the weights were replaced."""
+        if self._is_enabled and not self._options.constant_weights:
+            _logger.warning(
+                "kvfence is disabled until the engine restarts: the prefix cache was reset, so the weights "
+                "may have changed. Set 'constant_weights' to true if this engine never replaces them."
+            )
+            self._is_enabled = False
+            self._admissions.clear()
+
+    def _detect_local_reset(self) -> None:
+        # reset_prefix_cache() tells the connector only on request, but always replaces this index.
+        if self._pool.cached_block_hash_to_block is not self._local_prefix_index:
+            self._local_prefix_index = self._pool.cached_block_hash_to_block
+            self.handle_cache_reset()
+
+    def _get_page_ids(self, request: Any) -> list[int]:
+        (page_ids,) = self._cache_manager.get_block_ids(request.request_id)
+        return list(page_ids)
+
+    def _plan_store(self, admission: _Admission) -> None:
+        """Store the confirmed blocks that fit the limit. The others are offered again in later steps."""
+        if not self._may_store or not admission.poll_lookups():
+            return
+        first_block = admission.cached_blocks
+        end_block = min(
+            len(admission.hashes),
+            admission.count_confirmed_tokens() // self._block_tokens,
+            first_block
+            + (self._options.max_background_bytes - self._pending_store_bytes) // self._block_bytes,
+        )
+        if end_block <= first_block:
+            return
+        admission.cached_blocks = end_block
+        page_range = slice(first_block * self._pages_per_block, end_block * self._pages_per_block)
+        page_ids = self._get_page_ids(admission.request)[page_range]
+        # The extra reference keeps the pages from being reused if the request ends or is preempted.
+        pages = [self._pool.blocks[page_id] for page_id in page_ids]
+        self._pool.touch(pages)
+        store_id = next(self._store_ids)
+        byte_count = (end_block - first_block) * self._block_bytes
+        self._pending_stores[store_id] = _PendingStore(pages, byte_count, len(self._identities))
+        self._pending_store_bytes += byte_count
+        self._plan.stores[store_id] = Transfer(admission.hashes[:end_block], first_block, page_ids)
+
+
+def _is_cacheable(request: Any) -> bool:
+    """vLLM's hashes cover a LoRA adapter and media only by names that callers can reuse."""
+    return not (
+        request.lora_request or request.mm_features or request.prompt_embeds is not None or request.resumable
+    )

@@ -1,0 +1,107 @@
+"""The worker's half of the connector: runs the planned transfers and reports how they ended."""
+
+import itertools
+import logging
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import kvfence
+from kvfence.adapters.vllm.messages import StepPlan, StepReport, Transfer
+from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.pages import Pages, PendingTransfer
+
+_logger = logging.getLogger("vllm.kvfence")
+
+
+@dataclass
+class StepResult:
+    """What ended during one step."""
+
+    ended_loads: set[str] = field(default_factory=set)
+    # Pages whose tokens vLLM must compute.
+    invalid_page_ids: set[int] = field(default_factory=set)
+    report: StepReport = field(default_factory=StepReport)
+    # By "load_<status>" and "store_<status>".
+    block_counts: Counter[str] = field(default_factory=Counter)
+
+
+@dataclass(frozen=True)
+class _FailedTransfer:
+    block_count: int
+
+    def done(self) -> bool:
+        return True
+
+    def wait_for_statuses(self) -> list[str]:
+        return ["error"] * self.block_count
+
+
+class Worker:
+    """Runs one rank's transfers in the background. No cache failure raises an exception."""
+
+    def __init__(self, pages: Pages, identity: kvfence.Identity, options: Options) -> None:
+        self._pages = pages
+        self._identity = identity
+        self._options = options
+        self._loads: dict[str, tuple[Transfer, PendingTransfer]] = {}
+        self._queued_stores: dict[int, Transfer] = {}
+        self._stores: dict[int, PendingTransfer] = {}
+
+    def start_plan(self, plan: StepPlan) -> None:
+        """Start the loads of `plan` and queue its stores."""
+        for request_id, transfer in plan.loads.items():
+            self._loads[request_id] = transfer, self._start_transfer(self._pages.start_load, transfer)
+        self._queued_stores.update(plan.stores)
+
+    def finish_step(self) -> StepResult:
+        """Collect the ended transfers and start the queued stores, without waiting."""
+        result = StepResult()
+        for request_id, (transfer, pending) in list(self._loads.items()):
+            if pending.done():
+                del self._loads[request_id]
+                self._finish_load(request_id, transfer, pending.wait_for_statuses(), result)
+        # No store starts in a step that reports a failed load. Its pages stay pinned until it does.
+        if not result.report.failed_loads:
+            for store_id, transfer in self._queued_stores.items():
+                self._stores[store_id] = self._start_transfer(self._pages.start_store, transfer)
+            self._queued_stores.clear()
+        for store_id, pending in list(self._stores.items()):
+            if pending.done():
+                del self._stores[store_id]
+                result.report.ended_stores[store_id] = 1
+                result.block_counts.update(f"store_{status}" for status in pending.wait_for_statuses())
+        return result
+
+    def wait_for_transfers(self) -> None:
+        """Wait until every started transfer has ended or timed out."""
+        for pending in [*self._stores.values(), *(pending for _, pending in self._loads.values())]:
+            pending.wait_for_statuses()
+
+    def _start_transfer(
+        self, start: Callable[[kvfence.KeyChain, Transfer, float], PendingTransfer], transfer: Transfer
+    ) -> PendingTransfer:
+        block_count = len(transfer.hashes) - transfer.first_block
+        timeout = self._options.get_transfer_timeout(block_count * self._identity.block_bytes)
+        try:
+            return start(transfer.derive_keys(self._identity), transfer, timeout)
+        except Exception:
+            _logger.exception("kvfence could not start a transfer of %d blocks", block_count)
+            return _FailedTransfer(block_count)
+
+    def _finish_load(
+        self, request_id: str, transfer: Transfer, statuses: list[str], result: StepResult
+    ) -> None:
+        result.ended_loads.add(request_id)
+        hit_count = len(list(itertools.takewhile(lambda status: status == "hit", statuses)))
+        result.block_counts.update(f"load_{status}" for status in statuses[: hit_count + 1])
+        if hit_count == len(statuses):
+            return
+        result.block_counts.update("load_skipped" for _ in statuses[hit_count + 1 :])
+        pages_per_block = (transfer.skipped_page_count + len(transfer.page_ids)) // len(statuses)
+        invalid_page_ids = transfer.page_ids[
+            max(0, hit_count * pages_per_block - transfer.skipped_page_count) :
+        ]
+        self._pages.discard_pages(invalid_page_ids)
+        result.invalid_page_ids.update(invalid_page_ids)
+        result.report.failed_loads[request_id] = transfer.first_block + hit_count

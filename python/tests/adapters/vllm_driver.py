@@ -1,0 +1,152 @@
+"""Runs a real vLLM engine in a child process, for tests and measurements."""
+
+import multiprocessing
+import os
+import random
+import time
+from collections import Counter
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+from typing import Any, Self
+
+MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
+_RESPONSE_TIMEOUT_SECONDS = 280
+_STORE_TIMEOUT_SECONDS = 30
+_ENVIRONMENT = {
+    "VLLM_NO_USAGE_STATS": "1",
+    "DO_NOT_TRACK": "1",
+    "VLLM_HOST_IP": "127.0.0.1",
+    "GLOO_SOCKET_IFNAME": "lo",
+}
+
+
+def create_prompt(seed: int, token_count: int = 2100) -> list[int]:
+    generator = random.Random(seed)
+    return [generator.randrange(100, 40000) for _ in range(token_count)]
+
+
+@dataclass(frozen=True)
+class Generation:
+    # The token ids and their exact log-probabilities, for each prompt.
+    outputs: list[list[tuple[int, float]]]
+    # By "load_<status>", from vLLM's Prometheus metrics.
+    load_counts: Counter[str]
+    seconds: float
+
+
+class Engine:
+    """`settings` is `kv_connector_extra_config`, or `None` for no connector."""
+
+    def __init__(
+        self, settings: dict[str, Any] | None, transfer: dict[str, Any] | None = None, **arguments: Any
+    ) -> None:
+        # With prefill steps of one block, a cold run and a hit compute identical bits.
+        defaults: dict[str, Any] = {
+            "model": MODEL,
+            "dtype": "bfloat16",
+            "block_size": 128,
+            "max_num_batched_tokens": 256,
+            "max_num_seqs": 8,
+            "enforce_eager": True,
+            "kv_cache_memory_bytes": 256 << 20,
+            "disable_log_stats": False,
+        }
+        if settings is not None:
+            defaults["kv_transfer_config"] = {
+                "kv_connector": "KvfenceConnector",
+                "kv_connector_module_path": "kvfence.adapters.vllm.connector",
+                "kv_role": "kv_both",
+                "kv_load_failure_policy": "recompute",
+                "kv_connector_extra_config": settings,
+                **(transfer or {}),
+            }
+        context = multiprocessing.get_context("spawn")
+        self._connection, child_connection = context.Pipe()
+        self._process = context.Process(target=_serve, args=(child_connection, defaults | arguments))
+        self._process.start()
+        child_connection.close()
+
+    def generate(self, *prompts: list[int], salt: str | None = None, **sampling: Any) -> Generation:
+        """Generate greedily. Raise `EOFError` if the engine did not start or has died."""
+        counts_before = self.get_block_counts()
+        outputs, seconds = self._call("generate", prompts, salt, sampling)
+        counts = self.get_block_counts() - counts_before
+        load_counts = Counter({name: count for name, count in counts.items() if name.startswith("load_")})
+        return Generation(outputs, load_counts, seconds)
+
+    def get_block_counts(self) -> Counter[str]:
+        return self._call("get_block_counts")
+
+    def wait_for_stores(self) -> None:
+        """Wait until no store pins a page, and empty the local prefix cache."""
+        deadline = time.monotonic() + _STORE_TIMEOUT_SECONDS
+        while not self._call("reset_prefix_cache"):
+            assert time.monotonic() < deadline, "pages are still pinned"
+            time.sleep(0.02)
+
+    def _call(self, *request: Any) -> Any:
+        self._connection.send(request)
+        if not self._connection.poll(_RESPONSE_TIMEOUT_SECONDS):
+            raise TimeoutError(f"no response to {request[0]} after {_RESPONSE_TIMEOUT_SECONDS} s")
+        return self._connection.recv()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._connection.close()
+        self._process.join(_STORE_TIMEOUT_SECONDS)
+        self._process.kill()
+
+
+class _Server:
+    def __init__(self, arguments: dict[str, Any]) -> None:
+        import vllm
+
+        self.llm = vllm.LLM(**arguments)
+
+    def generate(
+        self, prompts: list[list[int]], salt: str | None, sampling: dict[str, Any]
+    ) -> tuple[list[list[tuple[int, float]]], float]:
+        import vllm
+
+        defaults = {"temperature": 0, "max_tokens": 8, "logprobs": 0, "ignore_eos": True}
+        inputs = [{"prompt_token_ids": each, **({"cache_salt": salt} if salt else {})} for each in prompts]
+        start = time.perf_counter()
+        results = self.llm.generate(inputs, vllm.SamplingParams(**defaults | sampling), use_tqdm=False)
+        seconds = time.perf_counter() - start
+        completions = [result.outputs[0] for result in results]
+        return [
+            [(token, step[token].logprob) for token, step in zip(each.token_ids, each.logprobs, strict=True)]
+            for each in completions
+        ], seconds
+
+    def get_block_counts(self) -> Counter[str]:
+        # The front end reads the engine's statistics only while it waits for an output.
+        self.generate([[1]], None, {"max_tokens": 1})
+        metrics = [metric for metric in self.llm.get_metrics() if metric.name.startswith("vllm:")]
+        counts = Counter(
+            {
+                f"{metric.labels['operation']}_{metric.labels['status']}": metric.value
+                for metric in metrics
+                if metric.name == "vllm:kvfence_blocks"
+            }
+        )
+        counts["preemptions"] = sum(each.value for each in metrics if each.name == "vllm:num_preemptions")
+        return counts
+
+    def reset_prefix_cache(self) -> bool:
+        return self.llm.reset_prefix_cache()
+
+
+def _serve(connection: Connection, arguments: dict[str, Any]) -> None:
+    os.environ.update(_ENVIRONMENT)
+    server = _Server(arguments)
+    try:
+        while True:
+            method, *parameters = connection.recv()
+            connection.send(getattr(server, method)(*parameters))
+    except EOFError:
+        pass
+    finally:
+        server.llm.llm_engine.engine_core.shutdown()
