@@ -6,49 +6,22 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use kvfence_client::{CallOptions, ClientConfig, ClientTls, Runtime, Status, Token};
+use kvfence_client::{CallOptions, ClientConfig, ClientTls, Status, Token};
 use kvfence_core::identity::check_range;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 
 use crate::arguments::{convert_integer, convert_timeout, create_value_error};
-use crate::background::BackgroundUsage;
 use crate::completion::CompletionQueue;
 use crate::handle::{Handle, SIGNAL_CHECK_INTERVAL, Submission};
 use crate::keys::KeyChain;
 use crate::memory::Segments;
 use crate::outcome::Outcome;
 use crate::process::{ProcessLocal, acquire_lock};
+use crate::session::Session;
 
 const MAX_THREAD_COUNT: usize = 256;
 const MAX_CONNECTIONS_PER_NODE: usize = 64;
-
-/// The connections and counters of one `Client` in one process.
-pub(crate) struct Session {
-    client: kvfence_client::Client,
-    background: Arc<BackgroundUsage>,
-}
-
-impl Session {
-    fn start(config: &ClientConfig, thread_count: Option<usize>) -> PyResult<Arc<Self>> {
-        let runtime =
-            if thread_count.is_some() { Runtime::new(thread_count)? } else { get_shared_runtime()? };
-        let client = kvfence_client::Client::with_runtime(config.clone(), &runtime);
-        Ok(Arc::new(Self { client, background: Arc::default() }))
-    }
-}
-
-/// Returns the I/O threads of all clients in this process that did not ask for their own.
-fn get_shared_runtime() -> std::io::Result<Runtime> {
-    static SHARED: Mutex<Option<ProcessLocal<Runtime>>> = Mutex::new(None);
-    let mut shared = acquire_lock(&SHARED);
-    if let Some(runtime) = shared.as_ref().and_then(ProcessLocal::get) {
-        return Ok(runtime.clone());
-    }
-    let runtime = Runtime::new(None)?;
-    *shared = Some(ProcessLocal::new(runtime.clone()));
-    Ok(runtime)
-}
 
 /// A thread-safe client. It starts even if the cluster is down, and reconnects after `fork`.
 #[pyclass(module = "kvfence", frozen, weakref)]
@@ -357,7 +330,9 @@ impl Client {
     /// Cancel all calls and close the connections. Later calls raise `ValueError`.
     fn close(&self, py: Python<'_>) {
         let slot = acquire_lock(&self.session).take();
-        py.detach(move || slot.as_ref().and_then(ProcessLocal::get).map(|session| session.client.close()));
+        if let Some(session) = slot.as_ref().and_then(ProcessLocal::get) {
+            session.close(py);
+        }
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {

@@ -9,10 +9,10 @@ use pyo3::exceptions::PyStopIteration;
 use pyo3::prelude::*;
 
 use crate::background::Charge;
-use crate::client::Session;
 use crate::memory::Segments;
 use crate::outcome::Outcome;
 use crate::process::{ProcessLocal, acquire_lock};
+use crate::session::Session;
 
 /// How often a blocked thread takes the GIL to run signal handlers.
 pub(crate) const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,6 +29,7 @@ pub(crate) struct Submission {
 
 impl Submission {
     pub(crate) fn new<B: Send + 'static>(session: Arc<Session>, pending: Pending<B>) -> Self {
+        session.track_call(pending.call());
         Self {
             call: pending.call().clone(),
             _pending: Some(Box::new(pending)),
@@ -104,14 +105,9 @@ impl Drop for Handle {
         // The fields, and so the exports, are dropped only after the call has ended.
         let has_memory = matches!(&*acquire_lock(&self.state), State::Running { memory: Some(_), .. });
         if let Some(call) = self.get_call().filter(|_| has_memory) {
-            end_call(&call);
+            call.cancel();
         }
     }
-}
-
-fn end_call(call: &Call) {
-    call.cancel();
-    call.wait();
 }
 
 #[pymethods]
@@ -143,7 +139,7 @@ impl Handle {
     /// End the call. On return the buffer is the caller's again and `result()` does not block.
     fn cancel(&self, py: Python<'_>) -> PyResult<()> {
         if let Some(call) = self.get_call() {
-            py.detach(|| end_call(&call));
+            py.detach(|| call.cancel());
         }
         self.poll_outcome(py).map(drop)
     }

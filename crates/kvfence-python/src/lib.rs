@@ -19,6 +19,7 @@ mod memory;
 mod outcome;
 mod process;
 mod regions;
+mod session;
 
 use pyo3::prelude::*;
 

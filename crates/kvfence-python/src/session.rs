@@ -1,0 +1,60 @@
+//! The part of a `Client` that each process has for itself.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use kvfence_client::{Call, Client, ClientConfig, Runtime};
+use pyo3::Python;
+
+use crate::background::BackgroundUsage;
+use crate::process::{ProcessLocal, acquire_lock};
+
+pub(crate) struct Session {
+    pub(crate) client: Client,
+    pub(crate) background: Arc<BackgroundUsage>,
+    /// All running calls, and some that have ended.
+    calls: Mutex<Vec<Call>>,
+}
+
+impl Session {
+    pub(crate) fn start(config: &ClientConfig, thread_count: Option<usize>) -> io::Result<Arc<Self>> {
+        let runtime =
+            if thread_count.is_some() { Runtime::new(thread_count)? } else { get_shared_runtime()? };
+        let client = Client::with_runtime(config.clone(), &runtime);
+        Ok(Arc::new(Self { client, background: Arc::default(), calls: Mutex::default() }))
+    }
+
+    /// Records `call` for [`Self::close`].
+    pub(crate) fn track_call(&self, call: &Call) {
+        let mut calls = acquire_lock(&self.calls);
+        if calls.len() == calls.capacity() {
+            calls.retain(|call| !call.is_done());
+            // At least half of the capacity is free, so the scans take amortized constant time.
+            let running_count = calls.len();
+            calls.reserve(running_count);
+        }
+        calls.push(call.clone());
+    }
+
+    /// Closes the client. Its I/O threads would end the calls only later, but a Python caller may reuse
+    /// their buffers as soon as this returns.
+    pub(crate) fn close(&self, py: Python<'_>) {
+        let calls = std::mem::take(&mut *acquire_lock(&self.calls));
+        py.detach(|| {
+            calls.iter().for_each(Call::cancel);
+            self.client.close();
+        });
+    }
+}
+
+/// Returns the I/O threads of all clients in this process that did not ask for their own.
+fn get_shared_runtime() -> io::Result<Runtime> {
+    static SHARED: Mutex<Option<ProcessLocal<Runtime>>> = Mutex::new(None);
+    let mut shared = acquire_lock(&SHARED);
+    if let Some(runtime) = shared.as_ref().and_then(ProcessLocal::get) {
+        return Ok(runtime.clone());
+    }
+    let runtime = Runtime::new(None)?;
+    *shared = Some(ProcessLocal::new(runtime.clone()));
+    Ok(runtime)
+}

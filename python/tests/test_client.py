@@ -1,0 +1,232 @@
+import array
+import ctypes
+import json
+import mmap
+import os
+import pickle
+import select
+import signal
+import socket
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from support import BLOCK_BYTES, DEADLINE_ALLOWANCE, create_prompt, is_restored, run_python, store_prompt
+
+import kvfence
+from kvfence.testing import LocalCluster, find_executable
+
+HIT_METRIC = 'kvfence_client_blocks_total{operation="restore",status="hit",reason="ok"}'
+
+
+def test_restore_prefix_then_store_the_rest(
+    cluster: LocalCluster, client: kvfence.Client, identity: kvfence.Identity
+) -> None:
+    keys, state = create_prompt(identity, 40)
+    client.store(keys[:25], state[: 25 * BLOCK_BYTES])
+    buffer = bytearray(len(state))
+    restored = client.restore(keys, buffer)
+    assert restored.prefix_blocks == client.lookup(keys) == 25
+    assert restored.statuses == ["hit"] * 25 + ["miss"] + ["skipped"] * 14
+    assert buffer[: 25 * BLOCK_BYTES] == state[: 25 * BLOCK_BYTES]
+
+    stored = client.store(keys[24:], state[24 * BLOCK_BYTES :])
+    assert [block.status for block in stored.blocks] == ["already_present"] + ["committed"] * 15
+    assert is_restored(client, keys, state)
+
+    status = subprocess.check_output([find_executable(), "status", "--json", "--seeds", cluster.seeds[0]])
+    members = {(node["name"], node["epoch"]) for node in json.loads(status)["nodes"]}
+    assert {(block.node, block.epoch) for block in restored.blocks[:25] + stored.blocks} <= members
+
+
+def test_blocks_behind_a_hole(client: kvfence.Client, identity: kvfence.Identity) -> None:
+    keys, state = create_prompt(identity, 4)
+    client.store(keys[:1], state[:BLOCK_BYTES])
+    client.store(keys[2:], state[2 * BLOCK_BYTES :])
+    buffer = bytearray(len(state))
+    for outcome in (client.restore(keys, buffer, allow_holes=True), client.lookup_blocks(keys)):
+        assert (outcome.prefix_blocks, outcome.statuses) == (1, ["hit", "miss", "hit", "hit"])
+    assert buffer[2 * BLOCK_BYTES :] == state[2 * BLOCK_BYTES :]
+
+
+def test_lookup_of_several_shards_returns_the_shortest_prefix(client: kvfence.Client, tenant: str) -> None:
+    shards = [kvfence.Identity(tenant, "v1", "tp2", 256, 64, {"rank": rank}) for rank in "01"]
+    store_prompt(client, shards[0], 5)
+    store_prompt(client, shards[1], 3)
+    assert client.lookup([create_prompt(shard, 5)[0] for shard in shards]) == 3
+
+
+def test_prompt_without_a_full_block(client: kvfence.Client, identity: kvfence.Identity) -> None:
+    keys = identity.derive_keys([1, 2, 3])
+    assert client.restore(keys, bytearray()).blocks == client.store(keys, b"").blocks == []
+    assert client.lookup(keys) == 0
+
+
+def test_other_tenant_misses_through_every_read_call(
+    client: kvfence.Client, identity: kvfence.Identity
+) -> None:
+    _, state = store_prompt(client, identity, 2)
+    other = kvfence.Identity(identity.tenant + "-b", "v1", identity.layout, block_bytes=BLOCK_BYTES)
+    keys, _ = create_prompt(other, 2)
+    buffer = bytearray(len(state))
+    outcomes = [
+        client.restore(keys, buffer),
+        client.restore(keys, buffer, allow_holes=True),
+        client.submit_restore(keys, buffer).result(),
+        client.lookup_blocks(keys),
+        client.submit_lookup(keys).result(),
+    ]
+    assert all(outcome.statuses[0] == "miss" and "hit" not in outcome.statuses for outcome in outcomes)
+    assert client.lookup(keys) == 0
+    assert not any(buffer)
+
+
+def test_process_with_another_hash_seed_hits(
+    cluster: LocalCluster, client: kvfence.Client, tenant: str
+) -> None:
+    extras = {name: name for name in "abcdef"}
+    source = """
+import sys, kvfence
+from kvfence import standin
+identity = kvfence.Identity(sys.argv[2], "v1", "layout", 256, 999, {name: name for name in set("abcdef")})
+tokens = standin.generate_tokens(int(sys.argv[3]), 1024)
+kvfence.Client([sys.argv[1]]).store(identity.derive_keys(tokens), standin.compute_state(identity, tokens), 10)
+"""
+    for seed in ("1", "2"):
+        assert run_python(source, cluster.seeds[0], tenant, seed, PYTHONHASHSEED=seed).stderr == ""
+        identity = kvfence.Identity(tenant, "v1", "layout", 256, 999, extras)
+        assert is_restored(client, *create_prompt(identity, 4, int(seed)))
+
+
+def test_blocks_that_the_rust_client_stored_hit(
+    cluster: LocalCluster, client: kvfence.Client, identity: kvfence.Identity, tmp_path: Path
+) -> None:
+    request = {"time_ms": 0, "client": 0, "segments": [[7, 1024]], "deadline_ms": 10000}
+    request |= {"tenant": identity.tenant, "model_version": "v1", "layout": identity.layout}
+    (tmp_path / "trace.jsonl").write_text(json.dumps(request))
+    command = [f"{find_executable()}-bench", "replay", "--seeds", cluster.seeds[0], "--json"]
+    subprocess.run([*command, "--trace", tmp_path / "trace.jsonl", "--block-bytes", "64KiB"], check=True)
+    assert is_restored(client, *create_prompt(identity, 4, 7))
+
+
+def test_any_contiguous_buffer_is_accepted(client: kvfence.Client, identity: kvfence.Identity) -> None:
+    keys, state = store_prompt(client, identity, 2)
+    size = len(state)
+    buffers: list[Any] = [
+        np.zeros((2, size // 4), np.float16),
+        array.array("I", bytes(size)),
+        mmap.mmap(-1, size),
+        (ctypes.c_ubyte * size)(),
+        memoryview((ctypes.c_ubyte * size)()),
+        memoryview(bytearray(size + 10))[3:],
+    ]
+    for buffer in buffers:
+        assert client.restore(keys, buffer).prefix_blocks == 2
+        assert bytes(buffer)[:size] == state
+
+
+def test_invalid_buffer_raises(client: kvfence.Client, identity: kvfence.Identity) -> None:
+    keys, state = create_prompt(identity, 2)
+    size = len(state)
+    half = bytearray(size // 2)
+    invalid_buffers: list[tuple[Any, str]] = [
+        (bytearray(size - 1), str(size)),
+        (state, "read-only"),
+        (np.zeros(2 * size, np.uint8)[::2], "contiguous"),
+        (np.zeros((2, size // 2), np.uint8, order="F"), "contiguous"),
+        (np.zeros(size, object), "Python objects"),
+        ([half, half], "overlap"),
+    ]
+    for buffer, message in invalid_buffers:
+        with pytest.raises(ValueError, match=message):
+            client.restore(keys, buffer)
+    with pytest.raises(TypeError):
+        client.restore(keys, "text")  # type: ignore[arg-type]
+    for store in (client.store, client.submit_store, client.submit_background_store):
+        with pytest.raises(ValueError, match=str(BLOCK_BYTES)):
+            store(keys[1:], state)
+    assert client.lookup_blocks(keys).statuses == ["miss", "miss"]
+
+
+@pytest.mark.parametrize("timeout", [-1.0, float("nan"), float("inf")])
+def test_invalid_timeout_raises(client: kvfence.Client, identity: kvfence.Identity, timeout: float) -> None:
+    with pytest.raises(ValueError, match="timeout"):
+        client.lookup(identity.derive_keys([]), timeout)
+
+
+@pytest.mark.parametrize("seeds", [[], ["localhost"], ["127.0.0.1:1,127.0.0.1:2"], ["127.0.0.1:70000"]])
+def test_invalid_seeds_raise(seeds: list[str]) -> None:
+    with pytest.raises(ValueError, match="HOST:PORT"):
+        kvfence.Client(seeds)
+
+
+def test_closed_client_raises(client: kvfence.Client, identity: kvfence.Identity) -> None:
+    client.close()
+    with pytest.raises(ValueError, match="closed"):
+        client.lookup(identity.derive_keys([]))
+
+
+def test_cluster_that_is_down_gives_statuses(identity: kvfence.Identity) -> None:
+    keys, state = create_prompt(identity, 2)
+    with socket.socket() as bound_socket:
+        bound_socket.bind(("127.0.0.1", 0))
+        with kvfence.Client([f"127.0.0.1:{bound_socket.getsockname()[1]}"], default_timeout=0.1) as client:
+            assert not client.wait_until_ready()
+            assert client.restore(keys, bytearray(len(state))).statuses[0] in ("unavailable", "timeout")
+            assert client.store(keys, state).statuses == ["aborted", "aborted"]
+            assert client.lookup(keys) == 0
+
+
+def test_calls_to_a_paused_node_end_at_the_default_timeout(identity: kvfence.Identity) -> None:
+    with LocalCluster(1, "64MiB") as cluster, kvfence.Client(cluster.seeds, default_timeout=0.1) as client:
+        keys, state = store_prompt(client, identity, 4)
+        os.kill(cluster.nodes[0].pid, signal.SIGSTOP)
+        try:
+            time.sleep(0.05)
+            start_time = time.monotonic()
+            outcome = client.restore(keys, bytearray(len(state)))
+            assert time.monotonic() - start_time < 0.1 + DEADLINE_ALLOWANCE
+        finally:
+            os.kill(cluster.nodes[0].pid, signal.SIGCONT)
+    assert outcome.statuses[0] in ("timeout", "unavailable")
+    assert outcome.blocks[0].reason
+
+
+def test_threads_share_a_client(client: kvfence.Client, identity: kvfence.Identity) -> None:
+    def store_and_restore(segment_id: int) -> bool:
+        return is_restored(client, *store_prompt(client, identity, 4, segment_id))
+
+    with ThreadPoolExecutor(8) as executor:
+        assert all(executor.map(store_and_restore, range(64)))
+
+
+def test_pickled_client_connects_and_has_its_own_metrics(
+    client: kvfence.Client, identity: kvfence.Identity
+) -> None:
+    keys, state = store_prompt(client, identity, 3)
+    with pickle.loads(pickle.dumps(client)) as copy:
+        assert is_restored(copy, keys, state)
+        assert copy.get_metrics()[HIT_METRIC] == 3
+    assert client.get_metrics().get(HIT_METRIC, 0) == 0
+
+
+def test_completion_queue_is_readable_until_drained(
+    client: kvfence.Client, identity: kvfence.Identity
+) -> None:
+    keys, state = store_prompt(client, identity, 4)
+    queue = kvfence.CompletionQueue()
+    assert select.select([queue], [], [], 0)[0] == queue.drain() == []
+    buffers = [bytearray(len(state)) for _ in range(20)]
+    for buffer in buffers:
+        client.submit_restore(keys, buffer, completion_queue=queue)
+    handles = []
+    while len(queue):
+        assert select.select([queue], [], [], 10)[0]
+        handles += queue.drain()
+    assert [handle.result().prefix_blocks for handle in handles] == [4] * 20
+    assert buffers == [state] * 20
+    assert not select.select([queue], [], [], 0)[0]

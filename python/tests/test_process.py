@@ -1,0 +1,142 @@
+"""Fork and interpreter exit."""
+
+import multiprocessing
+import select
+import threading
+from collections.abc import Callable
+
+import pytest
+from support import (
+    LONG_TIMEOUT,
+    ProxiedNode,
+    create_prompt,
+    is_restored,
+    run_python,
+    store_prompt,
+    wait_until,
+)
+
+import kvfence
+from kvfence.testing import LocalCluster
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*use of fork.*:DeprecationWarning")
+
+
+def start_child(function: Callable[[], None]) -> multiprocessing.process.BaseProcess:
+    child = multiprocessing.get_context("fork").Process(target=function, daemon=True)
+    child.start()
+    return child
+
+
+def run_child(function: Callable[[], None]) -> None:
+    child = start_child(function)
+    child.join(LONG_TIMEOUT)
+    child.kill()
+    assert child.exitcode == 0
+
+
+def test_children_of_a_busy_parent_reconnect(client: kvfence.Client, identity: kvfence.Identity) -> None:
+    parent_prompt = store_prompt(client, identity, 8, 1)
+    child_prompt = store_prompt(client, identity, 8, 2)
+    is_stopping = threading.Event()
+    results = []
+
+    def restore_until_stopped() -> None:
+        while not is_stopping.is_set():
+            results.append(is_restored(client, *parent_prompt))
+
+    def restore_and_close() -> None:
+        assert is_restored(client, *child_prompt)
+        client.close()
+
+    threads = [threading.Thread(target=restore_until_stopped) for _ in range(3)]
+    for thread in threads:
+        thread.start()
+    try:
+        for _ in range(20):
+            run_child(restore_and_close)
+            run_child(client.close)
+    finally:
+        is_stopping.set()
+        for thread in threads:
+            thread.join()
+    assert results
+    assert all(results)
+
+
+def test_killing_a_child_mid_call_leaves_the_parent_correct(
+    proxied_node: ProxiedNode, identity: kvfence.Identity
+) -> None:
+    with proxied_node.create_client() as client:
+        parent_prompt = store_prompt(client, identity, 32, 1)
+        child_prompt = store_prompt(client, identity, 32, 2)
+        proxied_node.responses.close_after(1 << 20)
+
+        def restore_in_child() -> None:
+            is_restored(client, *child_prompt)
+
+        child = start_child(restore_in_child)
+        wait_until(proxied_node.responses.is_holding)
+        child.kill()
+        child.join()
+        proxied_node.responses.open()
+        assert is_restored(client, *parent_prompt)
+
+
+def test_inherited_handles_fail_in_the_child_and_finish_in_the_parent(
+    proxied_node: ProxiedNode, identity: kvfence.Identity
+) -> None:
+    with proxied_node.create_client() as client:
+        keys, state = store_prompt(client, identity, 4)
+        new_prompt = create_prompt(identity, 1, 2)
+        buffer = bytearray(len(state))
+        queue = kvfence.CompletionQueue()
+        proxied_node.responses.close_after(0)
+        restore = client.submit_restore(keys, buffer, completion_queue=queue)
+        store = client.submit_store(*new_prompt)
+        lookups = [client.submit_lookup(keys), client.submit_lookup(keys)]
+
+        def use_inherited_handles() -> None:
+            assert select.select([queue], [], [], 0)[0]
+            assert queue.drain() == [restore]
+            assert {(block.status, block.reason) for block in restore.result().blocks} == {
+                ("unavailable", "forked")
+            }
+            assert store.done()
+            assert store.result().statuses == ["unknown"]
+            lookups[0].cancel()
+            lookups.clear()
+
+        run_child(use_inherited_handles)
+        assert queue.drain() == []
+        proxied_node.responses.open()
+        assert [handle.result().prefix_blocks for handle in (restore, *lookups)] == [4, 4, 4]
+        assert (buffer, store.result().statuses) == (state, ["committed"])
+
+
+@pytest.mark.parametrize("has_child", [False, True])
+def test_interpreter_exits_cleanly_with_calls_in_flight(
+    cluster: LocalCluster, tenant: str, has_child: bool
+) -> None:
+    source = f"""
+import os, sys, threading, warnings, kvfence
+warnings.simplefilter("ignore", DeprecationWarning)
+client = kvfence.Client([sys.argv[1]], default_timeout=600)
+keys = kvfence.Identity(sys.argv[2], "v1", "layout").derive_keys(range(1024))
+client.store(keys, bytes(8 << 20))
+
+def restore_forever():
+    while True:
+        client.restore(keys, bytearray(8 << 20))
+
+for _ in range(3):
+    threading.Thread(target=restore_forever, daemon=True).start()
+queue = kvfence.CompletionQueue()
+handles = [client.submit_restore(keys, bytearray(8 << 20), completion_queue=queue) for _ in range(8)]
+client.submit_background_store(keys, bytes(8 << 20))
+if {has_child} and os.fork():
+    sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+"""
+    for _ in range(5):
+        result = run_python(source, cluster.seeds[0], tenant)
+        assert (result.returncode, result.stderr) == (0, "")

@@ -1,0 +1,79 @@
+import gc
+import weakref
+from typing import Any
+
+import numpy as np
+import pytest
+from support import BLOCK_BYTES, create_prompt, is_restored, store_prompt
+
+import kvfence
+
+
+def test_pages_are_gathered_and_scattered_in_region_order(
+    client: kvfence.Client, identity: kvfence.Identity
+) -> None:
+    keys, state = create_prompt(identity, 3)
+    layer_count, page_bytes = 16, BLOCK_BYTES // 16
+    expected = np.frombuffer(state, np.uint8).reshape(3, layer_count, page_bytes).swapaxes(0, 1)
+    layers = np.zeros((layer_count, 10, page_bytes), np.uint8)
+    layers[:, [7, 2, 9]] = expected
+    regions = kvfence.Regions(list(layers))
+    assert client.store(keys, regions.select_pages([7, 2, 9], page_bytes)).statuses == ["committed"] * 3
+    assert is_restored(client, keys, state)
+
+    layers[:] = 0
+    assert client.restore(keys, regions.select_pages(np.array([0, 5, 1]), page_bytes)).prefix_blocks == 3
+    assert np.array_equal(layers[:, [0, 5, 1]], expected)
+    assert not layers[:, [2, 3, 4, 6, 7, 8, 9]].any()
+
+
+def test_thousands_of_unaligned_segments(client: kvfence.Client, identity: kvfence.Identity) -> None:
+    keys, state = store_prompt(client, identity, 8)
+    boundaries = np.sort(np.random.default_rng(1).integers(0, len(state), 5000))
+    starts = np.concatenate([[0], boundaries])
+    lengths = np.diff(starts, append=len(state))
+    # One byte that must stay untouched precedes each segment.
+    offsets = starts + np.arange(1, len(starts) + 1)
+    memory = np.full(len(state) + len(starts) + 1, 0xA5, np.uint8)
+    regions = kvfence.Regions([memory])
+    for segments in (
+        regions.select_ranges(offsets, lengths),
+        regions.select_addresses(offsets + memory.ctypes.data, lengths),
+    ):
+        memory[:] = 0xA5
+        assert (len(segments), segments.byte_count) == (5001, len(state))
+        assert client.restore(keys, segments).prefix_blocks == 8
+        assert np.delete(memory[:-1], offsets - 1).tobytes() == state
+        assert (memory[offsets - 1] == 0xA5).all()
+
+
+def test_selection_outside_the_regions_raises() -> None:
+    memory = np.zeros(300, np.uint8)
+    regions = kvfence.Regions([memory[100:200]])
+    address = memory.ctypes.data + 100
+    selections: list[Any] = [
+        lambda: regions.select_ranges([99], [2]),
+        lambda: regions.select_ranges([-1], [1]),
+        lambda: regions.select_ranges(np.array([2**64 - 1], np.uint64), [2]),
+        lambda: regions.select_ranges([0], [1], [1]),
+        lambda: regions.select_ranges([0, 1], [1]),
+        lambda: regions.select_pages([2], 50),
+        lambda: regions.select_pages([2**62], 4),
+        lambda: regions.select_addresses([address - 1], [2]),
+        lambda: regions.select_addresses([address + 99], [2]),
+    ]
+    for select in selections:
+        with pytest.raises(ValueError, match=r"region|offsets|lengths"):
+            select()
+    assert regions.select_addresses([address], [100]).byte_count == 100
+
+
+def test_segments_keep_their_buffer_alive() -> None:
+    memory = np.zeros(100, np.uint8)
+    reference = weakref.ref(memory)
+    segments = kvfence.Regions([memory]).select_ranges([0], [100])
+    del memory
+    gc.collect()
+    assert reference() is not None
+    del segments
+    assert reference() is None
