@@ -43,9 +43,10 @@ def serve_calls(store: Any, pool_path: str, output: TextIO) -> None:
 
 def main() -> None:
     role, master_address, argument = sys.argv[1:]
-    # Mooncake's own output must not enter the message pipe.
-    output = os.fdopen(os.dup(1), "w")
-    os.dup2(2, 1)
+    # Discard Mooncake's native log, which has a line for each miss. Python's errors stay visible.
+    output, sys.stderr = (os.fdopen(os.dup(descriptor), "w") for descriptor in (1, 2))
+    for descriptor in (1, 2):
+        os.dup2(os.open(os.devnull, os.O_WRONLY), descriptor)
     store = open_store(master_address, int(argument) if role == "node" else 0)
     if role == "node":
         print('"ready"', file=output, flush=True)

@@ -143,7 +143,12 @@ impl CompareOptions {
             memory.0.saturating_add(buffer_memory.0) < machine_memory.0,
             "--memory {memory} and --buffer-memory {buffer_memory} exceed the machine's {machine_memory}"
         );
-        ensure!(!self.step_duration.is_zero(), "--step-duration must not be zero");
+        let (step_duration, load) = (self.step_duration, self.load.unwrap_or(1.0));
+        ensure!(
+            (0.1..=600.0).contains(&step_duration.as_secs_f64()),
+            "--step-duration is {step_duration:?}; expected 100ms to 10min"
+        );
+        ensure!((0.1..=1000.0).contains(&load), "--load is {load}; expected 0.1 to 1000 GB/s");
         Ok(())
     }
 }

@@ -50,6 +50,25 @@ fn create_workload(options: &CompareOptions) -> anyhow::Result<(Tellwick, Vec<Re
     }
 }
 
+/// Returns Poisson arrivals, stretched so that `duration` holds the workload's mean number of
+/// lookups. Otherwise the load of a short step would deviate by 5 to 10%.
+fn generate_exact_load(workload: &Tellwick, duration: Duration) -> anyhow::Result<Vec<Request>> {
+    let mut remaining_blocks = workload.lookups_per_second * duration.as_secs_f64();
+    let (mut requests, mut end) = (Vec::new(), duration);
+    for request in workload.generate_requests(Duration::MAX)? {
+        if remaining_blocks <= 0.0 {
+            end = request.arrival;
+            break;
+        }
+        remaining_blocks -= request.count_blocks() as f64;
+        requests.push(request);
+    }
+    for request in &mut requests {
+        request.arrival = duration.mul_f64(request.arrival.div_duration_f64(end));
+    }
+    Ok(requests)
+}
+
 impl<'a> Session<'a> {
     /// Starts `system` and fills its memory, so that no measurement includes first-touch page faults.
     pub fn start(system: System, options: &'a CompareOptions) -> anyhow::Result<Self> {
@@ -213,7 +232,7 @@ impl<'a> Session<'a> {
             request_seed: self.workload.prompt_seed << 32 | step_index,
             ..self.workload.clone()
         };
-        let requests = workload.generate_requests(duration)?.collect();
+        let requests = generate_exact_load(&workload, duration)?;
         let schedule = Schedule { duration, interval: Duration::ZERO, ..Schedule::new(requests) };
         let statistics = self.deployment.replay.run_schedule(&schedule)?;
         let report = self.build_report(&statistics);

@@ -43,8 +43,8 @@ fn read_version(program: impl AsRef<OsStr>) -> anyhow::Result<String> {
 
 /// Returns the master executable in the installed Mooncake package, and the package's version.
 fn find_mooncake(options: &CompareOptions) -> anyhow::Result<(PathBuf, String)> {
-    let source = "import importlib.metadata as m, mooncake.store, os\n\
-        print(os.path.dirname(mooncake.store.__file__), m.version(m.packages_distributions()['mooncake'][0]))";
+    let source = "import importlib.metadata as m, mooncake.store\n\
+        print(mooncake.__path__[0], m.version(m.packages_distributions()['mooncake'][0]))";
     let output = read_output(Command::new(&options.python).args(["-c", source]))?;
     let (directory, version) = output.rsplit_once(' ').context("no Mooncake version")?;
     Ok((PathBuf::from(directory).join("mooncake_master"), version.to_owned()))

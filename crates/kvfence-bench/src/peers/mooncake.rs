@@ -33,8 +33,7 @@ pub fn create_mooncake_command(python: &Path, arguments: &[&str]) -> Command {
         ("MC_STORE_MEMCPY", "0"),
         ("MC_NUM_TCP_IO_THREADS", "8"),
         ("MC_TCP_SLICE_SIZE", "2097152"),
-        // Mooncake logs each missing key as an error.
-        ("GLOG_minloglevel", "3"),
+        ("MC_LOG_LEVEL", "ERROR"),
     ]);
     command
 }
