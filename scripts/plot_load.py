@@ -5,7 +5,7 @@ import json
 from pathlib import Path
 
 from matplotlib.figure import Figure
-from matplotlib.ticker import FormatStrFormatter, PercentFormatter
+from matplotlib.ticker import FormatStrFormatter, LogLocator, NullFormatter, PercentFormatter
 
 MAX_P99_MS = 250
 STYLES = {
@@ -45,6 +45,8 @@ def main() -> None:
     working_set = comparison["options"]["working_set"]
     title = f"{comparison['core_count']} cores, loopback, 2 MiB blocks, {working_set} of prompts"
     latency_axes.set(title=title, yscale="log", ylabel="p99 restore latency (ms)", xlim=(0, None))
+    latency_axes.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
+    latency_axes.yaxis.set_minor_formatter(NullFormatter())
     latency_axes.yaxis.set_major_formatter(FormatStrFormatter("%g"))
     latency_axes.tick_params(labelbottom=False)
     latency_axes.legend(loc="upper left")

@@ -1,5 +1,6 @@
-//! CPU time and machine size.
+//! CPU time, thread scheduling and machine size.
 
+use std::cell::Cell;
 use std::num::NonZero;
 
 use anyhow::Context;
@@ -44,4 +45,31 @@ pub fn read_cpu_seconds(pids: &[u32]) -> anyhow::Result<f64> {
         }
     }
     Ok(tick_count as f64 / rustix::param::clock_ticks_per_second() as f64)
+}
+
+/// Asks the scheduler to run the calling thread promptly when it wakes on a busy machine, through
+/// the shortest time slice. Its share of the CPU stays the same, and threads that it starts do not
+/// inherit the slice. Kernels before 6.12 ignore the request.
+pub(crate) fn request_prompt_wakeups() {
+    thread_local!(static IS_REQUESTED: Cell<bool> = const { Cell::new(false) });
+    if IS_REQUESTED.replace(true) {
+        return;
+    }
+    // The default timer slack would add 50 microseconds to every sleep.
+    _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
+        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+        sched_priority: 0,
+        sched_runtime: 100_000,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    #[allow(unsafe_code)]
+    // SAFETY: the kernel only reads `attributes`, within its stated size.
+    unsafe {
+        libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0)
+    };
 }

@@ -5,7 +5,6 @@
 //! threads generate, compare and erase blocks. The clients' I/O threads do none of this.
 
 use std::collections::{BTreeSet, HashMap};
-use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -23,7 +22,9 @@ use tokio::task::{JoinHandle, JoinSet};
 
 use crate::backend::{Backend, BlockResult, CacheClient, CallLimits, CallResult, Operation};
 use crate::buffers::{BlockBuffer, BufferPool, Verification};
-use crate::cpu::{count_cores, read_cpu_seconds, read_own_cpu_seconds, read_thread_cpu_seconds};
+use crate::cpu::{
+    count_cores, read_cpu_seconds, read_own_cpu_seconds, read_thread_cpu_seconds, request_prompt_wakeups,
+};
 use crate::statistics::{CpuSeconds, RequestRecord, Statistics};
 
 /// A call that returns later than this after its deadline is a violation.
@@ -97,6 +98,8 @@ impl Replay {
             .worker_threads(count_cores().clamp(2, 4))
             .max_blocking_threads(count_cores())
             .thread_name("replay")
+            // Only the threads that poll calls park; the blocking threads keep the default slice.
+            .on_thread_park(request_prompt_wakeups)
             .enable_time()
             .build()?;
         let shared = Shared { pool, statistics: Mutex::default(), generator_nanoseconds: AtomicU64::new(0) };
@@ -184,8 +187,7 @@ impl Replay {
         self.prepare_clients(&schedule.requests)?;
         let warmup_end = duration.mul_f64(warmup_fraction);
         self.reset_statistics(Statistics { interval, warmup_end, end: duration, ..Statistics::default() });
-        // The default timer slack would add 50 microseconds to every latency.
-        rustix::thread::set_current_timer_slack(NonZero::new(1))?;
+        request_prompt_wakeups();
 
         let mut tasks = JoinSet::new();
         let start = Instant::now();

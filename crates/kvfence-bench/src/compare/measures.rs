@@ -20,6 +20,8 @@ const FILL_TIMEOUT: Duration = Duration::from_secs(30);
 /// The curve's loads, as multiples of the closed-loop read throughput. It ends at the first load
 /// that the system does not sustain.
 const LOAD_FACTORS: [f64; 9] = [0.2, 0.4, 0.6, 0.75, 0.9, 1.05, 1.2, 1.4, 1.7];
+const MAX_WARMUP_ROUND_COUNT: usize = 8;
+const WARMUP_ROUND_DURATION: Duration = Duration::from_millis(500);
 const BISECTION_STEP_COUNT: usize = 2;
 
 /// A system whose servers are full, with the workload to measure it by.
@@ -50,23 +52,32 @@ fn create_workload(options: &CompareOptions) -> anyhow::Result<(Tellwick, Vec<Re
     }
 }
 
-/// Returns Poisson arrivals, stretched so that `duration` holds the workload's mean number of
-/// lookups. Otherwise the load of a short step would deviate by 5 to 10%.
-fn generate_exact_load(workload: &Tellwick, duration: Duration) -> anyhow::Result<Vec<Request>> {
-    let mut remaining_blocks = workload.lookups_per_second * duration.as_secs_f64();
-    let (mut requests, mut end) = (Vec::new(), duration);
-    for request in workload.generate_requests(Duration::MAX)? {
-        if remaining_blocks <= 0.0 {
-            end = request.arrival;
-            break;
+/// Returns Poisson arrivals, stretched so that the warm-up and the measured time each hold the
+/// workload's mean number of lookups. Otherwise the load of a short step would deviate by 5 to 10%.
+fn create_exact_schedule(workload: &Tellwick, duration: Duration) -> anyhow::Result<Schedule> {
+    let mut schedule = Schedule { duration, interval: Duration::ZERO, ..Schedule::new(Vec::new()) };
+    let warmup_end = duration.mul_f64(schedule.warmup_fraction);
+    let mut stream = workload.generate_requests(Duration::MAX)?;
+    for (start, length) in [(Duration::ZERO, warmup_end), (warmup_end, duration - warmup_end)] {
+        let mut remaining_blocks = workload.lookups_per_second * length.as_secs_f64();
+        let mut requests = Vec::new();
+        // The last request only marks the end of the part.
+        for request in stream.by_ref() {
+            let is_complete = remaining_blocks <= 0.0;
+            remaining_blocks -= request.count_blocks() as f64;
+            requests.push(request);
+            if is_complete {
+                break;
+            }
         }
-        remaining_blocks -= request.count_blocks() as f64;
-        requests.push(request);
+        let (first_arrival, end) =
+            (requests[0].arrival, requests.pop().expect("the stream is endless").arrival);
+        schedule.requests.extend(requests.into_iter().map(|request| {
+            let fraction = (request.arrival - first_arrival).div_duration_f64(end - first_arrival);
+            Request { arrival: start + length.mul_f64(fraction), ..request }
+        }));
     }
-    for request in &mut requests {
-        request.arrival = duration.mul_f64(request.arrival.div_duration_f64(end));
-    }
-    Ok(requests)
+    Ok(schedule)
 }
 
 impl<'a> Session<'a> {
@@ -120,13 +131,20 @@ impl<'a> Session<'a> {
         Ok(SystemResults { wrong_hits: self.wrong_hits, ..results })
     }
 
-    /// Stores the prompts, then restores each once, which opens the connections and stores again
-    /// what a server refused.
+    /// Stores the prompts, then restores them until they all hit. That opens the connections and
+    /// stores again what a server refused or evicted.
     pub fn prefill_prompts(&mut self) -> anyhow::Result<()> {
+        if matches!(self.system, System::Redis | System::Valkey) {
+            // Their LRU clock counts seconds, and the prompts must be newer than the fill.
+            std::thread::sleep(Duration::from_millis(1100));
+        }
         self.deployment.replay.run_prefill(&self.prompts)?;
-        let warmup =
-            self.deployment.replay.run_closed_loop(&self.prompts, 4, self.options.step_duration / 4)?;
-        self.build_report(&warmup);
+        for _ in 0..MAX_WARMUP_ROUND_COUNT {
+            let warmup = self.deployment.replay.run_closed_loop(&self.prompts, 8, WARMUP_ROUND_DURATION)?;
+            if self.build_report(&warmup).prefix_hit_rate == 1.0 {
+                break;
+            }
+        }
         Ok(())
     }
 
@@ -232,8 +250,7 @@ impl<'a> Session<'a> {
             request_seed: self.workload.prompt_seed << 32 | step_index,
             ..self.workload.clone()
         };
-        let requests = generate_exact_load(&workload, duration)?;
-        let schedule = Schedule { duration, interval: Duration::ZERO, ..Schedule::new(requests) };
+        let schedule = create_exact_schedule(&workload, duration)?;
         let statistics = self.deployment.replay.run_schedule(&schedule)?;
         let report = self.build_report(&statistics);
         let requested_gb = statistics.measured.requested_blocks as f64 * BLOCK_BYTES as f64 / 1e9;

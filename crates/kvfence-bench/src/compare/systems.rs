@@ -144,7 +144,7 @@ fn create_peer_command(system: System, port: u16, memory_bytes: u64) -> Command 
     } else {
         let flags = format!(
             "--bind 127.0.0.1 --port {port} --appendonly no --maxmemory {memory_bytes} \
-             --maxmemory-policy allkeys-lru --io-threads 8 --disable-thp no"
+             --maxmemory-policy allkeys-lru --maxmemory-samples 64 --io-threads 8 --disable-thp no"
         );
         command.args(flags.split(' ')).args(["--save", ""]);
         command.env("MALLOC_CONF", "thp:always").env("JE_MALLOC_CONF", "thp:always");
