@@ -134,7 +134,7 @@ impl NodeHooks for Node {
         self.end_epoch();
         self.registration.write().store = Some(BlockStore::new(epoch, self.store_context.clone()));
         self.metrics.epochs.inc();
-        tracing::info!(%epoch, "began an epoch with an empty block store");
+        tracing::debug!(%epoch, "began an epoch with an empty block store");
     }
 
     fn end_epoch(&self) {
@@ -143,7 +143,7 @@ impl NodeHooks for Node {
         let Some(store) = registration.store.take() else { return };
         drop(registration);
         let block_count = store.get_usage().block_count;
-        tracing::info!(epoch = %store.epoch(), block_count, "ended the epoch; dropping its blocks");
+        tracing::debug!(epoch = %store.epoch(), block_count, "ended the epoch; dropping its blocks");
         // No request can reach the store any more, and releasing its blocks must not delay heartbeats.
         let closing_store = store.clone();
         if std::thread::Builder::new().spawn(move || closing_store.close()).is_err() {

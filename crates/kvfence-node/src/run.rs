@@ -70,8 +70,8 @@ pub async fn run_node(
     )?);
     node.attach_membership(&membership);
     tracing::info!(
-        info.name,
-        info.address,
+        name = info.name,
+        address = info.address,
         memory_bytes,
         thread_count,
         connection_limit,

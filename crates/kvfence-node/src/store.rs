@@ -35,8 +35,8 @@ use crate::arena::{Allocation, Arena, compute_footprint};
 const MIN_RESERVED_LIMIT_BYTES: usize = 128 << 20;
 /// One reservation evicts at most this many blocks whose memory readers still hold.
 const MAX_PINNED_VICTIM_COUNT: usize = 32;
-/// The most evictions between two releases of the lock, so that gets do not wait for a large put.
-const MAX_VICTIMS_PER_ATTEMPT: usize = 512;
+/// The most blocks removed in one hold of the lock, so that gets do not wait for a large put or purge.
+const MAX_REMOVALS_PER_LOCK: usize = 512;
 /// One reservation tries this often to allocate. Each attempt compacts a page or evicts.
 const MAX_ALLOCATION_ATTEMPTS: usize = 256;
 /// An allocation that finds nothing to evict waits this often for other threads to release victims.
@@ -193,9 +193,15 @@ impl BlockStore {
     fn remove_matching(&self, is_match: impl Fn(&Namespace) -> bool) -> usize {
         let mut state = self.state.lock();
         state.claims.revoke(&is_match);
-        let blocks = state.index.remove_matching(&is_match);
+        let mut ids = state.index.list_matching(&is_match);
         drop(state);
-        blocks.len()
+        // A fixed order keeps a seeded simulation reproducible.
+        ids.sort_unstable();
+        let remove_blocks = |ids: &[BlockId]| {
+            let index = &mut self.state.lock().index;
+            ids.iter().filter_map(|&id| index.remove(id)).collect::<Vec<_>>()
+        };
+        ids.chunks(MAX_REMOVALS_PER_LOCK).map(|ids| remove_blocks(ids).len()).sum()
     }
 
     /// Checks the limits, enforces the tenant's quota and counts the block as reserved.
@@ -264,7 +270,7 @@ impl BlockStore {
             }
             let mut victims = Vec::new();
             while lacking_bytes > 0
-                && victims.len() < MAX_VICTIMS_PER_ATTEMPT
+                && victims.len() < MAX_REMOVALS_PER_LOCK
                 && pinned_count < MAX_PINNED_VICTIM_COUNT
                 && let Some(victim) = state.index.evict()
             {

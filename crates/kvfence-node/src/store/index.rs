@@ -120,15 +120,8 @@ impl Index {
         self.remove(id)
     }
 
-    pub(super) fn remove_matching(
-        &mut self,
-        is_match: impl Fn(&Namespace) -> bool,
-    ) -> Vec<Arc<CommittedBlock>> {
-        let matches = self.blocks.iter().filter(|(_, block)| is_match(&block.name.namespace));
-        let mut ids: Vec<_> = matches.map(|(&id, _)| id).collect();
-        // A fixed order keeps a seeded simulation reproducible.
-        ids.sort_unstable();
-        ids.into_iter().filter_map(|id| self.remove(id)).collect()
+    pub(super) fn list_matching(&self, is_match: impl Fn(&Namespace) -> bool) -> Vec<BlockId> {
+        self.blocks.iter().filter(|(_, block)| is_match(&block.name.namespace)).map(|(&id, _)| id).collect()
     }
 
     /// Moves the extents of one sparsely used page into the others' free ranges. The page becomes
@@ -153,7 +146,7 @@ impl Index {
         })
     }
 
-    fn remove(&mut self, id: BlockId) -> Option<Arc<CommittedBlock>> {
+    pub(super) fn remove(&mut self, id: BlockId) -> Option<Arc<CommittedBlock>> {
         let block = self.blocks.remove(&id)?;
         self.policy.remove(id);
         let tenant_policy = self.update_usage(&block.name, |usage, footprint| {
