@@ -1,6 +1,7 @@
 //! The subcommands of `kvfence-bench`.
 
 pub mod compare;
+pub mod faults;
 pub mod micro;
 mod peers;
 pub mod replay;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use kvfence_bench::{compare, micro, replay};
+use kvfence_bench::{compare, faults, micro, replay};
 
 /// Load generation, peer comparison, cache simulation and fault injection for kvfence.
 #[derive(Parser)]
@@ -19,6 +19,8 @@ enum Command {
     Replay(Box<replay::ReplayOptions>),
     /// Start kvfence and each installed peer in turn and print the ratios
     Compare(compare::CompareOptions),
+    /// Run load with faults on real processes, then check the history
+    Faults(Box<faults::FaultsOptions>),
     /// Time single calls of many sizes on an idle local cluster
     Micro(micro::MicroOptions),
 }
@@ -27,6 +29,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Replay(options) => replay::run_replay(*options),
         Command::Compare(options) => compare::run_compare(options),
+        Command::Faults(options) => faults::run_faults(*options),
         Command::Micro(options) => micro::run_micro(options),
     }
 }

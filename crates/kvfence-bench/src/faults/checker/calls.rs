@@ -1,0 +1,181 @@
+//! The second pass: the checks on each call.
+
+use anyhow::{Context, Result};
+
+use super::attempts::Attempts;
+use super::facts::{Facts, Process};
+use super::report::{Check, Report};
+use super::trend::Trend;
+use crate::faults::history::{Call, Content, Micros, Operation, Run, Span, Status, TextIndex};
+
+/// The promised bound on a call's overrun.
+const DEADLINE_SLACK: Micros = 50_000;
+
+/// The blocks that an expectation selects, and how many of them count.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    selected_count: u64,
+    matching_count: u64,
+}
+
+pub struct CallChecker<'a> {
+    facts: &'a Facts,
+    pub attempts: Attempts,
+    tallies: Vec<Tally>,
+    trend: Trend<'a>,
+    report: Report,
+}
+
+impl<'a> CallChecker<'a> {
+    pub fn new(facts: &'a Facts, report: Report) -> Self {
+        let tallies = vec![Tally::default(); facts.expectations.len()];
+        Self { facts, attempts: Attempts::default(), tallies, trend: Trend::new(facts), report }
+    }
+
+    pub fn check_call(&mut self, process: &Process, mut call: Call) -> Result<()> {
+        let run_texts = call.runs.iter_mut().flat_map(|run| [&mut run.reason, &mut run.node, &mut run.epoch]);
+        for index in run_texts.chain([&mut call.tenant, &mut call.model_version]) {
+            *index = *process.text_indexes.get(*index as usize).context("a call uses an undefined text")?;
+        }
+        self.report.call_count += 1;
+        self.check_deadline(process, &call);
+        for (run, positions) in call.iterate_runs() {
+            self.count_blocks(&call, run);
+            self.check_run(process, &call, run, positions);
+        }
+        self.update_tallies(process, &call);
+        self.trend.add_call(&call);
+        self.attempts.expire_attempts(call.span.end, self.facts, &mut self.report);
+        if let (Operation::Store, Some(&Run { content: Content::Attempt(id), .. })) =
+            (call.operation, call.runs.first())
+        {
+            self.attempts.add_store(id, call);
+        }
+        Ok(())
+    }
+
+    fn check_deadline(&mut self, process: &Process, call: &Call) {
+        let overrun = Span { start: call.span.start + call.timeout, end: call.span.end };
+        if overrun.get_length() == 0 {
+            return;
+        }
+        // The calling thread and the monitor may have waited at the same time, so the two do not add.
+        let descheduled = process.sum_stalls(overrun).max(call.run_queue_delay);
+        let scheduled_overrun = overrun.get_length().saturating_sub(descheduled);
+        self.report.max_overrun_ms = self.report.max_overrun_ms.max(scheduled_overrun as f64 / 1000.0);
+        if scheduled_overrun > DEADLINE_SLACK {
+            self.report.add_violation(Check::I4, || {
+                let (name, late) = (&process.name, overrun.get_length());
+                format!("{name}: {late} us past the deadline, {descheduled} us without a core: {call:?}")
+            });
+        } else if overrun.get_length() > DEADLINE_SLACK {
+            self.report.late_while_descheduled_count += 1;
+        }
+    }
+
+    fn count_blocks(&mut self, call: &Call, run: &Run) {
+        let reasons =
+            self.report.block_counts.entry(call.operation).or_default().entry(run.status).or_default();
+        let reason = self.facts.texts.get(run.reason);
+        match reasons.get_mut(reason) {
+            Some(count) => *count += u64::from(run.block_count),
+            None => _ = reasons.insert(reason.to_owned(), run.block_count.into()),
+        }
+    }
+
+    fn check_run(&mut self, process: &Process, call: &Call, run: &Run, positions: u64) {
+        let texts = &self.facts.texts;
+        let describe = |problem: &str| {
+            let Call { operation, span, digest, .. } = call;
+            format!(
+                "{}: {operation:?} of prompt {digest:08x} during {span:?}: block {} is {:?} from {} ({}): {problem}",
+                process.name,
+                positions.trailing_zeros(),
+                run.status,
+                texts.get(run.node),
+                texts.get(run.epoch),
+            )
+        };
+        if (call.operation, run.status) == (Operation::Restore, Status::Hit) {
+            self.report.compared_hit_count += u64::from(run.block_count);
+            match run.content {
+                Content::Attempt(id) => self.attempts.add_hits(id, call, run, positions),
+                _ => self.report.add_violation(Check::I1, || describe("the bytes differ from recomputation")),
+            }
+        }
+        if run.content == Content::OtherTenant {
+            self.report.add_violation(Check::I7, || describe("the buffer holds another tenant's bytes"));
+        }
+        let reveals_index = matches!(
+            run.status,
+            Status::Hit | Status::Miss | Status::Committed | Status::AlreadyPresent | Status::InProgress
+        );
+        if reveals_index && !call.is_authorized {
+            self.report.add_violation(Check::I7, || describe("the credential does not permit the call"));
+        }
+        if let (Status::Hit | Status::Committed, Some(&removal_time)) =
+            (run.status, self.facts.removal_times.get(&run.epoch))
+        {
+            let acceptance_time = self.find_earliest_acceptance(process, call, run);
+            if acceptance_time > removal_time + self.facts.max_clock_skew {
+                let problem = format!("accepted after {acceptance_time}; epoch removed by {removal_time}");
+                self.report.add_violation(Check::I3, || describe(&problem));
+            }
+        }
+    }
+
+    /// Returns a time before which the client cannot have finished its final checks on `run`.
+    fn find_earliest_acceptance(&self, process: &Process, call: &Call, run: &Run) -> Micros {
+        let start = call.span.start;
+        let silences =
+            self.facts.silences.iter().filter(|(node, span)| *node == run.node && span.start < start);
+        let after_silence = silences.map(|(_, span)| span.end.min(call.span.end)).max().unwrap_or(0);
+        // A call that waits for nothing else returns right after its last acceptance.
+        let is_only_source =
+            call.runs.iter().all(|other| (other.status, other.epoch) == (run.status, run.epoch));
+        let return_delay = DEADLINE_SLACK + call.run_queue_delay + process.sum_stalls(call.span);
+        let before_return = if is_only_source { call.span.end.saturating_sub(return_delay) } else { 0 };
+        start.max(after_silence).max(before_return)
+    }
+
+    fn update_tallies(&mut self, process: &Process, call: &Call) {
+        let is_selected = |name: &Option<String>, index: TextIndex| {
+            name.as_ref().is_none_or(|name| name == self.facts.texts.get(index))
+        };
+        for (expectation, tally) in self.facts.expectations.iter().zip(&mut self.tallies) {
+            if expectation.span.overlaps(&call.span)
+                && expectation.operation == call.operation
+                && expectation.process_id.is_none_or(|id| id == process.id)
+                && is_selected(&expectation.tenant, call.tenant)
+            {
+                for run in call.runs.iter().filter(|run| is_selected(&expectation.node, run.node)) {
+                    tally.selected_count += u64::from(run.block_count);
+                    if expectation.statuses.is_empty() || expectation.statuses.contains(&run.status) {
+                        tally.matching_count += u64::from(run.block_count);
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn finish(mut self) -> Report {
+        self.attempts.expire_attempts(Micros::MAX, self.facts, &mut self.report);
+        for (expectation, tally) in self.facts.expectations.iter().zip(self.tallies) {
+            let Tally { selected_count, matching_count } = tally;
+            let share = matching_count as f64 / selected_count.max(1) as f64;
+            let (min_count, min_share) = (expectation.min_count, expectation.min_share);
+            let description = format!(
+                "{}: {matching_count} of {selected_count} blocks, {:.1}% (at least {min_count} and {:.0}%)",
+                expectation.description,
+                share * 100.0,
+                min_share * 100.0
+            );
+            self.report.add_evidence(description, matching_count >= min_count && share >= min_share);
+        }
+        if self.report.compared_hit_count == 0 {
+            self.report.add_violation(Check::Expectation, || "the history has no hit".to_owned());
+        }
+        self.trend.finish(&mut self.report);
+        self.report
+    }
+}

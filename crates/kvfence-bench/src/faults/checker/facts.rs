@@ -1,0 +1,169 @@
+//! The first pass: everything that calls are judged against.
+
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+
+use super::report::{Check, Report};
+use crate::faults::history::{
+    Expectation, HistoryReader, Micros, Record, RingObservation, Span, TextIndex, Usage,
+};
+
+/// The strings of all files. An index means the same string for every process.
+#[derive(Default)]
+pub struct Texts {
+    strings: Vec<String>,
+    indexes: HashMap<String, TextIndex>,
+}
+
+impl Texts {
+    fn intern(&mut self, text: &str) -> TextIndex {
+        *self.indexes.entry(text.to_owned()).or_insert_with(|| {
+            self.strings.push(text.to_owned());
+            self.strings.len() as TextIndex - 1
+        })
+    }
+
+    pub fn get(&self, index: TextIndex) -> &str {
+        &self.strings[index as usize]
+    }
+}
+
+/// The process that wrote one file.
+#[derive(Default)]
+pub struct Process {
+    pub id: u32,
+    pub name: String,
+    /// Whether the file has all of the process's calls.
+    pub is_complete: bool,
+    /// Maps the file's text indexes to those of [`Texts`].
+    pub text_indexes: Vec<TextIndex>,
+    /// Sorted by their end.
+    stalls: Vec<(Span, Micros)>,
+}
+
+impl Process {
+    /// Returns how long the process was without a core during `span`.
+    pub fn sum_stalls(&self, span: Span) -> Micros {
+        let first_index = self.stalls.partition_point(|(stall, _)| stall.end < span.start);
+        let stalls = self.stalls[first_index..].iter().take_while(|(stall, _)| stall.start <= span.end);
+        let clip = |&(stall, delay): &(Span, Micros)| {
+            delay.min(stall.end.min(span.end).saturating_sub(stall.start.max(span.start)))
+        };
+        stalls.map(clip).sum()
+    }
+}
+
+pub struct Purge {
+    pub span: Span,
+    pub tenant: TextIndex,
+    pub model_version: Option<TextIndex>,
+}
+
+#[derive(Default)]
+pub struct Facts {
+    pub max_clock_skew: Micros,
+    pub texts: Texts,
+    pub processes: Vec<Process>,
+    pub are_commits_recorded: bool,
+    /// For each removed epoch, a time by which its removal had committed.
+    pub removal_times: HashMap<TextIndex, Micros>,
+    pub silences: Vec<(TextIndex, Span)>,
+    pub purges: Vec<Purge>,
+    pub expectations: Vec<Expectation>,
+    pub intervals: Vec<Span>,
+    pub usages: Vec<(Micros, TextIndex, Usage)>,
+}
+
+impl Facts {
+    /// Reads `files`, and adds the violations that need no call to `report`.
+    pub fn collect(files: &[PathBuf], max_clock_skew: Micros, report: &mut Report) -> Result<Self> {
+        let mut facts = Self { max_clock_skew, ..Self::default() };
+        let mut rings = Vec::new();
+        for path in files {
+            let mut reader = HistoryReader::open(path)?;
+            let mut process = Process::default();
+            while let Some(record) = reader.read_record().with_context(|| path.display().to_string())? {
+                match record {
+                    Record::Ring(ring) => rings.push(ring),
+                    record => facts.add_record(&mut process, record, report),
+                }
+            }
+            facts.processes.push(process);
+        }
+        facts.derive_removal_times(rings, report);
+        Ok(facts)
+    }
+
+    fn add_record(&mut self, process: &mut Process, record: Record, report: &mut Report) {
+        match record {
+            Record::Start { process_id, name } => (process.id, process.name) = (process_id, name),
+            Record::End => process.is_complete = true,
+            Record::Text(text) => process.text_indexes.push(self.texts.intern(&text)),
+            Record::Stall { span, delay } => process.stalls.push((span, delay)),
+            Record::LateBufferAccess { time, is_write } => report.add_violation(Check::I5, || {
+                let access = if is_write { "written" } else { "read" };
+                format!("{} saw at {time} that a buffer was {access} after its call", process.name)
+            }),
+            Record::CommitsAreRecorded => self.are_commits_recorded = true,
+            Record::Silence { node, span } => self.silences.push((self.texts.intern(&node), span)),
+            Record::Purge { span, tenant, model_version } => {
+                let model_version = model_version.map(|version| self.texts.intern(&version));
+                self.purges.push(Purge { span, tenant: self.texts.intern(&tenant), model_version });
+            }
+            Record::Usage { time, process, usage, limit } => {
+                if usage.resident_bytes > limit.resident_bytes
+                    || usage.descriptor_count > limit.descriptor_count
+                {
+                    report.add_violation(Check::I6, || {
+                        format!("{process} has {usage:?}; the limit is {limit:?}")
+                    });
+                }
+                self.usages.push((time, self.texts.intern(&process), usage));
+            }
+            Record::Interval(span) => self.intervals.push(span),
+            Record::Expectation(expectation) => self.expectations.push(expectation),
+            Record::Evidence { description, is_met } => report.add_evidence(description, is_met),
+            Record::Call(_) | Record::CommitSent { .. } | Record::Ring(_) | Record::Note { .. } => {}
+        }
+    }
+
+    /// An epoch is removed once a later ring lacks it. Generations are ordered by first observation.
+    fn derive_removal_times(&mut self, mut rings: Vec<RingObservation>, report: &mut Report) {
+        rings.sort_by_key(|ring| ring.time);
+        let mut generation_times = HashMap::new();
+        for ring in &rings {
+            generation_times.entry(ring.generation.clone()).or_insert(ring.time);
+        }
+        rings.sort_by_key(|ring| (generation_times[&ring.generation], ring.revision));
+        // A later ring proves the removals of the earlier ones, and may have been observed first.
+        let mut earliest_time = Micros::MAX;
+        for ring in rings.iter_mut().rev() {
+            earliest_time = earliest_time.min(ring.time);
+            ring.time = earliest_time;
+        }
+        let mut names = HashMap::new();
+        let mut previous_epochs = HashSet::new();
+        for ring in &rings {
+            let mut epochs = HashSet::new();
+            for (name, epoch_text) in &ring.members {
+                let epoch = self.texts.intern(epoch_text);
+                let has_other_name = *names.entry(epoch).or_insert(name) != name;
+                if !epochs.insert(epoch) || has_other_name || self.removal_times.contains_key(&epoch) {
+                    report.add_violation(Check::I3, || {
+                        format!(
+                            "epoch {epoch_text} was issued again, to {name} at revision {}",
+                            ring.revision
+                        )
+                    });
+                }
+            }
+            for &epoch in previous_epochs.difference(&epochs) {
+                self.removal_times.entry(epoch).or_insert(ring.time);
+            }
+            previous_epochs = epochs;
+        }
+        report.removed_epoch_count = self.removal_times.len() as u64;
+    }
+}

@@ -1,0 +1,68 @@
+//! Checks the history files of one run against the invariants. It uses no client or node code.
+//!
+//! The first pass collects the small records. The second merges the calls of all files by time and
+//! forgets put attempts whose prompts have left the workload, so its memory stays bounded.
+
+mod attempts;
+mod calls;
+mod facts;
+mod report;
+#[cfg(test)]
+mod tests;
+mod trend;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+pub use attempts::MAX_PROMPT_LIFETIME;
+pub use report::Report;
+
+use self::calls::CallChecker;
+use self::facts::Facts;
+use super::history::{FILE_EXTENSION, HistoryReader, Record, to_micros};
+
+/// Checks the history files at or below `paths`. `max_clock_skew` bounds the difference between the
+/// clocks of the processes that wrote them.
+pub fn check_history(paths: &[PathBuf], max_clock_skew: Duration) -> Result<Report> {
+    let files = find_history_files(paths)?;
+    ensure!(!files.is_empty(), "found no *.{FILE_EXTENSION} file in {paths:?}");
+    let mut report = Report::default();
+    let facts = Facts::collect(&files, to_micros(max_clock_skew), &mut report)?;
+    let mut checker = CallChecker::new(&facts, report);
+    let mut readers: Vec<_> = files.iter().map(|path| HistoryReader::open(path)).collect::<Result<_>>()?;
+    let mut queue: BinaryHeap<_> = (0..files.len()).map(|file_index| Reverse((0, file_index))).collect();
+    while let Some(Reverse((mut time, file_index))) = queue.pop() {
+        match readers[file_index].read_record()? {
+            None => continue,
+            Some(Record::Call(call)) => {
+                time = call.span.end;
+                checker.check_call(&facts.processes[file_index], call)?;
+            }
+            Some(Record::CommitSent { time: commit_time, attempt, position }) => {
+                time = commit_time;
+                checker.attempts.add_commit(time, attempt, position);
+            }
+            Some(_) => {}
+        }
+        queue.push(Reverse((time, file_index)));
+    }
+    Ok(checker.finish())
+}
+
+fn find_history_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for path in paths {
+        if fs::metadata(path).with_context(|| format!("cannot read {}", path.display()))?.is_dir() {
+            let entries = fs::read_dir(path)?.map(|entry| Ok(entry?.path()));
+            files.extend(find_history_files(&entries.collect::<Result<Vec<_>>>()?)?);
+        } else if path.extension().is_some_and(|extension| extension == FILE_EXTENSION) {
+            files.push(path.clone());
+        }
+    }
+    files.sort();
+    Ok(files)
+}

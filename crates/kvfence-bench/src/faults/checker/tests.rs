@@ -1,0 +1,228 @@
+//! Each test changes one thing in a correct history and expects exactly one check to fail.
+
+use super::report::Check;
+use super::*;
+use crate::faults::history::{
+    AttemptId, Call, Content, Expectation, HistoryWriter, Micros, Operation, RingObservation, Run, Span,
+    Status, Usage,
+};
+
+const SECOND: Micros = 1_000_000;
+const ATTEMPT: AttemptId = AttemptId { process_id: 1, sequence: 1 };
+const TEXTS: [&str; 4] = ["text", "node", "old-epoch", "new-epoch"];
+const OLD_EPOCH: u32 = 2;
+const NEW_EPOCH: u32 = 3;
+
+/// A put at 1 s and a hit at 2 s. The ring replaces the epoch at 10 s.
+struct History {
+    store: Call,
+    restore: Call,
+    committed_positions: Vec<u8>,
+    records: Vec<Record>,
+}
+
+fn create_span(start: Micros, length: Micros) -> Span {
+    Span { start, end: start + length }
+}
+
+fn create_call(operation: Operation, start: Micros, status: Status) -> Call {
+    let content = Content::Attempt(ATTEMPT);
+    Call {
+        operation,
+        span: create_span(start, 1000),
+        timeout: 20 * SECOND,
+        run_queue_delay: 0,
+        tenant: 0,
+        model_version: 0,
+        is_authorized: true,
+        digest: 0,
+        first_position: 3,
+        runs: vec![Run { block_count: 2, status, reason: 0, node: 1, epoch: OLD_EPOCH, content }],
+    }
+}
+
+fn create_ring(time: Micros, generation: &str, revision: u64, epoch: &str) -> Record {
+    let members = vec![("node".to_owned(), epoch.to_owned())];
+    Record::Ring(RingObservation { time, generation: generation.to_owned(), revision, members })
+}
+
+fn check_variant(change: impl FnOnce(&mut History)) -> Report {
+    let mut history = History {
+        store: create_call(Operation::Store, SECOND, Status::Committed),
+        restore: create_call(Operation::Restore, 2 * SECOND, Status::Hit),
+        committed_positions: vec![3, 4],
+        records: vec![create_ring(0, "a", 5, "old-epoch"), create_ring(10 * SECOND, "a", 6, "new-epoch")],
+    };
+    change(&mut history);
+    let directory = tempfile::tempdir().unwrap();
+    let writer = HistoryWriter::create(directory.path(), "test", ATTEMPT.process_id).unwrap();
+    TEXTS.iter().for_each(|text| _ = writer.intern_text(text));
+    writer.append(&Record::CommitsAreRecorded);
+    for position in history.committed_positions {
+        writer.append(&Record::CommitSent { time: SECOND, attempt: ATTEMPT, position });
+    }
+    let calls = [history.store, history.restore].map(Record::Call);
+    calls.iter().chain(&history.records).for_each(|record| writer.append(record));
+    writer.finish().unwrap();
+    check_history(&[directory.path().to_owned()], Duration::ZERO).unwrap()
+}
+
+#[track_caller]
+fn assert_violations(expected: &[Check], change: impl FnOnce(&mut History)) {
+    let report = check_variant(change);
+    assert_eq!(report.violations.keys().copied().collect::<Vec<_>>(), expected, "{report}");
+}
+
+#[test]
+fn correct_history_passes() {
+    assert_violations(&[], |_| ());
+    assert_violations(&[], |history| history.store.runs[0].status = Status::Unknown);
+    assert_eq!(check_variant(|_| ()).compared_hit_count, 2);
+}
+
+#[test]
+fn wrong_bytes_violate_i1() {
+    assert_violations(&[Check::I1], |history| history.restore.runs[0].content = Content::Wrong);
+}
+
+#[test]
+fn hit_on_an_uncommitted_attempt_violates_i2() {
+    for status in [Status::Aborted, Status::Refused, Status::Denied, Status::AlreadyPresent] {
+        assert_violations(&[Check::I2], |history| history.store.runs[0].status = status);
+    }
+    assert_violations(&[Check::I2], |history| history.committed_positions = vec![3]);
+    assert_violations(&[Check::I2], |history| history.store.runs[0].block_count = 1);
+    assert_violations(&[Check::I2], |history| history.store.runs[0].content = Content::Unspecified);
+}
+
+#[test]
+fn hit_across_epochs_violates_i3() {
+    assert_violations(&[Check::I3], |history| history.restore.runs[0].epoch = NEW_EPOCH);
+}
+
+#[test]
+fn acceptance_after_the_removal_violates_i3() {
+    assert_violations(&[Check::I3], |history| history.restore.span = create_span(11 * SECOND, 1000));
+    assert_violations(&[Check::I3], |history| history.store.span = create_span(11 * SECOND, 1000));
+    assert_violations(&[Check::I3], |history| history.restore.span.end = 11 * SECOND);
+    assert_violations(&[Check::I3], |history| history.records.push(create_ring(SECOND * 3 / 2, "b", 1, "other")));
+}
+
+#[test]
+fn call_that_spans_the_removal_violates_i3_only_if_its_node_was_silent() {
+    let wait_for_another_node = |history: &mut History| {
+        history.restore.span.end = 12 * SECOND;
+        let run = Run { status: Status::Timeout, content: Content::Unspecified, ..history.restore.runs[0] };
+        history.restore.runs.push(run);
+    };
+    assert_violations(&[], wait_for_another_node);
+    assert_violations(&[Check::I3], |history| {
+        wait_for_another_node(history);
+        history.records.push(Record::Silence { node: "node".into(), span: create_span(SECOND, 10 * SECOND) });
+    });
+}
+
+#[test]
+fn reissued_epoch_violates_i3() {
+    assert_violations(&[Check::I3], |history| history.records.push(create_ring(20 * SECOND, "a", 7, "old-epoch")));
+}
+
+#[test]
+fn late_call_violates_i4_unless_its_process_had_no_core() {
+    let delay_return = |history: &mut History, overrun| {
+        history.restore.timeout = SECOND;
+        history.restore.span.end = 3 * SECOND + overrun;
+    };
+    let create_stall = |start, delay| Record::Stall { span: create_span(start, delay), delay };
+    assert_violations(&[], |history| delay_return(history, 50_000));
+    assert_violations(&[Check::I4], |history| delay_return(history, 50_001));
+    // A stall before the deadline explains nothing, and a short one only its own length.
+    for stall in [create_stall(2 * SECOND, 900_000), create_stall(3 * SECOND, 49_000)] {
+        assert_violations(&[Check::I4], |history| {
+            delay_return(history, 100_000);
+            history.records.push(stall);
+        });
+    }
+    let report = check_variant(|history| {
+        delay_return(history, 100_000);
+        history.records.push(create_stall(3 * SECOND, 60_000));
+    });
+    assert_eq!((report.is_success(), report.late_while_descheduled_count), (true, 1));
+}
+
+#[test]
+fn late_buffer_access_violates_i5() {
+    assert_violations(&[Check::I5], |history| {
+        history.records.push(Record::LateBufferAccess { time: 0, is_write: true });
+    });
+}
+
+fn create_usage(time: Micros, resident_bytes: u64, descriptor_count: u64) -> Record {
+    let limit = Usage { resident_bytes: 1 << 30, descriptor_count: 1000 };
+    Record::Usage { time, process: "node".into(), usage: Usage { resident_bytes, descriptor_count }, limit }
+}
+
+#[test]
+fn usage_above_the_limit_violates_i6() {
+    assert_violations(&[Check::I6], |history| history.records.push(create_usage(0, 2 << 30, 1)));
+    assert_violations(&[Check::I6], |history| history.records.push(create_usage(0, 1, 1001)));
+}
+
+#[test]
+fn access_to_another_tenant_violates_i7() {
+    assert_violations(&[Check::I7], |history| history.restore.is_authorized = false);
+    assert_violations(&[Check::I7], |history| history.store.is_authorized = false);
+    assert_violations(&[Check::I7], |history| {
+        let run = Run { status: Status::Corrupt, content: Content::OtherTenant, ..history.restore.runs[0] };
+        history.restore.runs.push(run);
+    });
+}
+
+#[test]
+fn hit_after_a_matching_purge_is_a_violation() {
+    for (model_version, expected) in [(None, &[Check::Purge][..]), (Some("text"), &[Check::Purge]), (Some("v2"), &[])] {
+        assert_violations(expected, |history| {
+            let (span, model_version) = (create_span(SECOND + 1, 5000), model_version.map(Into::into));
+            history.records.push(Record::Purge { span, tenant: "text".into(), model_version });
+        });
+    }
+}
+
+#[test]
+fn cache_that_always_misses_fails() {
+    assert_violations(&[Check::Expectation], |history| history.restore.runs[0].status = Status::Miss);
+    assert_violations(&[Check::Expectation], |history| {
+        history.restore.runs.push(Run { status: Status::Miss, ..history.restore.runs[0] });
+        let expectation = Expectation::new(String::new(), create_span(0, 5 * SECOND), Operation::Restore, &[Status::Hit]);
+        history.records.push(Record::Expectation(Expectation { min_share: 0.6, ..expectation }));
+    });
+}
+
+#[test]
+fn growth_of_memory_descriptors_or_latency_is_a_violation() {
+    for (steps, expected) in [([0, 0, 0], &[][..]), ([8 << 20, 0, 0], &[Check::Trend]), ([0, 8, 0], &[Check::Trend]), ([0, 0, 3000], &[Check::Trend])] {
+        assert_violations(expected, |history| {
+            for index in 0..12 {
+                let span = create_span((20 + index) * SECOND, SECOND / 2);
+                let mut call = create_call(Operation::Restore, span.start, Status::Miss);
+                call.span.end += index * steps[2];
+                let usage = create_usage(span.start, (64 << 20) + index * steps[0], 50 + index * steps[1]);
+                history.records.extend([Record::Interval(span), Record::Call(call), usage]);
+            }
+        });
+    }
+}
+
+#[test]
+fn truncated_file_of_a_killed_process_is_read_up_to_its_last_record() {
+    let directory = tempfile::tempdir().unwrap();
+    let writer = HistoryWriter::create(directory.path(), "test", 1).unwrap();
+    TEXTS.iter().for_each(|text| _ = writer.intern_text(text));
+    (0..2).for_each(|_| writer.append(&Record::Call(create_call(Operation::Restore, 0, Status::Hit))));
+    writer.flush().unwrap();
+    let paths = find_history_files(&[directory.path().to_owned()]).unwrap();
+    let bytes = fs::read(&paths[0]).unwrap();
+    fs::write(&paths[0], &bytes[..bytes.len() - 3]).unwrap();
+    let report = check_history(&paths, Duration::ZERO).unwrap();
+    assert_eq!((report.is_success(), report.call_count, report.unattributed_hit_count), (true, 1, 2));
+}

@@ -1,0 +1,407 @@
+//! A load process: threads that restore and store prompts and record every call.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use kvfence_client::{CallOptions, Client, ClientConfig, Outcome, Pending, Runtime};
+use kvfence_core::credential::{Claims, Rights};
+use kvfence_standin::generate_tokens;
+use parking_lot::RwLock;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
+
+use super::checker::MAX_PROMPT_LIFETIME;
+use super::content::{MIN_BLOCK_BYTES, Model, Prompt, SENTINEL, is_sentinel};
+use super::history::{
+    AttemptId, Call, Content, HistoryWriter, MAX_PROMPT_BLOCKS, Micros, Operation, Record, Run, Span, Status,
+    read_time, to_micros,
+};
+use super::procfs::{CALLER_THREAD_NAME, RunQueueClock, monitor_scheduling};
+
+/// A buffer is reused only after this many later calls of its thread, so that late writes show.
+const QUARANTINE_LENGTH: usize = 4;
+/// Groups of this many prompts share their first blocks.
+const PROMPT_GROUP_SIZE: u64 = 4;
+const SHARED_BLOCK_COUNT: usize = 2;
+const FLUSH_INTERVAL: Duration = Duration::from_millis(50);
+const START_TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// What a load process does. Processes with the same `seed` and rotation use the same tokens.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Workload {
+    pub seed: u64,
+    /// Each request draws one.
+    pub models: Vec<Model>,
+    /// The number of prompts in use at a time.
+    pub prompt_count: u64,
+    /// The rate at which new prompts replace the oldest.
+    pub prompts_per_second: u64,
+    pub min_blocks: usize,
+    pub max_blocks: usize,
+    /// The most requests a second of one thread. Zero idles.
+    pub request_rate: f64,
+    pub timeout: Duration,
+    /// The share of calls that are cancelled at a random time within `max_cancel_delay`.
+    pub cancel_share: f64,
+    pub max_cancel_delay: Duration,
+    /// Only stores, and uses each prompt this long before the other processes do.
+    pub write_ahead: Option<Duration>,
+}
+
+impl Workload {
+    pub fn new(seed: u64, block_bytes: usize) -> Self {
+        Self {
+            seed,
+            models: vec![Model::new(block_bytes)],
+            prompt_count: 120,
+            prompts_per_second: 6,
+            min_blocks: 1,
+            max_blocks: 48,
+            request_rate: 40.0,
+            timeout: Duration::from_secs(1),
+            cancel_share: 0.01,
+            max_cancel_delay: Duration::from_millis(2),
+            write_ahead: None,
+        }
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        let lifetime = self.prompt_count / self.prompts_per_second.max(1);
+        ensure!(lifetime <= MAX_PROMPT_LIFETIME.as_secs(), "prompts live {lifetime} s, too long to check");
+        ensure!(self.prompt_count > 0 && self.prompts_per_second > 0, "the workload has no prompts");
+        ensure!(
+            0 < self.min_blocks && self.min_blocks <= self.max_blocks && self.max_blocks <= MAX_PROMPT_BLOCKS,
+            "prompts have {} to {} blocks; expected 1 to {MAX_PROMPT_BLOCKS}",
+            self.min_blocks,
+            self.max_blocks
+        );
+        for model in &self.models {
+            let block_bytes = model.block_bytes;
+            ensure!(
+                block_bytes >= MIN_BLOCK_BYTES,
+                "block_bytes is {block_bytes}; the least is {MIN_BLOCK_BYTES}"
+            );
+            model.create_prompt(&[])?;
+        }
+        Ok(())
+    }
+
+    /// Draws one of the current prompts. Older ones are more popular.
+    fn draw_prompt(&self, random: &mut StdRng) -> Result<Prompt> {
+        let time = read_time() + self.write_ahead.map_or(0, to_micros);
+        let newest_id = (u128::from(time) * u128::from(self.prompts_per_second) / 1_000_000) as u64;
+        let id = match self.write_ahead {
+            Some(_) => newest_id,
+            None => newest_id - (random.random::<f64>().sqrt() * self.prompt_count as f64) as u64,
+        };
+        let model = self.models.choose(random).expect("a workload has a model");
+        let segment_id = self.seed.wrapping_mul(0x9E37_79B9_7F4A_7C15).wrapping_add(id << 1);
+        let length_range = self.max_blocks - self.min_blocks + 1;
+        let block_count = self.min_blocks + generate_tokens(segment_id, 1)[0] as usize % length_range;
+        let mut tokens = generate_tokens(segment_id, block_count * model.block_tokens);
+        let shared_count = block_count.min(SHARED_BLOCK_COUNT) * model.block_tokens;
+        let group_id = segment_id.wrapping_sub((id % PROMPT_GROUP_SIZE) << 1) ^ 1;
+        tokens[..shared_count].copy_from_slice(&generate_tokens(group_id, shared_count));
+        model.create_prompt(&tokens)
+    }
+}
+
+/// The state that the threads of a load process share.
+pub struct Load {
+    clients: Vec<Client>,
+    claims: Claims,
+    history: HistoryWriter,
+    workload: RwLock<Arc<Workload>>,
+    attempt_count: AtomicU32,
+    is_stopping: AtomicBool,
+}
+
+impl Load {
+    pub fn new(
+        config: &ClientConfig,
+        client_count: usize,
+        workload: Workload,
+        history: HistoryWriter,
+    ) -> Result<Self> {
+        workload.validate()?;
+        let runtime = Runtime::new(Some(2))?;
+        Ok(Self {
+            clients: (0..client_count).map(|_| Client::with_runtime(config.clone(), &runtime)).collect(),
+            claims: config.token.as_ref().map_or(Claims::UNRESTRICTED, |token| token.claims().clone()),
+            history,
+            workload: RwLock::new(Arc::new(workload)),
+            attempt_count: AtomicU32::new(0),
+            is_stopping: AtomicBool::new(false),
+        })
+    }
+
+    /// Whether every client obtains a ring.
+    pub fn wait_until_ready(&self) -> bool {
+        self.clients.iter().all(|client| client.wait_until_ready(START_TIMEOUT))
+    }
+
+    pub fn set_workload(&self, workload: Workload) -> Result<()> {
+        workload.validate()?;
+        *self.workload.write() = Arc::new(workload);
+        Ok(())
+    }
+
+    /// Makes calls on `thread_count` threads until `control` returns, and completes the history.
+    pub fn run(&self, thread_count: usize, control: impl FnOnce() -> Result<()>) -> Result<()> {
+        let have_callers_ended = AtomicBool::new(false);
+        thread::scope(|scope| {
+            scope.spawn(|| monitor_scheduling(&self.history, || have_callers_ended.load(Ordering::Relaxed)));
+            let flusher = scope.spawn(|| {
+                while !self.is_stopping.load(Ordering::Relaxed) {
+                    thread::sleep(FLUSH_INTERVAL);
+                    self.history.flush()?;
+                }
+                Ok(())
+            });
+            let spawn_caller = |index| {
+                let builder = thread::Builder::new().name(CALLER_THREAD_NAME.to_owned());
+                builder.spawn_scoped(scope, move || Caller::new(self, index).run()).expect("a thread starts")
+            };
+            let callers: Vec<_> = (0..thread_count).map(spawn_caller).collect();
+            let result = control();
+            self.is_stopping.store(true, Ordering::Relaxed);
+            let results: Vec<_> = callers.into_iter().chain([flusher]).map(|thread| thread.join()).collect();
+            have_callers_ended.store(true, Ordering::Relaxed);
+            results.into_iter().try_for_each(|result| result.expect("a load thread panicked")).and(result)
+        })?;
+        self.history.finish()
+    }
+}
+
+/// The start of a call.
+struct CallStart {
+    operation: Operation,
+    first_position: usize,
+    options: CallOptions,
+    run_queue_delay: Micros,
+    time: Micros,
+}
+
+/// One thread's calls.
+struct Caller<'a> {
+    load: &'a Load,
+    workload: Arc<Workload>,
+    random: StdRng,
+    clock: RunQueueClock,
+    quarantine: VecDeque<Vec<u8>>,
+    scratch: Vec<u8>,
+}
+
+impl<'a> Caller<'a> {
+    fn new(load: &'a Load, index: usize) -> Self {
+        Self {
+            load,
+            workload: load.workload.read().clone(),
+            random: StdRng::seed_from_u64(u64::from(load.history.process_id()) << 32 | index as u64),
+            clock: RunQueueClock::for_current_thread(),
+            quarantine: vec![Vec::new(); QUARANTINE_LENGTH].into(),
+            scratch: Vec::new(),
+        }
+    }
+
+    fn run(mut self) -> Result<()> {
+        while !self.load.is_stopping.load(Ordering::Relaxed) {
+            self.workload = self.load.workload.read().clone();
+            if self.workload.request_rate <= 0.0 {
+                thread::sleep(IDLE_INTERVAL);
+                continue;
+            }
+            let gap =
+                Duration::from_secs_f64(self.random.random_range(0.5..1.5) / self.workload.request_rate);
+            let next_start = Instant::now() + gap;
+            self.make_request()?;
+            thread::sleep(next_start.saturating_duration_since(Instant::now()));
+        }
+        (0..QUARANTINE_LENGTH).for_each(|_| _ = self.take_buffer(0));
+        Ok(())
+    }
+
+    fn make_request(&mut self) -> Result<()> {
+        let prompt = self.workload.draw_prompt(&mut self.random)?;
+        let client = self.load.clients.choose(&mut self.random).expect("a load has a client");
+        if self.workload.write_ahead.is_some() {
+            return self.store(client, &prompt, 0);
+        }
+        if self.random.random_bool(0.1) {
+            let start = self.start_call(Operation::Lookup, 0);
+            let outcome = client.lookup(&prompt.keys, start.options);
+            self.record_call(&start, self.finish_call(&start), &prompt, &outcome, |_, _| {
+                Content::Unspecified
+            })?;
+        }
+        let prefix_blocks = self.restore(client, &prompt)?;
+        if prefix_blocks < prompt.keys.len() { self.store(client, &prompt, prefix_blocks) } else { Ok(()) }
+    }
+
+    fn restore(&mut self, client: &Client, prompt: &Prompt) -> Result<usize> {
+        let block_bytes = prompt.get_block_bytes();
+        let mut buffer = self.take_buffer(prompt.keys.len() * block_bytes);
+        let split = self.random.random_range(0..=buffer.len());
+        let cancel_delay = self.draw_cancel_delay();
+        let start = self.start_call(Operation::Restore, 0);
+        let outcome = if let Some(delay) = cancel_delay {
+            cancel_call(
+                client.submit_restore(&prompt.keys, std::mem::take(&mut buffer), start.options)?,
+                delay,
+                &mut buffer,
+            )
+        } else if split % 2 == 0 {
+            client.restore(&prompt.keys, &mut buffer, start.options)?
+        } else {
+            let (head, tail) = buffer.split_at_mut(split);
+            client.restore_scattered(&prompt.keys, &mut [head, tail], start.options)?
+        };
+        let end = self.finish_call(&start);
+        let mut scratch = std::mem::take(&mut self.scratch);
+        self.record_call(&start, end, prompt, &outcome, |index, status| {
+            let block = &buffer[index * block_bytes..][..block_bytes];
+            match status {
+                Status::Hit => prompt.classify_hit(index, block, &mut scratch),
+                _ => prompt.classify_non_hit(block),
+            }
+        })?;
+        self.scratch = scratch;
+        self.return_buffer(buffer);
+        let hit_count = outcome.blocks.iter().take_while(|block| block.status.as_str() == "hit").count();
+        ensure!(outcome.prefix_blocks == hit_count, "prefix_blocks disagrees with the statuses: {outcome:?}");
+        Ok(hit_count)
+    }
+
+    fn store(&mut self, client: &Client, prompt: &Prompt, first_position: usize) -> Result<()> {
+        let keys = prompt.keys.slice(first_position..);
+        let sequence = self.load.attempt_count.fetch_add(1, Ordering::Relaxed);
+        let attempt = AttemptId { process_id: self.load.history.process_id(), sequence };
+        let mut buffer = self.take_buffer(keys.len() * prompt.get_block_bytes());
+        prompt.fill_blocks(attempt, first_position, &mut buffer);
+        let split = self.random.random_range(0..=buffer.len());
+        let cancel_delay = self.draw_cancel_delay();
+        let start = self.start_call(Operation::Store, first_position);
+        let outcome = if let Some(delay) = cancel_delay {
+            cancel_call(
+                client.submit_store(&keys, std::mem::take(&mut buffer), start.options)?,
+                delay,
+                &mut buffer,
+            )
+        } else if split % 2 == 0 {
+            client.store(&keys, &buffer, start.options)?
+        } else {
+            client.store_scattered(&keys, &[&buffer[..split], &buffer[split..]], start.options)?
+        };
+        let end = self.finish_call(&start);
+        self.return_buffer(buffer);
+        self.record_call(&start, end, prompt, &outcome, |_, _| Content::Attempt(attempt))
+    }
+
+    fn draw_cancel_delay(&mut self) -> Option<Duration> {
+        let delay = self.workload.max_cancel_delay.mul_f64(self.random.random::<f64>().powi(2));
+        self.random.random_bool(self.workload.cancel_share).then_some(delay)
+    }
+
+    /// Returns the buffer that has been idle longest, after checking that nothing wrote to it.
+    fn take_buffer(&mut self, byte_count: usize) -> Vec<u8> {
+        let mut buffer = self.quarantine.pop_front().unwrap_or_default();
+        if !is_sentinel(&buffer) {
+            self.load.history.append(&Record::LateBufferAccess { time: read_time(), is_write: true });
+        }
+        buffer.resize(byte_count, SENTINEL);
+        buffer
+    }
+
+    fn return_buffer(&mut self, mut buffer: Vec<u8>) {
+        buffer.fill(SENTINEL);
+        self.quarantine.push_back(buffer);
+    }
+
+    fn start_call(&mut self, operation: Operation, first_position: usize) -> CallStart {
+        let allow_holes = operation != Operation::Store && self.random.random_bool(0.25);
+        let options = CallOptions { timeout: self.workload.timeout, allow_holes };
+        CallStart {
+            operation,
+            first_position,
+            options,
+            run_queue_delay: self.clock.read_delay(),
+            time: read_time(),
+        }
+    }
+
+    /// Returns the call's span and its thread's time without a core.
+    fn finish_call(&self, start: &CallStart) -> (Span, Micros) {
+        (Span::until_now(start.time), self.clock.read_delay().saturating_sub(start.run_queue_delay))
+    }
+
+    fn record_call(
+        &self,
+        start: &CallStart,
+        (span, run_queue_delay): (Span, Micros),
+        prompt: &Prompt,
+        outcome: &Outcome,
+        mut classify_block: impl FnMut(usize, Status) -> Content,
+    ) -> Result<()> {
+        let history = &self.load.history;
+        let expected_count = prompt.keys.len() - start.first_position;
+        ensure!(outcome.blocks.len() == expected_count, "expected {expected_count} blocks: {outcome:?}");
+        let mut runs: Vec<Run> = Vec::new();
+        let mut index = 0;
+        let groups = outcome.blocks.chunk_by(|left, right| {
+            (left.status, left.reason, &left.member) == (right.status, right.reason, &right.member)
+        });
+        for blocks in groups {
+            let status: Result<_, serde::de::value::Error> =
+                Status::deserialize(blocks[0].status.as_str().into_deserializer());
+            let (status, member) = (status?, blocks[0].member.as_deref());
+            let reason = history.intern_text(blocks[0].reason.as_str());
+            let node = history.intern_text(member.map_or("", |member| &member.name));
+            let epoch =
+                history.intern_text(&member.map(|member| member.epoch.to_string()).unwrap_or_default());
+            for offset in 0..blocks.len() {
+                let content = classify_block(index + offset, status);
+                match runs.last_mut() {
+                    Some(run) if offset > 0 && run.content == content => run.block_count += 1,
+                    _ => runs.push(Run { block_count: 1, status, reason, node, epoch, content }),
+                }
+            }
+            index += blocks.len();
+        }
+        let namespace = prompt.keys.identity().namespace();
+        let rights = if start.operation == Operation::Store { Rights::ReadWrite } else { Rights::Read };
+        let permitted_tenants = self.load.claims.tenants.as_ref();
+        let is_tenant_permitted =
+            permitted_tenants.is_none_or(|names| names.contains(&namespace.tenant.to_string()));
+        history.append(&Record::Call(Call {
+            operation: start.operation,
+            span,
+            timeout: to_micros(start.options.timeout),
+            run_queue_delay,
+            tenant: history.intern_text(&namespace.tenant),
+            model_version: history.intern_text(&namespace.model_version),
+            is_authorized: is_tenant_permitted && self.load.claims.rights >= rights,
+            digest: prompt.get_digest(),
+            first_position: start.first_position as u8,
+            runs,
+        }));
+        Ok(())
+    }
+}
+
+/// Cancels `pending` unless it ends within `delay`, and moves its buffer back to `buffer`.
+fn cancel_call(pending: Pending<Vec<u8>>, delay: Duration, buffer: &mut Vec<u8>) -> Outcome {
+    if pending.call().wait_timeout(delay).is_none() {
+        pending.call().cancel();
+    }
+    let outcome;
+    (outcome, *buffer) = pending.finish();
+    outcome
+}

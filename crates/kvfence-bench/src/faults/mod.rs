@@ -1,0 +1,213 @@
+//! Load with faults on real processes, a recorded history, and a check of that history.
+//!
+//! A scenario (`scenarios`) injects faults into a [`testbed`] through a `harness`, while `load`
+//! processes write their [`history`]. The `checker` then reads only those files.
+
+#![allow(missing_docs, reason = "the modules are public only for this package's integration tests")]
+
+mod checker;
+pub mod content;
+mod harness;
+pub mod history;
+mod load;
+mod observer;
+pub mod procfs;
+pub mod proxy;
+pub mod raw_client;
+mod scenarios;
+pub mod testbed;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::builder::{PossibleValue, PossibleValuesParser, RangedU64ValueParser};
+use kvfence_client::ClusterOptions;
+use serde_json::json;
+
+use self::checker::{Report, check_history};
+use self::harness::{Harness, Settings};
+use self::history::{Expectation, HistoryWriter, Operation, Record, Span, Status, read_time};
+use self::load::{Load, Workload};
+use self::observer::Observer;
+use self::scenarios::{SCENARIOS, Scenario};
+
+/// Processes on one machine derive their times from the same clock.
+const LOCAL_CLOCK_SKEW: Duration = Duration::from_micros(100);
+/// A load-only process sends one ring poll in this time, to its seeds in turn.
+const OBSERVER_INTERVAL: Duration = Duration::from_millis(5);
+const SEEDS_HELP: &str =
+    "Only record a history of load on this cluster; the rings of these nodes are observed";
+
+#[derive(Debug, clap::Args)]
+#[command(mut_arg("seeds", |seeds| seeds.required(false).env(None).requires("output_directory").help(SEEDS_HELP)))]
+pub struct FaultsOptions {
+    /// Scenario to run; repeat the flag for several [default: all but soak]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["seeds", "check"])]
+    #[arg(value_parser = PossibleValuesParser::new(SCENARIOS.iter().map(|scenario| PossibleValue::new(scenario.name).help(scenario.summary))))]
+    scenario: Vec<String>,
+    /// Determines the tokens and the random faults, but not the timing
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Use a member timeout of 2 s instead of 6 s, and fewer rounds
+    #[arg(long)]
+    short: bool,
+    /// Use a three-member etcd instead of the embedded coordinator
+    #[arg(long)]
+    etcd: bool,
+    /// Length of the soak scenario and of a load-only run
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// Block size of the load
+    #[arg(long, default_value = "2KiB", value_name = "SIZE")]
+    block_bytes: ByteSize,
+    /// Most requests a second of each load thread
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
+    request_rate: u32,
+    /// Keep histories and logs here [default: a temporary directory, kept after a failure]
+    #[arg(long, value_name = "DIRECTORY")]
+    output_directory: Option<PathBuf>,
+    /// Print each report as one line of JSON
+    #[arg(long)]
+    json: bool,
+
+    #[command(flatten, next_help_heading = "Load only")]
+    cluster: ClusterOptions,
+    /// Name of this process in the history
+    #[arg(long, default_value = "load")]
+    name: String,
+    /// Number of client instances
+    #[arg(long, default_value_t = 4)]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=4096))]
+    clients: usize,
+    /// Number of threads, each with one call at a time
+    #[arg(long, default_value_t = 8)]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=1024))]
+    threads: usize,
+    /// Number of prompts in use at a time; a fiftieth of them is replaced each second
+    #[arg(long, default_value_t = 500)]
+    prompts: u64,
+    /// Least hit rate of this process over the whole run
+    #[arg(long, default_value_t = 0.5, value_name = "SHARE")]
+    min_hit_rate: f64,
+    /// Takes this process id and reads workloads from the standard input until it closes.
+    #[arg(long, hide = true)]
+    controlled_as: Option<u32>,
+
+    /// Only check the history files at or below these paths, which belong to one run
+    #[arg(long, value_name = "PATH", num_args = 1.., conflicts_with = "seeds", help_heading = "Check only")]
+    check: Vec<PathBuf>,
+    /// Largest difference between the wall clocks of the machines that wrote the files
+    #[arg(long, default_value = "50ms", value_parser = humantime::parse_duration, help_heading = "Check only")]
+    max_clock_skew: Duration,
+}
+
+/// Runs the `faults` subcommand.
+pub fn run_faults(options: FaultsOptions) -> Result<ExitCode> {
+    let mut is_success = true;
+    if !options.cluster.seeds.is_empty() {
+        run_load(&options)?;
+    } else if !options.check.is_empty() {
+        is_success =
+            print_report("history", &check_history(&options.check, options.max_clock_skew)?, None, &options);
+    } else {
+        let is_selected = |scenario: &&Scenario| match &options.scenario[..] {
+            [] => scenario.name != "soak",
+            names => names.iter().any(|name| name == scenario.name),
+        };
+        for scenario in SCENARIOS.iter().filter(is_selected) {
+            is_success &= run_scenario(scenario, &options)?;
+        }
+    }
+    Ok(if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_scenario(scenario: &Scenario, options: &FaultsOptions) -> Result<bool> {
+    let parent = options.output_directory.clone().unwrap_or_else(std::env::temp_dir);
+    fs::create_dir_all(&parent).with_context(|| format!("cannot create {}", parent.display()))?;
+    let directory = tempfile::TempDir::with_prefix_in(format!("kvfence-{}-", scenario.name), parent)?;
+    let started_at = Instant::now();
+    // The history of a scenario that could not finish often shows why, so it is checked too.
+    let error = inject_faults(scenario, options, directory.path()).err().map(|error| format!("{error:#}"));
+    let report = check_history(&[directory.path().to_owned()], LOCAL_CLOCK_SKEW)?;
+    let title = format!("{} ({:.0} s)", scenario.name, started_at.elapsed().as_secs_f64());
+    let is_success = print_report(if options.json { scenario.name } else { &title }, &report, error, options);
+    if !is_success || options.output_directory.is_some() {
+        eprintln!("The histories and logs are in {}", directory.keep().display());
+    }
+    Ok(is_success)
+}
+
+fn inject_faults(scenario: &Scenario, options: &FaultsOptions, directory: &Path) -> Result<()> {
+    let settings = Settings {
+        seed: options.seed,
+        is_short: options.short,
+        block_bytes: options.block_bytes.as_u64() as usize,
+        request_rate: options.request_rate.into(),
+        duration: options.duration,
+    };
+    let mut config = testbed::TestbedConfig { uses_etcd: options.etcd, ..Default::default() };
+    // The default load keeps about 3,000 blocks in use.
+    config.memory_bytes = config.memory_bytes.max(4096 * options.block_bytes.as_u64());
+    if options.short {
+        config.member_timeout = Duration::from_secs(2);
+    }
+    (scenario.configure)(&mut config);
+    let mut harness = Harness::start(settings, config, directory)?;
+    (scenario.run)(&mut harness)?;
+    harness.finish()
+}
+
+fn print_report(title: &str, report: &Report, error: Option<String>, options: &FaultsOptions) -> bool {
+    let is_success = report.is_success() && error.is_none();
+    if options.json {
+        println!("{}", json!({ "scenario": title, "passed": is_success, "error": error, "report": report }));
+    } else {
+        print!("{title}: {}\n{report}", if is_success { "passed" } else { "FAILED" });
+        error.inspect(|error| println!("  ERROR: {error}"));
+    }
+    is_success
+}
+
+fn run_load(options: &FaultsOptions) -> Result<()> {
+    kvfence_local::bind_lifetime_to_parent()?;
+    let directory = options.output_directory.as_deref().context("--seeds needs --output-directory")?;
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    let history =
+        HistoryWriter::create(directory, &options.name, options.controlled_as.unwrap_or_else(rand::random))?;
+    kvfence_net::raise_descriptor_limit();
+    let config = options.cluster.create_client_config()?;
+    let workload = Workload {
+        prompt_count: options.prompts,
+        prompts_per_second: options.prompts.div_ceil(50),
+        request_rate: if options.controlled_as.is_some() { 0.0 } else { options.request_rate.into() },
+        ..Workload::new(options.seed, options.block_bytes.as_u64() as usize)
+    };
+    let load = Load::new(&config, options.clients, workload, history.clone())?;
+    ensure!(load.wait_until_ready(), "no seed of {:?} offered a ring", config.seeds);
+    if options.controlled_as.is_some() {
+        println!("ready");
+        let follow_input =
+            || io::stdin().lines().try_for_each(|line| load.set_workload(serde_json::from_str(&line?)?));
+        return load.run(options.threads, follow_input);
+    }
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let observer = Observer::new(config.to_security(), history.clone());
+    let interval = OBSERVER_INTERVAL * config.seeds.len() as u32;
+    let start_polling = |seed: &String| observer.start_polling(runtime.handle(), seed, interval);
+    let _pollers: Vec<_> = config.seeds.iter().map(start_polling).collect();
+    load.run(options.threads, || {
+        let start = read_time();
+        thread::sleep(options.duration);
+        let description = format!("hit rate of {}", options.name);
+        history.append(&Record::Expectation(Expectation {
+            process_id: Some(history.process_id()),
+            min_share: options.min_hit_rate,
+            ..Expectation::new(description, Span::until_now(start), Operation::Restore, &[Status::Hit])
+        }));
+        Ok(())
+    })
+}

@@ -1,0 +1,182 @@
+//! A loopback TCP proxy that injects network faults and records the commits that pass it.
+
+mod flow;
+mod tap;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::Result;
+use kvfence_local::EtcdCluster;
+use kvfence_net::bind_listener;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, JoinSet};
+
+pub use self::flow::Flow;
+use self::flow::Output;
+pub use self::tap::{PutTrap, TrapPoint};
+use super::history::HistoryWriter;
+
+/// Returns port 0 of this process's own loopback address, where no other program takes a port that
+/// is closed for a while.
+pub fn get_free_address() -> String {
+    format!("{}:0", EtcdCluster::get_host())
+}
+
+/// Where a proxy sends new connections.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Target {
+    /// Connections wait until the target is known.
+    #[default]
+    Pending,
+    Address(String),
+    /// Connections are refused, as by the machine of a dead process.
+    Down,
+}
+
+/// The faults of a proxy. Changes apply to open connections too.
+#[derive(Clone, Debug, Default)]
+pub struct Faults {
+    pub requests: Flow,
+    pub responses: Flow,
+    /// Needs a proxy with a history.
+    pub put_trap: Option<PutTrap>,
+    /// Replaces the protocol version in requests. Needs a proxy with a history.
+    pub protocol_version: Option<u32>,
+}
+
+/// What a proxy has done so far.
+#[derive(Clone, Copy, Debug)]
+pub enum Event {
+    /// A put stopped at its [`PutTrap`].
+    TrappedPut,
+    /// Bytes waited in [`Flow::Hold`].
+    HeldWrite,
+    TrickledWrite,
+    FlippedBit,
+    CutConnection,
+}
+
+struct Shared {
+    target: watch::Sender<Target>,
+    faults: watch::Sender<Faults>,
+    /// A change closes all open connections.
+    reset: watch::Sender<()>,
+    event_counts: [AtomicU64; 5],
+    history: Option<HistoryWriter>,
+}
+
+impl Shared {
+    fn count_event(&self, event: Event) {
+        self.event_counts[event as usize].fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+/// A running proxy. Dropping it closes its listener and connections.
+pub struct Proxy {
+    address: String,
+    shared: Arc<Shared>,
+    task: AbortHandle,
+}
+
+impl Proxy {
+    /// Listens on a free port. With a `history`, requests are parsed as plain-text kvfence frames.
+    pub fn start(runtime: &Handle, target: Target, history: Option<HistoryWriter>) -> Result<Self> {
+        let listener = bind_listener(&get_free_address(), &Default::default())?;
+        let address = listener.local_addr()?.to_string();
+        let shared = Arc::new(Shared {
+            target: watch::Sender::new(target),
+            faults: watch::Sender::default(),
+            reset: watch::Sender::default(),
+            event_counts: Default::default(),
+            history,
+        });
+        let _guard = runtime.enter();
+        let task = runtime.spawn(accept_connections(TcpListener::from_std(listener)?, shared.clone()));
+        Ok(Self { address, shared, task: task.abort_handle() })
+    }
+
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    pub fn set_target(&self, target: Target) {
+        self.shared.target.send_replace(target);
+    }
+
+    /// Replaces the faults. Bytes that the old faults held back are delivered.
+    pub fn set_faults(&self, faults: Faults) {
+        self.shared.faults.send_replace(faults);
+    }
+
+    pub fn set_flows(&self, requests: Flow, responses: Flow) {
+        self.set_faults(Faults { requests, responses, ..Faults::default() });
+    }
+
+    pub fn clear_faults(&self) {
+        self.set_faults(Faults::default());
+    }
+
+    /// Closes all connections and discards the bytes that they hold back.
+    pub fn reset_connections(&self) {
+        self.shared.reset.send_replace(());
+    }
+
+    pub fn get_event_count(&self, event: Event) -> u64 {
+        self.shared.event_counts[event as usize].load(Ordering::Relaxed)
+    }
+}
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+async fn accept_connections(mut listener: TcpListener, shared: Arc<Shared>) -> Result<()> {
+    let address = listener.local_addr()?.to_string();
+    let mut target = shared.target.subscribe();
+    let mut connections = JoinSet::new();
+    loop {
+        let accepted = tokio::select! {
+            accepted = listener.accept() => Some(accepted?),
+            _ = target.wait_for(|target| *target == Target::Down) => None,
+        };
+        let Some((client, _)) = accepted else {
+            drop(listener);
+            target.wait_for(|target| *target != Target::Down).await?;
+            listener = TcpListener::from_std(bind_listener(&address, &Default::default())?)?;
+            continue;
+        };
+        while connections.try_join_next().is_some() {}
+        let (shared, mut reset) = (shared.clone(), shared.reset.subscribe());
+        connections.spawn(async move {
+            tokio::select! {
+                biased;
+                _ = reset.changed() => {}
+                _ = forward_connection(client, &shared) => {}
+            }
+        });
+    }
+}
+
+async fn forward_connection(mut client: TcpStream, shared: &Shared) -> Result<()> {
+    let target = shared.target.subscribe().wait_for(|target| *target != Target::Pending).await?.clone();
+    let Target::Address(address) = target else { return Ok(()) };
+    let mut server = TcpStream::connect(address).await?;
+    client.set_nodelay(true)?;
+    server.set_nodelay(true)?;
+    let ((client_reader, client_writer), (server_reader, server_writer)) = (client.split(), server.split());
+    let requests = Output::new(server_writer, shared, |faults| faults.requests);
+    let responses = Output::new(client_writer, shared, |faults| faults.responses);
+    let forward_requests = async {
+        match &shared.history {
+            Some(history) => tap::forward_frames(client_reader, requests, shared, history).await,
+            None => flow::forward_bytes(client_reader, requests).await,
+        }
+    };
+    tokio::try_join!(forward_requests, flow::forward_bytes(server_reader, responses))?;
+    Ok(())
+}

@@ -1,0 +1,117 @@
+//! A client without any check, deadline or ring refresh. It shows what a node itself enforces.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use kvfence_core::checksum::Checksum;
+use kvfence_core::keys::KeyChain;
+use kvfence_core::lease::LeaseGrant;
+use kvfence_core::message::{Batch, BlockReference, Reply, Request, ReservationId, ReserveOutcome, Response};
+use kvfence_core::ring::Epoch;
+use kvfence_net::{ClientSecurity, Connection};
+use kvfence_node::status::NodeStatus;
+use tokio::runtime::Handle;
+
+const IO_TIMEOUT: Duration = Duration::from_secs(20);
+/// The timeout that requests state. It outlasts every pause.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Returns a request for all blocks of `keys` under `epoch`.
+pub fn create_batch(epoch: Epoch, keys: &KeyChain) -> Batch {
+    let blocks = keys.keys().iter().enumerate().map(|(index, &key)| BlockReference {
+        key,
+        position: keys.get_position(index).map(|position| position as u32),
+    });
+    let namespace = keys.identity().namespace().clone();
+    Batch { epoch, namespace, blocks: blocks.collect(), timeout: REQUEST_TIMEOUT }
+}
+
+fn block_on<T, E: Into<anyhow::Error>>(
+    runtime: &Handle,
+    future: impl Future<Output = Result<T, E>>,
+) -> Result<T> {
+    let result = runtime.block_on(async { tokio::time::timeout(IO_TIMEOUT, future).await });
+    result.context("the node did not answer")?.map_err(Into::into)
+}
+
+/// One blocking connection to a node.
+pub struct RawClient {
+    runtime: Handle,
+    connection: Connection,
+}
+
+impl RawClient {
+    pub fn connect(runtime: &Handle, address: &str, security: &ClientSecurity) -> Result<Self> {
+        let connection = block_on(runtime, kvfence_net::connect(address, security))?;
+        Ok(Self { runtime: runtime.clone(), connection })
+    }
+
+    /// Sends any message with `payload`, without waiting for an answer.
+    pub fn send(&mut self, message: &impl serde::Serialize, payload: &[u8]) -> Result<()> {
+        let sender = &mut self.connection.sender;
+        let request_id = sender.allocate_request_id();
+        sender.queue(request_id, message, payload.len());
+        block_on(&self.runtime, sender.send_payload(&[payload]))
+    }
+
+    /// Sends `bytes` without framing them.
+    pub fn send_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        block_on(&self.runtime, self.connection.sender.send_payload(&[bytes]))
+    }
+
+    /// Returns the next answer or rejection, and its payload.
+    pub fn receive(&mut self) -> Result<(Reply, Vec<u8>)> {
+        let receiver = &mut self.connection.receiver;
+        block_on(&self.runtime, async {
+            loop {
+                let frame = receiver.receive::<Response>().await?;
+                if frame.request_id != 0 || matches!(frame.message.reply, Reply::Rejected(_)) {
+                    let mut payload = Vec::new();
+                    receiver.receive_payload(|bytes| payload.extend_from_slice(bytes)).await?;
+                    return anyhow::Ok((frame.message.reply, payload));
+                }
+            }
+        })
+    }
+
+    pub fn call(&mut self, request: &Request) -> Result<Reply> {
+        self.send(request, &[])?;
+        Ok(self.receive()?.0)
+    }
+
+    /// Returns the node's lease, or `None` if it is fenced.
+    pub fn fetch_grant(&mut self) -> Result<Option<LeaseGrant>> {
+        match self.call(&Request::Ping)? {
+            Reply::Pong { grant } => Ok(grant),
+            reply => bail!("a ping was answered with {reply:?}"),
+        }
+    }
+
+    pub fn fetch_epoch(&mut self) -> Result<Epoch> {
+        Ok(self.fetch_grant()?.context("the node has no lease")?.epoch)
+    }
+
+    pub fn fetch_status(&mut self) -> Result<NodeStatus> {
+        match self.call(&Request::GetStatus)? {
+            Reply::Status { json } => Ok(serde_json::from_str(&json)?),
+            reply => bail!("a status request was answered with {reply:?}"),
+        }
+    }
+
+    /// Reserves the one block of `keys`, sends `bytes`, and returns the reservation.
+    pub fn begin_put(&mut self, epoch: Epoch, keys: &KeyChain, bytes: &[u8]) -> Result<ReservationId> {
+        let reply = self.call(&Request::Reserve(create_batch(epoch, keys)))?;
+        let Reply::Reserved { outcomes, .. } = &reply else { bail!("a reserve was answered with {reply:?}") };
+        let [ReserveOutcome::Granted(reservation)] = outcomes[..] else { bail!("not granted: {reply:?}") };
+        if !bytes.is_empty() {
+            self.send(&Request::Data { reservation }, bytes)?;
+        }
+        Ok(reservation)
+    }
+
+    /// Sends the one block of `keys` and returns the commit that would complete the put.
+    pub fn prepare_commit(&mut self, epoch: Epoch, keys: &KeyChain, block: &[u8]) -> Result<Request> {
+        let reservation = self.begin_put(epoch, keys, block)?;
+        Ok(Request::Commit { reservation, checksum: Checksum::compute(&keys.keys()[0], block) })
+    }
+}

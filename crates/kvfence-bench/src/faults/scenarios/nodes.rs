@@ -1,0 +1,92 @@
+//! Nodes that crash, join and leave.
+
+use std::net::TcpStream;
+use std::time::Instant;
+
+use anyhow::Result;
+
+use super::millis;
+use crate::faults::harness::{FAILED_READS, HITS, Harness};
+use crate::faults::history::{Operation, Span, Status, read_time};
+use crate::faults::testbed::wait_until;
+
+const MAX_RESTART_ATTEMPTS: usize = 5;
+
+pub fn crash_nodes(harness: &mut Harness) -> Result<()> {
+    harness.start_default_loads()?;
+    let start = read_time();
+    let epoch = harness.testbed.find_epoch(0);
+    // A busy machine may start the process too slowly to count as a quick restart.
+    let mut restart_time = millis(u64::MAX);
+    for _ in 0..MAX_RESTART_ATTEMPTS {
+        if restart_time >= millis(200) {
+            harness.add_note("kill and restart node 0");
+            let killed_at = Instant::now();
+            harness.testbed.respawn_node(0)?;
+            wait_until("the node listens", || {
+                Ok(TcpStream::connect(&harness.testbed.cluster.nodes[0].spec.listen).is_ok())
+            })?;
+            restart_time = killed_at.elapsed();
+        }
+    }
+    harness
+        .require(restart_time < millis(200), format!("the address had a new process after {restart_time:?}"));
+    harness.testbed.wait_for_removal(epoch)?;
+    harness.expect_blocks("failed reads after the restart", Span::until_now(start), FAILED_READS, |_| ());
+    harness.expect_recovery("a quick restart")?;
+
+    harness.add_note("kill half of the nodes");
+    let lost_indexes = 0..harness.testbed.links.len() / 2;
+    lost_indexes.clone().try_for_each(|index| harness.testbed.kill_node(index))?;
+    let span = harness.run_for(millis(1000));
+    harness.expect_hit_rate("from the surviving half", span, 0.05);
+    harness.expect_recovery("the loss of half of the nodes")?;
+
+    harness.add_note("restart all nodes");
+    (0..harness.testbed.links.len()).try_for_each(|index| harness.testbed.respawn_node(index))?;
+    harness.expect_recovery("a restart of all nodes").map(drop)
+}
+
+pub fn join_and_leave(harness: &mut Harness) -> Result<()> {
+    harness.start_default_loads()?;
+    harness.add_note("add two nodes");
+    let first_added = harness.testbed.links.len();
+    harness.testbed.add_nodes(2)?;
+    let span = harness.expect_recovery("two joins")?;
+    for index in first_added..harness.testbed.links.len() {
+        let node = harness.testbed.get_node_name(index);
+        harness.expect_blocks(format!("hits from the added {node}"), span, HITS, |blocks| {
+            blocks.node = Some(node)
+        });
+    }
+    // Leaving returns keys to nodes that may still have their blocks from before the join.
+    for index in [first_added, 0] {
+        harness.add_note(format!("terminate node {index}"));
+        let epoch = harness.testbed.find_epoch(index);
+        harness.testbed.terminate_node(index)?;
+        harness.testbed.wait_for_removal(epoch)?;
+    }
+    harness.expect_recovery("two graceful leaves").map(drop)
+}
+
+pub fn restart_in_turn(harness: &mut Harness) -> Result<()> {
+    harness.start_default_loads()?;
+    let start = read_time();
+    for index in 0..harness.testbed.links.len() {
+        harness.add_note(format!("terminate and restart node {index}"));
+        let epoch = harness.testbed.find_epoch(index);
+        harness.testbed.terminate_node(index)?;
+        harness.testbed.respawn_node(index)?;
+        harness.testbed.wait_for_full_ring()?;
+        harness.require(harness.testbed.find_epoch(index) != epoch, format!("node {index} has a new epoch"));
+        harness.run_for(millis(500));
+    }
+    let span = Span::until_now(start);
+    harness.expect_hit_rate("during the restarts", span, 0.4);
+    let harmless =
+        [Status::Hit, Status::Miss, Status::Skipped, Status::Fenced, Status::Timeout, Status::Unavailable];
+    harness.expect_blocks("reads that hit or missed", span, (Operation::Restore, &harmless), |blocks| {
+        blocks.min_share = 1.0;
+    });
+    harness.expect_recovery("the restarts").map(drop)
+}

@@ -1,0 +1,188 @@
+//! Nodes that stop running and continue later.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kvfence_core::credential::Claims;
+use kvfence_core::message::{CommitOutcome, Reply, Request};
+use kvfence_core::ring::Epoch;
+use kvfence_standin::generate_tokens;
+
+use super::millis;
+use crate::faults::content::{Model, Prompt};
+use crate::faults::harness::{FAILED_READS, HEALTHY_HIT_RATE, Harness};
+use crate::faults::history::{
+    AttemptId, Call, Content, Micros, Operation, Record, Run, Span, Status, read_time, to_micros,
+};
+use crate::faults::proxy::Flow;
+use crate::faults::raw_client::{RawClient, create_batch};
+use crate::faults::testbed::pause_process;
+
+const LONG_PAUSE: Duration = Duration::from_secs(20);
+
+/// A get and a commit that wait in a node's socket. The probe makes no check of its own, so the
+/// history shows whatever the node answers.
+pub(super) struct Probe {
+    client: RawClient,
+    index: usize,
+    epoch: Epoch,
+    prompt: Prompt,
+    attempts: [AttemptId; 2],
+    commit: Request,
+    sent_at: Micros,
+}
+
+impl Probe {
+    /// Commits one block on node `index`, and sends the next up to its commit.
+    pub fn prepare(harness: &mut Harness, index: usize) -> Result<Self> {
+        let mut client = harness.testbed.connect_through_proxy(index, Claims::UNRESTRICTED)?;
+        let epoch = client.fetch_epoch()?;
+        let sent_at = read_time();
+        let model = Model::new(4096).derive_variant(|model| model.fields.tenant = "probe".into());
+        let prompt = model.create_prompt(&generate_tokens(sent_at, 2 * model.block_tokens))?;
+        let attempts = [(); 2].map(|()| AttemptId { process_id: 0, sequence: rand::random() });
+        let mut prepare_commit = |position: usize| {
+            let block = &prompt.generate_blocks(attempts[position])[position * model.block_bytes..];
+            client.prepare_commit(epoch, &prompt.keys.slice(position..=position), &block[..model.block_bytes])
+        };
+        let (first_commit, commit) = (prepare_commit(0)?, prepare_commit(1)?);
+        client.send(&first_commit, &[])?;
+        let mut probe = Self { client, index, epoch, prompt, attempts, commit, sent_at };
+        let status = probe.record_answer(harness, Operation::Store, 0)?;
+        anyhow::ensure!(status == Status::Committed, "the probe's first put is {status:?}");
+        Ok(probe)
+    }
+
+    pub fn send_requests(&mut self) -> Result<()> {
+        self.sent_at = read_time();
+        self.client.send(&Request::Get(create_batch(self.epoch, &self.prompt.keys.slice(..1))), &[])?;
+        self.client.send(&self.commit, &[])
+    }
+
+    /// Returns the status of the get and of the commit.
+    pub fn receive_answers(mut self, harness: &Harness) -> Result<[Status; 2]> {
+        Ok([
+            self.record_answer(harness, Operation::Restore, 0)?,
+            self.record_answer(harness, Operation::Store, 1)?,
+        ])
+    }
+
+    fn record_answer(&mut self, harness: &Harness, operation: Operation, position: usize) -> Result<Status> {
+        let attempt = Content::Attempt(self.attempts[position]);
+        let (status, content) = match (operation, self.client.receive()) {
+            (_, Ok((Reply::Block { .. }, block))) => {
+                (Status::Hit, self.prompt.classify_hit(0, &block, &mut Vec::new()))
+            }
+            (_, Ok((Reply::Missing { .. }, _))) => (Status::Miss, Content::Unspecified),
+            (_, Ok((Reply::Committed { outcome: CommitOutcome::Committed, .. }, _))) => {
+                (Status::Committed, attempt)
+            }
+            (Operation::Store, Ok(_)) => (Status::Refused, attempt),
+            (Operation::Store, Err(_)) => (Status::Unknown, attempt),
+            (_, Ok(_)) => (Status::Fenced, Content::Unspecified),
+            (_, Err(_)) => (Status::Unavailable, Content::Unspecified),
+        };
+        let history = &harness.history;
+        let [reason, node, epoch] =
+            ["probe", &harness.testbed.get_node_name(self.index), &self.epoch.to_string()]
+                .map(|text| history.intern_text(text));
+        let namespace = self.prompt.keys.identity().namespace();
+        let span = Span::until_now(self.sent_at);
+        history.append(&Record::Call(Call {
+            operation,
+            span,
+            // The probe has no deadline, and reads its answers at any later time.
+            timeout: span.get_length(),
+            run_queue_delay: span.get_length(),
+            tenant: history.intern_text(&namespace.tenant),
+            model_version: history.intern_text(&namespace.model_version),
+            is_authorized: true,
+            digest: self.prompt.get_digest(),
+            first_position: position as u8,
+            runs: vec![Run { block_count: 1, status, reason, node, epoch, content }],
+        }));
+        Ok(status)
+    }
+}
+
+/// Pauses a node with requests in its sockets and answers on their way, until long after its
+/// removal. One client process is paused too, so it wakes with the old ring and those answers.
+pub fn pause_with_queued_requests(harness: &mut Harness) -> Result<()> {
+    harness.start_default_loads()?;
+    let mut spec = harness.create_load_spec();
+    spec.thread_count = 16;
+    spec.workload.timeout = LONG_PAUSE * 3;
+    let stale = harness.start_load("stale", &spec)?;
+    harness.run_for(millis(500));
+    let epoch = harness.testbed.find_epoch(0);
+    let mut probe = Probe::prepare(harness, 0)?;
+
+    harness.testbed.links[0].front.set_flows(Flow::Pass, Flow::Hold);
+    harness.run_for(millis(5));
+    harness.begin_silence(0);
+    harness.run_for(millis(80));
+    pause_process(harness.get_load_process(stale)?)?;
+    harness.pause_node(0)?;
+    let start = read_time();
+    probe.send_requests()?;
+    harness.testbed.wait_for_removal(epoch)?;
+    let removal = Span::until_now(read_time());
+    let node = harness.testbed.get_node_name(0);
+    harness.expect_blocks("failed reads before the removal", Span::until_now(start), FAILED_READS, |_| ());
+    harness.expect_blocks(
+        "gets of the paused client open at the removal",
+        removal,
+        (Operation::Restore, &[]),
+        |blocks| {
+            (blocks.process_id, blocks.node) = (Some(stale), Some(node));
+        },
+    );
+    harness.run_for(millis(3000));
+    let remaining =
+        (start + to_micros(LONG_PAUSE)).checked_sub(read_time()).context("the removal took too long")?;
+    let span = harness.run_for(Duration::from_micros(remaining));
+    harness.expect_hit_rate("without the paused node", span, HEALTHY_HIT_RATE);
+
+    // The other nodes cannot tell the paused client of the new ring until it has read the old answers.
+    harness.testbed.links[1..].iter().for_each(|links| links.front.set_flows(Flow::Hold, Flow::Hold));
+    harness.resume_node(0)?;
+    harness.testbed.links[0].front.clear_faults();
+    harness.run_for(millis(30));
+    harness.get_load_process(stale)?.resume()?;
+    harness.run_for(millis(100));
+    harness.testbed.links.iter().for_each(|links| links.front.clear_faults());
+    let statuses = probe.receive_answers(harness)?;
+    harness.require(
+        statuses == [Status::Fenced, Status::Refused],
+        format!("the woken node answered a queued get and commit with {statuses:?}"),
+    );
+    harness.expect_recovery("the pause")?;
+    harness.require(harness.testbed.find_epoch(0) != epoch, "the node rejoined under a new epoch");
+    Ok(())
+}
+
+/// Pauses nodes for lengths on both sides of the lease's end and of the removal.
+pub fn pause_around_lease(harness: &mut Harness) -> Result<()> {
+    harness.start_default_loads()?;
+    let shares =
+        harness.select_form(&[0.4, 0.85, 1.0, 1.15, 2.5][..], &[0.4, 0.7, 0.8, 0.9, 1.0, 1.1, 1.2, 1.4, 2.5]);
+    let mut removal_count = 0;
+    for (round, &share) in shares.iter().enumerate() {
+        let index = round % harness.testbed.links.len();
+        let mut probe = Probe::prepare(harness, index)?;
+        let epoch = probe.epoch;
+        harness.pause_node(index)?;
+        probe.send_requests()?;
+        harness.run_for(harness.get_member_timeout().mul_f64(share));
+        harness.resume_node(index)?;
+        probe.receive_answers(harness)?;
+        harness.run_for(harness.get_member_timeout() / 2);
+        harness.testbed.wait_for_full_ring()?;
+        removal_count += usize::from(harness.testbed.find_epoch(index) != Some(epoch));
+    }
+    harness.require(
+        (1..shares.len()).contains(&removal_count),
+        format!("{removal_count} of {} pauses ended an epoch, and the others did not", shares.len()),
+    );
+    harness.expect_recovery("the pauses").map(drop)
+}

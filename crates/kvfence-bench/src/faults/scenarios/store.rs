@@ -1,0 +1,77 @@
+//! Failures of the membership store.
+
+use anyhow::Result;
+
+use super::millis;
+use crate::faults::harness::{HEALTHY_HIT_RATE, Harness};
+use crate::faults::history::{Operation, Status};
+use crate::faults::proxy::Flow;
+
+pub fn interrupt_store(harness: &mut Harness) -> Result<()> {
+    harness.start_default_loads()?;
+    let (ring, member_timeout) = (harness.testbed.observer.get_ring(), harness.get_member_timeout());
+    if let Some(etcd) = &mut harness.testbed.etcd {
+        let leader_index = etcd.find_leader()?;
+        etcd.get_process(leader_index)?.pause()?;
+        harness.add_note("pause the etcd leader");
+        let span = harness.run_for(millis(5000));
+        harness.expect_hit_rate("without the etcd leader", span, HEALTHY_HIT_RATE);
+        harness.testbed.resume_store()?;
+        harness.run_for(member_timeout);
+    }
+    harness.add_note("pause the store");
+    harness.testbed.pause_store()?;
+    let span = harness.run_for(member_timeout * harness.select_form(3, 6));
+    harness.expect_hit_rate("during the outage", span, HEALTHY_HIT_RATE);
+    // Timeouts are the load's own cancellations.
+    let served = [Status::Hit, Status::Miss, Status::Skipped, Status::Timeout];
+    harness.expect_blocks("reads served during the outage", span, (Operation::Restore, &served), |blocks| {
+        blocks.min_share = 0.999;
+    });
+    harness.testbed.resume_store()?;
+    harness.run_for(member_timeout);
+    harness.require(harness.testbed.observer.get_ring() == ring, "the outage changed no epoch");
+
+    harness.add_note("pause the store and a node, which wakes after the store");
+    let epoch = harness.testbed.find_epoch(0);
+    harness.testbed.pause_store()?;
+    harness.run_for(member_timeout);
+    harness.pause_node(0)?;
+    let span = harness.run_for(member_timeout * 3 / 2);
+    harness.expect_hit_rate("during the outage without one node", span, 0.25);
+    harness.testbed.links[0].store.iter().for_each(|proxy| proxy.set_flows(Flow::Hold, Flow::Hold));
+    harness.testbed.resume_store()?;
+    harness.testbed.wait_for_removal(epoch)?;
+    harness.resume_node(0)?;
+    harness.run_for(member_timeout / 2);
+    let is_fenced = harness.testbed.connect_directly(0)?.fetch_grant()?.is_none();
+    harness.require(is_fenced, "the removed node obtains no lease from its peers");
+    harness.testbed.links[0].store.iter().for_each(|proxy| proxy.clear_faults());
+    harness.expect_recovery("the outages").map(drop)
+}
+
+/// One node misses the change, so a lease of the old generation is still running when it happens.
+pub fn wipe_store(harness: &mut Harness) -> Result<()> {
+    harness.start_default_loads()?;
+    let snapshot = harness.testbed.etcd.as_mut().map(|etcd| etcd.save_snapshot()).transpose()?;
+    harness.run_for(harness.get_member_timeout() / 2);
+    for snapshot in snapshot.map(Some).into_iter().chain([None]) {
+        let fault = if snapshot.is_some() { "a snapshot restore" } else { "a wipe" };
+        harness.add_note(fault);
+        let (generation, epoch) =
+            (harness.testbed.observer.get_ring().version.generation, harness.testbed.find_epoch(0));
+        harness.testbed.links[0].store.iter().for_each(|proxy| proxy.set_flows(Flow::Hold, Flow::Hold));
+        match (snapshot, &mut harness.testbed.etcd) {
+            (Some(path), Some(etcd)) => etcd.restore_snapshot(&path)?,
+            _ => harness.testbed.wipe_store()?,
+        }
+        harness.testbed.wait_for_removal(epoch)?;
+        harness.run_for(millis(1000));
+        harness.testbed.links[0].store.iter().for_each(|proxy| proxy.clear_faults());
+        harness.testbed.wait_for_full_ring()?;
+        let is_new = harness.testbed.observer.get_ring().version.generation != generation;
+        harness.require(is_new, format!("{fault} began a new generation"));
+        harness.expect_recovery(fault)?;
+    }
+    Ok(())
+}
