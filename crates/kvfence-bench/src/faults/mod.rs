@@ -33,7 +33,7 @@ use self::harness::{Harness, Settings};
 use self::history::{Expectation, HistoryWriter, Operation, Record, Span, Status, read_time};
 use self::load::{Load, Workload};
 use self::observer::Observer;
-use self::scenarios::{SCENARIOS, Scenario};
+pub use self::scenarios::{SCENARIOS, Scenario};
 
 /// Processes on one machine derive their times from the same clock.
 const LOCAL_CLOCK_SKEW: Duration = Duration::from_micros(100);

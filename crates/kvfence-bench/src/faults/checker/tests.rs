@@ -105,7 +105,9 @@ fn acceptance_after_the_removal_violates_i3() {
     assert_violations(&[Check::I3], |history| history.restore.span = create_span(11 * SECOND, 1000));
     assert_violations(&[Check::I3], |history| history.store.span = create_span(11 * SECOND, 1000));
     assert_violations(&[Check::I3], |history| history.restore.span.end = 11 * SECOND);
-    assert_violations(&[Check::I3], |history| history.records.push(create_ring(SECOND * 3 / 2, "b", 1, "other")));
+    assert_violations(&[Check::I3], |history| {
+        history.records.push(create_ring(SECOND * 3 / 2, "b", 1, "other"))
+    });
 }
 
 #[test]
@@ -124,7 +126,9 @@ fn call_that_spans_the_removal_violates_i3_only_if_its_node_was_silent() {
 
 #[test]
 fn reissued_epoch_violates_i3() {
-    assert_violations(&[Check::I3], |history| history.records.push(create_ring(20 * SECOND, "a", 7, "old-epoch")));
+    assert_violations(&[Check::I3], |history| {
+        history.records.push(create_ring(20 * SECOND, "a", 7, "old-epoch"))
+    });
 }
 
 #[test]
@@ -180,7 +184,9 @@ fn access_to_another_tenant_violates_i7() {
 
 #[test]
 fn hit_after_a_matching_purge_is_a_violation() {
-    for (model_version, expected) in [(None, &[Check::Purge][..]), (Some("text"), &[Check::Purge]), (Some("v2"), &[])] {
+    for (model_version, expected) in
+        [(None, &[Check::Purge][..]), (Some("text"), &[Check::Purge]), (Some("v2"), &[])]
+    {
         assert_violations(expected, |history| {
             let (span, model_version) = (create_span(SECOND + 1, 5000), model_version.map(Into::into));
             history.records.push(Record::Purge { span, tenant: "text".into(), model_version });
@@ -193,14 +199,20 @@ fn cache_that_always_misses_fails() {
     assert_violations(&[Check::Expectation], |history| history.restore.runs[0].status = Status::Miss);
     assert_violations(&[Check::Expectation], |history| {
         history.restore.runs.push(Run { status: Status::Miss, ..history.restore.runs[0] });
-        let expectation = Expectation::new(String::new(), create_span(0, 5 * SECOND), Operation::Restore, &[Status::Hit]);
+        let expectation =
+            Expectation::new(String::new(), create_span(0, 5 * SECOND), Operation::Restore, &[Status::Hit]);
         history.records.push(Record::Expectation(Expectation { min_share: 0.6, ..expectation }));
     });
 }
 
 #[test]
 fn growth_of_memory_descriptors_or_latency_is_a_violation() {
-    for (steps, expected) in [([0, 0, 0], &[][..]), ([8 << 20, 0, 0], &[Check::Trend]), ([0, 8, 0], &[Check::Trend]), ([0, 0, 3000], &[Check::Trend])] {
+    for (steps, expected) in [
+        ([0, 0, 0], &[][..]),
+        ([8 << 20, 0, 0], &[Check::Trend]),
+        ([0, 8, 0], &[Check::Trend]),
+        ([0, 0, 3000], &[Check::Trend]),
+    ] {
         assert_violations(expected, |history| {
             for index in 0..12 {
                 let span = create_span((20 + index) * SECOND, SECOND / 2);
