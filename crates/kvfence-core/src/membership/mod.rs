@@ -3,6 +3,7 @@
 //! A driver feeds a [`Machine`] with clock readings, store results and peer messages, and carries
 //! out its [`Output`]s in order.
 
+mod handover;
 mod machine;
 mod monitor;
 mod promise;
@@ -13,6 +14,6 @@ pub mod store;
 mod timing;
 
 pub use machine::{Config, Machine, Output, Phase, Statistics};
-pub use promise::{PeerCall, PeerReply, PeerRequest};
+pub use promise::{PeerCall, PeerReply, PeerRequest, find_quorum_time, get_vote_quorum};
 pub use purge::{PurgeError, PurgeScope};
 pub use timing::Timing;

@@ -19,8 +19,8 @@ struct Peer {
     next_probe_at: Timestamp,
     /// This node casts no vote before this time.
     promised_until: Timestamp,
-    /// The last heartbeat that this node may have voted against.
-    voted_sequence: Option<u64>,
+    /// Whether this node has sent a vote against the heartbeat in `member`.
+    has_voted: bool,
 }
 
 /// A conditional change to a silent member's key.
@@ -48,7 +48,8 @@ impl Monitor {
         match self.peers.get_mut(name) {
             Some(peer) if peer.member.record.incarnation == member.record.incarnation => {
                 if peer.member.record.sequence != member.record.sequence {
-                    peer.silent_since = now;
+                    // The heartbeat cleared any vote, and a vote still in flight will fail its condition.
+                    (peer.silent_since, peer.has_voted) = (now, false);
                 }
                 peer.member = member.clone();
             }
@@ -59,7 +60,7 @@ impl Monitor {
                     absent_since: None,
                     next_probe_at: now,
                     promised_until: now,
-                    voted_sequence: None,
+                    has_voted: false,
                 };
                 self.peers.insert(name.clone(), peer);
             }
@@ -81,6 +82,10 @@ impl Monitor {
         self.peers.contains_key(name)
     }
 
+    pub fn find_removers(&self, name: &str) -> Option<&[u64]> {
+        self.peers.get(name).map(|peer| peer.member.record.removers.as_slice())
+    }
+
     /// Returns the members whose last record names `incarnation` as a remover.
     pub fn list_dependents(&self, incarnation: u64) -> impl Iterator<Item = &Arc<str>> {
         let peers = self.peers.iter();
@@ -94,12 +99,10 @@ impl Monitor {
         &mut self,
         name: &str,
         incarnation: u64,
-        sequence: u64,
         duration: Duration,
         now: Timestamp,
     ) -> bool {
-        // A vote against a heartbeat before `sequence` was cleared, or will fail its condition.
-        let peer = self.find_peer(name, incarnation).filter(|peer| peer.voted_sequence < Some(sequence));
+        let peer = self.find_peer(name, incarnation).filter(|peer| !peer.has_voted);
         peer.map(|peer| peer.promised_until = peer.promised_until.max(now + duration)).is_some()
     }
 
@@ -145,7 +148,7 @@ impl Monitor {
             if record.votes.contains(&voter) || now < peer.promised_until {
                 return None;
             }
-            peer.voted_sequence = peer.voted_sequence.max(Some(record.sequence));
+            peer.has_voted = true;
             let votes = [record.votes.as_slice(), &[voter]].concat();
             if votes.len() < get_vote_quorum(record.removers.len()) {
                 replacement = Some(MemberRecord { votes, ..record.clone() });

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ring::{Epoch, Member, Ring};
+use crate::ring::{Epoch, Generation, Member, Ring};
 use crate::time::Timestamp;
 
 /// The number of removers that a node names, and of peers that it monitors.
-const REMOVER_COUNT: usize = 8;
+pub(super) const REMOVER_COUNT: usize = 8;
 
 /// A message from one node to another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,8 +25,7 @@ pub enum PeerRequest {
         name: Arc<str>,
         /// The sender's epoch.
         epoch: Epoch,
-        /// The sequence number of a heartbeat that the store is known to have applied.
-        sequence: u64,
+
         /// The length of the promise, from its receipt.
         duration: Duration,
     },
@@ -35,6 +34,14 @@ pub enum PeerRequest {
         /// The member's name.
         name: Arc<str>,
         /// The registration's incarnation.
+        incarnation: u64,
+    },
+    /// Tells a member that the store no longer has its generation. It ends its epoch and answers
+    /// [`PeerReply::Absent`].
+    EndGeneration {
+        /// The generation that has ended.
+        generation: Generation,
+        /// The receiver's incarnation in it.
         incarnation: u64,
     },
 }
@@ -64,12 +71,12 @@ pub struct PeerCall {
 
 /// Returns the number of votes that remove a node with `remover_count` removers. Two votes let a
 /// cluster of four or more nodes lose one during an outage.
-pub(super) fn get_vote_quorum(remover_count: usize) -> usize {
+pub fn get_vote_quorum(remover_count: usize) -> usize {
     if remover_count < 3 { 1 } else { 2 }
 }
 
 /// Returns the latest time since which a promise quorum of `removers` has promised.
-pub(super) fn find_quorum_time(
+pub fn find_quorum_time(
     removers: &[u64],
     get_promise_time: impl Fn(u64) -> Option<Timestamp>,
 ) -> Option<Timestamp> {
@@ -89,18 +96,24 @@ pub(super) struct Neighbors {
 }
 
 impl Neighbors {
-    /// Orders by name hash, because nodes with adjacent names often fail together.
     pub fn select(ring: &Ring, name: &str) -> Self {
-        let hash_name = |name: &str| *blake3::hash(name.as_bytes()).as_bytes();
-        let own_hash = hash_name(name);
-        let mut others: Vec<_> = ring.members.iter().filter(|member| *member.name != *name).collect();
-        others.sort_by_cached_key(|member| {
-            let hash = hash_name(&member.name);
-            (hash < own_hash, hash)
-        });
+        let others = list_other_members(ring, name);
         Self {
             successors: others.iter().take(REMOVER_COUNT).map(|member| (*member).clone()).collect(),
             predecessors: others.iter().rev().take(REMOVER_COUNT).map(|member| member.name.clone()).collect(),
         }
     }
+}
+
+/// Returns the members other than `name` in circular order, starting after `name`. The order is by name
+/// hash, because nodes with adjacent names often fail together.
+pub(super) fn list_other_members<'a>(ring: &'a Ring, name: &str) -> Vec<&'a Member> {
+    let hash_name = |name: &str| *blake3::hash(name.as_bytes()).as_bytes();
+    let own_hash = hash_name(name);
+    let mut others: Vec<_> = ring.members.iter().filter(|member| *member.name != *name).collect();
+    others.sort_by_cached_key(|member| {
+        let hash = hash_name(&member.name);
+        (hash < own_hash, hash)
+    });
+    others
 }

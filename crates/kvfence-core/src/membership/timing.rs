@@ -35,8 +35,8 @@ impl Timing {
     }
 }
 
-/// Returns the part of `duration` that a lease may use. The rest covers clock rates that differ by up to 4%
-/// between each pair of node, remover and client.
+/// Returns the part of `duration` that a lease may use. The rest covers clocks that each run up to 4%
+/// fast or slow.
 pub(super) fn subtract_drift_margin(duration: Duration) -> Duration {
     duration - duration / 12
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::handover::Handover;
 use super::monitor::Monitor;
 use super::promise::{Neighbors, PeerCall};
 use super::purge::{PurgeError, PurgeLog, PurgeScope, RunningPurges};
@@ -152,8 +153,10 @@ pub struct Machine {
     registration: Option<Registration>,
     /// The incarnation of the last join attempt, which may have succeeded without an answer.
     join_incarnation: Option<u64>,
-    /// The node took part in an earlier generation and has not yet restarted the quarantine.
+    /// Leases of an earlier generation may have been extended since the quarantine was last written.
     must_extend_quarantine: bool,
+    /// The earlier generations in which promises may still extend leases.
+    handovers: Vec<Handover>,
     pending: Option<Pending>,
     /// Whether the last transaction had a result.
     is_store_reachable: bool,
@@ -179,6 +182,7 @@ impl Machine {
             registration: None,
             join_incarnation: None,
             must_extend_quarantine: false,
+            handovers: Vec::new(),
             pending: None,
             is_store_reachable: false,
             last_result_at: Timestamp::ZERO,

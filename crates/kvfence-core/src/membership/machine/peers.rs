@@ -1,4 +1,4 @@
-//! Sends and answers promise requests and probes.
+//! Sends and answers the messages between nodes.
 
 use super::{Machine, Output};
 use crate::membership::promise::{PeerCall, PeerReply, PeerRequest};
@@ -13,13 +13,20 @@ impl Machine {
                 let used = [own_epoch.map(|epoch| epoch.incarnation), self.join_incarnation];
                 if used.contains(&Some(*incarnation)) { PeerReply::Declined } else { PeerReply::Absent }
             }
-            PeerRequest::Promise { remover, name, epoch, sequence, duration } => {
+            PeerRequest::EndGeneration { generation, .. } => {
+                if self.view.generation == Some(*generation) {
+                    self.join_incarnation = None;
+                    self.end_epoch();
+                }
+                PeerReply::Absent
+            }
+            PeerRequest::Promise { remover, name, epoch, duration } => {
                 let is_named = own_epoch
                     .is_some_and(|own| (own.generation, own.incarnation) == (epoch.generation, *remover));
                 // A remover that reaches the store declines, so a node that alone is cut off is removed.
                 let is_granted = is_named
                     && self.has_missed_results(now)
-                    && self.view.monitor.grant_promise(name, epoch.incarnation, *sequence, *duration, now);
+                    && self.view.monitor.grant_promise(name, epoch.incarnation, *duration, now);
                 self.statistics.promise_count += u64::from(is_granted);
                 if is_granted { PeerReply::Promised } else { PeerReply::Declined }
             }
@@ -31,6 +38,11 @@ impl Machine {
         match (&call.request, reply) {
             (PeerRequest::Probe { name, incarnation }, PeerReply::Absent) => {
                 self.view.monitor.mark_absent(name, *incarnation, now);
+            }
+            (PeerRequest::EndGeneration { generation, incarnation }, PeerReply::Absent) => {
+                self.handovers
+                    .iter_mut()
+                    .for_each(|handover| handover.confirm_end(*generation, *incarnation));
             }
             (PeerRequest::Promise { remover, epoch, .. }, PeerReply::Promised) => {
                 let registration =
@@ -61,7 +73,7 @@ impl Machine {
                     remover,
                     name: self.config.name.clone(),
                     epoch: registration.epoch,
-                    sequence: registration.record.sequence,
+
                     duration: self.config.timing.member_timeout,
                 };
                 let call = PeerCall { address: member.address.clone(), request, sent_at: now };

@@ -14,7 +14,8 @@ use crate::ring::Generation;
 use crate::time::Timestamp;
 
 /// The largest number of members beyond its neighbors that a node monitors because they name it.
-const MAX_DEPENDENT_COUNT: usize = 32;
+/// After a mass start, hundreds of last-read records name the first nodes until they are read again.
+const MAX_DEPENDENT_COUNT: usize = 96;
 
 /// A transaction without its generation condition and its reads, which all transactions share.
 struct Plan(Purpose, Vec<Condition>, Vec<Write>);
@@ -110,8 +111,8 @@ impl Machine {
         now: Timestamp,
     ) -> Option<Plan> {
         let duration = quarantine.duration.max(self.config.timing.member_timeout);
+        self.advance_handovers(now);
         if self.must_extend_quarantine {
-            // This node's last lease and promises may have started after the generation was created.
             // The write needs no condition on the old value: at worst it starts another wait.
             let renewed = Quarantine { nonce: u64::from_le_bytes(self.generate_random()), duration };
             return Some(Plan(
@@ -121,8 +122,19 @@ impl Machine {
             ));
         }
         let conditions = vec![require_value(QUARANTINE_KEY, Some(&quarantine))];
-        (now >= seen_at + duration)
+        (self.handovers.is_empty() && now >= seen_at + duration)
             .then(|| Plan(Purpose::Other, conditions, vec![delete_key(QUARANTINE_KEY)]))
+    }
+
+    /// Restarts the quarantine with each round of notices, and once more when a handover is complete.
+    fn advance_handovers(&mut self, now: Timestamp) {
+        self.handovers.retain_mut(|handover| {
+            let is_running = handover.is_quorum_possible(now);
+            let calls = handover.plan_round(&self.config.timing, now);
+            self.must_extend_quarantine |= calls.is_some() || !is_running;
+            self.outputs.extend(calls.into_iter().flatten().map(Output::CallPeer));
+            is_running
+        });
     }
 
     fn plan_join(&mut self) -> Plan {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Machine, Output, Pending, Purpose, View};
+use crate::membership::handover::Handover;
 use crate::membership::promise::Neighbors;
 use crate::membership::records::{FormatError, Snapshot};
 use crate::membership::registration::Registration;
@@ -30,7 +31,7 @@ impl Machine {
         }
         (self.is_store_reachable, self.last_result_at) = (true, now);
 
-        self.check_history(&snapshot, result.revision);
+        self.check_history(&snapshot, result.revision, now);
         if !self.view.is_rolled_back {
             self.observe_own_record(&snapshot);
             self.observe_cluster(&snapshot, &pending, now);
@@ -50,10 +51,20 @@ impl Machine {
     }
 
     /// Detects a wiped, replaced or restored store.
-    fn check_history(&mut self, snapshot: &Snapshot, revision: u64) {
+    fn check_history(&mut self, snapshot: &Snapshot, revision: u64, now: Timestamp) {
         if snapshot.generation != self.view.generation {
             self.must_extend_quarantine |= self.view.generation.is_some();
             self.end_epoch();
+            if !self.view.ring.members.is_empty() {
+                let View { ring, monitor, .. } = &self.view;
+                self.handovers.push(Handover::new(
+                    ring,
+                    monitor,
+                    &self.config.name,
+                    &self.config.timing,
+                    now,
+                ));
+            }
             self.view = View { generation: snapshot.generation, ..View::default() };
         }
         // The revision alone can miss a restore if other users of the store write quickly.
@@ -92,6 +103,7 @@ impl Machine {
         }
         if snapshot.generation.is_some() && snapshot.quarantine.is_none() {
             self.must_extend_quarantine = false;
+            self.handovers.clear();
         }
         let version = self.view.ring.version;
         self.view.is_ring_current =

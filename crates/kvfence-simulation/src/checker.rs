@@ -1,0 +1,237 @@
+//! Checks the invariants against the true time and the true contents of the store.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kvfence_core::identity::Namespace;
+use kvfence_core::keys::BlockKey;
+use kvfence_core::membership::PurgeScope;
+use kvfence_core::membership::records::Snapshot;
+use kvfence_core::ring::Epoch;
+
+use crate::message::Call;
+
+/// The size of every simulated block.
+pub const BLOCK_BYTES: usize = 48;
+
+/// A broken invariant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Violation {
+    /// I1: a hit is not what a writer sent for its key.
+    WrongBytes,
+    /// I2: a hit is a put without a commit, or one that the node refused.
+    UncommittedHit,
+    /// I3: a hit was reserved under another epoch than the one that served it.
+    CrossedEpoch,
+    /// I3: two registrations had one epoch.
+    EpochIssuedTwice,
+    /// I3: a node's lease ran past the removal of its epoch.
+    LeaseAfterRemoval,
+    /// I3: a client accepted a hit or a commit under a removed epoch.
+    AcceptedAfterRemoval,
+    /// A client accepted a block after a purge of it had returned.
+    PurgedHit,
+    /// The cluster did not serve with one complete ring after the faults ended.
+    NoRecovery,
+}
+
+/// What happened in a run. They show that the run exercised what the checks are about.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names document the fields")]
+pub struct Counters {
+    pub get_count: u64,
+    pub hit_count: u64,
+    pub rejected_hit_count: u64,
+    pub commit_count: u64,
+    pub transaction_count: u64,
+    pub entry_read_count: u64,
+    pub peer_call_count: u64,
+    pub removal_count: u64,
+    pub generation_count: u64,
+    pub promise_renewal_count: u64,
+    pub purge_count: u64,
+    /// Epochs that served on promises after a wiped or restored store had moved on. See "Limits" in
+    /// `docs/membership.md`.
+    pub split_epoch_count: u64,
+}
+
+impl std::ops::AddAssign for Counters {
+    fn add_assign(&mut self, other: Self) {
+        self.get_count += other.get_count;
+        self.hit_count += other.hit_count;
+        self.rejected_hit_count += other.rejected_hit_count;
+        self.commit_count += other.commit_count;
+        self.transaction_count += other.transaction_count;
+        self.entry_read_count += other.entry_read_count;
+        self.peer_call_count += other.peer_call_count;
+        self.removal_count += other.removal_count;
+        self.generation_count += other.generation_count;
+        self.promise_renewal_count += other.promise_renewal_count;
+        self.purge_count += other.purge_count;
+        self.split_epoch_count += other.split_epoch_count;
+    }
+}
+
+/// One attempt to put a block. Its bytes are unique, so a hit identifies it.
+pub struct Attempt {
+    namespace: Namespace,
+    key: BlockKey,
+    epoch: Epoch,
+    reserved_at: Duration,
+    /// The writer sent the commit, and the node has not refused it.
+    pub is_commit_possible: bool,
+}
+
+#[derive(Default)]
+struct EpochHistory {
+    has_begun: bool,
+    heartbeat_lease_end: Duration,
+    promise_lease_end: Duration,
+    is_removed: bool,
+    /// The store was wiped or restored while it had the epoch.
+    has_lost_store: bool,
+    /// The epoch is counted in [`Counters::split_epoch_count`].
+    is_split: bool,
+}
+
+#[derive(Default)]
+pub struct Checker {
+    pub violations: BTreeSet<Violation>,
+    pub counters: Counters,
+    pub attempts: Vec<Attempt>,
+    /// The invariants on time do not hold once a clock has stopped.
+    pub has_frozen_clock: bool,
+    /// A restore can lose a purge record.
+    has_restored_store: bool,
+    epochs: BTreeMap<Epoch, EpochHistory>,
+    stored_epochs: BTreeSet<Epoch>,
+    /// Whether the store's generation admits members.
+    is_open: bool,
+    /// The scope and start time of each completed purge.
+    purges: Vec<(PurgeScope, Duration)>,
+}
+
+pub fn generate_bytes(attempt_id: usize) -> Vec<u8> {
+    (attempt_id as u64).to_le_bytes().repeat(BLOCK_BYTES / 8)
+}
+
+impl Checker {
+    pub fn record_attempt(&mut self, call: &Call, epoch: Epoch, now: Duration) -> usize {
+        let (namespace, key) = (call.namespace.clone(), call.key);
+        self.attempts.push(Attempt { namespace, key, epoch, reserved_at: now, is_commit_possible: false });
+        self.attempts.len() - 1
+    }
+
+    pub fn record_epoch_begin(&mut self, epoch: Epoch) {
+        let has_begun = std::mem::replace(&mut self.epochs.entry(epoch).or_default().has_begun, true);
+        self.report_if(has_begun, Violation::EpochIssuedTwice);
+    }
+
+    /// Records a lease that ends at the true time `lease_end`.
+    pub fn record_lease(&mut self, epoch: Epoch, lease_end: Duration, is_promised: bool, now: Duration) {
+        self.counters.promise_renewal_count += u64::from(is_promised);
+        let history = self.epochs.entry(epoch).or_default();
+        if is_promised {
+            history.promise_lease_end = lease_end;
+        } else if lease_end > history.promise_lease_end + Duration::from_micros(1) {
+            history.heartbeat_lease_end = lease_end;
+        }
+        self.check_lease(epoch, now);
+    }
+
+    pub fn record_purge(&mut self, scope: PurgeScope, started_at: Duration) {
+        self.counters.purge_count += 1;
+        self.purges.push((scope, started_at));
+    }
+
+    /// Records the store's contents after a transaction. An epoch is removed when its key is deleted, or
+    /// when another generation leaves quarantine.
+    pub fn observe_store(&mut self, snapshot: &Snapshot, now: Duration) {
+        let previous = std::mem::replace(&mut self.stored_epochs, list_epochs(snapshot));
+        let is_current = |epoch: &Epoch| Some(epoch.generation) == snapshot.generation;
+        let mut removed: Vec<_> =
+            previous.difference(&self.stored_epochs).copied().filter(is_current).collect();
+        self.counters.removal_count += removed.len() as u64;
+        if !self.is_open && snapshot.quarantine.is_none() {
+            self.counters.generation_count += 1;
+            removed.extend(self.epochs.keys().filter(|epoch| !is_current(epoch)));
+        }
+        self.is_open = snapshot.quarantine.is_none();
+        for epoch in &self.stored_epochs {
+            self.epochs.entry(*epoch).or_default();
+        }
+        for epoch in removed {
+            self.epochs.entry(epoch).or_default().is_removed = true;
+            self.check_lease(epoch, now);
+        }
+    }
+
+    /// Records that the store's contents were replaced by `snapshot`, which is empty after a wipe.
+    pub fn observe_store_loss(&mut self, snapshot: &Snapshot) {
+        self.has_restored_store |= snapshot.generation.is_some();
+        (self.stored_epochs, self.is_open) = (list_epochs(snapshot), snapshot.generation.is_some());
+        for (epoch, history) in &mut self.epochs {
+            history.has_lost_store |= !history.is_removed;
+            if self.stored_epochs.contains(epoch) {
+                (history.is_removed, history.has_lost_store) = (false, true);
+            }
+        }
+    }
+
+    /// Checks a response under `epoch` that passed the client's final check.
+    pub fn check_acceptance(&mut self, epoch: Epoch) {
+        let history = &self.epochs[&epoch];
+        let is_violated = history.is_removed && !history.is_split && !self.has_frozen_clock;
+        self.report_if(is_violated, Violation::AcceptedAfterRemoval);
+    }
+
+    pub fn check_hit(&mut self, call: &Call, epoch: Epoch, bytes: &[u8]) {
+        self.counters.hit_count += 1;
+        self.check_acceptance(epoch);
+        let attempt_id = u64::from_le_bytes(*bytes.first_chunk().expect("blocks are longer")) as usize;
+        let attempt = self.attempts.get(attempt_id).filter(|attempt| {
+            (&attempt.namespace, attempt.key) == (&call.namespace, call.key)
+                && bytes == generate_bytes(attempt_id)
+        });
+        let Some(attempt) = attempt else { return self.report_if(true, Violation::WrongBytes) };
+        let is_purged = self.purges.iter().any(|(scope, started_at)| {
+            attempt.reserved_at < *started_at
+                && scope.tenant == attempt.namespace.tenant
+                && scope.model_version.as_ref().is_none_or(|name| *name == attempt.namespace.model_version)
+        });
+        let is_exempt = self.has_frozen_clock || self.has_restored_store || self.epochs[&epoch].is_split;
+        for (is_violated, violation) in [
+            (!attempt.is_commit_possible, Violation::UncommittedHit),
+            (attempt.epoch != epoch, Violation::CrossedEpoch),
+            (is_purged && !is_exempt, Violation::PurgedHit),
+        ] {
+            self.report_if(is_violated, violation);
+        }
+    }
+
+    pub fn report_if(&mut self, is_violated: bool, violation: Violation) {
+        self.violations.extend(is_violated.then_some(violation));
+    }
+
+    fn check_lease(&mut self, epoch: Epoch, now: Duration) {
+        let history = self.epochs.entry(epoch).or_default();
+        if !history.is_removed || self.has_frozen_clock {
+            return;
+        }
+        if now < history.promise_lease_end && history.has_lost_store && !history.is_split {
+            history.is_split = true;
+            self.counters.split_epoch_count += 1;
+        }
+        let is_violated =
+            now < history.heartbeat_lease_end || (now < history.promise_lease_end && !history.is_split);
+        self.report_if(is_violated, Violation::LeaseAfterRemoval);
+    }
+}
+
+fn list_epochs(snapshot: &Snapshot) -> BTreeSet<Epoch> {
+    snapshot
+        .members
+        .values()
+        .map(|member| member.get_epoch(snapshot.generation.unwrap_or_default()))
+        .collect()
+}

@@ -1,0 +1,67 @@
+//! The faults that the system must survive, and the defects that the checks must detect.
+
+use std::time::Duration;
+
+use kvfence_core::membership::PurgeScope;
+
+use crate::network::HostId;
+
+/// An event in the environment.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// Stops a host. A paused store executes the waiting transactions when it resumes.
+    Pause(HostId, Duration),
+    /// Stops a host and its clock, as a paused virtual machine.
+    Freeze(HostId, Duration),
+    /// Drops the messages from the first hosts to the second hosts.
+    CutOneWay(Vec<HostId>, Vec<HostId>, Duration),
+    /// Drops the messages between the first hosts and the second hosts.
+    Cut(Vec<HostId>, Vec<HostId>, Duration),
+    /// Drops the messages between the hosts and all other hosts.
+    Isolate(Vec<HostId>, Duration),
+    /// Ends a node's process. Its address refuses connections.
+    Kill(HostId),
+    /// Replaces a node's process by a new one at the same address.
+    Restart(HostId),
+    /// Asks a node to leave.
+    Leave(HostId),
+    /// Starts a node with this name at a new address.
+    AddNode(String),
+    /// Asks a node to purge.
+    Purge(HostId, PurgeScope),
+    /// Empties the store.
+    WipeStore,
+    /// Saves a snapshot of the store, unless its generation is in quarantine.
+    SaveSnapshot,
+    /// Replaces the store's contents by the last snapshot, if there is one.
+    RestoreSnapshot,
+}
+
+/// A deliberate bug in the simulation's own code that bypasses one protection of the product.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// The client replaces the writer's checksum by that of the received bytes.
+    SkipChecksum,
+    /// The client counts a grant from its receipt.
+    CountLeaseFromReceipt,
+    /// The client takes over a ping's lease time across a purge.
+    RenewAcrossPurge,
+    /// The node commits a complete block without a commit request.
+    CommitWithoutRequest,
+    /// The node keeps its block store when its epoch changes.
+    KeepBlocksAcrossEpochs,
+    /// The node serves after its lease has ended.
+    SkipLeaseCheck,
+    /// The node does not apply purges.
+    SkipPurge,
+    /// The node takes every answer of a remover as a promise.
+    TreatDeclineAsPromise,
+    /// The node takes an unanswered probe as proof that the peer has exited.
+    TreatSilenceAsExit,
+    /// A wiped store starts as a new cluster, without a quarantine.
+    SkipQuarantine,
+    /// The store ignores the condition on a member that it deletes.
+    DeleteUnconditionally,
+    /// Clocks drift by 15%.
+    ExceedDriftMargin,
+}

@@ -1,0 +1,129 @@
+//! Derives a cluster and a fault schedule from a seed, and runs them.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use kvfence_core::membership::PurgeScope;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::checker::{Counters, Violation};
+use crate::fault::{Defect, Fault};
+use crate::network::{HostId, Noise, STORE_HOST};
+use crate::world::{Settings, World};
+
+const FAULT_KIND_COUNT: u32 = 16;
+const MAX_FAULT_DURATION: Duration = Duration::from_secs(25);
+/// The time in which a cluster must converge after the last fault. It includes the remaining pauses.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// The results of a range of seeds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// The sums over all runs.
+    pub counters: Counters,
+    /// Each violation, with its seed.
+    pub failures: Vec<(u64, Violation)>,
+}
+
+impl Summary {
+    fn merge(mut self, other: Self) -> Self {
+        self.counters += other.counters;
+        self.failures.extend(other.failures);
+        self
+    }
+}
+
+/// Runs `seeds` on `thread_count` threads.
+pub fn run_seeds(seeds: Range<u64>, thread_count: usize) -> Summary {
+    std::thread::scope(|scope| {
+        let spawn_thread = |index| {
+            let seeds = seeds.clone().skip(index).step_by(thread_count);
+            scope.spawn(|| seeds.map(|seed| run_seed(seed, None)).fold(Summary::default(), Summary::merge))
+        };
+        let threads: Vec<_> = (0..thread_count).map(spawn_thread).collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().expect("no run panics"))
+            .fold(Summary::default(), Summary::merge)
+    })
+}
+
+/// Runs one random schedule, then ends the faults and checks that the cluster recovers.
+pub fn run_seed(seed: u64, defect: Option<Defect>) -> Summary {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let mut settings =
+        Settings::new(*[1, 2, 2, 3, 3, 4, 4, 4, 5, 5, 6, 11].choose(&mut random).expect("not empty"));
+    settings.timing.outage_limit =
+        Duration::from_secs(*[0, 15, 900, 900].choose(&mut random).expect("not empty"));
+    (settings.is_new_cluster, settings.defect) = (random.random_bool(0.9), defect);
+    let mut world = World::new(random.random(), settings);
+    let mut draw_probability =
+        |maximum: f64| if random.random() { maximum * random.random::<f64>() } else { 0.0 };
+    let [loss, delay, pause, corruption] = [0.1, 0.1, 0.01, 0.05].map(&mut draw_probability);
+    world.context.network.noise = Noise { loss, delay, pause, corruption };
+
+    // Each run uses a random subset of the kinds, so that some runs concentrate on a few of them.
+    let kinds: Vec<_> =
+        (0..random.random_range(2..8)).map(|_| random.random_range(0..FAULT_KIND_COUNT)).collect();
+    for _ in 0..random.random_range(3..10) {
+        let maximum_gap = *[0.2, 3.0, 12.0].choose(&mut random).expect("not empty");
+        world.run_for(Duration::from_secs_f64(maximum_gap * random.random::<f64>()));
+        let kind = *kinds.choose(&mut random).expect("not empty");
+        draw_faults(kind, &world, &mut random).into_iter().for_each(|fault| world.inject_fault(fault));
+    }
+    world.run_for(Duration::from_secs(16).mul_f64(random.random()));
+
+    end_faults(&mut world);
+    let has_recovered = world.run_until(RECOVERY_TIMEOUT, |world| {
+        world.list_node_hosts().iter().all(|host| !world.is_running(*host)) || world.has_converged()
+    });
+    world.context.checker.report_if(has_recovered.is_none(), Violation::NoRecovery);
+    let failures = world.get_violations().iter().map(|violation| (seed, *violation)).collect();
+    Summary { counters: world.get_counters(), failures }
+}
+
+fn draw_faults(kind: u32, world: &World, random: &mut SmallRng) -> Vec<Fault> {
+    let nodes = world.list_node_hosts();
+    let node = *nodes.choose(random).expect("the world has a node");
+    let duration = MAX_FAULT_DURATION.mul_f64(random.random());
+    let host_count = world.context.network.count_hosts();
+    let mut draw_hosts =
+        |share| (1..host_count).filter(|_| random.random_bool(share)).collect::<Vec<HostId>>();
+    let (most_hosts, some_hosts) = (draw_hosts(0.75), draw_hosts(0.4));
+    match kind {
+        0 => vec![Fault::Pause(node, duration)],
+        1 => vec![Fault::Pause(STORE_HOST, duration)],
+        2 => vec![Fault::Isolate(vec![STORE_HOST], duration)],
+        3 => vec![Fault::Isolate(most_hosts, duration)],
+        4 => vec![Fault::Cut(most_hosts, vec![STORE_HOST], duration)],
+        5 => vec![Fault::CutOneWay(vec![STORE_HOST], most_hosts, duration)],
+        6 => vec![Fault::CutOneWay(some_hosts, most_hosts, duration)],
+        7 => vec![Fault::Kill(node)],
+        8 => vec![Fault::Restart(node)],
+        9 => vec![Fault::Leave(node)],
+        10 if random.random() => vec![Fault::AddNode(world.names[&node].clone())],
+        10 => vec![Fault::AddNode(format!("added-{host_count}"))],
+        11 | 12 => {
+            let model_version = random.random_bool(0.5).then(|| "v1".into());
+            vec![Fault::Purge(node, PurgeScope { tenant: "acme".into(), model_version })]
+        }
+        13 => vec![Fault::WipeStore],
+        14 => vec![Fault::RestoreSnapshot, Fault::SaveSnapshot],
+        _ if random.random() => vec![Fault::Freeze(node, duration)],
+        _ => vec![Fault::Cut(vec![node], vec![STORE_HOST], duration)],
+    }
+}
+
+/// Heals the network and leaves one process for each name.
+fn end_faults(world: &mut World) {
+    world.context.network.heal();
+    let mut names = BTreeSet::new();
+    for (host, name) in world.names.clone().into_iter().rev() {
+        if world.is_running(host) && !names.insert(name) {
+            world.inject_fault(Fault::Kill(host));
+        }
+    }
+}

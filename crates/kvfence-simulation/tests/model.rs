@@ -1,0 +1,406 @@
+//! An exhaustive check of an abstract model of the protocol: one node, its removers and the store.
+//!
+//! Time advances in ticks on exact clocks. Any other action may wait for any number of ticks, which
+//! covers pauses, partitions and outages. A promise takes effect when it is given, which only favors
+//! the node. The quorum functions are the production ones.
+
+use std::time::Duration;
+
+use kvfence_core::membership::{find_quorum_time, get_vote_quorum};
+use kvfence_core::time::Timestamp;
+use stateright::{Checker, Model, Property};
+
+/// The member timeout and the outage limit, in ticks.
+const TIMEOUT: u8 = 2;
+const OUTAGE_LIMIT: u8 = 4;
+
+const FENCING: &str = "no grant runs under a removed epoch";
+const PURGE: &str = "no grant for a purged block runs after the purge returned";
+
+/// A departure from the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Flaw {
+    CountLeaseFromAcknowledgement,
+    DeleteUnconditionally,
+    VoteDuringPromise,
+    PromiseAfterVote,
+    RemoveWithOneVote,
+    ServePastOutageLimit,
+    PurgeWithoutConfirmation,
+    PurgeWithoutFinalWait,
+    SkipHandover,
+    /// Not a flaw of the protocol but its limit: no old member reaches the wiped store in time.
+    OpenWithoutOldMember,
+}
+
+/// The event that a model explores besides heartbeats, promises and removal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Event {
+    OutageLimit,
+    Purge,
+    Wipe,
+}
+
+struct Protocol {
+    remover_count: usize,
+    has_promises: bool,
+    event: Event,
+    flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Remover {
+    /// Whether the record that it last read is still the store's.
+    has_current_record: bool,
+    silent_ticks: u8,
+    promise_ticks: u8,
+    has_voted: bool,
+    /// A vote or a delete that the store has not executed yet.
+    has_pending_write: bool,
+    is_vote_stored: bool,
+    has_ended_epoch: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Heartbeat {
+    age_ticks: u8,
+    reports_purge: bool,
+    is_applied: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum PurgeStage {
+    #[default]
+    NotStarted,
+    Recorded,
+    Applied,
+    Reported,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    lease_ticks: u8,
+    ticks_since_renewal: u8,
+    has_ended_epoch: bool,
+    heartbeat: Option<Heartbeat>,
+    /// The longest running grant that a client holds, and the longest from before the node's purge.
+    grant_ticks: u8,
+    unpurged_grant_ticks: u8,
+    /// Sorted, since removers are interchangeable.
+    removers: Vec<Remover>,
+    is_removed: bool,
+    purge_stage: PurgeStage,
+    /// The ticks until the purge returns, once that wait has begun.
+    purge_ticks: Option<u8>,
+    /// The rest of the quarantine, after a wipe.
+    quarantine_ticks: Option<u8>,
+    has_old_member_arrived: bool,
+    is_handover_running: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Action {
+    Tick,
+    SendHeartbeat,
+    ApplyHeartbeat,
+    /// A heartbeat that timed out earlier takes effect.
+    ApplyAbandonedHeartbeat,
+    AcknowledgeHeartbeat,
+    ReadRecord(usize),
+    Promise(usize),
+    SendRemoval(usize),
+    ApplyRemoval(usize),
+    RecordPurge,
+    ApplyPurge,
+    ConfirmPurge,
+    Wipe,
+    /// A remover, or the node for `None`, reads the wiped store.
+    NoticeWipe(Option<usize>),
+    /// A remover, or the node for `None`, is told that the generation has ended.
+    ReceiveNotice(Option<usize>),
+    CompleteHandover,
+    EndQuarantine,
+}
+
+impl Protocol {
+    fn has_flaw(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    /// Returns the ticks for which a quorum has promised, given each remover's promise.
+    fn find_quorum_ticks(&self, state: &State, get_ticks: impl Fn(&Remover) -> u8) -> u8 {
+        let indexes = Vec::from_iter(0..self.remover_count as u64);
+        let to_time =
+            |index| Timestamp::ZERO + Duration::from_secs(get_ticks(&state.removers[index as usize]).into());
+        let time = find_quorum_time(&indexes, |index| Some(to_time(index))).unwrap_or_default();
+        time.duration_since(Timestamp::ZERO).as_secs() as u8
+    }
+
+    /// Returns `None` if `action` is not enabled.
+    fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
+        let require = |condition: bool| condition.then_some(());
+        let is_wiped = state.quarantine_ticks.is_some();
+        let has_record = !state.is_removed && !is_wiped;
+        match action {
+            Action::Tick => self.advance_time(state),
+            Action::SendHeartbeat => {
+                let reports_purge = state.purge_stage >= PurgeStage::Applied;
+                state.heartbeat = Some(Heartbeat { age_ticks: 0, reports_purge, is_applied: false });
+            }
+            Action::ApplyHeartbeat => {
+                let heartbeat =
+                    state.heartbeat.as_mut().filter(|heartbeat| has_record && !heartbeat.is_applied)?;
+                heartbeat.is_applied = true;
+                if heartbeat.reports_purge {
+                    state.purge_stage = PurgeStage::Reported;
+                }
+                self.replace_record(state);
+            }
+            Action::ApplyAbandonedHeartbeat => require(has_record).map(|()| self.replace_record(state))?,
+            Action::AcknowledgeHeartbeat => {
+                let heartbeat = state
+                    .heartbeat
+                    .take()
+                    .filter(|heartbeat| heartbeat.is_applied && !state.has_ended_epoch)?;
+                let age_ticks =
+                    if self.has_flaw(Flaw::CountLeaseFromAcknowledgement) { 0 } else { heartbeat.age_ticks };
+                state.lease_ticks = state.lease_ticks.max(TIMEOUT.saturating_sub(age_ticks));
+                state.ticks_since_renewal = if self.event == Event::OutageLimit { age_ticks } else { 0 };
+            }
+            Action::ReadRecord(index) => {
+                let remover = &mut state.removers[index];
+                require(has_record && !remover.has_current_record)?;
+                (remover.has_current_record, remover.silent_ticks, remover.has_voted) = (true, 0, false);
+            }
+            Action::Promise(index) => self.grant_promise(state, index)?,
+            Action::SendRemoval(index) => {
+                let remover = &mut state.removers[index];
+                let is_free = remover.promise_ticks == 0 || self.has_flaw(Flaw::VoteDuringPromise);
+                require(
+                    remover.silent_ticks >= OUTAGE_LIMIT || (remover.silent_ticks >= TIMEOUT && is_free),
+                )?;
+                remover.has_voted = true;
+                remover.has_pending_write =
+                    remover.has_current_record || self.has_flaw(Flaw::DeleteUnconditionally);
+            }
+            Action::ApplyRemoval(index) => {
+                let remover = &mut state.removers[index];
+                require(has_record && std::mem::take(&mut remover.has_pending_write))?;
+                remover.is_vote_stored = true;
+                let needs_no_votes = !self.has_promises || remover.silent_ticks >= OUTAGE_LIMIT;
+                let quorum = if self.has_flaw(Flaw::RemoveWithOneVote) {
+                    1
+                } else {
+                    get_vote_quorum(self.remover_count)
+                };
+                let vote_count = state.removers.iter().filter(|remover| remover.is_vote_stored).count();
+                state.is_removed = needs_no_votes || vote_count >= quorum;
+            }
+            Action::RecordPurge => {
+                require(self.event == Event::Purge && state.purge_stage == PurgeStage::NotStarted)?;
+                state.purge_stage = PurgeStage::Recorded;
+            }
+            Action::ApplyPurge => require(state.purge_stage == PurgeStage::Recorded)
+                .map(|()| state.purge_stage = PurgeStage::Applied)?,
+            Action::ConfirmPurge => {
+                let is_confirmed = state.purge_stage == PurgeStage::Reported || state.is_removed;
+                require(state.purge_stage != PurgeStage::NotStarted && state.purge_ticks.is_none())?;
+                require(is_confirmed || self.has_flaw(Flaw::PurgeWithoutConfirmation))?;
+                state.purge_ticks =
+                    Some(if self.has_flaw(Flaw::PurgeWithoutFinalWait) { 0 } else { TIMEOUT });
+            }
+            Action::Wipe => require(self.event == Event::Wipe && has_record)
+                .map(|()| state.quarantine_ticks = Some(TIMEOUT))?,
+            Action::NoticeWipe(index) => {
+                require(is_wiped)?;
+                end_epoch(state, index);
+                (state.quarantine_ticks, state.has_old_member_arrived) = (Some(TIMEOUT), true);
+                state.is_handover_running = !self.has_flaw(Flaw::SkipHandover);
+            }
+            Action::ReceiveNotice(index) => {
+                require(state.is_handover_running).map(|()| end_epoch(state, index))?
+            }
+            Action::CompleteHandover => {
+                let is_quorum_possible =
+                    self.find_quorum_ticks(state, |remover| (!remover.has_ended_epoch).into()) > 0;
+                require(state.is_handover_running && (state.has_ended_epoch || !is_quorum_possible))?;
+                (state.quarantine_ticks, state.is_handover_running) = (Some(TIMEOUT), false);
+            }
+            Action::EndQuarantine => {
+                require(state.quarantine_ticks == Some(0) && !state.is_handover_running)?;
+                require(state.has_old_member_arrived || self.has_flaw(Flaw::OpenWithoutOldMember))?;
+                state.is_removed = true;
+            }
+        }
+        Some(())
+    }
+
+    fn advance_time(&self, state: &mut State) {
+        let countdowns = [&mut state.lease_ticks, &mut state.grant_ticks, &mut state.unpurged_grant_ticks];
+        for ticks in countdowns.into_iter().chain(&mut state.purge_ticks).chain(&mut state.quarantine_ticks) {
+            *ticks = ticks.saturating_sub(1);
+        }
+        let horizon = if self.event == Event::OutageLimit { OUTAGE_LIMIT } else { TIMEOUT };
+        if self.event == Event::OutageLimit {
+            state.ticks_since_renewal = (state.ticks_since_renewal + 1).min(horizon);
+        }
+        if let Some(heartbeat) = &mut state.heartbeat {
+            heartbeat.age_ticks = (heartbeat.age_ticks + 1).min(horizon);
+        }
+        for remover in &mut state.removers {
+            remover.silent_ticks = (remover.silent_ticks + 1).min(horizon);
+            remover.promise_ticks = remover.promise_ticks.saturating_sub(1);
+        }
+    }
+
+    /// A heartbeat clears the votes and fails the condition of every pending removal.
+    fn replace_record(&self, state: &mut State) {
+        for remover in &mut state.removers {
+            (remover.has_current_record, remover.is_vote_stored) = (false, false);
+            remover.has_pending_write &= self.has_flaw(Flaw::DeleteUnconditionally);
+            if !self.has_flaw(Flaw::DeleteUnconditionally) {
+                // The timer of a stale record has no effect, and resetting it merges equivalent states.
+                remover.silent_ticks = 0;
+            }
+        }
+    }
+
+    fn grant_promise(&self, state: &mut State, index: usize) -> Option<()> {
+        let remover = &mut state.removers[index];
+        let is_willing = !remover.has_voted || self.has_flaw(Flaw::PromiseAfterVote);
+        (self.has_promises && is_willing && !remover.has_ended_epoch && !state.has_ended_epoch)
+            .then_some(())?;
+        remover.promise_ticks = TIMEOUT;
+        let limit = if self.has_flaw(Flaw::ServePastOutageLimit) {
+            TIMEOUT
+        } else {
+            OUTAGE_LIMIT - state.ticks_since_renewal
+        };
+        state.lease_ticks =
+            state.lease_ticks.max(self.find_quorum_ticks(state, |remover| remover.promise_ticks).min(limit));
+        Some(())
+    }
+}
+
+fn end_epoch(state: &mut State, remover_index: Option<usize>) {
+    match remover_index {
+        Some(index) => state.removers[index].has_ended_epoch = true,
+        None => (state.has_ended_epoch, state.lease_ticks) = (true, 0),
+    }
+}
+
+impl Model for Protocol {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State { removers: vec![Remover::default(); self.remover_count], ..State::default() }]
+    }
+
+    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+        use Action::*;
+        actions.extend([Tick, SendHeartbeat, ApplyHeartbeat, ApplyAbandonedHeartbeat, AcknowledgeHeartbeat]);
+        actions.extend([RecordPurge, ApplyPurge, ConfirmPurge]);
+        actions.extend([Wipe, NoticeWipe(None), ReceiveNotice(None), CompleteHandover, EndQuarantine]);
+        for index in 0..self.remover_count {
+            actions.extend([ReadRecord, Promise, SendRemoval, ApplyRemoval].map(|action| action(index)));
+            actions.extend([NoticeWipe(Some(index)), ReceiveNotice(Some(index))]);
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        self.apply_action(&mut state, action)?;
+        // The node serves a request in every state.
+        state.grant_ticks = state.grant_ticks.max(state.lease_ticks);
+        if self.event == Event::Purge && state.purge_stage < PurgeStage::Applied {
+            state.unpurged_grant_ticks = state.grant_ticks;
+        }
+        state.removers.sort_unstable();
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(FENCING, |_, state: &State| !state.is_removed || state.grant_ticks == 0),
+            Property::always(PURGE, |_, state: &State| {
+                state.purge_ticks != Some(0) || state.unpurged_grant_ticks == 0
+            }),
+            Property::sometimes("the node is removed", |_, state: &State| state.is_removed),
+            Property::sometimes(
+                "the node serves while a remover times it out",
+                |protocol: &Self, state: &State| {
+                    let is_timed_out =
+                        |remover: &Remover| remover.has_current_record && remover.silent_ticks >= TIMEOUT;
+                    !protocol.has_promises
+                        || (state.lease_ticks > 0 && state.removers.iter().any(is_timed_out))
+                },
+            ),
+            Property::sometimes("the event completes", |protocol: &Self, state: &State| {
+                match protocol.event {
+                    Event::OutageLimit => state.ticks_since_renewal == OUTAGE_LIMIT,
+                    Event::Purge => state.purge_ticks == Some(0) && state.lease_ticks > 0,
+                    Event::Wipe => state.quarantine_ticks.is_some() && state.is_removed,
+                }
+            }),
+        ]
+    }
+}
+
+fn assert_properties(protocol: Protocol) {
+    let description = format!("{:?} with {} removers", protocol.event, protocol.remover_count);
+    let checker = protocol.checker().spawn_bfs().join();
+    checker.assert_properties();
+    println!("{description}: {} states", checker.unique_state_count());
+}
+
+fn check_remover_counts(event: Event) {
+    (1..=3).for_each(|remover_count| {
+        assert_properties(Protocol { remover_count, has_promises: true, event, flaw: None })
+    });
+}
+
+#[test]
+fn fencing_holds_through_the_outage_limit() {
+    check_remover_counts(Event::OutageLimit);
+}
+
+#[test]
+fn purge_holds_with_promises() {
+    check_remover_counts(Event::Purge);
+}
+
+#[test]
+fn fencing_holds_through_a_wipe_that_an_old_member_sees() {
+    check_remover_counts(Event::Wipe);
+}
+
+#[test]
+fn fencing_without_promises_holds_through_any_wipe() {
+    let flaw = Some(Flaw::OpenWithoutOldMember);
+    assert_properties(Protocol { remover_count: 2, has_promises: false, event: Event::Wipe, flaw });
+}
+
+#[test]
+fn each_flaw_has_a_counterexample() {
+    for (flaw, event, remover_count, property) in [
+        (Flaw::CountLeaseFromAcknowledgement, Event::Purge, 1, FENCING),
+        (Flaw::DeleteUnconditionally, Event::Purge, 1, FENCING),
+        (Flaw::VoteDuringPromise, Event::Purge, 1, FENCING),
+        (Flaw::PromiseAfterVote, Event::Purge, 1, FENCING),
+        (Flaw::RemoveWithOneVote, Event::Purge, 3, FENCING),
+        (Flaw::ServePastOutageLimit, Event::OutageLimit, 1, FENCING),
+        (Flaw::PurgeWithoutConfirmation, Event::Purge, 1, PURGE),
+        (Flaw::PurgeWithoutFinalWait, Event::Purge, 1, PURGE),
+        (Flaw::SkipHandover, Event::Wipe, 3, FENCING),
+        (Flaw::OpenWithoutOldMember, Event::Wipe, 1, FENCING),
+    ] {
+        let protocol = Protocol { remover_count, has_promises: true, event, flaw: Some(flaw) };
+        let finish = stateright::HasDiscoveries::AnyFailures;
+        let counterexample = protocol.checker().finish_when(finish).spawn_bfs().join().discovery(property);
+        println!(
+            "{flaw:?}: {:?}",
+            counterexample.unwrap_or_else(|| panic!("{flaw:?} has no counterexample")).into_actions()
+        );
+    }
+}
