@@ -1,9 +1,11 @@
 //! The shared state of one call: which blocks are settled, and when the call ends.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
+use kvfence_core::health::Transfer;
 use kvfence_core::keys::KeyChain;
 use kvfence_core::ring::Member;
 
@@ -43,6 +45,8 @@ enum BlockState {
 
 struct Progress {
     blocks: Vec<BlockState>,
+    /// When each block was settled, counted from the call's start.
+    settle_times: Vec<Duration>,
     /// The number of leading settled blocks.
     settled_count: usize,
     outcome: Option<Outcome>,
@@ -52,6 +56,7 @@ struct Progress {
 pub(crate) struct CallState {
     pub(crate) operation: Operation,
     pub(crate) keys: KeyChain,
+    started_at: Instant,
     pub(crate) deadline: Instant,
     pub(crate) memory: CallerMemory,
     /// The owner of each block, once the call is routed.
@@ -72,16 +77,25 @@ impl CallState {
         options: CallOptions,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let blocks = vec![BlockState::Pending; keys.len()];
+        let (blocks, settle_times) =
+            (vec![BlockState::Pending; keys.len()], vec![Duration::ZERO; keys.len()]);
+        let started_at = Instant::now();
         Self {
             operation,
             keys: keys.clone(),
-            deadline: Instant::now() + options.timeout.min(MAX_TIMEOUT),
+            started_at,
+            deadline: started_at + options.timeout.min(MAX_TIMEOUT),
             memory,
             owners: OnceLock::new(),
             stops_at_hole: operation != Operation::Store && !options.allow_holes,
             needed_count: AtomicUsize::new(keys.len()),
-            progress: Mutex::new(Progress { blocks, settled_count: 0, outcome: None, callbacks: Vec::new() }),
+            progress: Mutex::new(Progress {
+                blocks,
+                settle_times,
+                settled_count: 0,
+                outcome: None,
+                callbacks: Vec::new(),
+            }),
             finished: Condvar::new(),
             metrics,
         }
@@ -140,10 +154,12 @@ impl CallState {
         if progress.outcome.is_some() {
             return;
         }
+        let elapsed = self.started_at.elapsed();
         for (index, reason) in reasons {
             if self.is_needed(index) && !matches!(progress.blocks[index], BlockState::Settled(..)) {
                 let (status, reason) = self.get_result(rewind(progress.blocks[index]), reason);
                 progress.blocks[index] = BlockState::Settled(status, reason);
+                progress.settle_times[index] = elapsed;
                 if self.stops_at_hole && status != Status::Hit {
                     self.needed_count.store(index + 1, Ordering::Relaxed);
                 }
@@ -187,6 +203,25 @@ impl CallState {
         drop(progress);
         self.finished.notify_all();
         callbacks.into_iter().for_each(|callback| callback());
+    }
+
+    /// Returns each node's part in the hits of an ended restore. If the deadline ended it, the node
+    /// that held it up counts with the whole timeout.
+    pub(crate) fn list_transfers(&self) -> Vec<Transfer> {
+        let progress = self.progress.lock();
+        let mut transfers = BTreeMap::new();
+        for (index, block) in progress.outcome.iter().flat_map(|outcome| &outcome.blocks).enumerate() {
+            let elapsed = match (progress.blocks[index], block.reason) {
+                (BlockState::Settled(Status::Hit, _), _) => progress.settle_times[index],
+                (_, Reason::Deadline) => self.deadline - self.started_at,
+                _ => continue,
+            };
+            let Some(epoch) = block.member.as_ref().map(|member| member.epoch) else { continue };
+            let transfer = transfers.entry(epoch).or_insert(Transfer { epoch, block_count: 0, elapsed });
+            transfer.block_count += 1;
+            transfer.elapsed = transfer.elapsed.max(elapsed);
+        }
+        transfers.into_values().collect()
     }
 
     pub(crate) fn is_done(&self) -> bool {

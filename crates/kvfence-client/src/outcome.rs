@@ -87,7 +87,7 @@ define_named_enum! {
         Cancelled = "cancelled",
         /// The node sent nothing for the stall timeout.
         NodeStalled = "node_stalled",
-        /// The client stopped using the node after a stall, and the node has not recovered.
+        /// The client avoids the node, which it or other clients found stalled or slow.
         NodeSuspected = "node_suspected",
         /// No seed offered a ring with a member.
         NoRing = "no_ring",

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use kvfence_core::health::HealthSample;
 use kvfence_core::message::{Reply, Request};
 use kvfence_core::ring::Member;
 use tokio::task::AbortHandle;
@@ -106,14 +107,22 @@ impl Peer {
         }
     }
 
-    /// Closes the connections, failing their calls with `reason`, until the node answers a probe.
-    pub(crate) fn trip(self: &Arc<Self>, router: &Arc<Router>, reason: Reason) {
+    /// Sends a health report to this node, unless it is unavailable.
+    pub(crate) fn send_report(&self, samples: &[HealthSample]) {
+        if let State::Available(lanes) = &*self.state.lock() {
+            lanes[0].send_report(samples);
+        }
+    }
+
+    /// Closes the connections, failing their calls with `reason`, until `hold` has passed and the
+    /// node answers a probe.
+    pub(crate) fn trip(self: &Arc<Self>, router: &Arc<Router>, reason: Reason, hold: Duration) {
         let mut state = self.state.lock();
         let State::Available(lanes) = &mut *state else { return };
         lanes.drain(..).for_each(|lane| lane.close(reason));
         tracing::warn!(node = ?self.member.name, address = ?self.member.address, %reason, "node is unavailable");
         router.metrics.count_connection_error(reason);
-        let recovery = router.runtime.control().spawn(self.clone().recover(router.clone()));
+        let recovery = router.runtime.control().spawn(self.clone().recover(router.clone(), hold));
         let reason = if reason == Reason::NodeStalled { Reason::NodeSuspected } else { reason };
         *state = State::Unavailable(reason, Some(recovery.abort_handle()));
     }
@@ -126,7 +135,8 @@ impl Peer {
         }
     }
 
-    async fn recover(self: Arc<Self>, router: Arc<Router>) {
+    async fn recover(self: Arc<Self>, router: Arc<Router>, hold: Duration) {
+        sleep(hold).await;
         let mut interval = MIN_PROBE_INTERVAL;
         loop {
             sleep(interval).await;

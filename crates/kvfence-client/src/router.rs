@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Condvar};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use kvfence_core::health::{HealthSample, MAX_HOLD, Suspicion, classify_transfers, select_monitors};
 use kvfence_core::placement::Placement;
 use kvfence_core::ring::{Ring, RingVersion};
 use kvfence_net::ClientSecurity;
 use tokio::sync::Notify;
 
-use crate::call::CallState;
+use crate::call::{CallState, Operation};
 use crate::config::{ClientConfig, Runtime};
 use crate::metrics::Metrics;
 use crate::outcome::Reason;
@@ -21,6 +22,9 @@ const MAX_WAITING_CALLS: usize = 4096;
 /// The most connections to one node that are used by default, and at all.
 const MAX_DEFAULT_LANE_COUNT: usize = 16;
 const MAX_LANE_COUNT: usize = 64;
+
+/// A client reports on at most one restore in this time.
+const HEALTH_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A ring with its placement, and one peer for each member.
 #[derive(Default)]
@@ -50,6 +54,7 @@ pub(crate) struct Router {
     view: RwLock<Arc<View>>,
     control: Mutex<Control>,
     ring_installed: Condvar,
+    next_report_at: Mutex<Instant>,
 }
 
 impl Router {
@@ -64,6 +69,7 @@ impl Router {
             view: RwLock::default(),
             control: Mutex::default(),
             ring_installed: Condvar::new(),
+            next_report_at: Mutex::new(Instant::now()),
         }
     }
 
@@ -107,10 +113,42 @@ impl Router {
         let mut parts: Vec<_> = indexes_by_owner.into_iter().collect();
         parts.sort_unstable_by_key(|(_, indexes)| indexes[0]);
         let lane_count = self.get_lane_count(view.peers.len());
+        let is_sampled = call.operation == Operation::Restore && parts.len() > 1 && self.take_report_turn();
         for (owner, indexes) in parts {
             if call.is_needed(indexes[0]) {
                 view.peers[owner].submit(self, &call, &indexes, lane_count);
             }
+        }
+        if is_sampled {
+            let (router, ended_call) = (self.clone(), call.clone());
+            call.add_callback(move || {
+                router.report_health(&classify_transfers(&ended_call.list_transfers()))
+            });
+        }
+    }
+
+    /// Selects restores for reports before their outcome is known, so that the samples are unbiased.
+    fn take_report_turn(&self) -> bool {
+        let (mut next_report_at, now) = (self.next_report_at.lock(), Instant::now());
+        let is_due = now >= *next_report_at;
+        if is_due {
+            *next_report_at = now + HEALTH_REPORT_INTERVAL;
+        }
+        is_due
+    }
+
+    pub(crate) fn report_health(&self, samples: &[HealthSample]) {
+        let view = self.view.read().clone();
+        if !samples.is_empty() {
+            select_monitors(view.peers.len()).for_each(|index| view.peers[index].send_report(samples));
+        }
+    }
+
+    /// Follows a monitor's advice to avoid a node.
+    pub(crate) fn apply_suspicion(self: &Arc<Self>, suspicion: Suspicion) {
+        let view = self.view.read().clone();
+        if let Some(peer) = view.peers.iter().find(|peer| peer.member.epoch == suspicion.epoch) {
+            peer.trip(self, Reason::NodeSuspected, suspicion.hold.min(MAX_HOLD));
         }
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::Checksum;
+use crate::health::{HealthSample, Suspicion};
 use crate::identity::Namespace;
 use crate::keys::BlockKey;
 use crate::lease::LeaseGrant;
@@ -71,6 +72,8 @@ pub enum Request {
     /// A membership message from another node, which needs `Rights::Member`. Answered by
     /// [`Reply::Peer`], also by a fenced node.
     Peer(PeerRequest),
+    /// Tells a monitor how nodes served this client. No answer.
+    ReportHealth(Vec<HealthSample>),
 }
 
 /// A message from a node.
@@ -110,6 +113,8 @@ pub enum Reply {
     RingChanged,
     /// The answer to a membership message.
     Peer(PeerReply),
+    /// Sent with request id 0 by a monitor that advises to avoid a node.
+    Suspect(Suspicion),
 }
 
 /// Why a node did not carry out a request.

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock, Weak};
 
+use kvfence_core::health::{HealthMonitor, HealthSample, MAX_REPORT_SAMPLES};
 use kvfence_core::lease::{Lease, LeaseGrant};
 use kvfence_core::message::{Rejection, Reply};
 use kvfence_core::ring::{Epoch, Ring, RingVersion};
@@ -9,7 +10,7 @@ use kvfence_core::time::Timestamp;
 use kvfence_membership::{Membership, NodeHooks};
 use kvfence_net::ServerSecurity;
 use kvfence_net::clock::read_clock;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, broadcast, watch};
 
 use crate::load_monitor::LoadMonitor;
@@ -43,6 +44,7 @@ pub(crate) struct Node {
     /// Weak, because the membership thread holds this node and runs until its handle is dropped.
     membership: OnceLock<Weak<Membership>>,
     registration: RwLock<Registration>,
+    health_monitor: Mutex<HealthMonitor>,
 }
 
 impl Node {
@@ -64,6 +66,7 @@ impl Node {
             lease_granted: Notify::new(),
             membership: OnceLock::new(),
             registration: RwLock::default(),
+            health_monitor: Mutex::default(),
         })
     }
 
@@ -120,6 +123,17 @@ impl Node {
         {
             tracing::info!("a cluster secret was removed; closing all client connections");
             self.revocations.send_replace(());
+        }
+    }
+
+    /// Records the health report of the connection `reporter`, and announces the suspicions that follow.
+    pub(crate) fn record_health(&self, reporter: u64, samples: &[HealthSample], now: Timestamp) {
+        let (ring, mut monitor) = (self.get_ring(), self.health_monitor.lock());
+        for &sample in samples.iter().take(MAX_REPORT_SAMPLES) {
+            if let Some(suspicion) = monitor.record(&ring, reporter, sample, now) {
+                tracing::warn!(epoch = %suspicion.epoch, hold = ?suspicion.hold, "clients report a stalled or slow node");
+                self.push_notice(Reply::Suspect(suspicion));
+            }
         }
     }
 

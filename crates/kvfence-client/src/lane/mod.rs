@@ -9,7 +9,9 @@ mod watchdog;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
+use kvfence_core::health::{HealthSample, MAX_REPORT_SAMPLES, Service};
 use kvfence_net::{Connection, NetError, connect};
 use tokio::sync::{Notify, oneshot};
 
@@ -57,6 +59,14 @@ impl LaneHandle {
         is_queued
     }
 
+    /// Queues health samples, as far as one report has room for them.
+    pub(crate) fn send_report(&self, samples: &[HealthSample]) {
+        let mut pipeline = self.shared.pipeline.lock();
+        pipeline.health_samples.extend(samples);
+        pipeline.health_samples.truncate(MAX_REPORT_SAMPLES);
+        self.shared.send_requested.notify_one();
+    }
+
     /// Closes the connection and fails its blocks with `reason`.
     pub(crate) fn close(self, reason: Reason) {
         _ = self.close_sender.send(reason);
@@ -88,7 +98,13 @@ impl Lane {
     /// Trips the circuit breaker, unless another cause closed this lane first.
     fn report_failure(&self, reason: Reason, close_receiver: &mut oneshot::Receiver<Reason>) -> Reason {
         close_receiver.try_recv().unwrap_or_else(|_| {
-            self.peer.trip(&self.router, reason);
+            self.peer.trip(&self.router, reason, Duration::ZERO);
+            if reason == Reason::NodeStalled {
+                self.router.report_health(&[HealthSample {
+                    epoch: self.peer.member.epoch,
+                    service: Service::Stalled,
+                }]);
+            }
             reason
         })
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
+use kvfence_core::health::HealthSample;
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::message::ReservationId;
 use kvfence_core::time::Timestamp;
@@ -94,6 +95,8 @@ pub(super) struct Pipeline {
     pub(super) uploads: VecDeque<Upload>,
     /// Answers that outlasted their lease and need a ping.
     pub(super) expired_answers: Vec<Answer>,
+    /// The next report to this node, if it is a monitor.
+    pub(super) health_samples: Vec<HealthSample>,
     /// The block whose payload is arriving.
     pub(super) arriving: Option<Blocks>,
     /// The part of the read window and of the write window that is in use.

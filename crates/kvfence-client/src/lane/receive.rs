@@ -47,6 +47,9 @@ impl Lane {
             let Response { ring_version, reply } = message;
             self.router.observe_version(&self.peer.member.address, ring_version);
             if request_id == 0 {
+                if let Reply::Suspect(suspicion) = reply {
+                    self.router.apply_suspicion(suspicion);
+                }
                 continue;
             }
             self.record_progress();

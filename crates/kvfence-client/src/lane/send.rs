@@ -41,6 +41,9 @@ impl Lane {
 
     fn queue_requests(&self, sender: &mut Sender) {
         let mut pipeline = self.shared.pipeline.lock();
+        if !pipeline.health_samples.is_empty() {
+            sender.queue(0, &Request::ReportHealth(std::mem::take(&mut pipeline.health_samples)), 0);
+        }
         while let Some(answer) = pipeline.expired_answers.pop() {
             queue_request(&mut pipeline, sender, &Request::Ping, Expected::Renewal(Box::new(answer)));
         }

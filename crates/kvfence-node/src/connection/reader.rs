@@ -1,6 +1,7 @@
 //! Reads a connection's requests. It carries out puts itself and queues everything else.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
@@ -24,6 +25,8 @@ use crate::store::{NotReserved, ReservationTable};
 /// How often a connection with open reservations looks for expired ones.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
+static NEXT_REPORTER_ID: AtomicU64 = AtomicU64::new(0);
+
 pub(super) struct Reader<'a> {
     receiver: Receiver,
     node: &'a Node,
@@ -32,6 +35,8 @@ pub(super) struct Reader<'a> {
     jobs: mpsc::UnboundedSender<Job<'a>>,
     queue_bytes: &'a Semaphore,
     reservations: ReservationTable,
+    /// Tells this connection's health reports from those of other connections.
+    reporter_id: u64,
 }
 
 impl<'a> Reader<'a> {
@@ -51,6 +56,7 @@ impl<'a> Reader<'a> {
             jobs,
             queue_bytes,
             reservations: ReservationTable::default(),
+            reporter_id: NEXT_REPORTER_ID.fetch_add(1, Ordering::Relaxed),
         }
     }
 
@@ -88,6 +94,10 @@ impl<'a> Reader<'a> {
             _ if frame.payload_bytes > 0 => return Err(NetError::Protocol("only Data has a payload").into()),
             Request::Abort { reservation } => {
                 self.node.metrics.aborted_puts.inc_by(self.reservations.remove(reservation).is_some().into());
+                return Ok(());
+            }
+            Request::ReportHealth(samples) => {
+                self.node.record_health(self.reporter_id, &samples, now);
                 return Ok(());
             }
             _ if frame.request_id == 0 => return Err(NetError::Protocol("a request has id 0").into()),

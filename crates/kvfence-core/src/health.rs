@@ -1,0 +1,264 @@
+//! Shared failure detection. One client makes too few requests to learn from its own timeouts, so
+//! clients report how each node served them to two monitor nodes, and a monitor tells all clients
+//! which node to avoid. It is advice only: it never decides whether a response is accepted.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ring::{Epoch, Ring};
+use crate::time::Timestamp;
+
+/// The most samples in one report.
+pub const MAX_REPORT_SAMPLES: usize = 64;
+
+/// A node is slow in a call if it took this many times as long as the call's median node...
+const SLOW_FACTOR: f64 = 4.0;
+/// ...and at least this much longer. Avoiding a node costs hits, which a small delay does not justify.
+const SLOW_MARGIN: Duration = Duration::from_millis(10);
+
+/// A monitor judges a node by this many of its latest samples, none older than `SAMPLE_LIFETIME`.
+const WINDOW_LENGTH: usize = 16;
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(5);
+const MIN_SLOW_SAMPLES: usize = 14;
+/// The number of different connections that must report a stall, or take part in a slow verdict.
+const MIN_REPORTER_COUNT: usize = 3;
+/// Samples that arrive this soon after a verdict come from calls that began before it.
+const VERDICT_SETTLING_TIME: Duration = Duration::from_millis(250);
+/// A slow node is avoided for a time that doubles with each verdict, up to `MAX_HOLD`.
+const MIN_HOLD: Duration = Duration::from_secs(2);
+/// The longest time for which one verdict keeps clients from a node.
+pub const MAX_HOLD: Duration = Duration::from_secs(16);
+/// At most one in this many members is avoided for slowness. More slow members mean overload.
+const MEMBERS_PER_SLOW_VERDICT: usize = 16;
+
+/// How a node served one call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Service {
+    /// About as fast as the call's other nodes.
+    Normal,
+    /// Far slower than the call's other nodes.
+    Slow,
+    /// It sent nothing for the client's stall timeout.
+    Stalled,
+}
+
+/// One client's observation of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HealthSample {
+    /// The observed node.
+    pub epoch: Epoch,
+    /// The observation.
+    pub service: Service,
+}
+
+/// A monitor's advice to avoid a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspicion {
+    /// The node to avoid.
+    pub epoch: Epoch,
+    /// How long to avoid it. After that a client readmits it as soon as it answers a probe.
+    pub hold: Duration,
+}
+
+/// Returns the indexes of the monitors in a ring of `member_count` members. There are two, so that
+/// each is watched by the other.
+pub fn select_monitors(member_count: usize) -> impl Iterator<Item = usize> {
+    [0, member_count / 2].into_iter().take(member_count)
+}
+
+/// One node's part in a restore.
+#[derive(Clone, Copy, Debug)]
+pub struct Transfer {
+    /// The node.
+    pub epoch: Epoch,
+    /// The number of blocks that it delivered.
+    pub block_count: usize,
+    /// The time from the call's start to its last block.
+    pub elapsed: Duration,
+}
+
+/// Compares the nodes of one restore. Fewer than three give no samples, because they have no useful median.
+pub fn classify_transfers(transfers: &[Transfer]) -> Vec<HealthSample> {
+    if transfers.len() < 3 {
+        return Vec::new();
+    }
+    let mut by_time = transfers.to_vec();
+    by_time.sort_by_key(|transfer| transfer.elapsed);
+    let median = by_time[by_time.len() / 2];
+    let samples = transfers.iter().take(MAX_REPORT_SAMPLES).map(|transfer| {
+        let size_ratio = transfer.block_count as f64 / median.block_count.max(1) as f64;
+        let expected = median.elapsed.mul_f64(size_ratio.max(1.0));
+        let is_slow = transfer.elapsed > expected.mul_f64(SLOW_FACTOR).max(expected + SLOW_MARGIN);
+        HealthSample { epoch: transfer.epoch, service: if is_slow { Service::Slow } else { Service::Normal } }
+    });
+    samples.collect()
+}
+
+#[derive(Default)]
+struct NodeRecord {
+    /// The time, reporter and observation of the latest samples, oldest first.
+    samples: VecDeque<(Timestamp, u64, Service)>,
+    ignore_until: Timestamp,
+    /// The length and the end of the last slow verdict.
+    hold: Duration,
+    held_until: Timestamp,
+}
+
+impl NodeRecord {
+    fn count_reporters<'a>(samples: impl Iterator<Item = &'a (Timestamp, u64, Service)>) -> usize {
+        samples.map(|sample| sample.1).collect::<HashSet<_>>().len()
+    }
+
+    /// Whether several clients saw a stall since the node last served anyone.
+    fn is_stalled(&self) -> bool {
+        let stalls = self.samples.iter().rev().take_while(|sample| sample.2 == Service::Stalled);
+        Self::count_reporters(stalls) >= MIN_REPORTER_COUNT
+    }
+
+    fn is_slow(&self) -> bool {
+        let complaints = self.samples.iter().filter(|sample| sample.2 != Service::Normal);
+        complaints.clone().count() >= MIN_SLOW_SAMPLES
+            && Self::count_reporters(complaints) >= MIN_REPORTER_COUNT
+    }
+}
+
+/// Turns the clients' samples into suspicions. It holds one bounded record for each member.
+#[derive(Default)]
+pub struct HealthMonitor {
+    records: HashMap<Epoch, NodeRecord>,
+}
+
+impl HealthMonitor {
+    /// Records a sample from the connection `reporter`, and returns a suspicion to announce.
+    pub fn record(
+        &mut self,
+        ring: &Ring,
+        reporter: u64,
+        sample: HealthSample,
+        now: Timestamp,
+    ) -> Option<Suspicion> {
+        let HealthSample { epoch, service } = sample;
+        if !self.records.contains_key(&epoch) {
+            if !ring.contains_epoch(&epoch) {
+                return None;
+            }
+            self.records.retain(|epoch, _| ring.contains_epoch(epoch));
+        }
+        let record = self.records.entry(epoch).or_default();
+        if now < record.ignore_until {
+            return None;
+        }
+        record.samples.retain(|sample| now < sample.0 + SAMPLE_LIFETIME);
+        record.samples.drain(..record.samples.len().saturating_sub(WINDOW_LENGTH - 1));
+        record.samples.push_back((now, reporter, service));
+        let is_stalled = record.is_stalled();
+        if !is_stalled && (!record.is_slow() || !self.has_room_for_slow_verdict(ring, now)) {
+            return None;
+        }
+        let record = self.records.get_mut(&epoch)?;
+        record.samples.clear();
+        record.ignore_until = now + VERDICT_SETTLING_TIME;
+        if is_stalled {
+            return Some(Suspicion { epoch, hold: Duration::ZERO });
+        }
+        let is_relapse = now < record.held_until + SAMPLE_LIFETIME;
+        record.hold = if is_relapse { (2 * record.hold).clamp(MIN_HOLD, MAX_HOLD) } else { MIN_HOLD };
+        record.held_until = now + record.hold;
+        Some(Suspicion { epoch, hold: record.hold })
+    }
+
+    fn has_room_for_slow_verdict(&self, ring: &Ring, now: Timestamp) -> bool {
+        let held_count = self.records.values().filter(|record| now < record.held_until).count();
+        held_count < ring.members.len().div_ceil(MEMBERS_PER_SLOW_VERDICT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ring::{Generation, Member};
+
+    fn create_epoch(revision: u64) -> Epoch {
+        Epoch { generation: Generation::default(), revision, incarnation: 0 }
+    }
+
+    struct Fixture {
+        monitor: HealthMonitor,
+        ring: Ring,
+        now: Timestamp,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let members = (0..8).map(|index| Member {
+                name: "".into(),
+                address: "".into(),
+                epoch: create_epoch(index),
+                weight: 1,
+            });
+            let ring = Ring { members: members.collect(), ..Ring::default() };
+            Self { monitor: HealthMonitor::default(), ring, now: Timestamp::ZERO + Duration::from_secs(100) }
+        }
+
+        /// Returns the holds of the resulting suspicions.
+        fn report(&mut self, node: u64, samples: impl IntoIterator<Item = (u64, Service)>) -> Vec<Duration> {
+            let suspicions = samples.into_iter().filter_map(|(reporter, service)| {
+                self.now += Duration::from_millis(1);
+                self.monitor.record(
+                    &self.ring,
+                    reporter,
+                    HealthSample { epoch: create_epoch(node), service },
+                    self.now,
+                )
+            });
+            suspicions.map(|suspicion| suspicion.hold).collect()
+        }
+    }
+
+    #[test]
+    fn a_stall_needs_three_reporters_and_no_service_in_between() {
+        let mut fixture = Fixture::new();
+        assert_eq!(fixture.report(0, [(1, Service::Stalled); 50]), []);
+        assert_eq!(
+            fixture.report(1, (0..50).flat_map(|id| [(id, Service::Stalled), (id, Service::Normal)])),
+            []
+        );
+        assert_eq!(fixture.report(2, (0..50).map(|id| (id, Service::Stalled))), [Duration::ZERO]);
+        assert_eq!(fixture.report(99, (0..50).map(|id| (id, Service::Stalled))), []);
+    }
+
+    #[test]
+    fn slow_verdicts_back_off_and_are_limited_in_number() {
+        let mut fixture = Fixture::new();
+        let slow_samples = || (0..20).map(|id| (id, Service::Slow));
+        let mixed_samples =
+            (0..200).map(|id| (id, if id % 4 == 0 { Service::Normal } else { Service::Slow }));
+        assert_eq!(fixture.report(2, mixed_samples), []);
+        assert_eq!(fixture.report(0, slow_samples()), [MIN_HOLD]);
+        assert_eq!(fixture.report(1, slow_samples()), []);
+        fixture.now += MIN_HOLD;
+        assert_eq!(fixture.report(0, slow_samples()), [2 * MIN_HOLD]);
+        fixture.now += 10 * MAX_HOLD;
+        assert_eq!(fixture.report(0, slow_samples()), [MIN_HOLD]);
+    }
+
+    #[test]
+    fn a_node_is_slow_only_relative_to_its_share_and_beyond_the_margin() {
+        let classify_last = |block_count, elapsed_ms, others_ms| {
+            let create = |block_count, ms| Transfer {
+                epoch: create_epoch(0),
+                block_count,
+                elapsed: Duration::from_millis(ms),
+            };
+            classify_transfers(&[create(8, others_ms), create(8, others_ms), create(block_count, elapsed_ms)])
+                [2]
+            .service
+        };
+        assert_eq!(classify_last(8, 40, 4), Service::Slow);
+        assert_eq!(classify_last(32, 40, 4), Service::Normal);
+        assert_eq!(classify_last(8, 9, 1), Service::Normal);
+        assert_eq!(classify_last(8, 300, 100), Service::Normal);
+    }
+}
