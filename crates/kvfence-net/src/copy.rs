@@ -1,9 +1,84 @@
 //! The copy from the receive buffer to a block's final memory.
+//!
+//! An ordinary store first reads its cache line from memory. A non-temporal store does not, and it
+//! leaves the socket buffers in the cache. `journal/data-path.md` has the measurements.
+#![allow(unsafe_code, reason = "non-temporal stores into the arena and the caller's buffers")]
 
 /// Copies `source` to `destination`, which the CPU will not read again soon.
 ///
 /// # Panics
 /// If the lengths differ.
 pub fn copy_streaming(destination: &mut [u8], source: &[u8]) {
+    assert_eq!(destination.len(), source.len(), "the lengths of destination and source differ");
+    #[cfg(target_arch = "x86_64")]
+    if source.len() >= x86::MIN_STREAMING_BYTES && crate::knob!("X_NT", 1) > 0 {
+        return x86::copy_non_temporal(destination, source);
+    }
     destination.copy_from_slice(source);
+}
+
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    use std::arch::x86_64::*;
+
+    /// Below this, the fence after the stores costs more than they save.
+    pub(super) const MIN_STREAMING_BYTES: usize = 2048;
+
+    /// One aligned cache line.
+    #[repr(C, align(64))]
+    struct Line([u8; 64]);
+
+    pub(super) fn copy_non_temporal(destination: &mut [u8], source: &[u8]) {
+        // SAFETY: every bit pattern is a valid `Line`.
+        let (head, lines, tail) = unsafe { destination.align_to_mut::<Line>() };
+        let (source_head, rest) = source.split_at(head.len());
+        let (source_lines, source_tail) = rest.split_at(size_of_val(lines));
+        head.copy_from_slice(source_head);
+        tail.copy_from_slice(source_tail);
+        if is_x86_feature_detected!("avx512f") && crate::knob!("X_NT", 1) == 1 {
+            // SAFETY: the CPU has AVX-512F.
+            unsafe { stream_lines_avx512(lines, source_lines) }
+        } else {
+            stream_lines_sse2(lines, source_lines);
+        }
+    }
+
+    #[target_feature(enable = "avx512f")]
+    fn stream_lines_avx512(lines: &mut [Line], source: &[u8]) {
+        for (line, bytes) in lines.iter_mut().zip(source.chunks_exact(64)) {
+            // SAFETY: both references cover 64 bytes, `line` is aligned, and the fence below comes
+            // before any other access to it.
+            unsafe {
+                _mm512_stream_si512(line.0.as_mut_ptr().cast(), _mm512_loadu_si512(bytes.as_ptr().cast()))
+            };
+        }
+        _mm_sfence();
+    }
+
+    fn stream_lines_sse2(lines: &mut [Line], source: &[u8]) {
+        for (part, bytes) in
+            lines.iter_mut().flat_map(|line| line.0.chunks_exact_mut(16)).zip(source.chunks_exact(16))
+        {
+            // SAFETY: both references cover 16 bytes, `part` is aligned, and the fence below comes
+            // before any other access to it.
+            unsafe { _mm_stream_si128(part.as_mut_ptr().cast(), _mm_loadu_si128(bytes.as_ptr().cast())) };
+        }
+        // SAFETY: every x86-64 CPU has SSE.
+        unsafe { _mm_sfence() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn copies_exactly_the_range_at_any_alignment(offset in 0..130usize, skip in 0..70usize, length in 0..9000usize) {
+            let source: Vec<u8> = (0..skip + length).map(|index| (index % 251) as u8 + 1).collect();
+            let mut destination = vec![0; offset + length + 70];
+            copy_streaming(&mut destination[offset..offset + length], &source[skip..]);
+            assert_eq!(destination, [&vec![0; offset], &source[skip..], &[0; 70]].concat());
+        }
+    }
 }

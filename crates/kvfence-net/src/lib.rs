@@ -7,6 +7,7 @@ mod handshake;
 mod receiver;
 mod sender;
 mod socket;
+mod splice;
 mod tls;
 mod workers;
 
@@ -19,3 +20,14 @@ pub use sender::Sender;
 pub use socket::{Connection, bind_listener, raise_descriptor_limit};
 pub use tls::{ClientTls, ServerTls};
 pub use workers::{WorkerPool, get_default_thread_count};
+
+/// Reads an experiment's setting from the environment, once.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |value| value.parse().unwrap())
+        });
+        *VALUE
+    }};
+}

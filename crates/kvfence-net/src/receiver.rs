@@ -20,7 +20,7 @@ const READ_AHEAD_BYTES: usize = 512;
 const YIELD_INTERVAL_BYTES: usize = 2 << 20;
 
 thread_local! {
-    static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; SCRATCH_BYTES + READ_AHEAD_BYTES].into());
+    static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; 2 << 20].into());
 }
 
 /// A received frame. Its payload is still unread.
@@ -79,7 +79,7 @@ impl Receiver {
             self.unread_payload_bytes -= buffered_count;
         }
         while self.unread_payload_bytes > 0 {
-            if self.bytes_since_yield >= YIELD_INTERVAL_BYTES {
+            if self.bytes_since_yield >= crate::knob!("X_YIELD", 2048) << 10 {
                 self.bytes_since_yield = 0;
                 tokio::task::yield_now().await;
             }
@@ -108,8 +108,11 @@ impl Receiver {
         consume: &mut impl FnMut(&[u8]),
     ) -> Poll<Result<(), NetError>> {
         SCRATCH.with_borrow_mut(|scratch| {
+            let scratch_bytes = crate::knob!("X_SCRATCH", 256) << 10;
+            let offset = if crate::knob!("X_ALIGN", 0) > 0 { scratch.as_ptr().align_offset(4096) } else { 0 };
+            let scratch = &mut scratch[offset..];
             let limit =
-                if needed_bytes > SCRATCH_BYTES { SCRATCH_BYTES } else { needed_bytes + READ_AHEAD_BYTES };
+                if needed_bytes > scratch_bytes { scratch_bytes } else { needed_bytes + READ_AHEAD_BYTES };
             let mut target = ReadBuf::new(&mut scratch[..limit]);
             ready!(Pin::new(&mut self.stream).poll_read(context, &mut target))?;
             let bytes = target.filled();

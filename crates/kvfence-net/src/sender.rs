@@ -17,6 +17,7 @@ const IDLE_QUEUE_BYTES: usize = 2048;
 /// The writing half of a connection.
 pub struct Sender {
     stream: Box<dyn AsyncWrite + Send + Unpin>,
+    pub(crate) plain_stream: Option<tokio::net::TcpStream>,
     queued: Vec<u8>,
     last_request_id: u64,
 }
@@ -24,7 +25,7 @@ pub struct Sender {
 impl Sender {
     /// Writes frames to `stream`.
     pub fn new(stream: Box<dyn AsyncWrite + Send + Unpin>) -> Self {
-        Self { stream, queued: Vec::new(), last_request_id: 0 }
+        Self { stream, plain_stream: None, queued: Vec::new(), last_request_id: 0 }
     }
 
     /// Returns a request id that is new on this connection and not zero.
@@ -51,6 +52,13 @@ impl Sender {
 
     /// Sends everything queued and then `pieces`. The connection is unusable if the future is dropped.
     pub async fn send_payload(&mut self, pieces: &[&[u8]]) -> io::Result<()> {
+        if self.plain_stream.is_some() {
+            self.flush().await?;
+            for piece in pieces {
+                crate::splice::send_by_reference(self.plain_stream.as_ref().unwrap(), piece).await?;
+            }
+            return Ok(());
+        }
         let mut slices: Vec<_> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
         let mut unsent = &mut slices[..];
         IoSlice::advance_slices(&mut unsent, 0);

@@ -47,6 +47,20 @@ pub fn bind_listener(address: &str, security: &ServerSecurity) -> io::Result<Tcp
 pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
+    if crate::knob!("X_SNDBUF", 0) > 0 {
+        socket.set_send_buffer_size(crate::knob!("X_SNDBUF", 0) << 10)?;
+    }
+    if crate::knob!("X_RCVBUF", 0) > 0 {
+        socket.set_recv_buffer_size(crate::knob!("X_RCVBUF", 0) << 10)?;
+    }
+    if crate::knob!("X_LOWAT", 0) > 0 {
+        socket.set_tcp_notsent_lowat((crate::knob!("X_LOWAT", 0) << 10) as u32)?;
+    }
+    match crate::knob!("X_CC", 0) {
+        1 => socket.set_tcp_congestion(b"reno")?,
+        2 => socket.set_tcp_congestion(b"bbr")?,
+        _ => {}
+    }
     let keepalive = TcpKeepalive::new().with_time(DEAD_PEER_TIMEOUT / 2).with_interval(DEAD_PEER_TIMEOUT / 6);
     socket.set_tcp_keepalive(&keepalive.with_retries(3))
 }
@@ -63,7 +77,12 @@ impl Connection {
     /// Wraps a stream without a handshake.
     pub fn from_stream(stream: TcpStream) -> Self {
         let (reader, writer) = stream.into_split();
-        Self { receiver: Receiver::new(Box::new(reader)), sender: Sender::new(Box::new(writer)) }
+        let mut sender = Sender::new(Box::new(writer));
+        if crate::knob!("X_SPLICE", 0) > 0 {
+            let duplicate = SockRef::from(reader.as_ref()).try_clone().unwrap();
+            sender.plain_stream = Some(TcpStream::from_std(duplicate.into()).unwrap());
+        }
+        Self { receiver: Receiver::new(Box::new(reader)), sender }
     }
 
     pub(crate) fn from_tls_stream(stream: TlsStream<TcpStream>) -> Self {
