@@ -11,7 +11,7 @@
 pub fn copy_streaming(destination: &mut [u8], source: &[u8]) {
     assert_eq!(destination.len(), source.len(), "the lengths of destination and source differ");
     #[cfg(target_arch = "x86_64")]
-    if source.len() >= x86::MIN_STREAMING_BYTES && crate::knob!("X_NT", 1) > 0 {
+    if source.len() >= x86::MIN_STREAMING_BYTES {
         return x86::copy_non_temporal(destination, source);
     }
     destination.copy_from_slice(source);
@@ -35,7 +35,7 @@ mod x86 {
         let (source_lines, source_tail) = rest.split_at(size_of_val(lines));
         head.copy_from_slice(source_head);
         tail.copy_from_slice(source_tail);
-        if is_x86_feature_detected!("avx512f") && crate::knob!("X_NT", 1) == 1 {
+        if is_x86_feature_detected!("avx512f") {
             // SAFETY: the CPU has AVX-512F.
             unsafe { stream_lines_avx512(lines, source_lines) }
         } else {

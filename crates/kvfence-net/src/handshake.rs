@@ -6,7 +6,7 @@ use kvfence_core::limits::MAX_RESPONSE_BYTES;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 
-use crate::socket::configure_socket;
+use crate::socket::{configure_socket, limit_same_host_send_buffer};
 use crate::{ClientTls, Connection, NetError, ServerTls};
 
 /// The cluster name unless one is configured.
@@ -97,6 +97,7 @@ async fn exchange(connection: &mut Connection, message: &Handshake) -> Result<Ha
 pub async fn connect(address: &str, security: &ClientSecurity) -> Result<Connection, NetError> {
     let stream = TcpStream::connect(address).await?;
     configure_socket(&stream)?;
+    limit_same_host_send_buffer(&stream)?;
     let mut connection = match &security.tls {
         Some(tls) => Connection::from_tls_stream(tls.connect(address, stream).await.map_err(NetError::Tls)?),
         None => Connection::from_stream(stream),

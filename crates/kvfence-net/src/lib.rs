@@ -20,14 +20,3 @@ pub use sender::Sender;
 pub use socket::{Connection, bind_listener, raise_descriptor_limit};
 pub use tls::{ClientTls, ServerTls};
 pub use workers::{WorkerPool, get_default_thread_count};
-
-/// Reads an experiment's setting from the environment, once.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default, |value| value.parse().unwrap())
-        });
-        *VALUE
-    }};
-}

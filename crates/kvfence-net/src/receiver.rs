@@ -17,10 +17,10 @@ const SCRATCH_BYTES: usize = 256 << 10;
 /// Each read asks for this much beyond the current frame, so the next header needs no system call.
 const READ_AHEAD_BYTES: usize = 512;
 /// A busy connection lets the thread's other tasks run after this many bytes.
-const YIELD_INTERVAL_BYTES: usize = 2 << 20;
+const YIELD_INTERVAL_BYTES: usize = 8 << 20;
 
 thread_local! {
-    static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; 2 << 20].into());
+    static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; SCRATCH_BYTES + READ_AHEAD_BYTES].into());
 }
 
 /// A received frame. Its payload is still unread.
@@ -79,7 +79,7 @@ impl Receiver {
             self.unread_payload_bytes -= buffered_count;
         }
         while self.unread_payload_bytes > 0 {
-            if self.bytes_since_yield >= crate::knob!("X_YIELD", 2048) << 10 {
+            if self.bytes_since_yield >= YIELD_INTERVAL_BYTES {
                 self.bytes_since_yield = 0;
                 tokio::task::yield_now().await;
             }
@@ -108,11 +108,8 @@ impl Receiver {
         consume: &mut impl FnMut(&[u8]),
     ) -> Poll<Result<(), NetError>> {
         SCRATCH.with_borrow_mut(|scratch| {
-            let scratch_bytes = crate::knob!("X_SCRATCH", 256) << 10;
-            let offset = if crate::knob!("X_ALIGN", 0) > 0 { scratch.as_ptr().align_offset(4096) } else { 0 };
-            let scratch = &mut scratch[offset..];
             let limit =
-                if needed_bytes > scratch_bytes { scratch_bytes } else { needed_bytes + READ_AHEAD_BYTES };
+                if needed_bytes > SCRATCH_BYTES { SCRATCH_BYTES } else { needed_bytes + READ_AHEAD_BYTES };
             let mut target = ReadBuf::new(&mut scratch[..limit]);
             ready!(Pin::new(&mut self.stream).poll_read(context, &mut target))?;
             let bytes = target.filled();

@@ -8,16 +8,32 @@ use std::task::{Context, Poll, ready};
 use kvfence_core::frame::encode_frame;
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::net::tcp::OwnedWriteHalf;
+
+use crate::splice::send_by_reference;
 
 /// The most payload pieces in one system call.
 const MAX_SLICE_COUNT: usize = 63;
 /// The most memory that an empty queue keeps.
 const IDLE_QUEUE_BYTES: usize = 2048;
 
+enum Stream {
+    Plain(OwnedWriteHalf),
+    Layered(Box<dyn AsyncWrite + Send + Unpin>),
+}
+
+impl Stream {
+    fn as_writer(&mut self) -> &mut (dyn AsyncWrite + Send + Unpin) {
+        match self {
+            Self::Plain(stream) => stream,
+            Self::Layered(stream) => stream,
+        }
+    }
+}
+
 /// The writing half of a connection.
 pub struct Sender {
-    stream: Box<dyn AsyncWrite + Send + Unpin>,
-    pub(crate) plain_stream: Option<tokio::net::TcpStream>,
+    stream: Stream,
     queued: Vec<u8>,
     last_request_id: u64,
 }
@@ -25,7 +41,28 @@ pub struct Sender {
 impl Sender {
     /// Writes frames to `stream`.
     pub fn new(stream: Box<dyn AsyncWrite + Send + Unpin>) -> Self {
-        Self { stream, plain_stream: None, queued: Vec::new(), last_request_id: 0 }
+        Self { stream: Stream::Layered(stream), queued: Vec::new(), last_request_id: 0 }
+    }
+
+    pub(crate) fn from_plain(stream: OwnedWriteHalf) -> Self {
+        Self { stream: Stream::Plain(stream), queued: Vec::new(), last_request_id: 0 }
+    }
+
+    /// Whether [`Self::send_by_reference`] may leave references with the kernel. TLS always copies.
+    pub fn can_send_by_reference(&self) -> bool {
+        matches!(self.stream, Stream::Plain(_))
+    }
+
+    /// Like [`Self::send_payload`], but without a copy where that is possible.
+    ///
+    /// The kernel then reads the pages of `bytes` at any later time, even after the connection is
+    /// closed. The peer receives whatever they hold then, so they must never be written again.
+    pub async fn send_by_reference(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        self.flush().await?;
+        if let Stream::Plain(stream) = &self.stream {
+            bytes = send_by_reference(stream.as_ref(), bytes).await?;
+        }
+        self.send_payload(&[bytes]).await
     }
 
     /// Returns a request id that is new on this connection and not zero.
@@ -47,18 +84,11 @@ impl Sender {
     /// Hands everything queued to the kernel. The future can be dropped without loss.
     pub async fn flush(&mut self) -> io::Result<()> {
         poll_fn(|context| self.poll_send_payload(context, [].into_iter())).await?;
-        self.stream.flush().await
+        self.stream.as_writer().flush().await
     }
 
     /// Sends everything queued and then `pieces`. The connection is unusable if the future is dropped.
     pub async fn send_payload(&mut self, pieces: &[&[u8]]) -> io::Result<()> {
-        if self.plain_stream.is_some() {
-            self.flush().await?;
-            for piece in pieces {
-                crate::splice::send_by_reference(self.plain_stream.as_ref().unwrap(), piece).await?;
-            }
-            return Ok(());
-        }
         let mut slices: Vec<_> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
         let mut unsent = &mut slices[..];
         IoSlice::advance_slices(&mut unsent, 0);
@@ -89,7 +119,7 @@ impl Sender {
             if slices.is_empty() {
                 return Poll::Ready(Ok(0));
             }
-            let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
+            let written = ready!(Pin::new(self.stream.as_writer()).poll_write_vectored(context, slices))?;
             if written == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }

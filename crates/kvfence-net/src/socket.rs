@@ -14,6 +14,11 @@ use tokio_rustls::TlsStream;
 use crate::{NetError, Receiver, Sender, ServerSecurity};
 
 const LISTEN_BACKLOG: i32 = 4096;
+/// Bounds the bytes that wait in a socket ahead of a small frame. Unlike a small send buffer, it
+/// does not limit the bytes in flight on a long link.
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
+/// See [`limit_same_host_send_buffer`].
+const SAME_HOST_SEND_BUFFER_BYTES: usize = 256 << 10;
 /// A connection to a machine that vanished ends after about this long.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -47,22 +52,19 @@ pub fn bind_listener(address: &str, security: &ServerSecurity) -> io::Result<Tcp
 pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
-    if crate::knob!("X_SNDBUF", 0) > 0 {
-        socket.set_send_buffer_size(crate::knob!("X_SNDBUF", 0) << 10)?;
-    }
-    if crate::knob!("X_RCVBUF", 0) > 0 {
-        socket.set_recv_buffer_size(crate::knob!("X_RCVBUF", 0) << 10)?;
-    }
-    if crate::knob!("X_LOWAT", 0) > 0 {
-        socket.set_tcp_notsent_lowat((crate::knob!("X_LOWAT", 0) << 10) as u32)?;
-    }
-    match crate::knob!("X_CC", 0) {
-        1 => socket.set_tcp_congestion(b"reno")?,
-        2 => socket.set_tcp_congestion(b"bbr")?,
-        _ => {}
-    }
+    // Some sandboxes lack the option, which only affects speed.
+    _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
     let keepalive = TcpKeepalive::new().with_time(DEAD_PEER_TIMEOUT / 2).with_interval(DEAD_PEER_TIMEOUT / 6);
     socket.set_tcp_keepalive(&keepalive.with_retries(3))
+}
+
+/// On one host the receiver copies straight out of the sender's socket buffer, which is faster while
+/// that buffer fits the CPU's cache. Between hosts the kernel sizes the buffer for the link.
+pub(crate) fn limit_same_host_send_buffer(stream: &TcpStream) -> io::Result<()> {
+    if stream.local_addr()?.ip() == stream.peer_addr()?.ip() {
+        SockRef::from(stream).set_send_buffer_size(SAME_HOST_SEND_BUFFER_BYTES)?;
+    }
+    Ok(())
 }
 
 /// A connection. Its halves can be used concurrently.
@@ -77,12 +79,7 @@ impl Connection {
     /// Wraps a stream without a handshake.
     pub fn from_stream(stream: TcpStream) -> Self {
         let (reader, writer) = stream.into_split();
-        let mut sender = Sender::new(Box::new(writer));
-        if crate::knob!("X_SPLICE", 0) > 0 {
-            let duplicate = SockRef::from(reader.as_ref()).try_clone().unwrap();
-            sender.plain_stream = Some(TcpStream::from_std(duplicate.into()).unwrap());
-        }
-        Self { receiver: Receiver::new(Box::new(reader)), sender }
+        Self { receiver: Receiver::new(Box::new(reader)), sender: Sender::from_plain(writer) }
     }
 
     pub(crate) fn from_tls_stream(stream: TlsStream<TcpStream>) -> Self {

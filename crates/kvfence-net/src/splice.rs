@@ -1,5 +1,5 @@
 //! Sends pages by reference: `vmsplice` into a pipe, then `splice` into the socket.
-#![allow(unsafe_code, reason = "vmsplice")]
+#![allow(unsafe_code, reason = "calls vmsplice")]
 
 use std::cell::RefCell;
 use std::io;
@@ -9,30 +9,45 @@ use rustix::pipe::{IoSliceRaw, PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
-thread_local! {
-    static EMPTY_PIPES: RefCell<Vec<(OwnedFd, OwnedFd)>> = const { RefCell::new(Vec::new()) };
+/// By default an unprivileged user's pipes may hold 64 MiB together, which is 128 of these.
+const PIPE_BYTES: usize = 512 << 10;
+const MAX_IDLE_PIPE_COUNT: usize = 4;
+
+struct Pipe {
+    output: OwnedFd,
+    input: OwnedFd,
 }
 
-/// Sends `bytes` without copying them. The kernel may read them at any later time.
-pub(crate) async fn send_by_reference(stream: &TcpStream, mut bytes: &[u8]) -> io::Result<()> {
-    let (output, input) = match EMPTY_PIPES.with_borrow_mut(Vec::pop) {
-        Some(pipe) => pipe,
-        None => {
-            let pipe = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
-            _ = fcntl_setpipe_size(&pipe.1, crate::knob!("X_PIPE", 1024) << 10);
-            pipe
-        }
-    };
+thread_local! {
+    /// Only an empty pipe returns here. One whose transfer failed or was dropped is closed.
+    static IDLE_PIPES: RefCell<Vec<Pipe>> = const { RefCell::new(Vec::new()) };
+}
+
+fn create_pipe() -> Option<Pipe> {
+    let (output, input) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK).ok()?;
+    fcntl_setpipe_size(&input, PIPE_BYTES).ok()?;
+    Some(Pipe { output, input })
+}
+
+/// Sends a prefix of `bytes` by reference and returns the rest. The rest is empty unless the
+/// process is out of pipes or a sandbox forbids the calls.
+pub(crate) async fn send_by_reference<'a>(stream: &TcpStream, mut bytes: &'a [u8]) -> io::Result<&'a [u8]> {
+    let Some(pipe) = IDLE_PIPES.with_borrow_mut(Vec::pop).or_else(create_pipe) else { return Ok(bytes) };
     while !bytes.is_empty() {
         // SAFETY: `input` is the pipe's writing end, so the kernel only reads `bytes`.
-        let mut queued =
-            unsafe { vmsplice(&input, &[IoSliceRaw::from_slice(bytes)], SpliceFlags::NONBLOCK)? };
-        bytes = &bytes[queued..];
-        while queued > 0 {
-            let send = || Ok(splice(&output, None, stream, None, queued, SpliceFlags::NONBLOCK)?);
-            queued -= stream.async_io(Interest::WRITABLE, send).await?;
+        let result =
+            unsafe { vmsplice(&pipe.input, &[IoSliceRaw::from_slice(bytes)], SpliceFlags::NONBLOCK) };
+        let Ok(mut queued_bytes @ 1..) = result else { break };
+        while queued_bytes > 0 {
+            let send = || Ok(splice(&pipe.output, None, stream, None, queued_bytes, SpliceFlags::NONBLOCK)?);
+            // A copying send of the rest reports the error again if the socket is its cause.
+            let Ok(sent_bytes @ 1..) = stream.async_io(Interest::WRITABLE, send).await else {
+                return Ok(bytes);
+            };
+            queued_bytes -= sent_bytes;
+            bytes = &bytes[sent_bytes..];
         }
     }
-    EMPTY_PIPES.with_borrow_mut(|pipes| pipes.push((output, input)));
-    Ok(())
+    IDLE_PIPES.with_borrow_mut(|pipes| pipes.extend((pipes.len() < MAX_IDLE_PIPE_COUNT).then_some(pipe)));
+    Ok(bytes)
 }

@@ -27,24 +27,10 @@ pub struct WorkerPool {
 impl WorkerPool {
     /// Starts `thread_count` threads, at least one, named `name`.
     pub fn new(name: &str, thread_count: usize) -> io::Result<Self> {
-        if crate::knob!("X_SHARED", 0) > 0 && thread_count > 1 {
-            let runtime = Box::leak(Box::new(
-                Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?,
-            ));
-            let workers =
-                (0..thread_count).map(|_| (runtime.handle().clone(), oneshot::channel().0)).collect();
-            return Ok(Self { workers, next_index: AtomicUsize::new(0) });
-        }
         let workers = (0..thread_count.max(1)).map(|_| {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let (handle, (stop_sender, stop_receiver)) = (runtime.handle().clone(), oneshot::channel());
             std::thread::Builder::new().name(name.to_owned()).spawn(move || {
-                if crate::knob!("X_BATCH", 0) > 0 {
-                    #[allow(unsafe_code)]
-                    unsafe {
-                        libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed())
-                    };
-                }
                 _ = runtime.block_on(stop_receiver);
                 // A name lookup that hangs must not keep this thread alive.
                 runtime.shutdown_background();

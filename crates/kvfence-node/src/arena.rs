@@ -2,6 +2,10 @@
 //!
 //! An [`Allocation`] is a list of extents. Each whole [`PAGE_BYTES`] of it is an aligned page of
 //! its own, and the rest shares pages with other allocations. `journal/arena.md` has the reasons.
+//!
+//! Whole pages are sent by reference, and nothing tells when the kernel, or a reader on the same
+//! host, has let go of them. So such a page is never written again: on release it is unmapped, and
+//! the next writer faults in a new one. The old page keeps its bytes until its last reference ends.
 #![allow(unsafe_code, reason = "turns extents into slices")]
 
 mod allocator;
@@ -12,6 +16,7 @@ mod tests;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, slice};
 
 use allocator::Allocator;
@@ -87,7 +92,7 @@ impl Arena {
     /// or too few whole pages are free. [`Self::find_sparse_page`] reports `tag` with the extents.
     pub fn allocate(self: &Arc<Self>, byte_count: usize, tag: u64) -> Option<Allocation> {
         let extents = self.allocator.lock().allocate(byte_count, tag)?;
-        Some(Allocation { arena: self.clone(), extents, byte_count })
+        Some(Allocation { arena: self.clone(), extents, byte_count, is_shared: false.into() })
     }
 
     /// Returns the `rank`-th emptiest shared page, if the other shared pages can take its content.
@@ -98,7 +103,7 @@ impl Arena {
     /// Starts to empty a shared page. No further allocation lands in its free ranges.
     pub fn begin_evacuation(self: &Arc<Self>, page_index: usize) -> Evacuation {
         let extents = self.allocator.lock().allocate_rest_of_page(page_index, 0);
-        Evacuation(Allocation { arena: self.clone(), extents, byte_count: 0 })
+        Evacuation(Allocation { arena: self.clone(), extents, byte_count: 0, is_shared: false.into() })
     }
 
     /// The only way in which extents become free. The block store calls it without holding its lock.
@@ -113,6 +118,8 @@ pub struct Allocation {
     arena: Arc<Arena>,
     extents: Vec<Extent>,
     byte_count: usize,
+    /// Whether the kernel may refer to the whole pages.
+    is_shared: AtomicBool,
 }
 
 impl Allocation {
@@ -132,11 +139,18 @@ impl Allocation {
         self.iter_ranges().map(|(address, length)| unsafe { slice::from_raw_parts(address, length) })
     }
 
+    /// Permits sending the whole pages by reference, and returns their number.
+    pub fn share_pages(&self) -> usize {
+        self.is_shared.store(true, Ordering::Relaxed);
+        self.byte_count / PAGE_BYTES
+    }
+
     /// Copies `bytes` to `offset`.
     ///
     /// # Panics
-    /// If the bytes end after [`Self::byte_count`].
+    /// If the bytes end after [`Self::byte_count`], or the pages are shared.
     pub fn write(&mut self, mut offset: usize, mut bytes: &[u8]) {
+        assert!(!*self.is_shared.get_mut(), "the allocation's pages are shared with the kernel");
         assert!(offset + bytes.len() <= self.byte_count, "the write ends after the allocation");
         for (address, length) in self.iter_ranges() {
             if bytes.is_empty() {
@@ -165,6 +179,16 @@ impl Allocation {
 
 impl Drop for Allocation {
     fn drop(&mut self) {
+        let mut unchecked_count = if *self.is_shared.get_mut() { self.byte_count / PAGE_BYTES } else { 0 };
+        self.extents.retain(|extent| {
+            let Some(count) = unchecked_count.checked_sub(1) else { return true };
+            unchecked_count = count;
+            // SAFETY: the first extents are whole pages of this allocation, and no slice outlives it.
+            let result = unsafe { self.arena.region.discard_page(extent.offset) };
+            result
+                .inspect_err(|error| tracing::error!(%error, "cannot unmap a page; it stays out of use"))
+                .is_ok()
+        });
         self.arena.release_extents(&self.extents);
     }
 }

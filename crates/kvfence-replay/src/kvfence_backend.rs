@@ -40,13 +40,6 @@ impl KvfenceBackend {
 
 impl Backend for KvfenceBackend {
     fn create_clients(self: Arc<Self>, client_count: usize) -> anyhow::Result<Vec<Arc<dyn CacheClient>>> {
-        if std::env::var("X_ONE").is_ok() {
-            static ONE: std::sync::OnceLock<Arc<Client>> = std::sync::OnceLock::new();
-            let client =
-                ONE.get_or_init(|| Arc::new(Client::with_runtime(self.config.clone(), &self.runtime)));
-            Self::wait_for_ring(client, &self.config)?;
-            return Ok(vec![client.clone() as Arc<dyn CacheClient>; client_count]);
-        }
         let clients: Vec<Client> =
             (0..client_count).map(|_| Client::with_runtime(self.config.clone(), &self.runtime)).collect();
         let ready_clients = clients.into_iter().map(|client| {

@@ -142,8 +142,7 @@ impl Pipeline {
             return None;
         }
         let round_trip_bytes = (self.get_min_round_trip().as_secs_f64() * STREAM_BYTES_PER_SECOND) as usize;
-        let window_bytes =
-            (2 * round_trip_bytes).clamp(kvfence_net::knob!("X_WINDOW", 4) << 20, MAX_WINDOW_BYTES);
+        let window_bytes = (2 * round_trip_bytes).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         // Refilling only a half-empty window keeps the batches of small blocks large.
         let has_room = |call: &CallState| {
             get_charge(call) == 0 || self.window_use[get_direction(call)] <= window_bytes / 2

@@ -31,18 +31,6 @@ impl Lane {
             self.queue_requests(sender);
             let upload = self.shared.pipeline.lock().uploads.front().cloned();
             if let Some(upload) = upload {
-                if kvfence_net::knob!("X_TURN", 0) > 0 {
-                    thread_local! { static TURNS: std::sync::Arc<tokio::sync::Semaphore> = std::sync::Arc::new(tokio::sync::Semaphore::new(kvfence_net::knob!("X_TURN", 0))); }
-                    sender.flush().await?;
-                    let turn = TURNS.with(Clone::clone).acquire_owned().await;
-                    let lapse = async {
-                        tokio::time::sleep(std::time::Duration::from_millis(3)).await;
-                        drop(turn);
-                        std::future::pending().await
-                    };
-                    tokio::select! { biased; result = self.send_upload(sender, upload) => result?, () = lapse => {} }
-                    continue;
-                }
                 self.send_upload(sender, upload).await?;
             } else {
                 sender.flush().await?;
@@ -87,8 +75,8 @@ impl Lane {
         let Upload { call, index, reservation } = upload;
         let mut hasher = BlockHasher::new(&call.keys.keys()[index]);
         let end = (index + 1) * call.block_bytes();
-        for start in (index * call.block_bytes()..end).step_by(kvfence_net::knob!("X_CHUNK", 256) << 10) {
-            let chunk = start..end.min(start + (kvfence_net::knob!("X_CHUNK", 256) << 10));
+        for start in (index * call.block_bytes()..end).step_by(CHUNK_BYTES) {
+            let chunk = start..end.min(start + CHUNK_BYTES);
             if call
                 .memory
                 .read(chunk.clone(), |pieces| pieces.iter().for_each(|piece| hasher.update(piece)))

@@ -46,6 +46,15 @@ impl Region {
         Ok(Self { mapping, mapping_bytes, base })
     }
 
+    /// Unmaps the page at `offset`. The next access faults in a new, zeroed one.
+    ///
+    /// # Safety
+    /// `offset` must be the start of a page of this region, to which no reference exists.
+    pub(super) unsafe fn discard_page(&self, offset: usize) -> io::Result<()> {
+        // SAFETY: the range lies in the mapping, and the caller excludes references to its content.
+        Ok(unsafe { madvise(self.get_address(offset).cast(), PAGE_BYTES, Advice::LinuxDontNeed) }?)
+    }
+
     /// Returns the address of the byte at `offset`.
     pub(super) fn get_address(&self, offset: usize) -> *mut u8 {
         self.base.wrapping_add(offset)

@@ -20,7 +20,7 @@ use crate::store::{BlockStore, CommittedBlock};
 /// Answers share a write until they have this size or no job is waiting.
 const FLUSH_THRESHOLD_BYTES: usize = 16 << 10;
 /// A connection lets its thread's other tasks run after this much payload.
-const YIELD_INTERVAL_BYTES: usize = 2 << 20;
+const YIELD_INTERVAL_BYTES: usize = 4 << 20;
 
 pub(super) struct Responder<'a> {
     sender: Sender,
@@ -29,10 +29,16 @@ pub(super) struct Responder<'a> {
     bytes_since_yield: usize,
 }
 
-/// Sends the queued frames and then the bytes of `block`. The kernel copies them, so nothing
-/// refers to the block's memory after this returns or is dropped.
-async fn send_block_payload(sender: &mut Sender, block: &Arc<CommittedBlock>) -> io::Result<()> {
-    sender.send_payload(&block.memory().iter_slices().collect::<Vec<_>>()).await
+/// Sends the queued frames and then the bytes of `block`: its whole pages by reference, if the
+/// connection can, and the rest by copy.
+pub(super) async fn send_block_payload(sender: &mut Sender, block: &Arc<CommittedBlock>) -> io::Result<()> {
+    let slices: Vec<_> = block.memory().iter_slices().collect();
+    let page_count = if sender.can_send_by_reference() { block.memory().share_pages() } else { 0 };
+    let (pages, tail) = slices.split_at(page_count);
+    for page in pages {
+        sender.send_by_reference(page).await?;
+    }
+    sender.send_payload(tail).await
 }
 
 impl<'a> Responder<'a> {

@@ -347,6 +347,30 @@ async fn a_bad_frame_gets_a_named_error_and_the_node_loses_nothing() {
 }
 
 #[tokio::test]
+async fn a_paused_reader_neither_pins_its_page_nor_sees_the_next_tenant() {
+    let node = TestNode::start(2 * MIB).await;
+    let [first, second] = ["first", "second"].map(|tenant| create_namespace(tenant, 2 * MIB));
+    let mut writer = node.connect().await;
+    writer.put(&first, 1).await;
+    let block = node.node.get_store().unwrap().get(&first, &create_reference(1).key).unwrap();
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut reader = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let mut sender = Connection::from_stream(listener.accept().await.unwrap().0).sender;
+    // The reader pauses before the last 4 KiB, which stay in the kernel after the connection closes.
+    let mut bytes = vec![0; 2 * MIB - 4096];
+    let (sent, read) =
+        tokio::join!(responder::send_block_payload(&mut sender, &block), reader.read_exact(&mut bytes));
+    assert!(sent.is_ok() && read.is_ok());
+    drop((sender, block));
+
+    writer.put(&second, 2).await;
+    assert_eq!(writer.look_up(create_batch(&first, &[1])).await, [false]);
+    reader.read_to_end(&mut bytes).await.unwrap();
+    assert!(bytes == generate_content(1, 2 * MIB));
+}
+
+#[tokio::test]
 async fn stalled_clients_release_their_memory_and_connections() {
     let (node, namespace) = (TestNode::start(8 * MIB).await, create_namespace("acme", 2 * MIB));
     let (mut reader, mut idle_writer, mut stalled_writer) =
