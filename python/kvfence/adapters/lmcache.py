@@ -1,0 +1,171 @@
+"""A `native_plugin` L2 adapter for the LMCache server.
+
+LMCache's key is `model@rank@group@hash[@salt]`. It omits the weights, the model configuration, the
+dtypes, the layout and a request's LoRA adapter, and the plugin sees none of them, so the operator
+states them in the settings.
+"""
+
+import itertools
+import logging
+import re
+import threading
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import kvfence
+from kvfence.adapters.common import STORED_STATUSES
+from kvfence.adapters.settings import Settings
+
+_logger = logging.getLogger(__name__)
+
+_KEY_PATTERN = re.compile(r"(?P<model>[^@]*)@[0-9a-f]+@[0-9a-f]+@[0-9a-f]{64,}(@[^@]*)?")
+_PER_REQUEST_INPUT_POLICIES = ("unused", "salted")
+
+
+class Completion(NamedTuple):
+    """The tuple that LMCache expects from `drain_completions`."""
+
+    batch_id: int
+    is_ok: bool
+    error: str
+    key_results: list[bool]
+
+
+class _Batch(NamedTuple):
+    batch_id: int
+    key_count: int
+    is_store: bool
+    refusal: str
+
+
+class KvfenceConnector:
+    """The class that `class_name` names. The keyword arguments are LMCache's `adapter_params`."""
+
+    def __init__(self, **values: Any) -> None:
+        settings = Settings("LMCache", values)
+        settings.refuse_unknown_names(
+            "model_name", "model_version", "layout", "chunk_bytes", "lora_and_prompt_embeddings"
+        )
+        self._model_name = settings.require_text("model_name", "the model that model_version describes")
+        self._identity = _create_identity(settings)
+        self._client = settings.create_client()
+        self._queue = kvfence.CompletionQueue()
+        self._batch_ids = itertools.count(1)
+        # Held during submission, so that a batch is in `_batches` before it can be drained.
+        self._lock = threading.Lock()
+        self._batches: dict[kvfence.Handle, _Batch] = {}
+        self._last_refusal = ""
+
+    def event_fd(self) -> int:
+        """Return a descriptor that is readable when `drain_completions` has results."""
+        return self._queue.fileno()
+
+    def submit_batch_exists(self, keys: Sequence[str]) -> int:
+        """Start a lookup. A batch mixes the keys of several ranks, so each key has its own result."""
+        return self._submit_batch(
+            keys,
+            lambda chain: self._client.submit_lookup(chain, allow_holes=True, completion_queue=self._queue),
+        )
+
+    def submit_batch_get(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
+        """Start loading each key into its buffer."""
+        return self._submit_batch(
+            keys,
+            lambda chain: self._client.submit_restore(
+                chain,
+                self._check_buffers(buffers, len(chain)),
+                allow_holes=True,
+                completion_queue=self._queue,
+            ),
+        )
+
+    def submit_batch_set(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
+        """Start storing the buffers. LMCache keeps them read-locked until the completion."""
+        return self._submit_batch(
+            keys,
+            lambda chain: self._client.submit_background_store(
+                chain, self._check_buffers(buffers, len(chain)), copy=False, completion_queue=self._queue
+            ),
+            is_store=True,
+        )
+
+    def drain_completions(self) -> list[Completion]:
+        """Return the batches that ended since the last call."""
+        with self._lock:
+            ended = [(self._batches.pop(handle), handle.result()) for handle in self._queue.drain()]
+        return [_create_completion(batch, outcome) for batch, outcome in ended]
+
+    def close(self) -> None:
+        """Cancel all batches. No buffer is touched afterwards."""
+        self._client.close()
+
+    def _submit_batch(
+        self,
+        keys: Sequence[str],
+        submit: Callable[[kvfence.KeyChain], kvfence.Handle],
+        is_store: bool = False,
+    ) -> int:
+        with self._lock:
+            refusal = ""
+            try:
+                handle = submit(self._derive_keys(keys))
+            except ValueError as error:
+                # An exception would leave LMCache's request waiting, so the batch completes as failed.
+                refusal = str(error)
+                if refusal != self._last_refusal:
+                    _logger.error("kvfence refused an LMCache batch: %s", refusal)
+                self._last_refusal = refusal
+                handle = self._client.submit_lookup(self._derive_keys([]), completion_queue=self._queue)
+            batch = self._batches[handle] = _Batch(next(self._batch_ids), len(keys), is_store, refusal)
+            return batch.batch_id
+
+    def _derive_keys(self, keys: Sequence[str]) -> kvfence.KeyChain:
+        for key in keys:
+            match = _KEY_PATTERN.fullmatch(key)
+            if match is None:
+                raise ValueError("a key has no hash of 256 bits or more; use --hash-algorithm blake3")
+            if match["model"] != self._model_name:
+                raise ValueError(f"a key is for model {match['model']!r}; model_name is {self._model_name!r}")
+        # The whole string is hashed, which covers the rank, the group and the salt.
+        return self._identity.derive_keys_from_hashes([key.encode() for key in keys], from_first_block=False)
+
+    def _check_buffers(self, buffers: Sequence[memoryview], key_count: int) -> Sequence[memoryview]:
+        if len(buffers) != key_count:
+            raise ValueError(f"the batch has {len(buffers)} buffers for {key_count} keys")
+        chunk_bytes = self._identity.block_bytes
+        for buffer in buffers:
+            if buffer.nbytes != chunk_bytes:
+                raise ValueError(f"a chunk has {buffer.nbytes} bytes; chunk_bytes is {chunk_bytes}")
+        return buffers
+
+
+def _create_identity(settings: Settings) -> kvfence.Identity:
+    policy = settings.values.get("lora_and_prompt_embeddings")
+    if policy not in _PER_REQUEST_INPUT_POLICIES:
+        raise ValueError(
+            f"lora_and_prompt_embeddings is {policy!r}; expected 'unused' (the engines accept neither) or "
+            "'salted' (each adapter and each embedding has its own cache_salt): LMCache's key omits both"
+        )
+    chunk_bytes = settings.values.get("chunk_bytes")
+    if not isinstance(chunk_bytes, int):
+        raise ValueError(f"chunk_bytes is {chunk_bytes!r}; expected the byte size of one chunk of one rank")
+    return kvfence.Identity(
+        tenant=settings.get_tenant(),
+        model_version=settings.require_text(
+            "model_version", "it must change whenever the weights or the model configuration do"
+        ),
+        layout=settings.require_text(
+            "layout", "it must change whenever the engine version, a dtype or the attention backend does"
+        ),
+        block_bytes=chunk_bytes,
+        extras={"engine": "lmcache"},
+    )
+
+
+def _create_completion(batch: _Batch, outcome: kvfence.Outcome) -> Completion:
+    if batch.refusal:
+        return Completion(batch.batch_id, False, batch.refusal, [False] * batch.key_count)
+    if not batch.is_store:
+        return Completion(batch.batch_id, True, "", [status == "hit" for status in outcome.statuses])
+    results = [status in STORED_STATUSES for status in outcome.statuses]
+    return Completion(batch.batch_id, all(results), "" if all(results) else repr(outcome), results)

@@ -1,0 +1,135 @@
+"""Drives the adapter through LMCache's own `StorageManager` and token hasher."""
+
+import json
+import os
+import select
+import signal
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import pytest
+from support import LONG_TIMEOUT, wait_until
+
+from kvfence.adapters.lmcache import KvfenceConnector
+from kvfence.testing import LocalCluster
+
+os.environ["LMCACHE_TRACK_USAGE"] = "false"
+pytest.importorskip("lmcache")
+
+import torch
+from lmcache.v1.distributed.api import GroupedObjectKeys, MemoryLayoutDesc, ObjectKey, PrefetchTaskSpec
+from lmcache.v1.distributed.config import parse_args
+from lmcache.v1.distributed.key_codec import encode_storage_key
+from lmcache.v1.distributed.storage_manager import StorageManager, l1_owners_of
+from lmcache.v1.multiprocess.token_hasher import TokenHasher
+
+CHUNK_COUNT = 4
+CHUNK_SHAPE = torch.Size([2, 4, 256, 64])
+LAYOUT = MemoryLayoutDesc([CHUNK_SHAPE], [torch.bfloat16])
+CHUNKS = torch.randn(CHUNK_COUNT, *CHUNK_SHAPE, generator=torch.Generator().manual_seed(1)).bfloat16()
+
+
+@pytest.fixture
+def settings(cluster: LocalCluster, tenant: str) -> dict[str, Any]:
+    return {
+        "seeds": cluster.seeds,
+        "timeout": LONG_TIMEOUT,
+        "tenant": tenant,
+        "model_name": "model",
+        "model_version": "v1",
+        "layout": "bf16",
+        "chunk_bytes": CHUNKS[0].nbytes,
+        "lora_and_prompt_embeddings": "unused",
+    }
+
+
+@contextmanager
+def start_manager(settings: dict[str, Any]) -> Iterator[StorageManager]:
+    adapter = {"type": "native_plugin", "module_path": "kvfence.adapters.lmcache"}
+    adapter |= {"class_name": "KvfenceConnector", "adapter_params": settings}
+    arguments = ["--l1-size-gb", "0.05", "--no-l1-use-lazy", "--eviction-policy", "LRU"]
+    manager = StorageManager(parse_args([*arguments, "--l2-adapter", json.dumps(adapter)]))
+    try:
+        yield manager
+    finally:
+        manager.close()
+
+
+def create_keys(hash_algorithm: str = "blake3", **fields: Any) -> list[ObjectKey]:
+    hashes = TokenHasher(256, hash_algorithm).compute_chunk_hashes(list(range(CHUNK_COUNT * 256)))
+    return [ObjectKey(chunk_hash, **{"model_name": "model", "kv_rank": 0} | fields) for chunk_hash in hashes]
+
+
+def write_chunks(settings: dict[str, Any], keys: list[ObjectKey]) -> None:
+    with start_manager(settings) as manager:
+        objects = manager.reserve_write(keys, LAYOUT)
+        for key, chunk in zip(keys, CHUNKS, strict=False):
+            objects[key].tensor.copy_(chunk)
+        manager.finish_write(keys, l1_owners_of(objects))
+        ((_, adapter),) = manager.l2_adapters()
+        wait_until(lambda: adapter.get_usage().total_bytes_used == len(keys) * CHUNKS[0].nbytes)
+
+
+def read_chunks(manager: StorageManager, keys: list[ObjectKey]) -> int:
+    """Prefetch `keys`, compare the loaded chunks and return their number."""
+    handle = manager.submit_prefetch_task(PrefetchTaskSpec([GroupedObjectKeys(keys, 0, LAYOUT)]))
+    assert manager.wait_prefetch_status(handle, LONG_TIMEOUT)
+    hit_count: int = manager.query_prefetch_status(handle).l2_hit_count
+    if hit_count:
+        with manager.read_prefetched_results(keys[:hit_count]) as objects:
+            assert torch.equal(torch.stack([each.tensor for each in objects]), CHUNKS[:hit_count])
+        manager.finish_read_prefetched(keys[:hit_count])
+    return hit_count
+
+
+def test_second_server_loads_the_prefix_and_only_under_the_same_key(settings: dict[str, Any]) -> None:
+    write_chunks(settings, create_keys()[:3])
+    with start_manager(settings) as manager:
+        for fields in ({"kv_rank": 1}, {"cache_salt": "salt"}, {"object_group_id": 1}):
+            assert read_chunks(manager, create_keys(**fields)) == 0
+        assert read_chunks(manager, create_keys()) == 3
+
+
+def test_other_identity_misses(settings: dict[str, Any]) -> None:
+    write_chunks(settings, create_keys())
+    for name in ("tenant", "model_version", "layout"):
+        with start_manager(settings | {name: "other"}) as manager:
+            assert read_chunks(manager, create_keys()) == 0
+
+
+@pytest.mark.parametrize(
+    "name", ["tenant", "model_name", "model_version", "layout", "chunk_bytes", "lora_and_prompt_embeddings"]
+)
+def test_start_is_refused_without_a_required_setting(settings: dict[str, Any], name: str) -> None:
+    del settings[name]
+    with pytest.raises(ValueError, match=name):
+        KvfenceConnector(**settings)
+
+
+def test_unsafe_batch_completes_as_failed(settings: dict[str, Any]) -> None:
+    connector = KvfenceConnector(**settings)
+    chunk = memoryview(bytes(settings["chunk_bytes"]))
+    batches = [
+        (create_keys("builtin")[0], chunk, "256 bits"),
+        (create_keys(model_name="other")[0], chunk, "model_name"),
+        (create_keys()[0], chunk[1:], "chunk_bytes"),
+    ]
+    for key, buffer, message in batches:
+        batch_id = connector.submit_batch_set([encode_storage_key(key)], [buffer])
+        assert select.select([connector.event_fd()], [], [], LONG_TIMEOUT)[0]
+        (completion,) = connector.drain_completions()
+        assert (completion.batch_id, completion.is_ok, completion.key_results) == (batch_id, False, [False])
+        assert message in completion.error
+
+
+def test_paused_node_is_a_miss(settings: dict[str, Any]) -> None:
+    with LocalCluster(1, "64MiB") as cluster:
+        settings["seeds"] = cluster.seeds
+        write_chunks(settings, create_keys())
+        with start_manager(settings | {"timeout": 0.2}) as manager:
+            os.kill(cluster.nodes[0].pid, signal.SIGSTOP)
+            try:
+                assert read_chunks(manager, create_keys()) == 0
+            finally:
+                os.kill(cluster.nodes[0].pid, signal.SIGCONT)
