@@ -34,6 +34,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     }
 }
 
-fn main() -> anyhow::Result<ExitCode> {
-    run_command(Arguments::parse().command)
+fn main() -> ExitCode {
+    run_command(Arguments::parse().command).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
 }

@@ -110,11 +110,12 @@ impl<'a> Session<'a> {
         if options.includes_measure(Measure::Idle)
             || is_python_client && options.includes_measure(Measure::PythonIdle)
         {
-            eprintln!("{name} idle: {}", results.idle_ms.insert(self.measure_idle()?));
+            results.idle_ms = self.measure_idle().map_err(|error| results.add_error(&name, &error)).ok();
             results.python_idle_ms = results.idle_ms.filter(|_| is_python_client);
         }
         if self.system == System::Kvfence && options.includes_measure(Measure::PythonIdle) {
-            results.python_idle_ms = self.measure_python_idle()?;
+            results.python_idle_ms =
+                self.measure_python_idle().map_err(|error| results.add_error(&name, &error)).ok().flatten();
         }
         if options.includes_measure(Measure::Read) || options.includes_measure(Measure::Curve) {
             eprintln!("{name} read: {}", results.read.insert(self.measure_read()?));
@@ -171,6 +172,7 @@ impl<'a> Session<'a> {
         let report = self.build_report(&statistics);
         let hit_rate = report.prefix_hit_rate;
         ensure!(hit_rate >= 0.98, "the idle restores had a prefix hit rate of {hit_rate:.3}; raise --memory");
+        eprintln!("{} idle: {}", self.system.get_name(), report.restore_ms);
         Ok(report.restore_ms)
     }
 

@@ -42,6 +42,15 @@ pub struct SystemResults {
     pub fixed_load: Option<LoadPoint>,
     pub max_load_gb_per_second: Option<f64>,
     pub curve: Vec<LoadPoint>,
+    /// Failures of single measures, after which the other measures still ran.
+    pub errors: Vec<String>,
+}
+
+impl SystemResults {
+    pub fn add_error(&mut self, system_name: &str, error: &anyhow::Error) {
+        eprintln!("{system_name}: a measure failed: {error:#}");
+        self.errors.push(format!("{error:#}"));
+    }
 }
 
 /// kvfence's value of a measure over another system's.
@@ -110,7 +119,8 @@ impl Comparison {
     }
 
     pub fn is_correct(&self) -> bool {
-        self.failed.is_empty() && self.systems.values().all(|results| results.wrong_hits == 0)
+        self.failed.is_empty()
+            && self.systems.values().all(|results| results.wrong_hits == 0 && results.errors.is_empty())
     }
 
     /// Returns the peer with the highest sustained load, and that load.
