@@ -5,5 +5,6 @@ pub mod faults;
 pub mod micro;
 mod peers;
 pub mod replay;
+pub mod simulate;
 mod worker;
 pub mod workload;

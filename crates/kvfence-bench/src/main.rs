@@ -23,6 +23,8 @@ enum Command {
     Faults(Box<faults::FaultsOptions>),
     /// Time single calls of many sizes on an idle local cluster
     Micro(micro::MicroOptions),
+    /// Estimate hit rate and load balance offline, with the production placement and eviction code
+    Simulate(Box<kvfence_bench::simulate::SimulateOptions>),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -31,6 +33,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Compare(options) => compare::run_compare(options),
         Command::Faults(options) => faults::run_faults(*options),
         Command::Micro(options) => micro::run_micro(options),
+        Command::Simulate(options) => kvfence_bench::simulate::run_simulate(&options),
     }
 }
 

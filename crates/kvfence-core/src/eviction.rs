@@ -1,23 +1,25 @@
 //! Eviction policies. A policy sees block ids, sizes and chain positions. It has no clock: it
 //! measures age by its own operations.
 
+pub mod candidates;
+mod hit_density;
 mod lru;
 mod queues;
+mod reuse_model;
 
+pub use hit_density::HitDensityPolicy;
 pub use lru::LruPolicy;
 
 /// Identifies a block within one policy. Ids must be uniformly distributed hashes.
 pub type BlockId = u64;
 
-/// The ways in which a client refers to a resident block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The ways in which a client refers to a resident block, in the order of one request's steps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum UseKind {
-    /// A get returned the block.
-    Read,
     /// A lookup reported the block without reading it.
     Lookup,
-    /// A get named the block, but it was not sent because an earlier block was missing.
-    Skipped,
+    /// A get returned the block, even if it is behind a hole and the client discards it.
+    Read,
     /// A put found the block already present.
     DuplicatePut,
 }

@@ -1,75 +1,149 @@
 //! Maps blocks to members by weighted rendezvous hashing of runs of consecutive blocks.
+//!
+//! Every client must compute the same owners, so this module uses only integer arithmetic, IEEE 754
+//! division and the software logarithm of `libm`. `journal/placement.md` has the measurements.
+
+use std::collections::BTreeMap;
+use std::iter;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::keys::KeyChain;
+use crate::keys::{BlockKey, HashOrder, KeyChain};
 use crate::ring::Ring;
+
+/// The number of leading runs that avoid each other's members. Each such run can displace the later
+/// ones when the ring changes, so a larger value moves more keys.
+const DISTINCT_RUN_COUNT: usize = 14;
+/// A run avoids a used member only in favor of one whose draw is in the top twelfth of the range.
+/// Small rings rarely have such a member, so they keep the minimal movement of rendezvous hashing.
+const MIN_ALTERNATIVE_DRAW: u64 = u64::MAX - u64::MAX / 12;
+/// A deep run has its start position divided by this value as its length.
+const DEEP_RUN_DIVISOR: usize = 16;
+/// Deep runs grow to at most this multiple of [`RunLayout::run_length`].
+const MAX_RUN_GROWTH: usize = 4;
 
 /// How a chain is split into runs. All blocks of a run are placed by the run's first key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RunLayout {
-    /// The number of blocks in a run.
-    pub run_length: u32,
+    /// The lengths of the first runs; zeros are ignored. They are short because many prompts share
+    /// their leading blocks.
+    pub leading_run_lengths: [u8; 4],
+    /// The length of the later runs. Deep runs are longer, so that a long chain spans few members.
+    pub run_length: u8,
 }
 
 impl Default for RunLayout {
     fn default() -> Self {
-        Self { run_length: 8 }
+        Self { leading_run_lengths: [2, 5, 0, 0], run_length: 9 }
     }
 }
 
 impl RunLayout {
-    /// Returns the chain position of the first block of the run that contains `position`.
-    pub fn get_run_start(&self, position: usize) -> usize {
-        position - position % self.run_length.max(1) as usize
+    /// Returns the chain positions of each run, without end.
+    pub fn iterate_runs(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        let mut leading_lengths = self.leading_run_lengths.into_iter().filter(|&length| length > 0);
+        let run_length = usize::from(self.run_length.max(1));
+        let mut end = 0;
+        iter::repeat_with(move || {
+            let start = end;
+            let later_length = (start / DEEP_RUN_DIVISOR).clamp(run_length, run_length * MAX_RUN_GROWTH);
+            end += leading_lengths.next().map_or(later_length, usize::from);
+            start..end
+        })
     }
+}
+
+/// The members that have one weight. Their draws can be compared without a logarithm.
+#[derive(Clone, Debug)]
+struct WeightGroup {
+    weight: f64,
+    /// The name hash and the index in `Ring::members` of each member.
+    members: Vec<(u64, usize)>,
 }
 
 /// The placement function of one ring.
 #[derive(Clone, Debug, Default)]
 pub struct Placement {
-    /// The name hash and the weight of each member.
-    members: Vec<(u64, f64)>,
+    groups: Vec<WeightGroup>,
     run_layout: RunLayout,
+}
+
+/// Returns a member's uniform draw for `hash`, with the SplitMix64 finalizer.
+fn compute_draw(hash: u64, name_hash: u64) -> u64 {
+    let mut mixed = hash ^ name_hash;
+    mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    mixed ^ (mixed >> 31)
+}
+
+/// Returns a score that is the highest with a probability proportional to `weight`.
+fn compute_score(draw: u64, weight: f64) -> f64 {
+    let uniform = ((draw >> 12) as f64 + 0.5) / (1u64 << 52) as f64;
+    weight / -libm::log(uniform)
 }
 
 impl Placement {
     /// Prepares the placement function of `ring`.
     pub fn new(ring: &Ring) -> Self {
-        let members = ring.members.iter().map(|member| {
-            let name_hash = blake3::derive_key("kvfence v1 member name", member.name.as_bytes());
-            (crate::keys::BlockKey(name_hash).to_short_hash(), f64::from(member.weight))
-        });
-        Self { members: members.collect(), run_layout: ring.run_layout }
+        let mut members_by_weight = BTreeMap::<u32, Vec<_>>::new();
+        for (index, member) in ring.members.iter().enumerate() {
+            let name_hash = BlockKey(blake3::derive_key("kvfence v1 member name", member.name.as_bytes()));
+            members_by_weight.entry(member.weight).or_default().push((name_hash.to_short_hash(), index));
+        }
+        let groups = members_by_weight
+            .into_iter()
+            .map(|(weight, members)| WeightGroup { weight: weight.into(), members });
+        Self { groups: groups.collect(), run_layout: ring.run_layout }
     }
 
     /// Returns the index in `Ring::members` of the owner of `hash`, or `None` for an empty ring.
     pub fn find_owner(&self, hash: u64) -> Option<usize> {
-        let scores = self.members.iter().map(|&(name_hash, weight)| {
-            let mut mixed = hash ^ name_hash;
-            mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-            mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-            let uniform = (((mixed ^ (mixed >> 31)) >> 11) as f64 + 0.5) / (1u64 << 53) as f64;
-            weight / -uniform.ln()
-        });
-        scores.enumerate().max_by(|left, right| left.1.total_cmp(&right.1)).map(|(index, _)| index)
+        self.find_best_member(hash, |_, _| true)
     }
 
-    /// Returns the owner's index for each block of `chain`, or `None` for an empty ring.
+    /// Returns the owner's index for each block of `chain`, or `None` for an empty ring. The owner of
+    /// a block depends only on the keys up to that block.
     pub fn find_owners(&self, chain: &KeyChain) -> Option<Vec<usize>> {
-        let (whole, range, _) = chain.to_parts();
-        let mut last_run = None;
-        let owners = (0..chain.len()).map(|index| {
-            let position = chain.get_position(index);
-            let run_start =
-                position.map_or(range.start + index, |position| self.run_layout.get_run_start(position));
-            let owner = match last_run {
-                Some((start, owner)) if start == run_start => owner,
-                _ => self.find_owner(whole[run_start].to_short_hash())?,
-            };
-            last_run = Some((run_start, owner));
-            Some(owner)
+        let (whole, range, order) = chain.to_parts();
+        if order == HashOrder::Unknown {
+            return chain.keys().iter().map(|key| self.find_owner(key.to_short_hash())).collect();
+        }
+        let mut owners = Vec::with_capacity(range.len());
+        let mut used_members = Vec::with_capacity(DISTINCT_RUN_COUNT);
+        for run in self.run_layout.iterate_runs().take_while(|run| run.start < range.end) {
+            let hash = whole[run.start].to_short_hash();
+            let block_count = run.end.min(range.end).saturating_sub(run.start.max(range.start));
+            if used_members.len() < DISTINCT_RUN_COUNT {
+                let owner = self.find_unused_owner(hash, &used_members)?;
+                used_members.push(owner);
+                owners.extend(iter::repeat_n(owner, block_count));
+            } else if block_count > 0 {
+                owners.extend(iter::repeat_n(self.find_owner(hash)?, block_count));
+            }
+        }
+        Some(owners)
+    }
+
+    /// Prefers a member outside `used_members`, so that a popular chain does not load one member twice.
+    fn find_unused_owner(&self, hash: u64, used_members: &[usize]) -> Option<usize> {
+        let owner = self.find_owner(hash)?;
+        if !used_members.contains(&owner) {
+            return Some(owner);
+        }
+        let is_alternative = |draw, index| draw >= MIN_ALTERNATIVE_DRAW && !used_members.contains(&index);
+        self.find_best_member(hash, is_alternative).or(Some(owner))
+    }
+
+    /// Returns the member with the highest score among those whose draw and index are eligible.
+    fn find_best_member(&self, hash: u64, is_eligible: impl Fn(u64, usize) -> bool) -> Option<usize> {
+        let finalists = self.groups.iter().filter_map(|group| {
+            let draws =
+                group.members.iter().map(|&(name_hash, index)| (compute_draw(hash, name_hash), index));
+            let eligible_draws = draws.filter(|&(draw, index)| is_eligible(draw, index));
+            let (draw, index) = eligible_draws.max_by_key(|&(draw, _)| draw)?;
+            Some((compute_score(draw, group.weight), index))
         });
-        owners.collect()
+        finalists.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, index)| index)
     }
 }

@@ -14,11 +14,13 @@
 //! assert!(seeds[0].matches_block(&block) && !seeds[1].matches_block(&block));
 //! ```
 
+mod pattern;
 mod request;
 mod state;
 mod tellwick;
 mod trace;
 
+pub use pattern::Pattern;
 pub use request::{Request, RequestStream, TokenSegment};
 pub use state::{BlockSeed, StandinIdentity, VOCABULARY_SIZE, generate_tokens};
 pub use tellwick::{Tellwick, WorkloadError};
