@@ -4,13 +4,13 @@
 mod chains;
 mod cluster;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::process::ExitCode;
 use std::thread;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use kvfence_core::eviction::{self, EvictionPolicy, LruPolicy};
+use kvfence_core::eviction::{LruPolicy, create_default_policy};
 use kvfence_core::limits::{MAX_BLOCK_BYTES, MAX_MEMBER_COUNT};
 use kvfence_core::placement::RunLayout;
 use kvfence_standin::Pattern;
@@ -74,8 +74,6 @@ pub struct SimulationResult {
     pub lru_prefix_hit_rate: f64,
     /// The same with Belady's rule on each node, which knows all later requests.
     pub offline_prefix_hit_rate: f64,
-    /// The same with each competing policy.
-    pub candidate_prefix_hit_rates: BTreeMap<&'static str, f64>,
     /// The blocks that the busiest node sent and received, over the mean.
     pub busiest_node_ratio: f64,
     /// The blocks that the busiest node sent, over the mean.
@@ -154,36 +152,23 @@ fn measure_moved_keys(chains: &[Chain], owners: &[Vec<u16>], node_numbers: &[u16
 }
 
 fn compare_policies(scenario: &Scenario, moved_key_ratio: f64) -> SimulationResult {
-    use eviction::candidates::{AgeOverCountPolicy, ArcPolicy, S3FifoPolicy};
-    fn create_evictor<Policy: EvictionPolicy + Default + 'static>() -> Evictor {
-        Evictor::Online(Box::new(Policy::default()))
-    }
-    let constructors: [fn() -> Evictor; 7] = [
-        || Evictor::Online(eviction::create_default_policy()),
-        create_evictor::<LruPolicy>,
+    let constructors: [fn() -> Evictor; 3] = [
+        || Evictor::Online(create_default_policy()),
+        || Evictor::Online(Box::new(LruPolicy::default())),
         || Evictor::Offline(BTreeSet::new()),
-        create_evictor::<eviction::HitDensityPolicy>,
-        create_evictor::<S3FifoPolicy>,
-        create_evictor::<ArcPolicy>,
-        create_evictor::<AgeOverCountPolicy>,
     ];
-    let [counts, lru_counts, offline_counts, candidate_counts @ ..] = thread::scope(|scope| {
+    let [counts, lru_counts, offline_counts] = thread::scope(|scope| {
         let threads = constructors.map(|constructor| scope.spawn(move || scenario.replay(constructor)));
         threads.map(|thread| thread.join().expect("a replay panicked"))
     });
     let get_hit_rate = |counts: &Counts| compute_ratio(counts.prefix_blocks, counts.requested_blocks);
     let dependent_blocks = counts.dependent_blocks.iter().copied();
-    let candidate_names = ["hit_density", "s3_fifo", "arc", "age_over_count"];
     SimulationResult {
         node_count: scenario.node_count as u16,
         memory_bytes: scenario.memory_bytes,
         prefix_hit_rate: get_hit_rate(&counts),
         lru_prefix_hit_rate: get_hit_rate(&lru_counts),
         offline_prefix_hit_rate: get_hit_rate(&offline_counts),
-        candidate_prefix_hit_rates: candidate_names
-            .into_iter()
-            .zip(candidate_counts.iter().map(get_hit_rate))
-            .collect(),
         busiest_node_ratio: compute_max_over_mean(&counts.transferred_blocks),
         busiest_node_read_ratio: compute_max_over_mean(&counts.read_blocks),
         usable_prefix_after_loss: 1.0

@@ -1,7 +1,6 @@
 //! Eviction policies. A policy sees block ids, sizes and chain positions. It has no clock: it
 //! measures age by its own operations.
 
-pub mod candidates;
 mod hit_density;
 mod lru;
 mod queues;
@@ -50,7 +49,7 @@ pub trait EvictionPolicy: Send {
 }
 
 /// Creates the policy that nodes use. It needs no capacity, and its memory is proportional to the
-/// peak number of resident blocks, so a node can hold one instance for each tenant.
+/// number of resident blocks, so a node can hold one instance for each tenant.
 pub fn create_default_policy() -> Box<dyn EvictionPolicy> {
-    Box::new(LruPolicy::default())
+    Box::new(HitDensityPolicy::default())
 }
