@@ -1,0 +1,73 @@
+# Eviction
+
+## Problem
+
+Unique tails replace the whole cache within a minute, so LRU loses popular prompts. Frequency-based
+policies fix that but drop conversations that return after minutes. One default has to do both.
+
+## Designs
+
+Prefix hit rate in thousandths at three capacities, from `kvfence-bench simulate` with leading runs of 3 and 5
+blocks, then 8. Synthetic columns are scaled down: seed 1, `--scale 0.25`, 12 nodes, 160 s, 0.5, 2 and 8 GiB
+(conversations: 1, 4 and 8 GiB). The trace is Mooncake's public conversation trace on 48 nodes of 0.4, 1.6 and 4 GiB.
+These inputs were used for tuning.
+
+| Policy | tellwick | Trace | Scans | Shifts | Conversations |
+|---|---|---|---|---|---|
+| LRU | 399 607 793 | 70 251 364 | 270 401 480 | 398 596 723 | 7 334 534 |
+| S3-FIFO | 495 680 840 | 102 226 314 | 350 475 572 | 479 601 674 | 30 229 452 |
+| ARC | 483 678 837 | 73 259 337 | 341 474 561 | 467 603 699 | 6 319 472 |
+| Age over count | 496 680 829 | 102 276 359 | 334 463 554 | 477 610 703 | 33 305 507 |
+| **Learned hit density** | 520 688 838 | 116 276 369 | 346 475 573 | 493 627 724 | 66 336 533 |
+| Belady, offline | 580 753 857 | 292 399 399 | 407 530 599 | 574 709 727 | 314 603 702 |
+
+The three fixed policies each lose to LRU by 0.02 or more somewhere. They are in commit fbee22a.
+
+## What each part gains
+
+The first learned version also lost to LRU on conversations (302 against 328 in a 240 s run). The wrong guess was
+that each node's best decision is best for the cluster. A prefix survives only as long as its
+shortest-lived block, so noise between nodes and classes costs hits. Each row is one change, made during tuning.
+
+| Change | tellwick, middle | Conversations, middle | Trace, small |
+|---|---|---|---|
+| Depth factors | 682 to 687 | 327 to 336 | 115 to 115 |
+| A class never ranks below a less used one | 688 to 692 | 318 to 333 | 132 to 136 |
+| Recency bias | 689 to 687 | 333 to 336 | 124 to 115 |
+| Prior pooled over classes, with weight 32 instead of 8 | 692 to 693 | 333 to 332 | 136 to 131 |
+| Prior exponent 0.25 instead of 0.5 | 693 to 689 | 332 to 333 | 131 to 124 |
+| Six ghosts per block instead of two | 677 to 680 | 296 to 297 | 95 to 110 |
+| Twelve ghosts instead of six (rejected) | 689 to 689 | 333 to 333 | 124 to 123 |
+| Observation half-life of 64 turnovers instead of 4 | 678 to 680 | 293 to 296 | 90 to 111 |
+| Protecting a quarter instead of a sixteenth (rejected) | 680 to 666 | 297 to 297 | 110 to 104 |
+
+The pooled prior and the smaller exponent raise shifts at large capacity from 718 to 723, which is LRU's value.
+They and the recency bias give up hits at small capacity in order to match LRU where LRU is nearly optimal.
+
+## What counts as use
+
+| Variant | Result |
+|---|---|
+| Ignore duplicate puts | Worse: trace 275 to 256, conversations 534 to 524. Blocks behind a hole get no other signal. |
+| Ignore lookups that precede a restore | No difference. They count, so that a block survives from lookup to restore. |
+| Count every step of a request separately | Within 0.006, except the cycle pattern (178 to 153). Steps count once. |
+| Read 0, 16 or 512 blocks behind the hole | Within 0.001. A skipped block needs no message: its duplicate put reports it. |
+
+## Result with fresh seeds
+
+Default / LRU / offline, with the final run layout. `tellwick` is at full scale on 48 nodes for 120 s; seeds 9001 to
+9003 gain 54% to 67% of the distance from LRU to the offline rule. The other synthetic rows are scaled down as above,
+with seed 9001 and 0.5, 2 and 8 GiB.
+
+| Workload | Small | Middle | Large |
+|---|---|---|---|
+| tellwick, seed 9001 | 551 / 444 / 611 | 703 / 627 / 765 | 826 / 791 / 848 |
+| Trace (not fresh) | 145 / 89 / 309 | 302 / 286 / 399 | **381 / 382** / 399 |
+| Scans | 329 / 242 / 396 | 471 / 391 / 527 | 571 / 481 / 601 |
+| Shifts | 466 / 358 / 554 | 620 / 580 / 706 | 723 / 723 / 728 |
+| Drift | 462 / 358 / 555 | 617 / 579 / 724 | 725 / 723 / 732 |
+| Conversations | 28 / 0 / 180 | 149 / 146 / 444 | 527 / 526 / 701 |
+| Cycle | 0 / 0 / 40 | 41 / 0 / 221 | 864 / 798 / 864 |
+| Blocks of 1, 2 and 8 MiB | 355 / 220 / 433 | 595 / 475 / 658 | 778 / 698 / 829 |
+
+"Never below LRU" is missed by 0.001 on the trace at the largest capacity, where LRU is within 0.02 of the offline rule.
