@@ -37,7 +37,7 @@ def main() -> None:
             axes.axvspan(*arguments.fault, color="#e69f00", alpha=0.15, label=arguments.fault_label)
     latency_axes.set(title=arguments.title, ylabel="restore latency (ms)", ylim=(0, None))
     latency_axes.tick_params(labelbottom=False)
-    latency_axes.legend(loc="upper right")
+    figure.legend(*latency_axes.get_legend_handles_labels(), loc="outside lower center", ncols=4)
     hit_axes.set(xlabel="scheduled arrival (s)", ylabel="prefix hit rate", ylim=(0, 1))
     hit_axes.yaxis.set_major_formatter(PercentFormatter(1))
     figure.savefig(arguments.output, dpi=130)

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::ensure;
 use kvfence_core::identity::Identity;
@@ -235,7 +235,9 @@ impl Replay {
     }
 
     fn reset_statistics(&self, initial: Statistics) {
-        *self.shared.statistics.lock() = Statistics { block_bytes: self.pool().block_bytes(), ..initial };
+        let start_unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        *self.shared.statistics.lock() =
+            Statistics { start_unix_seconds, block_bytes: self.pool().block_bytes(), ..initial };
     }
 
     fn prepare_request(&self, request: &Request) -> PreparedRequest {

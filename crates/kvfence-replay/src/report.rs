@@ -60,6 +60,8 @@ pub struct Report {
     pub restore_reasons: BTreeMap<String, BTreeMap<String, u64>>,
     /// Stored blocks by status and then by reason.
     pub store_reasons: BTreeMap<String, BTreeMap<String, u64>>,
+    /// The wall-clock time at which the timeline begins.
+    pub start_unix_seconds: f64,
     /// One entry for each interval of scheduled arrivals, including the warm-up.
     pub timeline: Vec<IntervalReport>,
 }
@@ -141,6 +143,7 @@ impl Statistics {
             store_statuses: sum_reasons(&self.store_statuses),
             restore_reasons: self.restore_statuses.clone(),
             store_reasons: self.store_statuses.clone(),
+            start_unix_seconds: self.start_unix_seconds,
             timeline: timeline.collect(),
         }
     }

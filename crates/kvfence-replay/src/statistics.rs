@@ -92,6 +92,7 @@ pub struct Statistics {
     pub measured: Counts,
     /// Totals by interval of scheduled arrival, including the warm-up.
     pub timeline: Vec<Counts>,
+    pub(crate) start_unix_seconds: f64,
     pub(crate) block_bytes: usize,
     pub(crate) interval: Duration,
     pub(crate) warmup_end: Duration,

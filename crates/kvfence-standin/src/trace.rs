@@ -113,8 +113,12 @@ fn read_lines<Line: DeserializeOwned>(
         if json.is_empty() {
             continue;
         }
-        let line = serde_json::from_str(json)
-            .map_err(|error| build_error(error.to_string().replace(" at line 1 column", " at column")))?;
+        let line = serde_json::from_str(json).map_err(|error| {
+            build_error({
+                let cause = error.to_string().replace(" at line 1 column", " at column");
+                format!("{cause}; each line must be one request as a JSON object")
+            })
+        })?;
         let request = convert_line(line).map_err(build_error)?;
         if let Some(previous) = requests.last().filter(|previous| previous.arrival > request.arrival) {
             return Err(build_error(format!(
