@@ -1,0 +1,17 @@
+{{- if .Values.podMonitor.enabled }}
+{{- $labels := include "kvfence.labels" (list . "node") }}
+apiVersion: monitoring.coreos.com/v1
+kind: PodMonitor
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{ merge (fromYaml $labels) .Values.podMonitor.labels | toJson }}
+spec:
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}
+  podMetricsEndpoints:
+    - port: admin
+      # The alert rules select the jobs whose name starts with kvfence.
+      relabelings:
+        - {action: replace, targetLabel: job, replacement: kvfence-{{ .Release.Name }}}
+        - {action: replace, targetLabel: instance, sourceLabels: [__meta_kubernetes_pod_name]}
+{{- end }}

@@ -1,0 +1,42 @@
+image:
+  # No image is published: build deploy/Dockerfile and push it to your registry. Required.
+  repository: ""
+  # Defaults to the chart's appVersion.
+  tag: ""
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+clusterName: default
+
+# A Secret whose key "secret" holds the cluster secret. Required.
+secretName: ""
+
+# etcd://HOST:PORT,HOST:PORT. If empty, the chart runs one embedded coordinator.
+membershipUrl: ""
+
+tls:
+  # A Secret with tls.crt, tls.key and ca.crt, as cert-manager writes it. Enables TLS.
+  secretName: ""
+  # The name in the certificate. Defaults to the seed name, RELEASE.NAMESPACE.svc.
+  serverName: ""
+
+node:
+  replicas: 3
+  # Block memory. The pod requests and is limited to this plus overheadMiB.
+  memoryMiB: 4096
+  overheadMiB: 512
+  # The CPU request and the number of I/O threads. There is no CPU limit: throttling looks like a pause.
+  cores: 2
+  # Time between two restarts of a rolling update, in which the restarted node refills.
+  minReadySeconds: 30
+  extraArgs: []
+  extraEnv: []
+  extraVolumes: []
+  extraVolumeMounts: []
+  nodeSelector: {}
+  tolerations: []
+
+podMonitor:
+  # Needs the Prometheus Operator.
+  enabled: false
+  labels: {}
