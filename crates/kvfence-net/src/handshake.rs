@@ -1,16 +1,24 @@
 //! Opens a connection: checks protocol version, cluster name and credential in both directions.
 
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
 use kvfence_core::credential::{Claims, Secrets, Side, Token};
 use kvfence_core::frame::FrameError;
 use kvfence_core::limits::MAX_RESPONSE_BYTES;
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
+use tokio::task::JoinSet;
 
 use crate::socket::{configure_socket, limit_same_host_send_buffer};
 use crate::{ClientTls, Connection, NetError, ServerTls};
 
 /// The cluster name unless one is configured.
 pub const DEFAULT_CLUSTER_NAME: &str = "default";
+/// The time between two connection attempts to the addresses of one name.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(50);
 
 /// What the connecting side presents and expects.
 #[derive(Clone, Debug)]
@@ -94,8 +102,55 @@ async fn exchange(connection: &mut Connection, message: &Handshake) -> Result<Ha
 }
 
 /// Connects to `address` (`HOST:PORT`) and completes the handshake. The caller sets the timeout.
+///
+/// If the host has several addresses, the first one to complete the handshake is used.
 pub async fn connect(address: &str, security: &ClientSecurity) -> Result<Connection, NetError> {
-    let stream = TcpStream::connect(address).await?;
+    let mut targets: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+    if let [target] = targets[..] {
+        return connect_target(target, address, security).await;
+    }
+    targets.shuffle(&mut rand::rng());
+    race_targets(targets, address, security).await
+}
+
+/// Starts the next attempt when one fails or after `ATTEMPT_DELAY`. A paused node accepts TCP
+/// connections, so an attempt includes the handshake.
+async fn race_targets(
+    targets: Vec<SocketAddr>,
+    address: &str,
+    security: &ClientSecurity,
+) -> Result<Connection, NetError> {
+    let (mut targets, mut attempts, mut errors) = (targets.into_iter(), JoinSet::new(), Vec::new());
+    loop {
+        if let Some(target) = targets.next() {
+            let (address, security) = (address.to_owned(), security.clone());
+            attempts.spawn(async move { connect_target(target, &address, &security).await });
+        }
+        match tokio::time::timeout(ATTEMPT_DELAY, attempts.join_next()).await {
+            Ok(Some(result)) => match result.map_err(io::Error::other)? {
+                Ok(connection) => return Ok(connection),
+                Err(error) => errors.push(error),
+            },
+            Ok(None) => break,
+            Err(_) => {}
+        }
+    }
+    // Membership takes a refusal as proof of an exit, so any address that may hide a live server outranks it.
+    let error = errors.into_iter().max_by_key(|error| match error {
+        NetError::Io(error) if error.kind() == io::ErrorKind::AddrNotAvailable => 0,
+        NetError::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused => 1,
+        NetError::Io(_) => 2,
+        _ => 3,
+    });
+    Err(error.unwrap_or_else(|| io::Error::other("the name has no address").into()))
+}
+
+async fn connect_target(
+    target: SocketAddr,
+    address: &str,
+    security: &ClientSecurity,
+) -> Result<Connection, NetError> {
+    let stream = TcpStream::connect(target).await?;
     configure_socket(&stream)?;
     limit_same_host_send_buffer(&stream)?;
     let mut connection = match &security.tls {
@@ -105,7 +160,13 @@ pub async fn connect(address: &str, security: &ClientSecurity) -> Result<Connect
     let client_nonce = rand::random();
     let claims = security.token.as_ref().map(|token| token.claims().clone());
     let hello = Handshake::Hello { cluster_name: security.cluster_name.clone(), claims, nonce: client_nonce };
-    match (exchange(&mut connection, &hello).await?, &security.token) {
+    let answer = exchange(&mut connection, &hello).await.map_err(|error| match error {
+        NetError::Closed if security.tls.is_none() => {
+            io::Error::other("the server closed the connection in the handshake; it may require TLS").into()
+        }
+        error => error,
+    });
+    match (answer?, &security.token) {
         (Handshake::Welcome { .. }, None) => {}
         (Handshake::Challenge { nonce }, Some(token)) => {
             let nonces = [client_nonce, nonce];
@@ -171,4 +232,26 @@ async fn authenticate_client(
     };
     send(connection, &Handshake::Welcome { proofs }).await?;
     Ok(claims)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn name_with_a_silent_and_a_closed_address_connects_to_the_live_one() {
+        let [silent, live] =
+            [(); 2].map(|()| crate::bind_listener("127.0.0.1:0", &ServerSecurity::default()).unwrap());
+        let closed = tokio::net::TcpSocket::new_v4().unwrap();
+        closed.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let targets = [silent.local_addr(), closed.local_addr(), live.local_addr()].map(Result::unwrap);
+        let server = async {
+            let (stream, _) = tokio::net::TcpListener::from_std(live).unwrap().accept().await.unwrap();
+            accept(stream, &ServerSecurity::default()).await
+        };
+        let security = ClientSecurity::default();
+        let both = async { tokio::join!(race_targets(targets.into(), "cache.test:1", &security), server) };
+        let (client, server) = tokio::time::timeout(Duration::from_secs(30), both).await.unwrap();
+        assert!(client.is_ok() && server.is_ok());
+    }
 }
