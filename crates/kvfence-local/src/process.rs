@@ -33,10 +33,21 @@ static SPAWNER: LazyLock<mpsc::Sender<SpawnRequest>> = LazyLock::new(|| {
 /// In any other process it does nothing.
 pub fn bind_lifetime_to_parent() -> Result<()> {
     let Ok(expected_parent) = std::env::var(PARENT_PID_VARIABLE) else { return Ok(()) };
-    set_parent_process_death_signal(Some(Signal::KILL))?;
-    let parent = Pid::as_raw(getppid()).to_string();
-    ensure!(parent == expected_parent, "parent process {expected_parent} has exited");
+    let is_child = || Pid::as_raw(getppid()).to_string() == expected_parent;
+    if is_child() {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+    }
+    // A later descendant inherits the variable, so another parent alone does not mean an orphan.
+    ensure!(
+        is_child() || is_running(expected_parent.parse()?),
+        "parent process {expected_parent} has exited"
+    );
     Ok(())
+}
+
+/// Whether process `pid` exists and is not a zombie.
+pub fn is_running(pid: u32) -> bool {
+    std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|text| !text.contains(") Z "))
 }
 
 /// A child process. Dropping it kills and reaps the process.
