@@ -16,12 +16,20 @@ pub enum LogFormat {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logging")]
 pub struct LogOptions {
-    /// Level, or a list such as warn,kvfence_membership=debug [default: info for node and coordinator, warn for up, else error]
-    #[arg(long, env = "KVFENCE_LOG", global = true, value_name = "FILTER")]
+    /// Level, or a list such as warn,kvfence_membership=debug [default: info; warn for up]
+    #[arg(long, env = "KVFENCE_LOG", value_name = "FILTER")]
     log: Option<String>,
     /// Format of the log on the standard error
-    #[arg(long, env = "KVFENCE_LOG_FORMAT", global = true, value_name = "FORMAT", default_value = "text")]
+    #[arg(long, env = "KVFENCE_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
     pub log_format: LogFormat,
+}
+
+#[derive(clap::Args)]
+pub struct WithLogging<T: clap::Args> {
+    #[command(flatten)]
+    pub options: T,
+    #[command(flatten)]
+    pub logging: LogOptions,
 }
 
 impl LogOptions {

@@ -19,14 +19,14 @@ use anyhow::Result;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
+use crate::logging::{LogFormat, LogOptions, WithLogging};
+
 /// A fenced distributed cache of prompt state
 #[derive(Parser)]
 #[command(version, args_override_self = true)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
-    #[command(flatten)]
-    logging: logging::LogOptions,
 }
 
 #[derive(Subcommand)]
@@ -34,11 +34,11 @@ enum Command {
     /// Run the main job on a local cluster, pause a node and print the result
     Demo,
     /// Start a coordinator and nodes on loopback
-    Up(up::UpOptions),
+    Up(WithLogging<up::UpOptions>),
     /// Run one cache node
-    Node(Box<kvfence_node::NodeConfig>),
+    Node(Box<WithLogging<kvfence_node::NodeConfig>>),
     /// Run the embedded membership store
-    Coordinator(serve::CoordinatorConfig),
+    Coordinator(WithLogging<serve::CoordinatorConfig>),
     /// Print the ring and the state of each node
     Status(status::StatusOptions),
     /// Show load, hit rate, memory and epoch of each node, live
@@ -51,21 +51,33 @@ enum Command {
     Purge(purge::PurgeOptions),
 }
 
-fn run_command(arguments: Arguments) -> Result<()> {
-    arguments.logging.install_subscriber(match arguments.command {
-        Command::Node(_) | Command::Coordinator(_) => "info",
-        Command::Up(_) => "warn",
-        _ => "error",
-    })?;
+impl Command {
+    /// Returns the log settings and the default filter of a command that logs.
+    fn get_logging(&self) -> Option<(&LogOptions, &'static str)> {
+        match self {
+            Self::Up(command) => Some((&command.logging, "warn")),
+            Self::Node(command) => Some((&command.logging, "info")),
+            Self::Coordinator(command) => Some((&command.logging, "info")),
+            _ => None,
+        }
+    }
+}
+
+fn run_command(command: Command) -> Result<()> {
+    if let Some((logging, default_filter)) = command.get_logging() {
+        logging.install_subscriber(default_filter)?;
+    }
     kvfence_local::bind_lifetime_to_parent()?;
     kvfence_net::raise_descriptor_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(async {
-        match arguments.command {
+        match command {
             Command::Demo => tokio::task::spawn_blocking(demo::run_demo).await?,
-            Command::Up(options) => up::run_cluster(options, arguments.logging.format_arguments()).await,
-            Command::Node(config) => serve::run_node(*config).await,
-            Command::Coordinator(options) => serve::run_coordinator(options).await,
+            Command::Up(command) => {
+                up::run_cluster(command.options, command.logging.format_arguments()).await
+            }
+            Command::Node(command) => serve::run_node(command.options).await,
+            Command::Coordinator(command) => serve::run_coordinator(command.options).await,
             Command::Status(options) => status::print_status(options).await,
             Command::Top(options) => top::run_top(options).await,
             Command::Explain(options) => explain::explain_prompt(options).await,
@@ -85,9 +97,9 @@ fn parse_arguments() -> Result<Arguments, clap::Error> {
 }
 
 fn main() -> ExitCode {
-    let arguments = parse_arguments().unwrap_or_else(|error| error.exit());
-    let log_format = arguments.logging.log_format;
-    match run_command(arguments) {
+    let Arguments { command } = parse_arguments().unwrap_or_else(|error| error.exit());
+    let log_format = command.get_logging().map_or(LogFormat::Text, |(logging, _)| logging.log_format);
+    match run_command(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::OutputClosed>() => ExitCode::SUCCESS,
         Err(error) => {
