@@ -1,0 +1,10 @@
+//! End-to-end tests of the `kvfence` command, on real processes.
+
+mod demo;
+mod errors;
+mod inspection;
+mod lifecycle;
+mod monitoring;
+mod security;
+mod support;
+mod up;
