@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, getppid, kill_process, set_parent_process_death_signal, waitid,
+};
 
 /// Tells a `kvfence` child which process it must not outlive.
 const PARENT_PID_VARIABLE: &str = "KVFENCE_PARENT_PID";
@@ -75,9 +77,14 @@ impl Process {
         self.child.id()
     }
 
-    /// Sends SIGSTOP.
+    /// Sends SIGSTOP and waits until all threads have stopped. Until then, they still answer requests.
     pub fn pause(&mut self) -> Result<()> {
-        self.send_signal(Signal::STOP)
+        self.send_signal(Signal::STOP)?;
+        if self.get_exit_status()?.is_none() {
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            rustix::io::retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(&self.child)), options))?;
+        }
+        Ok(())
     }
 
     /// Sends SIGCONT.
@@ -190,7 +197,12 @@ mod tests {
     #[test]
     fn termination_reaches_a_paused_process() {
         let mut process = spawn_shell("exec sleep 60");
-        process.pause().unwrap();
+        for _ in 0..2 {
+            process.pause().unwrap();
+            assert!(
+                std::fs::read_to_string(format!("/proc/{}/stat", process.pid())).unwrap().contains(") T ")
+            );
+        }
         process.request_termination().unwrap();
         assert!(!process.wait_for_exit(Duration::from_secs(30)).unwrap().success());
     }
