@@ -110,6 +110,11 @@ impl CallState {
         if self.operation == Operation::Lookup { 0 } else { self.block_bytes() }
     }
 
+    /// Whether the call may have begun more than `age` ago on a node's clock, which may run faster.
+    pub(crate) fn may_be_older_than(&self, age: Duration) -> bool {
+        self.started_at.elapsed() >= age - age / 12
+    }
+
     /// Whether work on block `index` can still change the outcome.
     pub(crate) fn is_needed(&self, index: usize) -> bool {
         index < self.needed_count.load(Ordering::Relaxed)

@@ -103,8 +103,9 @@ pub enum Reply {
     Block { grant: LeaseGrant, key: BlockKey, checksum: Checksum },
     /// The next `block_count` blocks of a get are absent.
     Missing { block_count: u32 },
-    /// The outcome for each block.
-    Reserved { grant: LeaseGrant, outcomes: Vec<ReserveOutcome> },
+    /// The outcome for each block. A call that is older than `time_since_purge` may have begun before
+    /// the node's last purge, and must not commit these reservations.
+    Reserved { grant: LeaseGrant, outcomes: Vec<ReserveOutcome>, time_since_purge: Option<Duration> },
     /// The outcome of a commit. A [`Reply::Rejected`] in its place means that nothing was committed.
     Committed { grant: LeaseGrant, outcome: CommitOutcome },
     /// The purge is complete.

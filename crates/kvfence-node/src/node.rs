@@ -1,6 +1,7 @@
 //! The state that all connections share, and the check that admits a data request.
 
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use kvfence_core::health::{HealthMonitor, HealthSample, MAX_REPORT_SAMPLES};
 use kvfence_core::lease::{Lease, LeaseGrant};
@@ -26,6 +27,7 @@ struct Registration {
     store: Option<Arc<BlockStore>>,
     lease: Option<Lease>,
     ring: Arc<Ring>,
+    last_purge_at: Option<Timestamp>,
 }
 
 pub(crate) struct Node {
@@ -100,6 +102,11 @@ impl Node {
         self.registration.read().lease?.check(read_clock())
     }
 
+    /// Returns the time since the last purge of any tenant began on this node.
+    pub(crate) fn get_time_since_purge(&self) -> Option<Duration> {
+        self.registration.read().last_purge_at.map(|time| read_clock().duration_since(time))
+    }
+
     /// Returns the current epoch's store without a lease check, for accounting and purges.
     pub(crate) fn get_store(&self) -> Option<Arc<BlockStore>> {
         self.registration.read().store.clone()
@@ -166,6 +173,7 @@ impl NodeHooks for Node {
     }
 
     fn apply_purge(&self, tenant: &str, model_version: Option<&str>) {
+        self.registration.write().last_purge_at = Some(read_clock());
         let block_count = self.get_store().map_or(0, |store| store.purge(tenant, model_version));
         tracing::info!(?tenant, ?model_version, block_count, "applied a purge");
     }

@@ -146,7 +146,11 @@ impl Lane {
                     .map(|is_present| Some(if is_present { Reason::Ok } else { Reason::NotFound }))
                     .collect(),
             ),
-            Reply::Reserved { grant, outcomes } => {
+            // The lane's sender runs on this thread, so it finds the blocks settled and aborts them.
+            Reply::Reserved { time_since_purge: Some(age), .. } if call.may_be_older_than(age) => {
+                return call.settle(indexes.into_iter().map(|index| (index, Reason::ReservationExpired)));
+            }
+            Reply::Reserved { grant, outcomes, .. } => {
                 (grant, outcomes.into_iter().map(describe_reserve_outcome).collect())
             }
             Reply::Committed { grant, outcome } => (grant, vec![Some(describe_commit_outcome(outcome))]),

@@ -170,7 +170,9 @@ impl<'a> Reader<'a> {
                 }
             }
         });
-        Ok(Reply::Reserved { grant, outcomes: outcomes.collect() })
+        // The purge time is read last: a purge either shows in it or revokes these reservations.
+        let outcomes = outcomes.collect();
+        Ok(Reply::Reserved { grant, outcomes, time_since_purge: self.node.get_time_since_purge() })
     }
 
     async fn receive_data(
