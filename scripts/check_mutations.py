@@ -1,0 +1,259 @@
+#!/usr/bin/env python3
+"""Show that the checks can fail: disable one protection at a time and expect a check to notice.
+
+The script edits a copy of the tree. Each edit is guarded by an environment variable, so that one build
+serves all mutations. The product itself has no such switch.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+VARIABLE = "KVFENCE_DISABLED_PROTECTIONS"
+CHECK_TIMEOUT_SECONDS = 300
+
+
+@dataclass(frozen=True)
+class Edit:
+    """Replaces the one occurrence of `old`. In `new`, `$OLD` is that text and `$OFF` is the guard."""
+
+    path: str
+    old: str
+    new: str = "!$OFF && $OLD"
+
+
+def skip_statement(path: str, statement: str) -> Edit:
+    return Edit(path, statement, "if !$OFF { $OLD }")
+
+
+ACCEPTANCE = "core/src/acceptance.rs"
+IDENTITY = "core/src/identity.rs"
+CALL = "client/src/call.rs"
+BLOCK = "node/src/store/block.rs"
+
+PROTECTIONS: dict[str, list[Edit]] = {
+    "reader-checksum": [Edit(ACCEPTANCE, "block.hasher.finish() != block.checksum")],
+    "node-checksum": [Edit(BLOCK, "hasher.finish() != checksum")],
+    # A complete block becomes readable when its connection closes.
+    "explicit-commit": [
+        Edit(
+            BLOCK,
+            "impl Reservation {",
+            """$OLD pub fn commit_unasked(self) {
+                if let Some(checksum) = self.hasher.as_ref().map(BlockHasher::finish) {
+                    self.commit(checksum);
+                }
+            }""",
+        ),
+        Edit(
+            "node/src/store/reservation_table.rs",
+            "pub fn clear(&mut self) -> usize {",
+            """$OLD if $OFF {
+                std::mem::take(&mut self.reservations).into_values().for_each(Reservation::commit_unasked);
+            }""",
+        ),
+    ],
+    "unknown-status": [
+        Edit(CALL, "(Status::Unknown, reason)", "if $OFF { (Status::Aborted, reason) } else { $OLD }")
+    ],
+    "key-tenant": [skip_statement(IDENTITY, "add_field(1, self.namespace.tenant.as_bytes());")],
+    "key-model-version": [skip_statement(IDENTITY, "add_field(2, self.namespace.model_version.as_bytes());")],
+    "key-layout": [skip_statement(IDENTITY, "add_field(3, self.layout.as_bytes());")],
+    "key-block-tokens": [skip_statement(IDENTITY, "add_field(4, &(self.block_tokens as u64).to_le_bytes());")],
+    "key-block-bytes": [
+        skip_statement(IDENTITY, "add_field(5, &(self.namespace.block_bytes as u64).to_le_bytes());")
+    ],
+    "key-extra-name": [skip_statement(IDENTITY, "add_field(6, name.as_bytes());")],
+    "key-extra-value": [skip_statement(IDENTITY, "add_field(7, value.as_bytes());")],
+    "index-tenant": [
+        Edit("node/src/store.rs", "self.namespace.tenant == namespace.tenant", "($OFF || $OLD)"),
+        Edit("node/src/store.rs", "key, &namespace.tenant, ", "key, (!$OFF).then_some(&namespace.tenant), "),
+    ],
+    "client-epoch": [Edit(ACCEPTANCE, "self.grant.epoch != self.expected_epoch")],
+    "client-ring": [Edit(ACCEPTANCE, "!ring.contains_epoch(&self.expected_epoch)")],
+    "client-lease": [Edit(ACCEPTANCE, "now >= self.sent_at + self.grant.remaining")],
+    "node-epoch": [Edit("node/src/node.rs", "grant.epoch != expected_epoch")],
+    "node-lease": [Edit("core/src/lease.rs", "now < self.expires_at", "$OFF || $OLD")],
+    # A block's memory is released when it leaves the index, although a reader still holds it.
+    "block-pinning": [
+        Edit(
+            "node/src/arena.rs",
+            "impl Drop for Allocation {\n    fn drop(&mut self) {",
+            """static RELEASED: std::sync::Mutex<Vec<usize>> = std::sync::Mutex::new(Vec::new());
+            impl Allocation {
+                pub fn release_early(&self) {
+                    RELEASED.lock().unwrap().push(self as *const Self as usize);
+                    self.arena.release_extents(&self.extents);
+                }
+            }
+            $OLD
+            if RELEASED.lock().unwrap().extract_if(.., |a| *a == self as *const Self as usize).count() > 0 {
+                return;
+            }""",
+        ),
+        Edit(
+            "node/src/store/index.rs",
+            "let block = self.blocks.remove(&id)?;",
+            "$OLD if $OFF { block.memory.release_early(); }",
+        ),
+    ],
+    "buffer-revocation": [
+        skip_statement(CALL, "self.memory.revoke();"),
+        skip_statement(CALL, "self.needed_count.store(0, Ordering::Relaxed);"),
+    ],
+    "authorization": [
+        Edit("node/src/connection.rs", "claims.permits(&batch.namespace.tenant, rights)", "$OFF || $OLD")
+    ],
+    "deadline": [
+        Edit(
+            CALL,
+            "options.timeout.min(MAX_TIMEOUT)",
+            "$OLD + Duration::from_millis(if $OFF { 60 } else { 0 })",
+        )
+    ],
+    "purge": [Edit("node/src/node.rs", "store.purge(tenant, model_version)", "if $OFF { 0 } else { $OLD }")],
+}
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """A fault scenario whose history must violate `invariant`."""
+
+    name: str
+    invariant: str
+
+    def __str__(self) -> str:
+        return f"scenario {self.name} ({self.invariant})"
+
+
+@dataclass(frozen=True)
+class Test:
+    """A test of the `bug_reports` target that must fail."""
+
+    name: str
+
+    def __str__(self) -> str:
+        return f"test {self.name}"
+
+
+# Where a second protection hides the loss of the first from a scenario, both are disabled.
+MUTATIONS: list[tuple[str, Scenario | Test]] = [
+    ("reader-checksum", Scenario("corruption", "I1")),
+    ("node-checksum", Test("put_succeeds_only_after")),
+    ("explicit-commit", Scenario("writer-faults", "I2")),
+    ("explicit-commit", Test("block_is_unreadable_before")),
+    ("unknown-status", Scenario("writer-faults", "I2")),
+    ("key-tenant", Test("each_identity_field")),
+    ("key-tenant,index-tenant", Scenario("identity-change", "I7")),
+    ("key-model-version", Scenario("identity-change", "I1")),
+    ("key-layout", Scenario("identity-change", "I1")),
+    ("key-block-tokens", Test("each_identity_field")),
+    ("key-block-bytes", Test("each_identity_field")),
+    ("key-extra-name", Scenario("identity-change", "I1")),
+    ("key-extra-value", Scenario("identity-change", "I1")),
+    ("index-tenant", Test("tenant_reads_nothing")),
+    ("client-epoch", Test("answer_from_another_epoch")),
+    ("client-ring", Test("answer_that_arrives_after_its_epoch")),
+    ("client-lease", Test("answer_that_outlasts_its_lease")),
+    ("client-lease,client-ring", Scenario("node-pause", "I3")),
+    ("client-lease,client-ring", Scenario("trickle", "I3")),
+    ("node-epoch", Test("restarted_node_refuses")),
+    ("node-lease", Scenario("node-pause", "I3")),
+    ("block-pinning", Test("slow_read_keeps_its_block")),
+    ("buffer-revocation", Scenario("cancellation-storm", "I5")),
+    ("buffer-revocation", Test("get_that_ends_mid_payload")),
+    ("buffer-revocation", Test("put_that_ends_mid_payload")),
+    ("authorization", Scenario("credentials", "I7")),
+    ("deadline", Scenario("cancellation-storm", "I4")),
+    ("purge", Scenario("purge", "Purge")),
+]
+
+
+def read_edited_sources() -> dict[str, bytes]:
+    """Return the repository's files with all edits applied."""
+    listing = subprocess.check_output(["git", "ls-files", "-z"], cwd=REPOSITORY, text=True)
+    sources = {name: (REPOSITORY / name).read_bytes() for name in listing.split("\0") if name}
+    for protection, edits in PROTECTIONS.items():
+        guard = f'std::env::var("{VARIABLE}").is_ok_and(|v| v.split(\',\').any(|v| v == "{protection}"))'
+        for edit in edits:
+            name = f"crates/kvfence-{edit.path}"
+            text = sources[name].decode()
+            if text.count(edit.old) != 1:
+                sys.exit(f"{protection}: {name} has {text.count(edit.old)} occurrences of {edit.old!r}")
+            new = edit.new.replace("$OFF", guard).replace("$OLD", edit.old)
+            sources[name] = text.replace(edit.old, new).encode()
+    return sources
+
+
+def build_copy(directory: Path) -> dict[str, str]:
+    """Build the edited sources in `directory` and return the executables by target name."""
+    sources = {directory / name: content for name, content in read_edited_sources().items()}
+    for path in set(directory.glob("crates/**/*.rs")) - set(sources):
+        path.unlink()
+    for path, content in sources.items():
+        if not path.exists() or path.read_bytes() != content:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(content)
+    command = ["cargo", "build", "--quiet", "--message-format=json-render-diagnostics", "--bins"]
+    command += ["--package=kvfence", "--package=kvfence-bench", "--test=bug_reports", "--target-dir=target"]
+    messages = map(json.loads, subprocess.check_output(command, cwd=directory).splitlines())
+    return {item["target"]["name"]: item["executable"] for item in messages if item.get("executable")}
+
+
+def is_violation_found(executables: dict[str, str], protections: str, check: Scenario | Test) -> bool:
+    """Run `check` with the comma-separated `protections` disabled."""
+    if isinstance(check, Scenario):
+        command = [executables["kvfence-bench"], "faults", "--short", "--json", "--scenario", check.name]
+    else:
+        command = [executables["bug_reports"], check.name]
+    temporary_directory = Path(executables["kvfence"]).parent / "failed-runs"
+    temporary_directory.mkdir(exist_ok=True)
+    variables = {VARIABLE: protections, "KVFENCE_EXECUTABLE": executables["kvfence"]}
+    environment = {**os.environ, **variables, "TMPDIR": str(temporary_directory)}
+    result = subprocess.run(
+        command, env=environment, capture_output=True, text=True, timeout=CHECK_TIMEOUT_SECONDS
+    )
+    if isinstance(check, Scenario):
+        return check.invariant in json.loads(result.stdout)["report"]["violations"]
+    return "test result: FAILED" in result.stdout
+
+
+def main(arguments: Sequence[str]) -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("protection", nargs="*", help="run only the mutations of these protections")
+    parser.add_argument("--directory", type=Path, default=REPOSITORY / "target/mutations")
+    parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 4))
+    parser.add_argument("--dry-run", action="store_true", help="only check that every edit still applies")
+    options = parser.parse_args(arguments)
+    if unknown := set(options.protection) - set(PROTECTIONS):
+        parser.error(f"unknown protections {sorted(unknown)}; expected some of {list(PROTECTIONS)}")
+    if options.dry_run:
+        read_edited_sources()
+        return 0
+    executables = build_copy(options.directory.resolve())
+    shutil.rmtree(Path(executables["kvfence"]).parent / "failed-runs", ignore_errors=True)
+    selected = set(options.protection or PROTECTIONS)
+    mutations = [mutation for mutation in MUTATIONS if selected & set(mutation[0].split(","))]
+    # A check proves nothing unless it passes with every protection enabled.
+    controls = [("", check) for check in dict.fromkeys(check for _, check in mutations)]
+    runs = [*mutations, *controls]
+    failure_count = 0
+    with ThreadPoolExecutor(options.jobs) as executor:
+        results = executor.map(lambda run: is_violation_found(executables, *run), runs)
+        for (protections, check), is_found in zip(runs, results, strict=True):
+            verdicts = ("MISSED", "caught") if protections else ("passed", "FAILED")
+            print(f"{verdicts[is_found]}  {protections or '(control)':26} {check}", flush=True)
+            failure_count += is_found != bool(protections)
+    return int(failure_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))
