@@ -1,5 +1,6 @@
 """Prefill for a transformers causal language model that reuses prefixes through the cache."""
 
+import threading
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -7,6 +8,7 @@ from typing import Any
 import numpy as np
 import torch
 import transformers
+from numpy.typing import NDArray
 
 import kvfence
 from kvfence.adapters.common import STORED_STATUSES, compute_digest, raise_refusals, view_bytes
@@ -37,6 +39,8 @@ class PrefixCache:
         _check_model(model)
         self._client = client
         self._model = model
+        self._lock = threading.Lock()
+        self._memory = np.empty(0, np.uint8)
         cache = self._create_cache()
         self._run_model([0], cache)
         # The keys and values of one token, each with shape [1, heads, 1, width].
@@ -68,24 +72,40 @@ class PrefixCache:
         block_tokens = self.identity.block_tokens
         keys = self.identity.derive_keys(tokens)
         # The last token is always computed, because the cache holds no logits.
-        cache, restored_blocks = self.restore(keys[: (len(tokens) - 1) // block_tokens], timeout)
-        for start in range(restored_blocks * block_tokens, len(tokens), block_tokens):
-            logits = self._run_model(tokens[start : start + block_tokens], cache)
+        restorable_keys = keys[: (len(tokens) - 1) // block_tokens]
+        byte_count = len(restorable_keys) * self.identity.block_bytes
+        # Page faults in new memory cost more than the transfer. The memory is free again after the first
+        # forward pass, which concatenates each layer's state into a new tensor.
+        with self._lock:
+            if self._memory.nbytes < byte_count:
+                self._memory = np.empty(byte_count, np.uint8)
+            cache, restored_blocks = self.restore(restorable_keys, timeout, memory=self._memory)
+            for start in range(restored_blocks * block_tokens, len(tokens), block_tokens):
+                logits = self._run_model(tokens[start : start + block_tokens], cache)
         return Prefill(logits, cache, keys, restored_blocks)
 
     def restore(
-        self, keys: kvfence.KeyChain, timeout: float | None = None
+        self, keys: kvfence.KeyChain, timeout: float | None = None, *, memory: NDArray[np.uint8] | None = None
     ) -> tuple[transformers.DynamicCache, int]:
-        """Return the state of the longest cached prefix of `keys`, and its length in blocks."""
+        """Return the state of the longest cached prefix of `keys`, and its length in blocks.
+
+        On the CPU the state is a view of `memory`, which by default is a new array.
+        """
         if keys.identity != self.identity or keys.start != 0:
             raise ValueError("keys must come from this object's identity and start at the first block")
         cache = self._create_cache()
         if not keys:
             return cache, 0
         token_count = len(keys) * self.identity.block_tokens
+        sizes = [token_count * sample.nbytes for sample in self._samples]
+        if memory is None:
+            # Unlike PyTorch, NumPy asks for huge pages.
+            memory = np.empty(sum(sizes), np.uint8)
         tensors = [
-            torch.empty((1, sample.shape[1], token_count, sample.shape[3]), dtype=sample.dtype, device="cpu")
-            for sample in self._samples
+            part.view(sample.dtype).view(1, sample.shape[1], token_count, sample.shape[3])
+            for part, sample in zip(
+                torch.from_numpy(memory[: sum(sizes)]).split(sizes), self._samples, strict=True
+            )
         ]
         block_count = self._client.restore(keys, self._select_blocks(tensors, keys), timeout).prefix_blocks
         prefixes = [

@@ -42,39 +42,44 @@ class Server:
     tp_rank: int = 0
 
 
-@pytest.fixture(scope="module", autouse=True)
-def process_group(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+@contextmanager
+def start_process_group(directory: Path) -> Iterator[None]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("GLOO_SOCKET_IFNAME", "lo")
         # Pinning the host pool requires CUDA.
         patch.setattr("sglang.srt.mem_cache.pool_host.common._cuda_host_register", lambda *_: None)
-        store_file = tmp_path_factory.mktemp("gloo") / "store"
-        torch.distributed.init_process_group("gloo", f"file://{store_file}", rank=0, world_size=1)
+        torch.distributed.init_process_group("gloo", f"file://{directory}/gloo", rank=0, world_size=1)
         yield
         torch.distributed.destroy_process_group()
 
 
+def create_server(model_directory: Path, settings: dict[str, Any]) -> Server:
+    (model_directory / "config.json").write_text(json.dumps(MODEL_CONFIG))
+    backend = {"backend_name": "kvfence", "module_path": "kvfence.adapters.sglang"}
+    return Server(model_directory, backend | {"class_name": "KvfenceStorage", "interface_v1": 1} | settings)
+
+
 @pytest.fixture
-def server(cluster: LocalCluster, tenant: str, tmp_path: Path) -> Server:
-    (tmp_path / "config.json").write_text(json.dumps(MODEL_CONFIG))
-    settings = {"backend_name": "kvfence", "module_path": "kvfence.adapters.sglang"}
-    settings |= {"class_name": "KvfenceStorage", "interface_v1": 1, "seeds": cluster.seeds}
-    return Server(tmp_path, settings | {"tenant": tenant, "model_version": "v1", "timeout": LONG_TIMEOUT})
+def server(cluster: LocalCluster, tenant: str, tmp_path: Path) -> Iterator[Server]:
+    settings = {"seeds": cluster.seeds, "tenant": tenant, "model_version": "v1", "timeout": LONG_TIMEOUT}
+    with start_process_group(tmp_path):
+        yield create_server(tmp_path, settings)
 
 
 @contextmanager
-def start_controller(server: Server) -> Iterator[HiCacheController]:
+def start_controller(
+    server: Server, page_count: int = PAGE_COUNT, geometry: tuple[int, int, int] = (2, 64, 3)
+) -> Iterator[HiCacheController]:
+    """`geometry` is the head count (for MLA, the latent width), the head width and the layer count."""
     arguments = {"model_path": str(server.model_directory), "hicache_mem_layout": "page_first"}
     arguments |= {"hicache_ratio": 2.0} | server.arguments
     ranks = {"tp_rank": server.tp_rank, "tp_size": 2, "pp_rank": 0, "pp_size": 1, "attn_dcp_rank": 0}
     with ExitStack() as stack:
         stack.enter_context(get_context().override_server_args(tp_size=2, **arguments))
         stack.enter_context(get_parallel().override(**ranks))
-        size = PAGE_COUNT * PAGE_TOKENS
+        size = page_count * PAGE_TOKENS
         pool_class = MLATokenToKVPool if server.is_mla else MHATokenToKVPool
-        device_pool = pool_class(
-            size, PAGE_TOKENS, server.kv_dtype, 2 if not server.is_mla else 64, 64, 3, "cpu", False
-        )
+        device_pool = pool_class(size, PAGE_TOKENS, server.kv_dtype, *geometry, "cpu", False)
         controller = HiCacheController(
             PagedTokenToKVPoolAllocator(size, PAGE_TOKENS, server.kv_dtype, "cpu", device_pool, False),
             build_kv_host_pool(kv_pool=device_pool, page_size=PAGE_TOKENS),

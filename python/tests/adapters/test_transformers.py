@@ -44,6 +44,16 @@ def test_restored_prefix_gives_identical_logits(client: kvfence.Client, tenant: 
     assert cache.prefill(TOKENS[: 4 * BLOCK_TOKENS]).restored_blocks == 3
 
 
+def test_later_prefill_does_not_change_an_earlier_state(client: kvfence.Client, tenant: str) -> None:
+    cache = create_cache(client, tenant, create_model())
+    for tokens in (TOKENS, TOKENS[::-1]):
+        cache.store(cache.prefill(tokens))
+    layer = cache.prefill(TOKENS).past_key_values.layers[0]
+    expected = layer.keys.clone()
+    assert cache.prefill(TOKENS[::-1]).restored_blocks == 4
+    assert torch.equal(layer.keys, expected)
+
+
 def test_restored_state_determines_the_logits(client: kvfence.Client, tenant: str) -> None:
     cache = create_cache(client, tenant, create_model())
     cold = cache.prefill(TOKENS)
