@@ -1,5 +1,6 @@
 {{- $labels := include "kvfence.labels" (list . "node") }}
 {{- $node := .Values.node }}
+{{- $memoryMiB := add (div (mul $node.memoryMiB 103) 100) $node.overheadMiB }}
 {{- $coordinator := printf "embedded://%s-coordinator.%s.svc:7400" .Release.Name .Release.Namespace }}
 # The name resolves to every node, so it is the only seed that clients need.
 apiVersion: v1
@@ -86,9 +87,9 @@ spec:
           resources:
             requests:
               cpu: {{ int $node.cores }}
-              memory: {{ add $node.memoryMiB $node.overheadMiB }}Mi
+              memory: {{ $memoryMiB }}Mi
             limits:
-              memory: {{ add $node.memoryMiB $node.overheadMiB }}Mi
+              memory: {{ $memoryMiB }}Mi
           volumeMounts:
             {{- include "kvfence.volumeMounts" . | nindent 12 }}
             {{- range $node.extraVolumeMounts }}
