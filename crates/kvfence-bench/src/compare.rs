@@ -112,6 +112,9 @@ pub struct CompareOptions {
     /// I/O threads that the kvfence clients share [default: the client's]
     #[arg(long, value_name = "N")]
     client_threads: Option<usize>,
+    /// Give each kvfence client its own connections; the peers' clients always share one pool
+    #[arg(long)]
+    separate_clients: bool,
     /// Connections from each kvfence client to each node [default: the client's]
     #[arg(long, value_name = "N")]
     connections: Option<usize>,

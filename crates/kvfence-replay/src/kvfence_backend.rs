@@ -18,12 +18,18 @@ const READY_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct KvfenceBackend {
     config: ClientConfig,
     runtime: Runtime,
+    shared_client: Option<Arc<Client>>,
 }
 
 impl KvfenceBackend {
     /// Starts `thread_count` I/O threads, or the client's default number.
     pub fn new(config: ClientConfig, thread_count: Option<usize>) -> anyhow::Result<Self> {
-        Ok(Self { config, runtime: Runtime::new(thread_count)? })
+        Ok(Self { config, runtime: Runtime::new(thread_count)?, shared_client: None })
+    }
+
+    /// Makes all clients one instance with one connection pool, which is how the peers are driven.
+    pub fn share_one_client(&mut self) {
+        self.shared_client = Some(Arc::new(Client::with_runtime(self.config.clone(), &self.runtime)));
     }
 
     /// Fails with the cause if `client`, which has `config`, gets no ring within a few seconds.
@@ -40,11 +46,12 @@ impl KvfenceBackend {
 
 impl Backend for KvfenceBackend {
     fn create_clients(self: Arc<Self>, client_count: usize) -> anyhow::Result<Vec<Arc<dyn CacheClient>>> {
-        let clients: Vec<Client> =
-            (0..client_count).map(|_| Client::with_runtime(self.config.clone(), &self.runtime)).collect();
+        let create_client = || Arc::new(Client::with_runtime(self.config.clone(), &self.runtime));
+        let clients: Vec<_> =
+            (0..client_count).map(|_| self.shared_client.clone().unwrap_or_else(create_client)).collect();
         let ready_clients = clients.into_iter().map(|client| {
             Self::wait_for_ring(&client, &self.config)?;
-            Ok(Arc::new(client) as Arc<dyn CacheClient>)
+            Ok(client as Arc<dyn CacheClient>)
         });
         ready_clients.collect()
     }

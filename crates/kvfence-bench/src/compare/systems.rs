@@ -89,7 +89,10 @@ pub fn start_system(system: System, options: &CompareOptions) -> anyhow::Result<
             let pids = cluster.nodes.iter().map(|node| &node.process).chain(coordinator).map(Process::pid);
             let mut client_config = ClientConfig::new(cluster.get_seeds());
             client_config.connections_per_node = options.connections;
-            let backend = KvfenceBackend::new(client_config, options.client_threads)?;
+            let mut backend = KvfenceBackend::new(client_config, options.client_threads)?;
+            if !options.separate_clients {
+                backend.share_one_client();
+            }
             let replay = create_replay(Arc::new(backend), pids.collect())?;
             Ok(Deployment { replay, addresses: cluster.get_seeds(), version, _servers: Box::new(cluster) })
         }
