@@ -15,6 +15,8 @@ use crate::metrics::Metrics;
 use crate::outcome::{BlockOutcome, Outcome, Reason, Status};
 use crate::sync::Mutex;
 
+/// A restore of at most this many blocks overtakes larger ones.
+const SMALL_RESTORE_BLOCKS: usize = 4;
 /// Longer timeouts are cut to this, so that deadline arithmetic cannot overflow.
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -113,6 +115,11 @@ impl CallState {
     /// Whether the call may have begun more than `age` ago on a node's clock, which may run faster.
     pub(crate) fn may_be_older_than(&self, age: Duration) -> bool {
         self.started_at.elapsed() >= age - age / 12
+    }
+
+    pub(crate) fn is_small_read(&self) -> bool {
+        self.operation == Operation::Lookup
+            || self.operation == Operation::Restore && self.keys.len() <= SMALL_RESTORE_BLOCKS
     }
 
     /// Whether work on block `index` can still change the outcome.

@@ -11,7 +11,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::admin::send_request;
-use crate::call::{CallState, Operation};
+use crate::call::CallState;
 use crate::discovery::refresh_ring;
 use crate::lane::LaneHandle;
 use crate::outcome::Reason;
@@ -20,8 +20,7 @@ use crate::sync::Mutex;
 
 /// A call takes a further connection to a node for each this many bytes.
 const MIN_LANE_BYTES: usize = 1 << 20;
-/// A read of at most this many blocks avoids connections whose backlog exceeds `LONG_BACKLOG_BYTES`.
-const SMALL_CALL_BLOCKS: usize = 4;
+/// A small read avoids connections whose backlog exceeds this.
 const LONG_BACKLOG_BYTES: usize = 4 << 20;
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
@@ -83,9 +82,7 @@ impl Peer {
         let mut backlogs: Vec<_> =
             (0..lane_count).map(|lane_index| (get_backlog(lane_index), lane_index)).collect();
         backlogs.sort_unstable();
-        let is_small = call.operation == Operation::Lookup
-            || call.operation == Operation::Restore && call.keys.len() <= SMALL_CALL_BLOCKS;
-        if is_small && backlogs[0].0 > LONG_BACKLOG_BYTES {
+        if call.is_small_read() && backlogs[0].0 > LONG_BACKLOG_BYTES {
             // One further connection is kept for small reads, so they do not queue behind large ones.
             backlogs = vec![(0, lane_count)];
         }

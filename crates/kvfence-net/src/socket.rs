@@ -49,11 +49,19 @@ pub fn bind_listener(address: &str, security: &ServerSecurity) -> io::Result<Tcp
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
 }
 
+fn is_same_host(stream: &TcpStream) -> io::Result<bool> {
+    Ok(stream.local_addr()?.ip() == stream.peer_addr()?.ip())
+}
+
 pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
     // Some sandboxes lack the option, which only affects speed.
     _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+    if is_same_host(stream)? {
+        // Pacing algorithms such as BBR only add timers where no link exists. Any user may select Reno.
+        _ = socket.set_tcp_congestion(b"reno");
+    }
     let keepalive = TcpKeepalive::new().with_time(DEAD_PEER_TIMEOUT / 2).with_interval(DEAD_PEER_TIMEOUT / 6);
     socket.set_tcp_keepalive(&keepalive.with_retries(3))
 }
@@ -61,7 +69,7 @@ pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
 /// On one host the receiver copies straight out of the sender's socket buffer, which is faster while
 /// that buffer fits the CPU's cache. Between hosts the kernel sizes the buffer for the link.
 pub(crate) fn limit_same_host_send_buffer(stream: &TcpStream) -> io::Result<()> {
-    if stream.local_addr()?.ip() == stream.peer_addr()?.ip() {
+    if is_same_host(stream)? {
         SockRef::from(stream).set_send_buffer_size(SAME_HOST_SEND_BUFFER_BYTES)?;
     }
     Ok(())

@@ -88,7 +88,7 @@ pub(super) struct Upload {
 
 #[derive(Default)]
 pub(super) struct Pipeline {
-    /// Blocks not yet requested. Calls take turns.
+    /// Blocks not yet requested: small reads first, and otherwise in the order of their calls.
     tasks: VecDeque<Blocks>,
     /// In the order of their replies.
     pub(super) requests: VecDeque<SentRequest>,
@@ -117,7 +117,12 @@ impl Pipeline {
         self.tasks.retain(Blocks::is_needed);
         let has_room = self.tasks.len() < MAX_TASK_COUNT;
         if has_room {
-            self.tasks.push_back(Blocks { call: call.clone(), indexes });
+            let position = if call.is_small_read() {
+                self.tasks.partition_point(|task| task.call.is_small_read())
+            } else {
+                self.tasks.len()
+            };
+            self.tasks.insert(position, Blocks { call: call.clone(), indexes });
         }
         has_room
     }
@@ -148,15 +153,15 @@ impl Pipeline {
             get_charge(call) == 0 || self.window_use[get_direction(call)] <= window_bytes / 2
         };
         let position = self.tasks.iter().position(|task| has_room(&task.call))?;
-        let mut task = self.tasks.remove(position)?;
+        let task = &mut self.tasks[position];
         let (charge, window_use) = (get_charge(&task.call), &mut self.window_use[get_direction(&task.call)]);
         let block_limit = window_bytes.saturating_sub(*window_use).checked_div(charge).unwrap_or(usize::MAX);
         let needed_count = task.indexes.partition_point(|&index| task.call.is_needed(index));
         let block_count = block_limit.clamp(1, MAX_REQUEST_BLOCKS).min(needed_count.max(1));
         *window_use += block_count * charge;
         let batch = Blocks { call: task.call.clone(), indexes: task.indexes.drain(..block_count).collect() };
-        if !task.indexes.is_empty() {
-            self.tasks.push_back(task);
+        if task.indexes.is_empty() {
+            self.tasks.remove(position);
         }
         Some(batch)
     }
