@@ -1,6 +1,7 @@
 //! The shared state of one call: which blocks are settled, and when the call ends.
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
@@ -214,7 +215,10 @@ impl CallState {
         let callbacks = std::mem::take(&mut progress.callbacks);
         drop(progress);
         self.finished.notify_all();
-        callbacks.into_iter().for_each(|callback| callback());
+        for callback in callbacks {
+            // A panic would end the task that serves a connection or the ring. The panic hook reports it.
+            _ = catch_unwind(AssertUnwindSafe(callback));
+        }
     }
 
     /// Returns each node's part in the hits of an ended restore. If the deadline ended it, the node
