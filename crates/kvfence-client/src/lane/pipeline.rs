@@ -180,16 +180,18 @@ impl Pipeline {
             && self.requests.is_empty()
             && self.uploads.is_empty()
             && self.arriving.is_none()
+            && self.expired_answers.is_empty()
     }
 
     /// Whether a restore or lookup is waiting for this connection.
     pub(super) fn has_waiting_read(&self) -> bool {
         let requested = self.requests.iter().filter_map(|request| match &request.expected {
-            Expected::Batch(blocks) => Some(blocks),
-            _ => None,
+            Expected::Batch(blocks) => Some(&blocks.call),
+            Expected::Renewal(answer) => Some(&answer.call),
+            Expected::Commit(_) => None,
         });
-        let mut waiting = self.tasks.iter().chain(requested).chain(&self.arriving);
-        waiting.any(|blocks| blocks.call.operation != Operation::Store)
+        let others = self.tasks.iter().chain(&self.arriving).map(|blocks| &blocks.call);
+        requested.chain(others).any(|call| call.operation != Operation::Store)
     }
 
     pub(super) fn fail_all(self, reason: Reason) {
