@@ -1,0 +1,6 @@
+//! Drives a client against scripted nodes on loopback sockets.
+
+mod calls;
+mod discovery;
+mod mock;
+mod replies;

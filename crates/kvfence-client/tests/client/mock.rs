@@ -1,0 +1,166 @@
+//! A node whose replies a test scripts.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use kvfence_client::{
+    Client, ClientConfig, Identity, KeyChain, Member, Outcome, Reason, Ring, Runtime, Status,
+};
+use kvfence_core::checksum::Checksum;
+use kvfence_core::keys::BlockKey;
+use kvfence_core::lease::LeaseGrant;
+use kvfence_core::message::{Reply, Request, Response};
+use kvfence_core::ring::{Epoch, Generation, RingVersion};
+use kvfence_net::{Connection, Frame, NetError, ServerSecurity, WorkerPool, accept, bind_listener};
+use tokio::net::{TcpListener, TcpStream};
+
+pub const BLOCK_BYTES: usize = 4096;
+/// Longer than any test, so that a call that needs its deadline shows in its reason.
+pub const LONG_TIMEOUT: Duration = Duration::from_secs(20);
+pub const EPOCH: Epoch = Epoch { generation: Generation([1; 16]), revision: 1, incarnation: 1 };
+pub const GRANT: LeaseGrant = LeaseGrant { epoch: EPOCH, remaining: LONG_TIMEOUT, purge_revision: 0 };
+
+/// The replies to one request. A [`Reply::Block`] gets the payload of [`generate_block`].
+type Script = Box<dyn Fn(&Request) -> Vec<Reply> + Send + Sync>;
+
+struct State {
+    script: Script,
+    /// The answer to `GetRing`.
+    offer: Mutex<(Arc<Ring>, Option<LeaseGrant>)>,
+    requests: Mutex<Vec<Request>>,
+    connection_count: AtomicUsize,
+}
+
+pub struct MockNode {
+    pub address: String,
+    state: Arc<State>,
+    _workers: WorkerPool,
+}
+
+impl MockNode {
+    /// Starts the only member of a ring.
+    pub fn start(script: impl Fn(&Request) -> Vec<Reply> + Send + Sync + 'static) -> Self {
+        let listener = bind_listener("127.0.0.1:0", &ServerSecurity::default()).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let state = Arc::new(State {
+            script: Box::new(script),
+            offer: Mutex::new((create_ring(&address, EPOCH), Some(GRANT))),
+            requests: Mutex::default(),
+            connection_count: AtomicUsize::new(0),
+        });
+        let (workers, server_state) = (WorkerPool::new("mock", 1).unwrap(), state.clone());
+        workers.spawn(async move {
+            let listener = TcpListener::from_std(listener).unwrap();
+            while let Ok((stream, _)) = listener.accept().await {
+                let state = server_state.clone();
+                tokio::spawn(async move {
+                    state.connection_count.fetch_add(1, Ordering::SeqCst);
+                    _ = serve_connection(stream, &state).await;
+                    state.connection_count.fetch_sub(1, Ordering::SeqCst);
+                });
+            }
+        });
+        Self { address, state, _workers: workers }
+    }
+
+    /// Makes the node offer a ring in which it has `epoch`, with or without a lease.
+    pub fn offer_ring(&self, epoch: Epoch, has_lease: bool) {
+        let grant = has_lease.then_some(LeaseGrant { epoch, ..GRANT });
+        *self.state.offer.lock().unwrap() = (create_ring(&self.address, epoch), grant);
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.state.connection_count.load(Ordering::SeqCst)
+    }
+
+    pub fn count_requests(&self, is_match: impl Fn(&Request) -> bool) -> usize {
+        self.state.requests.lock().unwrap().iter().filter(|request| is_match(request)).count()
+    }
+
+    /// Returns a client with one connection that never gives up on a silent node.
+    pub fn connect(&self) -> Client {
+        self.connect_with(10 * LONG_TIMEOUT)
+    }
+
+    pub fn connect_with(&self, stall_timeout: Duration) -> Client {
+        let config = ClientConfig { stall_timeout, ..ClientConfig::new([&self.address]) };
+        let client = Client::with_runtime(config, &Runtime::new(Some(1)).unwrap());
+        assert!(client.wait_until_ready(LONG_TIMEOUT));
+        client
+    }
+}
+
+fn create_ring(address: &str, epoch: Epoch) -> Arc<Ring> {
+    Arc::new(Ring {
+        version: RingVersion { generation: epoch.generation, revision: epoch.revision },
+        members: vec![Member { name: "mock".into(), address: address.into(), epoch, weight: 1 }],
+        ..Ring::default()
+    })
+}
+
+async fn serve_connection(stream: TcpStream, state: &State) -> Result<(), NetError> {
+    let (Connection { mut receiver, mut sender }, _) = accept(stream, &ServerSecurity::default()).await?;
+    loop {
+        let Frame { request_id, message: request, .. } = receiver.receive().await?;
+        let (ring, grant) = state.offer.lock().unwrap().clone();
+        let ring_version = ring.version;
+        let replies = match &request {
+            Request::GetRing => vec![Reply::Ring { ring, grant }],
+            request => (state.script)(request),
+        };
+        state.requests.lock().unwrap().push(request);
+        for reply in replies {
+            let payload =
+                if let Reply::Block { key, .. } = &reply { generate_block(key) } else { Vec::new() };
+            let request_id = if matches!(reply, Reply::Suspect(_)) { 0 } else { request_id };
+            sender.queue(request_id, &Response { ring_version, reply }, payload.len());
+            sender.send_payload(&[&payload]).await?;
+        }
+    }
+}
+
+pub fn generate_block(key: &BlockKey) -> Vec<u8> {
+    key.0.repeat(BLOCK_BYTES / key.0.len())
+}
+
+pub fn create_block_reply(key: BlockKey, grant: LeaseGrant) -> Reply {
+    Reply::Block { grant, key, checksum: Checksum::compute(&key, &generate_block(&key)) }
+}
+
+/// The script of a node that has every block.
+pub fn serve_hits(request: &Request) -> Vec<Reply> {
+    match request {
+        Request::Get(batch) => {
+            batch.blocks.iter().map(|block| create_block_reply(block.key, GRANT)).collect()
+        }
+        Request::Lookup(batch) => {
+            vec![Reply::Presence { grant: GRANT, present: vec![true; batch.blocks.len()] }]
+        }
+        Request::Ping => vec![Reply::Pong { grant: Some(GRANT) }],
+        _ => Vec::new(),
+    }
+}
+
+pub fn create_keys(block_count: u32) -> KeyChain {
+    let identity = Identity::builder("acme", "v1", "fp8").block_tokens(1).block_bytes(BLOCK_BYTES);
+    identity.build().unwrap().derive_keys(&Vec::from_iter(0..block_count)).unwrap()
+}
+
+pub fn restore_blocks(client: &Client, block_count: u32) -> Outcome {
+    let mut buffer = vec![0; block_count as usize * BLOCK_BYTES];
+    client.restore(&create_keys(block_count), &mut buffer, LONG_TIMEOUT).unwrap()
+}
+
+pub fn list_results(outcome: &Outcome) -> Vec<(Status, Reason)> {
+    outcome.blocks.iter().map(|block| (block.status, block.reason)).collect()
+}
+
+#[track_caller]
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let started_at = Instant::now();
+    while !condition() {
+        assert!(started_at.elapsed() < LONG_TIMEOUT, "the condition did not become true");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
