@@ -61,7 +61,8 @@ def measure_transfers(client: kvfence.Client, shape: tuple[int, int, int, int], 
     }
     rates = defaultdict(list)
     for _ in range(repeat_count + 1):
-        for name, worker in workers.items():
+        for name in generator.permutation(list(workers)):
+            worker = workers[name]
             hashes = [os.urandom(32) for _ in range(block_count)]
             transfer = Transfer(hashes, 0, generator.permutation(page_count).tolist())
             keys = transfer.derive_keys(identity)
@@ -69,6 +70,8 @@ def measure_transfers(client: kvfence.Client, shape: tuple[int, int, int, int], 
                 ("store", StepPlan(stores={0: transfer}), "committed"),
                 ("restore", StepPlan(loads={"request": transfer}), "hit"),
             ]:
+                # PyTorch's copy threads spin for a while, which would slow the next measurement.
+                time.sleep(0.05)
                 start = time.perf_counter()
                 if worker:
                     statuses = run_plan(worker, plan)
