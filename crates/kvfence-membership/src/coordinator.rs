@@ -14,6 +14,7 @@ use kvfence_core::membership::store::{
 use kvfence_core::ring::Generation;
 use kvfence_net::{NetError, ServerSecurity, accept};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 const MAX_CONNECTION_COUNT: usize = 3 * MAX_MEMBER_COUNT;
@@ -39,19 +40,35 @@ pub async fn run_coordinator(
     security: ServerSecurity,
     options: CoordinatorOptions,
 ) -> io::Result<()> {
+    run_reloadable_coordinator(listener, watch::channel(security).1, options).await
+}
+
+/// Like [`run_coordinator`]. A change of `security` closes all connections, and nodes authenticate again.
+pub async fn run_reloadable_coordinator(
+    listener: std::net::TcpListener,
+    mut security: watch::Receiver<ServerSecurity>,
+    options: CoordinatorOptions,
+) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
     let mut store = MemoryStore::default();
     if options.new_cluster {
         store.execute(&build_new_cluster_transaction(Generation(rand::random())));
     }
-    let (store, security) = (Arc::new(Mutex::new(store)), Arc::new(security));
+    let store = Arc::new(Mutex::new(store));
     let mut connections = JoinSet::new();
     loop {
-        let accepted = listener.accept().await;
+        let accepted = tokio::select! {
+            biased;
+            Ok(()) = security.changed() => {
+                connections.shutdown().await;
+                continue;
+            }
+            accepted = listener.accept() => accepted,
+        };
         while connections.try_join_next().is_some() {}
         match accepted {
             Ok((stream, peer)) if connections.len() < MAX_CONNECTION_COUNT => {
-                let (store, security) = (store.clone(), security.clone());
+                let (store, security) = (store.clone(), security.borrow().clone());
                 connections.spawn(async move {
                     match serve_connection(stream, &security, &store).await {
                         Ok(()) | Err(NetError::Closed | NetError::Io(_)) => {}

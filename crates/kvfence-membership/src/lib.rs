@@ -8,7 +8,7 @@ mod options;
 mod peers;
 mod store;
 
-pub use coordinator::{CoordinatorOptions, run_coordinator};
+pub use coordinator::{CoordinatorOptions, run_coordinator, run_reloadable_coordinator};
 pub use etcd::{CompactionMode, EtcdOptions};
 pub use handle::{Membership, NodeHooks};
 pub use kvfence_core::membership::{Phase, PurgeError, Statistics};

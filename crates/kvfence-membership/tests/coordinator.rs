@@ -5,10 +5,11 @@ mod support;
 use std::time::Duration;
 
 use kvfence_core::credential::{Claims, Rights, Secrets};
-use kvfence_core::membership::store::Transaction;
-use kvfence_membership::{Phase, PurgeError};
-use kvfence_net::{ClientSecurity, ServerSecurity};
+use kvfence_core::membership::store::{Selector, Transaction};
+use kvfence_membership::{CoordinatorOptions, Phase, PurgeError, run_reloadable_coordinator};
+use kvfence_net::{ClientSecurity, ServerSecurity, bind_listener};
 use support::{LONG_TIMEOUT_FLAGS, TestCluster, TestCoordinator, TestNode, create_store_client, wait_until};
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 #[tokio::test]
@@ -27,6 +28,33 @@ async fn coordinator_requires_the_cluster_secret() {
         let mut store = create_store_client(&coordinator.url, &LONG_TIMEOUT_FLAGS, security);
         assert_eq!(store.execute(&Transaction::default()).await.is_ok(), expected);
     }
+}
+
+#[tokio::test]
+async fn secret_rotation_keeps_the_data_and_disconnects_holders_of_the_old_secret() {
+    let [old_secrets, new_secrets] = ["the old secret of the cluster", "the new secret of the cluster"]
+        .map(|text| text.parse::<Secrets>().unwrap());
+    let security = watch::Sender::new(ServerSecurity {
+        secrets: Some(old_secrets.clone()),
+        ..ServerSecurity::default()
+    });
+    let listener = bind_listener("127.0.0.1:0", &security.borrow()).unwrap();
+    let url = format!("embedded://{}", listener.local_addr().unwrap());
+    tokio::spawn(run_reloadable_coordinator(
+        listener,
+        security.subscribe(),
+        CoordinatorOptions { new_cluster: true },
+    ));
+    let [mut old_store, mut new_store] = [&old_secrets, &new_secrets].map(|secrets| {
+        let token = Some(secrets.derive_token(Claims::UNRESTRICTED));
+        create_store_client(&url, &LONG_TIMEOUT_FLAGS, ClientSecurity { token, ..ClientSecurity::default() })
+    });
+    let read_all = Transaction { reads: vec![Selector::Prefix(String::new())], ..Transaction::default() };
+    let contents = old_store.execute(&read_all).await.unwrap();
+    security.send_modify(|security| security.secrets = Some(new_secrets));
+    assert_eq!(new_store.execute(&read_all).await.unwrap(), contents);
+    assert!(old_store.execute(&read_all).await.is_err(), "the open connection still works");
+    assert!(old_store.execute(&read_all).await.is_err(), "a new connection works");
 }
 
 #[tokio::test]

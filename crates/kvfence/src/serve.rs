@@ -3,7 +3,8 @@
 use anyhow::{Result, bail};
 use kvfence_local::CoordinatorAnnouncement;
 use kvfence_node::{NodeConfig, SecurityOptions};
-use tokio::sync::oneshot;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{oneshot, watch};
 
 use crate::output::print_json;
 use crate::signals::StopSignals;
@@ -38,13 +39,29 @@ pub async fn run_node(config: NodeConfig) -> Result<()> {
 
 pub async fn run_coordinator(options: CoordinatorConfig) -> Result<()> {
     let mut signals = StopSignals::install()?;
+    let mut hangups = signal(SignalKind::hangup())?;
     let security = options.security.load_server_security()?;
     let listener = kvfence_net::bind_listener(&options.listen, &security)?;
     let address = listener.local_addr()?.to_string();
     tracing::info!(address, "the coordinator listens");
     _ = print_json(&CoordinatorAnnouncement { address, pid: std::process::id() });
+    let (security_sender, security) = watch::channel(security);
+    let reload_security = async {
+        while hangups.recv().await.is_some() {
+            match options.security.load_server_security() {
+                Ok(security) => {
+                    security_sender.send_replace(security);
+                    tracing::info!("reloaded the secret and TLS files");
+                }
+                Err(error) => {
+                    tracing::error!(error = format!("{error:#}"), "kept the previous secret and TLS settings")
+                }
+            }
+        }
+    };
     tokio::select! {
-        result = kvfence_membership::run_coordinator(listener, security, options.store) => Ok(result?),
+        result = kvfence_membership::run_reloadable_coordinator(listener, security, options.store) => Ok(result?),
+        () = reload_security => Ok(()),
         () = signals.wait_for_signal() => Ok(()),
     }
 }

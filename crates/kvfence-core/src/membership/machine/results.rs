@@ -103,7 +103,12 @@ impl Machine {
         }
         if snapshot.generation.is_some() && snapshot.quarantine.is_none() {
             self.must_extend_quarantine = false;
-            self.handovers.clear();
+            // It is too late to hold the quarantine, but notices still end the old epochs sooner.
+            let rounds = self
+                .handovers
+                .drain(..)
+                .filter_map(|mut handover| handover.plan_round(&self.config.timing, now));
+            self.outputs.extend(rounds.flatten().map(Output::CallPeer));
         }
         let version = self.view.ring.version;
         self.view.is_ring_current =
