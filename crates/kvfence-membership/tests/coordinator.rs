@@ -117,15 +117,7 @@ async fn outage_fences_only_the_stalled_node_and_a_restart_starts_a_new_generati
     let mut coordinator = TestCoordinator::start_new_cluster();
     let cluster = TestCluster::start(&coordinator.url, &[], 5).await;
     let old_epoch = cluster.nodes[0].get_epoch().unwrap();
-    // The next heartbeats name the complete remover lists.
-    let count_heartbeats =
-        || cluster.nodes.iter().map(|node| node.membership.get_statistics().heartbeat_count);
-    let initial_counts: Vec<_> = count_heartbeats().collect();
-    wait_until("each node sent a heartbeat", || {
-        count_heartbeats().zip(&initial_counts).all(|(count, initial)| count > initial + 1)
-    })
-    .await;
-
+    cluster.wait_until_removers_are_stored().await;
     coordinator.stop().await;
     cluster.nodes[0].set_paused(true);
     sleep(Duration::from_secs(9)).await;

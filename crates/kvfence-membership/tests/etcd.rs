@@ -47,6 +47,7 @@ async fn nodes_serve_through_an_outage_and_a_restart() {
     let mut etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
     let mut cluster = TestCluster::start(&etcd.get_membership_url(), &[], 4).await;
     let epochs = cluster.list_epochs();
+    cluster.wait_until_removers_are_stored().await;
     etcd.kill_all();
     sleep(Duration::from_secs(10)).await;
     etcd.restart_all().unwrap();
@@ -75,6 +76,16 @@ async fn snapshot_restore_starts_a_new_generation() {
     cluster.wait_until_converged().await;
     etcd.restore_snapshot(&snapshot_path).unwrap();
     cluster.wait_for_new_generation(old_epoch).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restart_between_two_transactions_causes_an_error() {
+    let mut etcd = start_single_member(None);
+    let mut store = connect_to_etcd(&etcd, "cache", &[]);
+    store.execute(&build_put("key")).await.unwrap();
+    etcd.restart_all().unwrap();
+    assert!(store.execute(&build_put("key")).await.is_err());
+    store.execute(&build_put("key")).await.unwrap();
 }
 
 #[tokio::test]

@@ -16,7 +16,13 @@ use kvfence_node::store::{CommittedBlock, Reservation};
 use crate::network::HostId;
 
 pub enum Message {
-    Store { sender: HostId, transaction_id: u64, transaction: Transaction },
+    /// `restore_count` is the store's when the sender connected.
+    Store {
+        sender: HostId,
+        restore_count: u32,
+        transaction_id: u64,
+        transaction: Transaction,
+    },
     Node(NodeMessage),
     Client(ClientMessage),
 }
@@ -44,9 +50,10 @@ pub struct Upload {
 
 pub enum NodeMessage {
     Wake,
+    /// `result` is `None` if the connection was reset.
     StoreResult {
         transaction_id: u64,
-        result: TransactionResult,
+        result: Option<TransactionResult>,
     },
     PeerRequest {
         sender: HostId,

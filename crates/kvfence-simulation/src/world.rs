@@ -62,6 +62,8 @@ pub struct Context {
     pub checker: Checker,
     pub store_context: StoreContext,
     pub node_hosts: Vec<HostId>,
+    /// A restore ends all connections to the store.
+    pub restore_count: u32,
 }
 
 impl Context {
@@ -105,7 +107,14 @@ impl World {
         let store_context = StoreContext { arena, quotas, counters, hash_seed: seed };
         let (network, checker) = (Network::new(seed), Checker::default());
         let mut world = Self {
-            context: Context { settings, network, checker, store_context, node_hosts: Vec::new() },
+            context: Context {
+                settings,
+                network,
+                checker,
+                store_context,
+                node_hosts: Vec::new(),
+                restore_count: 0,
+            },
             store: MemoryStore::default(),
             snapshot: None,
             names: BTreeMap::new(),
@@ -131,7 +140,16 @@ impl World {
         let end = self.context.network.now + duration;
         while let Some((host, message)) = self.context.network.pop_event(end) {
             match message {
-                Message::Store { sender, transaction_id, transaction } => {
+                Message::Store { sender, restore_count, transaction_id, .. }
+                    if restore_count != self.context.restore_count =>
+                {
+                    self.context.send_to_node(
+                        STORE_HOST,
+                        sender,
+                        NodeMessage::StoreResult { transaction_id, result: None },
+                    );
+                }
+                Message::Store { sender, transaction_id, transaction, .. } => {
                     self.execute_transaction(sender, transaction_id, transaction);
                 }
                 Message::Node(message) => self.deliver_to_node(host, message),
@@ -279,10 +297,15 @@ impl World {
         }
         self.context.checker.counters.transaction_count += 1;
         self.context.checker.counters.entry_read_count += result.entries.len() as u64;
-        self.context.send_to_node(STORE_HOST, sender, NodeMessage::StoreResult { transaction_id, result });
+        self.context.send_to_node(
+            STORE_HOST,
+            sender,
+            NodeMessage::StoreResult { transaction_id, result: Some(result) },
+        );
     }
 
     fn replace_store(&mut self, store: MemoryStore) {
+        self.context.restore_count += u32::from(store.count_keys() > 0);
         self.store = store;
         self.context.checker.observe_store_loss(&self.read_store());
         if self.context.has_defect(Defect::SkipQuarantine) {

@@ -18,6 +18,14 @@ fn no_schedule_breaks_an_invariant() {
     assert!(event_counts.iter().all(|count| *count > 500), "{counters:?}");
 }
 
+/// In these runs a restore loses a heartbeat that no remover has read.
+#[test]
+fn removal_timer_does_not_span_a_restore() {
+    for seed in [52_975, 154_093, 228_415] {
+        assert_eq!(run_seed(seed, None).failures, []);
+    }
+}
+
 #[test]
 fn equal_seeds_give_equal_runs() {
     assert_eq!(run_seeds(0..60, 1), run_seeds(0..60, 3));

@@ -73,7 +73,8 @@ impl Monitor {
         members.iter().for_each(|(name, member)| self.observe_member(name, Some(member), now));
     }
 
-    /// Gives every member a full timeout again, because the store may have been down for them too.
+    /// Gives every member a full timeout again. The store may have been down for them too, or may have
+    /// been restored from a snapshot that lacks their last heartbeats.
     pub fn restart_timers(&mut self, now: Timestamp) {
         self.peers.values_mut().for_each(|peer| peer.silent_since = now);
     }

@@ -1,7 +1,8 @@
 //! The contract of the membership store, and its in-memory implementation.
 //!
 //! A store executes each [`Transaction`] atomically and linearizably, at most once. A transaction
-//! whose result was lost may still take effect at any later time.
+//! whose result was lost may still take effect at any later time. A store that is restored from a
+//! snapshot must fail at least one transaction of each client before it executes another.
 
 use std::collections::BTreeMap;
 

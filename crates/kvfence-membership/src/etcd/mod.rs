@@ -19,7 +19,7 @@ use tonic::transport::Channel;
 use self::compaction::{COMPACTION_INTERVAL_REVISIONS, compact_history};
 use self::key_space::KeySpace;
 pub use self::options::{CompactionMode, EtcdOptions};
-use self::session::{Session, describe_status, is_request_error};
+use self::session::{Session, connect_once, describe_status, is_request_error};
 use self::wire::{KeyRange, RANGE_METHOD, TXN_METHOD};
 
 /// etcd checks passwords with bcrypt, which is slow when many nodes start together.
@@ -115,7 +115,7 @@ impl EtcdClient {
             let delay = if is_delayed { self.request_timeout / 8 } else { Duration::ZERO };
             let attempt = timeout(self.request_timeout, async move {
                 sleep(delay).await;
-                let session = Session { channel: endpoint.connect().await?, token: None };
+                let session = Session { channel: connect_once(endpoint).await?, token: None };
                 match session.call::<()>(RANGE_METHOD, probe).await {
                     Err(status) if !is_request_error(&status) => Err(describe_status(status)),
                     _ => Ok(session.channel),

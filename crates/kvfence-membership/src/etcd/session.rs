@@ -1,10 +1,15 @@
 //! A connection to one etcd member.
 
-use anyhow::{Result, anyhow};
+use std::future::ready;
+use std::io;
+
+use anyhow::{Context, Result, anyhow};
+use hyper_util::rt::TokioIo;
 use prost::Message;
+use tokio::net::TcpStream;
 use tonic::client::Grpc;
 use tonic::metadata::AsciiMetadataValue;
-use tonic::transport::Channel;
+use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
 
@@ -45,6 +50,19 @@ impl Session {
             Err(status) => Err(describe_status(status)),
         }
     }
+}
+
+/// Returns a channel that fails once its connection ends. By default a channel reconnects silently,
+/// which would hide a restart of etcd from the protocol.
+pub async fn connect_once(endpoint: Endpoint) -> Result<Channel> {
+    let authority = endpoint.uri().authority().context("the etcd address has no host")?;
+    let stream = TcpStream::connect(authority.as_str()).await?;
+    stream.set_nodelay(true)?;
+    let mut stream = Some(TokioIo::new(stream));
+    let connector = tower::service_fn(move |_| {
+        ready(stream.take().ok_or(io::Error::from(io::ErrorKind::ConnectionReset)))
+    });
+    Ok(endpoint.connect_with_connector(connector).await?)
 }
 
 /// Whether a working etcd member produced `status`, as opposed to a broken connection or a member

@@ -240,6 +240,17 @@ impl TestCluster {
         .await;
     }
 
+    /// A node names its removers in the first heartbeat after it has read the ring.
+    pub async fn wait_until_removers_are_stored(&self) {
+        let count_heartbeats =
+            || self.nodes.iter().map(|node| node.membership.get_statistics().heartbeat_count);
+        let initial_counts: Vec<_> = count_heartbeats().collect();
+        wait_until("each node sent two heartbeats", || {
+            count_heartbeats().zip(&initial_counts).all(|(count, initial)| count > initial + 1)
+        })
+        .await;
+    }
+
     /// Waits until the cluster has converged in a generation other than that of `old_epoch`.
     pub async fn wait_for_new_generation(&self, old_epoch: Epoch) {
         let is_new =

@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::lease::Lease;
+use kvfence_core::membership::store::TransactionResult;
 use kvfence_core::membership::{Config, Machine, Output, PeerCall, PeerReply, PeerRequest, PurgeScope};
 use kvfence_core::placement::RunLayout;
 use kvfence_core::ring::Ring;
+use kvfence_core::time::Timestamp;
 use kvfence_node::store::{BlockStore, ReservationTable};
 use rand::Rng;
 
@@ -28,6 +30,8 @@ pub struct Node {
     reservations: ReservationTable,
     /// The id of the transaction in flight, and the true time of its timeout.
     transaction: Option<(u64, Duration)>,
+    /// The store's restore count when the current connection to it was opened.
+    connection: Option<u32>,
     /// The true time of the earliest scheduled wake.
     wake_at: Duration,
     /// Whether the machine's last input was a peer's reply.
@@ -51,6 +55,7 @@ impl Node {
             blocks: None,
             reservations: ReservationTable::default(),
             transaction: None,
+            connection: None,
             wake_at: Duration::ZERO,
             is_handling_peer_reply: false,
             purges: BTreeMap::new(),
@@ -76,14 +81,12 @@ impl Node {
             NodeMessage::Wake
                 if self.transaction.is_some_and(|(_, timeout_at)| timeout_at <= context.network.now) =>
             {
-                self.transaction = None;
-                self.machine.handle_store_error(now);
+                self.finish_transaction(None, now);
             }
             NodeMessage::StoreResult { transaction_id, result }
                 if self.transaction.is_some_and(|(id, _)| id == transaction_id) =>
             {
-                self.transaction = None;
-                self.machine.handle_result(&result, now).expect("the store holds valid records");
+                self.finish_transaction(result, now);
             }
             NodeMessage::PeerRequest { sender, process_id, call } => {
                 let mut reply = self.machine.handle_peer_request(&call.request, now);
@@ -105,6 +108,17 @@ impl Node {
         }
     }
 
+    fn finish_transaction(&mut self, result: Option<TransactionResult>, now: Timestamp) {
+        self.transaction = None;
+        match result {
+            Some(result) => self.machine.handle_result(&result, now).expect("the store holds valid records"),
+            None => {
+                self.connection = None;
+                self.machine.handle_store_error(now);
+            }
+        }
+    }
+
     /// Returns `false` if the process paused after an output.
     fn apply_outputs(&mut self, context: &mut Context) -> bool {
         while let Some(output) = self.machine.pop_output() {
@@ -122,7 +136,9 @@ impl Node {
             Output::Transact(transaction) => {
                 let transaction_id = context.network.allocate_id();
                 self.transaction = Some((transaction_id, now + context.settings.timing.request_timeout()));
-                let message = Message::Store { sender: self.host, transaction_id, transaction };
+                let restore_count = *self.connection.get_or_insert(context.restore_count);
+                let message =
+                    Message::Store { sender: self.host, restore_count, transaction_id, transaction };
                 context.network.send(self.host, STORE_HOST, message);
             }
             Output::CallPeer(call) => self.call_peer(call, context),

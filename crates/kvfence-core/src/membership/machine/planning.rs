@@ -72,7 +72,7 @@ impl Machine {
         self.view.neighbors.predecessors.iter().chain(dependents.take(MAX_DEPENDENT_COUNT)).cloned().collect()
     }
 
-    fn list_removers(&self) -> Vec<u64> {
+    pub(super) fn list_removers(&self) -> Vec<u64> {
         let successors = self.view.neighbors.successors.iter();
         let is_enabled = !self.config.timing.outage_limit.is_zero();
         successors.filter(|_| is_enabled).map(|member| member.epoch.incarnation).collect()

@@ -26,7 +26,9 @@ impl Machine {
     pub fn handle_result(&mut self, result: &TransactionResult, now: Timestamp) -> Result<(), FormatError> {
         let snapshot = Snapshot::decode(&result.entries).inspect_err(|_| self.handle_store_error(now))?;
         let Some(pending) = self.pending.take() else { return Ok(()) };
-        if now.duration_since(self.last_result_at) > self.config.timing.heartbeat_interval() * 5 / 2 {
+        let has_gap =
+            now.duration_since(self.last_result_at) > self.config.timing.heartbeat_interval() * 5 / 2;
+        if has_gap || !self.is_store_reachable {
             self.view.monitor.restart_timers(now);
         }
         (self.is_store_reachable, self.last_result_at) = (true, now);
@@ -166,11 +168,14 @@ impl Machine {
     }
 
     fn complete_heartbeat(&mut self, sent_at: Timestamp, now: Timestamp) {
+        let removers = self.list_removers();
         let Some(registration) = self.registration.as_mut().filter(|_| !self.is_leaving) else { return };
         self.statistics.heartbeat_count += 1;
         let is_purge_reported = registration.record.purge_sequence == registration.purge_sequence;
         self.poll_interval = self.poll_interval.min(self.config.timing.heartbeat_interval());
-        let is_settled = self.view.is_ring_current && is_purge_reported;
+        // An outage can be survived only with the removers that the store has, so a new list is sent at once.
+        let is_settled =
+            self.view.is_ring_current && is_purge_reported && registration.record.removers == removers;
         self.next_poll_at = sent_at + if is_settled { self.poll_interval } else { Duration::ZERO };
         self.poll_interval = self.poll_interval * 3 / 2;
         // A node that was fenced reads the ring and applies the purges before it serves again.
