@@ -15,7 +15,7 @@ use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 use kvfence_net::{Frame, NetError, Receiver};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{MissedTickBehavior, timeout};
+use tokio::time::{Interval, MissedTickBehavior, timeout};
 
 use super::{ConnectionError, Job, MAX_QUEUE_BYTES, Work, authorize_batch, compute_transfer_timeout};
 use crate::load_monitor::LoadMonitor;
@@ -35,6 +35,7 @@ pub(super) struct Reader<'a> {
     jobs: mpsc::UnboundedSender<Job<'a>>,
     queue_bytes: &'a Semaphore,
     reservations: ReservationTable,
+    expiry_timer: Interval,
     /// Tells this connection's health reports from those of other connections.
     reporter_id: u64,
 }
@@ -48,6 +49,8 @@ impl<'a> Reader<'a> {
         jobs: mpsc::UnboundedSender<Job<'a>>,
         queue_bytes: &'a Semaphore,
     ) -> Self {
+        let mut expiry_timer = tokio::time::interval(EXPIRY_INTERVAL);
+        expiry_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             receiver,
             node,
@@ -56,6 +59,7 @@ impl<'a> Reader<'a> {
             jobs,
             queue_bytes,
             reservations: ReservationTable::default(),
+            expiry_timer,
             reporter_id: NEXT_REPORTER_ID.fetch_add(1, Ordering::Relaxed),
         }
     }
@@ -71,17 +75,17 @@ impl<'a> Reader<'a> {
     }
 
     async fn read_requests(&mut self) -> Result<std::convert::Infallible, ConnectionError> {
-        let mut expiry_timer = tokio::time::interval(EXPIRY_INTERVAL);
-        expiry_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 biased;
-                _ = expiry_timer.tick(), if !self.reservations.is_empty() => {
-                    self.node.metrics.expired_puts.inc_by(self.reservations.expire(read_clock()) as u64);
-                }
+                _ = self.expiry_timer.tick(), if !self.reservations.is_empty() => self.expire_reservations(),
                 frame = self.receiver.receive() => self.handle_frame(frame?).await?,
             }
         }
+    }
+
+    fn expire_reservations(&mut self) {
+        self.node.metrics.expired_puts.inc_by(self.reservations.expire(read_clock()) as u64);
     }
 
     async fn handle_frame(&mut self, frame: Frame<Request>) -> Result<(), ConnectionError> {
@@ -133,8 +137,15 @@ impl<'a> Reader<'a> {
             _ => 0,
         };
         let byte_count = (size_of::<Job>() + heap_bytes).min(MAX_QUEUE_BYTES);
-        let permit =
-            self.queue_bytes.acquire_many(byte_count as u32).await.expect("the semaphore stays open");
+        let permit = loop {
+            tokio::select! {
+                biased;
+                permit = self.queue_bytes.acquire_many(byte_count as u32) => {
+                    break permit.expect("the semaphore stays open");
+                }
+                _ = self.expiry_timer.tick(), if !self.reservations.is_empty() => self.expire_reservations(),
+            }
+        };
         // The send fails only if the responder has ended, which ends the connection.
         _ = self.jobs.send(Job { request_id, work, _permit: permit });
     }
@@ -181,7 +192,7 @@ impl<'a> Reader<'a> {
         byte_count: usize,
         now: Timestamp,
     ) -> Result<(), ConnectionError> {
-        let mut reservation = self.reservations.begin_write(id, now);
+        let mut reservation = self.reservations.begin_write(id, byte_count, now);
         let transfer = self.receiver.receive_payload(|bytes| {
             if let Some(reservation) = &mut reservation {
                 reservation.write(bytes);

@@ -1,5 +1,7 @@
 //! Drives a node over loopback sockets. The tests take the place of the membership protocol.
 
+mod recovery;
+
 use std::time::Instant;
 
 use kvfence_core::checksum::Checksum;

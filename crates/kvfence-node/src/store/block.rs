@@ -66,6 +66,16 @@ impl Reservation {
         self.claim.store.epoch()
     }
 
+    /// The block's size.
+    pub fn byte_count(&self) -> usize {
+        self.memory.byte_count()
+    }
+
+    /// Returns the number of bytes that the block still takes.
+    pub fn count_missing_bytes(&self) -> usize {
+        self.hasher.as_ref().map_or(0, |hasher| self.byte_count() - hasher.byte_count())
+    }
+
     /// Appends the next piece of the block.
     pub fn write(&mut self, bytes: &[u8]) {
         self.hasher.take_if(|hasher| hasher.byte_count() + bytes.len() > self.memory.byte_count());

@@ -115,15 +115,31 @@ fn a_slow_writer_admits_one_more_and_two_active_writers_admit_none() {
 
 #[test]
 fn a_reservation_expires_unless_it_or_an_earlier_one_receives_data() {
-    let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 100));
+    let (store, namespace) = (create_store(4 * MIB), create_namespace("acme", MIB));
     let mut table = ReservationTable::default();
     let ids = [1, 2, 3]
         .map(|number| table.insert(store.reserve(&namespace, create_reference(number), START).unwrap()));
-    table.begin_write(ids[1], get_time(1000)).unwrap();
+    table.begin_write(ids[1], MIB, get_time(1000)).unwrap();
     assert_eq!(table.expire(START + RESERVATION_TIMEOUT), 1);
-    assert!(table.begin_write(ids[0], get_time(5000)).is_none());
+    assert!(table.begin_write(ids[0], MIB, get_time(5000)).is_none());
     assert_eq!(table.expire(get_time(1000) + RESERVATION_TIMEOUT), 2);
     assert_empty(&store);
+}
+
+#[test]
+fn a_reservation_lasts_while_its_writer_keeps_the_minimum_rate() {
+    // The writer of 0.5 MiB a second is 5 s behind after 10 s. Bytes beyond the block do not count.
+    for (piece_bytes, expected_second) in [(MIB, None), (MIB / 2, Some(10)), (20 * MIB, Some(6))] {
+        let (store, namespace) = (create_store(16 * MIB), create_namespace("acme", 16 * MIB));
+        let mut table = ReservationTable::default();
+        let id = table.insert(store.reserve(&namespace, create_reference(1), START).unwrap());
+        let expiry_second = (1..=16).find(|&second| {
+            let now = get_time(second * 1000);
+            table.begin_write(id, piece_bytes, now).unwrap().write(&vec![0; piece_bytes]);
+            table.expire(now) == 1
+        });
+        assert_eq!(expiry_second, expected_second);
+    }
 }
 
 #[test]

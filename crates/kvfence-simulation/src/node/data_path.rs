@@ -109,7 +109,7 @@ impl Node {
         if !upload.unsent_bytes.is_empty() {
             let piece: Vec<_> = upload.unsent_bytes.drain(..BLOCK_BYTES / 2).collect();
             self.reservations
-                .begin_write(upload.reservation, context.network.read_clock(self.host))?
+                .begin_write(upload.reservation, piece.len(), context.network.read_clock(self.host))?
                 .write(&piece);
             self.schedule_step(NodeMessage::Upload { process_id: self.process_id, upload }, context);
             return Some(());
