@@ -74,6 +74,9 @@ pub enum Request {
     Peer(PeerRequest),
     /// Tells a monitor how nodes served this client. No answer.
     ReportHealth(Vec<HealthSample>),
+    /// Reports a block that arrived with a wrong checksum. The node hashes its copy again and removes
+    /// it if it is damaged, so that the key can be stored anew. No answer.
+    ReportCorruption { namespace: Namespace, key: BlockKey },
 }
 
 /// A message from a node.

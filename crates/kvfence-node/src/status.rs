@@ -130,6 +130,8 @@ pub struct Counters {
     pub quota_evictions: u64,
     /// Blocks removed by purges.
     pub purged_blocks: u64,
+    /// Blocks removed because they changed in memory.
+    pub corrupt_blocks: u64,
     /// Pages that compaction emptied.
     pub compacted_pages: u64,
     /// Epochs begun.
@@ -212,6 +214,7 @@ impl Counters {
             capacity_evictions: store.capacity_evictions.get(),
             quota_evictions: store.quota_evictions.get(),
             purged_blocks: store.purged_blocks.get(),
+            corrupt_blocks: store.corrupt_blocks.get(),
             compacted_pages: store.compacted_pages.get(),
             epochs: metrics.epochs.get(),
             rejected_requests: metrics.collect_rejections(),

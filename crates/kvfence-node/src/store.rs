@@ -67,6 +67,8 @@ pub struct StoreCounters {
     pub quota_evictions: Counter,
     /// Blocks removed by a purge.
     pub purged_blocks: Counter,
+    /// Blocks removed because they changed in memory.
+    pub corrupt_blocks: Counter,
     /// Shared pages that compaction emptied.
     pub compacted_pages: Counter,
 }
@@ -167,6 +169,21 @@ impl BlockStore {
         });
         self.context.counters.purged_blocks.inc_by(block_count as u64);
         block_count
+    }
+
+    /// Removes the block if its bytes no longer match its checksum, and returns whether it did.
+    pub fn remove_if_corrupt(&self, namespace: &Namespace, key: &BlockKey) -> bool {
+        let id = self.compute_id(namespace, key);
+        let block = self.state.lock().index.get(id).cloned();
+        let Some(block) = block.filter(|block| !block.is_intact()) else { return false };
+        // Declared after `block`, so the memory is released outside the lock.
+        let mut state = self.state.lock();
+        let is_current = state.index.get(id).is_some_and(|current| Arc::ptr_eq(current, &block));
+        if is_current {
+            state.index.remove(id);
+            self.context.counters.corrupt_blocks.inc();
+        }
+        is_current
     }
 
     /// Ends the epoch: removes all blocks and refuses every later reservation and commit.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
 use kvfence_core::health::HealthSample;
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
-use kvfence_core::message::ReservationId;
+use kvfence_core::message::{Request, ReservationId};
 use kvfence_core::time::Timestamp;
 
 use crate::call::{CallState, Operation};
@@ -97,6 +97,8 @@ pub(super) struct Pipeline {
     pub(super) expired_answers: Vec<Answer>,
     /// The next report to this node, if it is a monitor.
     pub(super) health_samples: Vec<HealthSample>,
+    /// Unsent reports of blocks that failed their checksum.
+    pub(super) corruption_reports: Vec<Request>,
     /// The block whose payload is arriving.
     pub(super) arriving: Option<Blocks>,
     /// The part of the read window and of the write window that is in use.

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock, Violation, accept_hit};
 use kvfence_core::checksum::BlockHasher;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{CommitOutcome, Rejection, Reply, ReserveOutcome, Response};
+use kvfence_core::message::{CommitOutcome, Rejection, Reply, Request, ReserveOutcome, Response};
 use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 use kvfence_net::{Frame, NetError, Receiver};
@@ -189,7 +189,16 @@ impl Lane {
                 self.shared.pipeline.lock().expired_answers.push(answer);
                 self.shared.send_requested.notify_one();
             }
-            Err(violation) => answer.fail(violation.into()),
+            Err(violation) => {
+                // A node would otherwise keep a damaged block, and answer each store with `already_present`.
+                if let (Violation::ChecksumMismatch, Some(block)) = (violation, &answer.block) {
+                    let namespace = answer.call.keys.identity().namespace().clone();
+                    let report = Request::ReportCorruption { namespace, key: block.echoed_key };
+                    self.shared.pipeline.lock().corruption_reports.push(report);
+                    self.shared.send_requested.notify_one();
+                }
+                answer.fail(violation.into());
+            }
         }
     }
 }

@@ -44,6 +44,7 @@ impl Lane {
         if !pipeline.health_samples.is_empty() {
             sender.queue(0, &Request::ReportHealth(std::mem::take(&mut pipeline.health_samples)), 0);
         }
+        pipeline.corruption_reports.drain(..).for_each(|report| sender.queue(0, &report, 0));
         while let Some(answer) = pipeline.expired_answers.pop() {
             queue_request(&mut pipeline, sender, &Request::Ping, Expected::Renewal(Box::new(answer)));
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kvfence_client::{Reason, Status};
+use kvfence_core::checksum::Checksum;
 use kvfence_core::health::Suspicion;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{CommitOutcome, Rejection, Reply, Request, ReservationId, ReserveOutcome};
@@ -99,4 +100,19 @@ fn suspected_node_is_avoided_and_then_readmitted() {
     assert_eq!(list_results(&outcome), [(Status::Unavailable, Reason::NodeSuspected)]);
     wait_until(|| restore_blocks(&client, 1).prefix_blocks == 1);
     wait_until(|| node.count_connections() == 1);
+}
+
+#[test]
+fn block_with_a_wrong_checksum_is_reported_to_its_node() {
+    let node = MockNode::start(|request| match request {
+        Request::Get(batch) => {
+            vec![Reply::Block { grant: GRANT, key: batch.blocks[0].key, checksum: Checksum(0) }]
+        }
+        _ => Vec::new(),
+    });
+    let (client, keys) = (node.connect(), create_keys(1));
+    assert_eq!(list_results(&restore_blocks(&client, 1)), [(Status::Corrupt, Reason::ChecksumMismatch)]);
+    let expected =
+        Request::ReportCorruption { namespace: keys.identity().namespace().clone(), key: keys.keys()[0] };
+    wait_until(|| node.count_requests(|request| *request == expected) == 1);
 }

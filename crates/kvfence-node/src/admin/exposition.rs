@@ -117,6 +117,7 @@ impl Exposition {
             ("capacity", counters.capacity_evictions),
             ("quota", counters.quota_evictions),
             ("purge", counters.purged_blocks),
+            ("corrupt", counters.corrupt_blocks),
         ];
         self.add_counters("get_blocks", "Blocks that gets asked for", "result", gets);
         self.add_counters("lookup_blocks", "Blocks that lookups asked for", "result", lookups);

@@ -104,6 +104,16 @@ impl<'a> Reader<'a> {
                 self.node.record_health(self.reporter_id, &samples, now);
                 return Ok(());
             }
+            Request::ReportCorruption { namespace, key } => {
+                if self.claims.permits(&namespace.tenant, Rights::Read)
+                    && self.node.get_store().is_some_and(|store| store.remove_if_corrupt(&namespace, &key))
+                {
+                    tracing::error!(tenant = ?namespace.tenant, "removed a block that changed in memory");
+                }
+                // Hashing a block takes as long as sending it.
+                tokio::task::yield_now().await;
+                return Ok(());
+            }
             _ if frame.request_id == 0 => return Err(NetError::Protocol("a request has id 0").into()),
             Request::Ping => Ok(Work::Ping),
             Request::GetRing => Ok(Work::GetRing),

@@ -24,6 +24,13 @@ impl CommittedBlock {
         self.checksum
     }
 
+    /// Whether the bytes still match the writer's checksum.
+    pub(super) fn is_intact(&self) -> bool {
+        let mut hasher = BlockHasher::new(&self.name.key);
+        self.memory.iter_slices().for_each(|slice| hasher.update(slice));
+        hasher.finish() == self.checksum
+    }
+
     /// The block's bytes.
     pub fn memory(&self) -> &Allocation {
         &self.memory

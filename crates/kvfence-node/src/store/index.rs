@@ -58,6 +58,11 @@ impl Index {
         self.tenants.iter().map(|(name, tenant)| (name.clone(), tenant.usage)).collect()
     }
 
+    /// Returns the block with `id`, without recording a use.
+    pub(super) fn get(&self, id: BlockId) -> Option<&Arc<CommittedBlock>> {
+        self.blocks.get(&id)
+    }
+
     /// Returns the block and records the use. Ids are hashes, so this compares the full name.
     pub(super) fn find(
         &mut self,

@@ -42,6 +42,18 @@ fn read_block(store: &BlockStore, namespace: &Namespace, number: u64) -> bool {
         .is_some()
 }
 
+impl BlockStore {
+    /// Changes one byte of a committed block that no reader has pinned, as a memory fault would.
+    pub(crate) fn corrupt_block(&self, namespace: &Namespace, key: &BlockKey) {
+        let index = &mut self.state.lock().index;
+        let mut block = Arc::into_inner(index.remove(self.compute_id(namespace, key)).unwrap()).unwrap();
+        let first_byte = block.memory.iter_slices().next().unwrap()[0];
+        block.memory.write(0, &[!first_byte]);
+        index.add_reserved_bytes(&block.name, false);
+        index.insert(block, None);
+    }
+}
+
 fn assert_empty(store: &BlockStore) {
     assert_eq!((store.get_usage(), store.list_tenants()), (Usage::default(), Vec::new()));
     assert_eq!(store.context.arena.free_bytes(), store.context.arena.capacity_bytes());

@@ -49,3 +49,30 @@ async fn one_connection_cannot_take_the_whole_reservation_limit() {
     writer.call(Request::Reserve(create_batch(&namespace, &Vec::from_iter(0..160)))).await;
     node.connect().await.put(&namespace, 160).await;
 }
+
+#[tokio::test]
+async fn reported_block_is_removed_only_if_it_is_corrupt_and_the_reporter_may_read_it() {
+    let (node, namespace) = (TestNode::start(16 * MIB).await, create_namespace("acme", 2 * MIB + 5));
+    let mut owner = node.connect().await;
+    let claims = Claims { tenants: Some(vec!["other".into()]), rights: Rights::Admin };
+    let mut other_tenant = node.try_connect(claims).await.unwrap();
+    owner.put(&namespace, 1).await;
+    owner.put(&namespace, 2).await;
+    node.node.get_store().unwrap().corrupt_block(&namespace, &create_reference(1).key);
+    let create_report = |number| Request::ReportCorruption {
+        namespace: namespace.clone(),
+        key: create_reference(number).key,
+    };
+
+    other_tenant.send(&create_report(1), &[]).await;
+    other_tenant.call(Request::Ping).await;
+    assert_eq!(owner.look_up(create_batch(&namespace, &[1, 2])).await, [true, true]);
+    for number in [1, 2, 3] {
+        owner.send(&create_report(number), &[]).await;
+    }
+    assert_eq!(owner.look_up(create_batch(&namespace, &[1, 2])).await, [false, true]);
+    node.wait_until(|status| status.counters.corrupt_blocks == 1).await;
+    owner.put(&namespace, 1).await;
+    owner.send(&Request::Get(create_batch(&namespace, &[1])), &[]).await;
+    owner.expect_block(&namespace, 1).await;
+}
