@@ -48,31 +48,31 @@ pub unsafe trait Source: Send + 'static {
 ///
 /// # Safety
 /// The segments must not overlap. They must stay writable, and unused by anything else, until the
-/// value is dropped or used again, also if it is moved.
+/// value is dropped or used again, also if it is moved, which rules out the content of a `Box`:
+///
+/// ```compile_fail,E0277
+/// fn require_destination(_: impl kvfence_client::Destination) {}
+/// require_destination(Box::<[u8]>::default());
+/// ```
 pub unsafe trait Destination: Send + 'static {
     /// Returns the memory.
     fn get_segments_mut(&mut self) -> Vec<Segment>;
 }
 
-macro_rules! implement_for_heap_bytes {
-    ($type:ty) => {
-        // SAFETY: the value owns its heap memory, which a move leaves in place.
-        unsafe impl Source for $type {
-            fn get_segments(&self) -> Vec<Segment> {
-                vec![Segment::from(&self[..])]
-            }
-        }
-
-        // SAFETY: as for `Source`.
-        unsafe impl Destination for $type {
-            fn get_segments_mut(&mut self) -> Vec<Segment> {
-                vec![Segment::from(&mut self[..])]
-            }
-        }
-    };
+// SAFETY: a vector owns its heap memory, and a move neither moves that nor invalidates pointers to it.
+// A `Box` does invalidate them, so it implements neither trait.
+unsafe impl Source for Vec<u8> {
+    fn get_segments(&self) -> Vec<Segment> {
+        vec![Segment::from(&self[..])]
+    }
 }
-implement_for_heap_bytes!(Vec<u8>);
-implement_for_heap_bytes!(Box<[u8]>);
+
+// SAFETY: as for `Source`.
+unsafe impl Destination for Vec<u8> {
+    fn get_segments_mut(&mut self) -> Vec<Segment> {
+        vec![Segment::from(&mut self[..])]
+    }
+}
 
 /// Revocable access to concatenated segments.
 pub(crate) struct CallerMemory {
@@ -157,5 +157,20 @@ mod tests {
         memory.write(0, &[9; 8]);
         assert_eq!(memory.read(0..1, |_| ()), None);
         assert_eq!(buffers.concat(), [0, 1, 2, 3, 4, 5, 0, 0]);
+    }
+
+    /// Meant for Miri, which checks the aliasing and data race rules.
+    #[test]
+    fn vector_can_move_while_another_thread_writes_it() {
+        let mut buffer = vec![0; 64];
+        // SAFETY: `buffer` is only moved until `revoke` returns.
+        let memory = unsafe { CallerMemory::new(buffer.get_segments_mut()) };
+        std::thread::scope(|scope| {
+            scope.spawn(|| (1..=20).for_each(|value| memory.write(0, &[value; 64])));
+            let moved = std::hint::black_box(buffer);
+            std::thread::yield_now();
+            memory.revoke();
+            assert_eq!(moved, [moved[0]; 64]);
+        });
     }
 }
