@@ -49,23 +49,23 @@ interleaved runs, in GB/s. The page shapes are those of the named models; the by
 
 | Shape, segment size | Operation | Plain client | Direct | Staged |
 |---|---|---|---|---|
-| SmolLM2-135M, 96 KiB | restore | 17.5 (9.3 to 26.1) | 14.6 (9.4 to 22.1) | 8.2 (5.7 to 11.7) |
-| | store | 13.7 (5.7 to 22.0) | 11.4 (6.1 to 19.0) | 7.9 (4.0 to 9.7) |
-| Llama-3-8B, 64 KiB | restore | 13.3 (10.4 to 18.5) | 13.2 (9.1 to 17.7) | 4.3 (3.2 to 5.5) |
-| | store | 11.3 (9.6 to 13.3) | 10.3 (8.4 to 12.3) | 5.8 (4.8 to 8.6) |
-| Llama-3-70B on 8 ranks, 8 KiB | restore | 17.7 (9.1 to 23.8) | 13.6 (10.9 to 18.0) | 7.4 (5.8 to 10.1) |
-| | store | 12.8 (7.8 to 21.8) | 10.8 (6.0 to 19.8) | 7.2 (5.0 to 9.5) |
+| SmolLM2-135M, 96 KiB | restore | 24.8 (12.7 to 34.5) | 20.2 (12.9 to 28.1) | 10.1 (6.4 to 15.0) |
+| | store | 13.2 (5.9 to 28.2) | 11.8 (7.2 to 21.6) | 8.5 (5.1 to 11.8) |
+| Llama-3-8B, 64 KiB | restore | 21.1 (10.3 to 31.7) | 20.9 (9.4 to 27.5) | 6.7 (4.6 to 11.6) |
+| | store | 11.9 (4.7 to 16.8) | 11.6 (7.8 to 17.1) | 6.5 (3.7 to 9.7) |
+| Llama-3-70B on 8 ranks, 8 KiB | restore | 24.8 (17.2 to 43.0) | 21.6 (16.0 to 31.0) | 10.6 (8.3 to 13.7) |
+| | store | 14.2 (7.8 to 24.9) | 12.6 (3.9 to 19.9) | 8.7 (2.8 to 11.7) |
 
-The target was 80% of the plain client.
+The target was 80% of the plain client. The figures below that are not in the table come from an earlier, slower client.
 
-- **Direct** reaches 83 to 99% in five cases and 77% for restores into 8 KiB segments. Selecting those 30,720
-  segments takes 0.5 ms of the 4.3 ms difference; the rest was not attributed. The ranges are wide: an earlier series
-  of 7 runs gave 86% for that case and 62% for its store.
-- **Staged misses the target**, at 33 to 57%. The first guess was the extra copy, but it takes only 2 to 6 ms of a
-  chunk's 10 to 24 ms. The rest is the client call. Four slots keep at most 128 MiB in flight, and in the measured
-  client concurrent restores of a few blocks shared the one connection reserved for small reads, whatever their bytes.
-  For the 8B shape, 8 slots raised restores from 4.1 to 5.8 GB/s and left stores unchanged; one PyTorch thread
-  instead of four changed nothing. Four slots remain, because each one is pinned memory on every rank.
+- **Direct** reaches 81 to 99%, but the ranges are wide. With 8 KiB segments, one earlier series gave 77% for restores
+  and another 62% for stores. Selecting those 30,720 segments takes 0.5 ms.
+- **Staged misses the target**, at 32 to 64%. The first guess was the extra copy, but it took only 2 to 6 ms of a
+  chunk's 10 to 24 ms. The rest is the client call, and four slots keep at most 128 MiB in flight. A second suspect,
+  not confirmed: the client classed a restore of a few blocks as small whatever its bytes, and small reads share one
+  connection when the others are busy. For the 8B shape, 8 slots raised restores from 4.1 to 5.8 GB/s and left stores
+  unchanged; one PyTorch thread instead of four changed nothing. Four slots remain, because each one is pinned
+  memory on every rank.
 - The first version of the measurement showed the direct path up to 47% *faster* than the plain client. The plain
   client always ran right after the staged path. A shuffled order and a pause of 50 ms removed the difference.
 
