@@ -16,8 +16,9 @@ use crate::metrics::Metrics;
 use crate::outcome::{BlockOutcome, Outcome, Reason, Status};
 use crate::sync::Mutex;
 
-/// A restore of at most this many blocks overtakes larger ones.
+/// A restore of at most this many blocks and bytes overtakes larger ones.
 const SMALL_RESTORE_BLOCKS: usize = 4;
+const SMALL_RESTORE_BYTES: usize = 24 << 20;
 /// Longer timeouts are cut to this, so that deadline arithmetic cannot overflow.
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -120,7 +121,8 @@ impl CallState {
 
     pub(crate) fn is_small_read(&self) -> bool {
         self.operation == Operation::Lookup
-            || self.operation == Operation::Restore && self.keys.len() <= SMALL_RESTORE_BLOCKS
+            || self.operation == Operation::Restore
+                && self.keys.len() <= SMALL_RESTORE_BLOCKS.min(SMALL_RESTORE_BYTES / self.block_bytes())
     }
 
     /// Whether work on block `index` can still change the outcome.

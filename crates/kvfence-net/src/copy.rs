@@ -56,12 +56,12 @@ mod x86 {
     }
 
     fn stream_lines_sse2(lines: &mut [Line], source: &[u8]) {
-        for (part, bytes) in
-            lines.iter_mut().flat_map(|line| line.0.chunks_exact_mut(16)).zip(source.chunks_exact(16))
-        {
-            // SAFETY: both references cover 16 bytes, `part` is aligned, and the fence below comes
-            // before any other access to it.
-            unsafe { _mm_stream_si128(part.as_mut_ptr().cast(), _mm_loadu_si128(bytes.as_ptr().cast())) };
+        for (line, bytes) in lines.iter_mut().zip(source.chunks_exact(64)) {
+            for (part, bytes) in line.0.chunks_exact_mut(16).zip(bytes.chunks_exact(16)) {
+                // SAFETY: both references cover 16 bytes, `part` is aligned, and the fence below comes
+                // before any other access to it.
+                unsafe { _mm_stream_si128(part.as_mut_ptr().cast(), _mm_loadu_si128(bytes.as_ptr().cast())) };
+            }
         }
         // SAFETY: every x86-64 CPU has SSE.
         unsafe { _mm_sfence() };
