@@ -1,0 +1,44 @@
+# Failure detection
+
+## Problem
+
+The ring needs 6 to 9 s to remove a paused node. At peak load a fifth of the restores touch it, about 70 a second, and
+each would wait for its whole deadline. A circuit breaker in each client is not enough: a client makes about one request
+a second, so 400 clients would each pay one stall over the next 5 to 20 s, which is far more than 1% of the requests.
+
+## Options
+
+| Design | Paused | Cut off from clients only | Slow | Idle cost |
+|---|---|---|---|---|
+| Each client pings each node | Yes | Yes | No | 19,200 pings per interval |
+| Nodes ping each other and gossip | Yes | No | No | Small, never zero |
+| **Clients report to two monitor nodes** | Yes | Yes | Yes | None |
+
+Only the last was built; the other two rows are reasoning. Clients already hold a connection to each node, so a monitor
+reaches all of them without any gossip. A report compares the nodes of one restore with each other, which cancels out the
+client's own load.
+
+## Details that mattered
+
+- **Silence is counted in timer ticks.** With elapsed time, a client that was itself paused would blame every node on waking.
+- **Restores are sampled before their outcome is known.** Sending only complaints gives the monitor no denominator.
+- **A slow node must also be 10 ms slower.** A hit saves a second, so avoiding a node to save 3 ms is a loss. The same
+  argument holds at 40 ms; the rule exists for a node that is so slow that its queue grows.
+- **A slow node answers probes**, so probes cannot readmit it. It is held out for a doubling time instead, and each retry
+  costs some tens of slow restores. A node that has recovered can therefore stay unused for up to 16 s.
+
+## First measurement
+
+`scripts/measure_node_failure.py FAULT --seconds 4`: 48 nodes, 400 clients, the peak request rate, 64 KiB blocks. p99 is the
+median over half-second intervals.
+
+| Fault | p99 before | p99 from 1 s on | Longest restore | Restores that stalled | Prefix hit rate before, during |
+|---|---|---|---|---|---|
+| Paused | 3.4 ms | 3.4 ms | 221 ms | 5 | 0.865, 0.772 |
+| Cut off | 2.8 ms | 3.2 ms | 221 ms | 5 | 0.867, 0.758 |
+| Running a tenth of the time | 3.9 ms | 3.5 ms | 220 ms | 5 | 0.868, 0.781 |
+
+Only five restores waited out the stall timeout; the monitors' notice ended the others. The slow node had one bad interval
+at its first readmission, when 400 clients reconnected to it at once.
+
+`scale.md` has the behaviour between separate machines, which changed the thresholds.
