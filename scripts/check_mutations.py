@@ -47,7 +47,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
         Edit(
             BLOCK,
             "impl Reservation {",
-            """$OLD pub fn commit_unasked(self) {
+            """$OLD pub(crate) fn commit_unasked(self) {
                 if let Some(checksum) = self.hasher.as_ref().map(BlockHasher::finish) {
                     self.commit(checksum);
                 }
@@ -67,7 +67,9 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "key-tenant": [skip_statement(IDENTITY, "add_field(1, self.namespace.tenant.as_bytes());")],
     "key-model-version": [skip_statement(IDENTITY, "add_field(2, self.namespace.model_version.as_bytes());")],
     "key-layout": [skip_statement(IDENTITY, "add_field(3, self.layout.as_bytes());")],
-    "key-block-tokens": [skip_statement(IDENTITY, "add_field(4, &(self.block_tokens as u64).to_le_bytes());")],
+    "key-block-tokens": [
+        skip_statement(IDENTITY, "add_field(4, &(self.block_tokens as u64).to_le_bytes());")
+    ],
     "key-block-bytes": [
         skip_statement(IDENTITY, "add_field(5, &(self.namespace.block_bytes as u64).to_le_bytes());")
     ],
@@ -79,6 +81,12 @@ PROTECTIONS: dict[str, list[Edit]] = {
     ],
     "client-epoch": [Edit(ACCEPTANCE, "self.grant.epoch != self.expected_epoch")],
     "client-ring": [Edit(ACCEPTANCE, "!ring.contains_epoch(&self.expected_epoch)")],
+    "connection-retirement": [
+        skip_statement(
+            "client/src/router.rs",
+            "old_peers.into_values().for_each(|peer| peer.retire(Reason::EpochRemoved));",
+        )
+    ],
     "client-lease": [Edit(ACCEPTANCE, "now >= self.sent_at + self.grant.remaining")],
     "node-epoch": [Edit("node/src/node.rs", "grant.epoch != expected_epoch")],
     "node-lease": [Edit("core/src/lease.rs", "now < self.expires_at", "$OFF || $OLD")],
@@ -89,7 +97,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "impl Drop for Allocation {\n    fn drop(&mut self) {",
             """static RELEASED: std::sync::Mutex<Vec<usize>> = std::sync::Mutex::new(Vec::new());
             impl Allocation {
-                pub fn release_early(&self) {
+                pub(crate) fn release_early(&self) {
                     RELEASED.lock().unwrap().push(self as *const Self as usize);
                     self.arena.release_extents(&self.extents);
                 }
@@ -161,10 +169,10 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
     ("key-extra-value", Scenario("identity-change", "I1")),
     ("index-tenant", Test("tenant_reads_nothing")),
     ("client-epoch", Test("answer_from_another_epoch")),
-    ("client-ring", Test("answer_that_arrives_after_its_epoch")),
+    ("client-ring,connection-retirement", Test("answer_that_arrives_after_its_epoch")),
     ("client-lease", Test("answer_that_outlasts_its_lease")),
-    ("client-lease,client-ring", Scenario("node-pause", "I3")),
-    ("client-lease,client-ring", Scenario("trickle", "I3")),
+    ("client-lease", Scenario("node-pause", "I3")),
+    ("client-lease,client-ring,connection-retirement", Scenario("trickle", "I3")),
     ("node-epoch", Test("restarted_node_refuses")),
     ("node-lease", Scenario("node-pause", "I3")),
     ("block-pinning", Test("slow_read_keeps_its_block")),
@@ -250,7 +258,7 @@ def main(arguments: Sequence[str]) -> int:
         results = executor.map(lambda run: is_violation_found(executables, *run), runs)
         for (protections, check), is_found in zip(runs, results, strict=True):
             verdicts = ("MISSED", "caught") if protections else ("passed", "FAILED")
-            print(f"{verdicts[is_found]}  {protections or '(control)':26} {check}", flush=True)
+            print(f"{verdicts[is_found]}  {protections or '(control)':34} {check}", flush=True)
             failure_count += is_found != bool(protections)
     return int(failure_count > 0)
 

@@ -18,7 +18,7 @@ use super::history::{
 };
 use super::load::Workload;
 use super::procfs::read_usage;
-use super::testbed::{Testbed, TestbedConfig, pause_process, wait_until};
+use super::testbed::{Testbed, TestbedConfig, wait_until};
 
 /// The hit rate of a healthy cluster is about 0.96; the rest are new prompts and cancelled calls.
 pub const HEALTHY_HIT_RATE: f64 = 0.85;
@@ -37,6 +37,7 @@ pub struct Settings {
     pub is_short: bool,
     pub block_bytes: usize,
     pub request_rate: f64,
+    pub thread_count: usize,
     /// The length of the soak scenario.
     pub duration: Duration,
 }
@@ -109,7 +110,7 @@ impl Harness {
         LoadSpec {
             workload: Workload { request_rate, ..Workload::new(seed, block_bytes) },
             claims: Claims { tenants: None, rights: Rights::ReadWrite },
-            thread_count: 4,
+            thread_count: self.settings.thread_count,
             client_count: 4,
         }
     }
@@ -186,7 +187,7 @@ impl Harness {
 
     pub fn pause_node(&mut self, index: usize) -> Result<()> {
         self.add_note(format!("pause node {index}"));
-        pause_process(&mut self.testbed.cluster.nodes[index].process)?;
+        self.testbed.cluster.nodes[index].process.pause()?;
         self.begin_silence(index);
         Ok(())
     }
@@ -254,6 +255,11 @@ impl Harness {
             expectation.min_share = floor;
             expectation.tenant = Some(kvfence_standin::StandinIdentity::default().tenant);
         });
+    }
+
+    /// Lets the time pass for which clients avoid a node that was reported as slow.
+    pub fn wait_for_readmission(&mut self) {
+        self.run_for(kvfence_core::health::MAX_HOLD);
     }
 
     /// Waits for a full ring and a refill. Then the hit rate must be healthy.

@@ -1,8 +1,8 @@
 //! A load process: threads that restore and store prompts and record every call.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -305,9 +305,13 @@ impl<'a> Caller<'a> {
         self.record_call(&start, end, prompt, &outcome, |_, _| Content::Attempt(attempt))
     }
 
+    /// Returns `None` for a blocking call. A fifth of the uncancelled calls are submitted.
     fn draw_cancel_delay(&mut self) -> Option<Duration> {
-        let delay = self.workload.max_cancel_delay.mul_f64(self.random.random::<f64>().powi(2));
-        self.random.random_bool(self.workload.cancel_share).then_some(delay)
+        if self.random.random_bool(self.workload.cancel_share) {
+            Some(self.workload.max_cancel_delay.mul_f64(self.random.random::<f64>().powi(2)))
+        } else {
+            self.random.random_bool(0.2).then_some(Duration::MAX)
+        }
     }
 
     /// Returns the buffer that has been idle longest, after checking that nothing wrote to it.
@@ -398,7 +402,10 @@ impl<'a> Caller<'a> {
 
 /// Cancels `pending` unless it ends within `delay`, and moves its buffer back to `buffer`.
 fn cancel_call(pending: Pending<Vec<u8>>, delay: Duration, buffer: &mut Vec<u8>) -> Outcome {
-    if pending.call().wait_timeout(delay).is_none() {
+    // A thread that blocks on the call would enforce the deadline itself; an awaiting task does not.
+    let (sender, receiver) = mpsc::channel();
+    pending.call().on_done(move || _ = sender.send(()));
+    if receiver.recv_timeout(delay).is_err() {
         pending.call().cancel();
     }
     let outcome;

@@ -64,6 +64,10 @@ pub struct FaultsOptions {
     /// Block size of the load
     #[arg(long, default_value = "2KiB", value_name = "SIZE")]
     block_bytes: ByteSize,
+    /// Number of threads of a load process, each with one call at a time
+    #[arg(long, default_value_t = 4)]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=1024))]
+    threads: usize,
     /// Most requests a second of each load thread
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
     request_rate: u32,
@@ -83,10 +87,6 @@ pub struct FaultsOptions {
     #[arg(long, default_value_t = 4)]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=4096))]
     clients: usize,
-    /// Number of threads, each with one call at a time
-    #[arg(long, default_value_t = 8)]
-    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=1024))]
-    threads: usize,
     /// Number of prompts in use at a time; a fiftieth of them is replaced each second
     #[arg(long, default_value_t = 500)]
     prompts: u64,
@@ -147,6 +147,7 @@ fn inject_faults(scenario: &Scenario, options: &FaultsOptions, directory: &Path)
         is_short: options.short,
         block_bytes: options.block_bytes.as_u64() as usize,
         request_rate: options.request_rate.into(),
+        thread_count: options.threads,
         duration: options.duration,
     };
     let mut config = testbed::TestbedConfig { uses_etcd: options.etcd, ..Default::default() };

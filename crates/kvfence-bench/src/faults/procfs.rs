@@ -88,9 +88,3 @@ pub fn read_usage(pid: u32) -> Option<Usage> {
         descriptor_count: fs::read_dir(format!("/proc/{pid}/fd")).ok()?.count() as u64,
     })
 }
-
-/// Whether SIGSTOP has taken effect on every thread of process `pid`.
-pub fn is_stopped(pid: u32) -> bool {
-    let mut tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    tasks.all(|task| read_status_field(&task.path().join("status"), "State").is_none_or(|state| state == "T"))
-}

@@ -11,13 +11,12 @@ use anyhow::{Context, Result, ensure};
 use kvfence_client::{ClientConfig, ClientTls};
 use kvfence_core::credential::{Claims, Secrets};
 use kvfence_core::ring::Epoch;
-use kvfence_local::{ClusterConfig, EtcdCluster, EtcdConfig, LocalCluster, Process, find_kvfence_executable};
+use kvfence_local::{ClusterConfig, EtcdCluster, EtcdConfig, LocalCluster, find_kvfence_executable};
 use tokio::runtime::{Handle, Runtime};
 use tokio::task::JoinSet;
 
 use super::history::HistoryWriter;
 use super::observer::Observer;
-use super::procfs::is_stopped;
 use super::proxy::{Proxy, Target, get_free_address};
 use super::raw_client::RawClient;
 
@@ -34,12 +33,6 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> Result<bool>
         thread::sleep(POLL_INTERVAL);
     }
     Ok(())
-}
-
-/// Sends SIGSTOP and returns once it has taken effect.
-pub fn pause_process(process: &mut Process) -> Result<()> {
-    process.pause()?;
-    wait_until("the process is stopped", || Ok(is_stopped(process.pid())))
 }
 
 #[derive(Clone, Debug)]
@@ -269,7 +262,7 @@ impl Testbed {
     pub fn pause_store(&mut self) -> Result<()> {
         match &mut self.etcd {
             Some(etcd) => etcd.pause_all(),
-            None => pause_process(self.cluster.get_coordinator_process()?),
+            None => self.cluster.get_coordinator_process()?.pause(),
         }
     }
 

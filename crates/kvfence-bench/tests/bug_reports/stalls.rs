@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use kvfence_bench::faults::proxy::Flow;
-use kvfence_bench::faults::testbed::{pause_process, wait_until};
+use kvfence_bench::faults::testbed::wait_until;
 use kvfence_client::{Client, ClientConfig, Status};
 
 use crate::fixture::{Blocks, Fixture, MEMBER_TIMEOUT, assert_deadline};
@@ -39,7 +39,7 @@ fn calls_end_on_time_against_a_silent_trickling_or_stopped_node() {
         .proxy()
         .set_flows(Flow::Pass, Flow::Trickle { byte_count: 1, interval: Duration::from_millis(10) });
     assert_calls_end_on_time(&client, &blocks);
-    pause_process(&mut fixture.testbed.cluster.nodes[0].process).unwrap();
+    fixture.testbed.cluster.nodes[0].process.pause().unwrap();
     fixture.proxy().clear_faults();
     assert_calls_end_on_time(&client, &blocks);
 }

@@ -36,6 +36,7 @@ pub(super) struct Output<'a> {
     writer: WriteHalf<'a>,
     shared: &'a Shared,
     faults: watch::Receiver<Faults>,
+    connection_index: u64,
     select_flow: fn(&Faults) -> Flow,
     flow: Flow,
     /// The bytes delivered since `flow` began.
@@ -43,11 +44,17 @@ pub(super) struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    pub fn new(writer: WriteHalf<'a>, shared: &'a Shared, select_flow: fn(&Faults) -> Flow) -> Self {
+    pub fn new(
+        writer: WriteHalf<'a>,
+        shared: &'a Shared,
+        connection_index: u64,
+        select_flow: fn(&Faults) -> Flow,
+    ) -> Self {
         Self {
             writer,
             shared,
             faults: shared.faults.subscribe(),
+            connection_index,
             select_flow,
             flow: Flow::Pass,
             flow_offset: 0,
@@ -58,7 +65,11 @@ impl<'a> Output<'a> {
     async fn wait_for_flow(&mut self) -> Result<Flow> {
         loop {
             if self.faults.has_changed()? || self.flow_offset == 0 {
-                (self.flow, self.flow_offset) = ((self.select_flow)(&self.faults.borrow_and_update()), 0);
+                let faults = self.faults.borrow_and_update();
+                let is_selected =
+                    faults.connections.as_ref().is_none_or(|range| range.contains(&self.connection_index));
+                self.flow = if is_selected { (self.select_flow)(&faults) } else { Flow::Pass };
+                self.flow_offset = 0;
             }
             match self.flow {
                 Flow::Hold => {}

@@ -3,6 +3,7 @@
 mod flow;
 mod tap;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -41,6 +42,8 @@ pub enum Target {
 pub struct Faults {
     pub requests: Flow,
     pub responses: Flow,
+    /// Limits the flows to these connections, numbered by [`Event::AcceptedConnection`].
+    pub connections: Option<Range<u64>>,
     /// Needs a proxy with a history.
     pub put_trap: Option<PutTrap>,
     /// Replaces the protocol version in requests. Needs a proxy with a history.
@@ -50,6 +53,7 @@ pub struct Faults {
 /// What a proxy has done so far.
 #[derive(Clone, Copy, Debug)]
 pub enum Event {
+    AcceptedConnection,
     /// A put stopped at its [`PutTrap`].
     TrappedPut,
     /// Bytes waited in [`Flow::Hold`].
@@ -64,13 +68,14 @@ struct Shared {
     faults: watch::Sender<Faults>,
     /// A change closes all open connections.
     reset: watch::Sender<()>,
-    event_counts: [AtomicU64; 5],
+    event_counts: [AtomicU64; 6],
     history: Option<HistoryWriter>,
 }
 
 impl Shared {
-    fn count_event(&self, event: Event) {
-        self.event_counts[event as usize].fetch_add(1, Ordering::Relaxed);
+    /// Returns the previous count.
+    fn count_event(&self, event: Event) -> u64 {
+        self.event_counts[event as usize].fetch_add(1, Ordering::Relaxed)
     }
 }
 
@@ -163,14 +168,15 @@ async fn accept_connections(mut listener: TcpListener, shared: Arc<Shared>) -> R
 }
 
 async fn forward_connection(mut client: TcpStream, shared: &Shared) -> Result<()> {
+    let index = shared.count_event(Event::AcceptedConnection);
     let target = shared.target.subscribe().wait_for(|target| *target != Target::Pending).await?.clone();
     let Target::Address(address) = target else { return Ok(()) };
     let mut server = TcpStream::connect(address).await?;
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
     let ((client_reader, client_writer), (server_reader, server_writer)) = (client.split(), server.split());
-    let requests = Output::new(server_writer, shared, |faults| faults.requests);
-    let responses = Output::new(client_writer, shared, |faults| faults.responses);
+    let requests = Output::new(server_writer, shared, index, |faults| faults.requests);
+    let responses = Output::new(client_writer, shared, index, |faults| faults.responses);
     let forward_requests = async {
         match &shared.history {
             Some(history) => tap::forward_frames(client_reader, requests, shared, history).await,

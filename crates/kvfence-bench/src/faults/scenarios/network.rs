@@ -71,6 +71,7 @@ pub fn trickle_responses(harness: &mut Harness) -> Result<()> {
     harness.expect_blocks("timeouts behind one byte at a time", span, FAILED_READS, |blocks| {
         blocks.min_count = 4
     });
+    harness.wait_for_readmission();
     harness.expect_recovery("the trickle")?;
 
     // Single blocks that take longer to arrive than the node stays in the ring.
@@ -79,19 +80,24 @@ pub fn trickle_responses(harness: &mut Harness) -> Result<()> {
     (spec.thread_count, spec.client_count) = (32, 32);
     spec.workload.max_blocks = 1;
     spec.workload.timeout = transfer_time * 2;
+    let first_connection = harness.testbed.links[1].front.get_event_count(Event::AcceptedConnection);
     let slow_reader = harness.start_load("slow-reader", &spec)?;
     harness.run_for(millis(500));
     harness.add_note("node 1 trickles and loses the store");
     let epoch = harness.testbed.find_epoch(1);
     let byte_count = harness.settings.block_bytes.div_ceil(64);
     let links = &harness.testbed.links[1];
-    links.front.set_flows(Flow::Pass, Flow::Trickle { byte_count, interval: transfer_time / 64 });
+    // The other clients would report the node as slow, which ends the transfers early.
+    let connections = Some(first_connection..links.front.get_event_count(Event::AcceptedConnection));
+    let responses = Flow::Trickle { byte_count, interval: transfer_time / 64 };
+    links.front.set_faults(Faults { responses, connections, ..Faults::default() });
     links.store.iter().for_each(|proxy| proxy.set_flows(Flow::Hold, Flow::Hold));
-    let start = read_time();
+    let in_transfer = harness.run_for(harness.get_member_timeout() / 2).end;
     harness.testbed.wait_for_removal(epoch)?;
+    let span = Span { start: in_transfer, end: in_transfer };
     let node = harness.testbed.get_node_name(1);
     let selection = (Operation::Restore, &[Status::Fenced][..]);
-    harness.expect_blocks("transfers that ended fenced", Span::until_now(start), selection, |blocks| {
+    harness.expect_blocks("transfers that began under a lease and ended fenced", span, selection, |blocks| {
         (blocks.process_id, blocks.node) = (Some(slow_reader), Some(node));
     });
     harness.run_for(transfer_time / 2);

@@ -14,9 +14,9 @@ use crate::faults::harness::{FAILED_READS, HEALTHY_HIT_RATE, Harness};
 use crate::faults::history::{
     AttemptId, Call, Content, Micros, Operation, Record, Run, Span, Status, read_time, to_micros,
 };
-use crate::faults::proxy::Flow;
+use crate::faults::proxy::{Event, Faults, Flow};
 use crate::faults::raw_client::{RawClient, create_batch};
-use crate::faults::testbed::pause_process;
+use crate::faults::testbed::Links;
 
 const LONG_PAUSE: Duration = Duration::from_secs(20);
 
@@ -112,6 +112,8 @@ pub fn pause_with_queued_requests(harness: &mut Harness) -> Result<()> {
     let mut spec = harness.create_load_spec();
     spec.thread_count = 16;
     spec.workload.timeout = LONG_PAUSE * 3;
+    let count_connections = |links: &Links| links.front.get_event_count(Event::AcceptedConnection);
+    let first_connections: Vec<_> = harness.testbed.links.iter().map(count_connections).collect();
     let stale = harness.start_load("stale", &spec)?;
     harness.run_for(millis(500));
     let epoch = harness.testbed.find_epoch(0);
@@ -121,20 +123,25 @@ pub fn pause_with_queued_requests(harness: &mut Harness) -> Result<()> {
     harness.run_for(millis(5));
     harness.begin_silence(0);
     harness.run_for(millis(80));
-    pause_process(harness.get_load_process(stale)?)?;
+    harness.get_load_process(stale)?.pause()?;
+    // No notice of the other nodes may reach its sockets.
+    for (links, first_connection) in harness.testbed.links.iter().zip(first_connections).skip(1) {
+        let connections = Some(first_connection..count_connections(links));
+        links.front.set_faults(Faults { responses: Flow::Hold, connections, ..Faults::default() });
+    }
     harness.pause_node(0)?;
     let start = read_time();
     probe.send_requests()?;
     harness.testbed.wait_for_removal(epoch)?;
     let removal = Span::until_now(read_time());
-    let node = harness.testbed.get_node_name(0);
     harness.expect_blocks("failed reads before the removal", Span::until_now(start), FAILED_READS, |_| ());
+    let fenced = (Operation::Restore, &[Status::Fenced][..]);
     harness.expect_blocks(
-        "gets of the paused client open at the removal",
+        "gets of the paused client, open at the removal and fenced",
         removal,
-        (Operation::Restore, &[]),
+        fenced,
         |blocks| {
-            (blocks.process_id, blocks.node) = (Some(stale), Some(node));
+            (blocks.process_id, blocks.node) = (Some(stale), Some(harness.testbed.get_node_name(0)));
         },
     );
     harness.run_for(millis(3000));

@@ -12,7 +12,6 @@ use crate::faults::content::Model;
 use crate::faults::harness::{Harness, LoadId};
 use crate::faults::history::{Record, Span};
 use crate::faults::proxy::{Flow, Proxy};
-use crate::faults::testbed::pause_process;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -102,7 +101,7 @@ fn inject_fault(harness: &mut Harness, fault: Fault, load: LoadId) -> Result<Spa
         Fault::CutOffStore => links.store.iter().for_each(|proxy| proxy.set_flows(requests, responses)),
         Fault::CrashNode => harness.testbed.kill_node(restart_index)?,
         Fault::LeaveAndRejoin => harness.testbed.terminate_node(restart_index)?,
-        Fault::PauseClient => pause_process(harness.get_load_process(load)?)?,
+        Fault::PauseClient => harness.get_load_process(load)?.pause()?,
         Fault::PauseStore => harness.testbed.pause_store()?,
         Fault::WipeStore => {
             let epoch = harness.testbed.find_epoch(index);
@@ -128,5 +127,8 @@ fn inject_fault(harness: &mut Harness, fault: Fault, load: LoadId) -> Result<Spa
     }
     let links = &harness.testbed.links[index];
     links.store.iter().chain([&links.front]).for_each(Proxy::clear_faults);
+    if matches!(fault, Fault::Trickle) {
+        harness.wait_for_readmission();
+    }
     harness.expect_recovery(&format!("{fault:?}"))
 }

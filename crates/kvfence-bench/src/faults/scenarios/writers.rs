@@ -8,7 +8,7 @@ use crate::faults::harness::{HITS, Harness, LoadId, LoadSpec};
 use crate::faults::history::{Operation, Span, Status, read_time};
 use crate::faults::load::Workload;
 use crate::faults::proxy::{Event, Faults, Flow, PutTrap, TrapPoint};
-use crate::faults::testbed::{pause_process, wait_until};
+use crate::faults::testbed::wait_until;
 
 /// The tenant of the interrupted writers. Its calls are larger than the socket buffers.
 const VICTIM_TENANT: &str = "victim";
@@ -119,7 +119,7 @@ fn interrupt_put(
     let instant = Span::until_now(read_time());
     match interruption {
         Interruption::Kill => harness.kill_load(victim),
-        Interruption::Pause => pause_process(harness.get_load_process(victim)?)?,
+        Interruption::Pause => harness.get_load_process(victim)?.pause()?,
         Interruption::Timeout => {}
     }
     bulk.set_request_rate(harness, 0.0)?;
