@@ -1,10 +1,18 @@
-//! The short form of every fault scenario.
+//! The short form of every fault scenario, and the load-only mode.
 
 use std::process::Command;
+use std::time::Duration;
+
+use kvfence_local::{ClusterConfig, LocalCluster, find_kvfence_executable};
+
+fn create_command() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kvfence-bench"));
+    command.arg("faults");
+    command
+}
 
 fn run_scenario(name: &str, flags: &[&str]) {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_kvfence-bench"));
-    let output = command.args(["faults", "--short", "--scenario", name]).args(flags).output().unwrap();
+    let output = create_command().args(["--short", "--scenario", name]).args(flags).output().unwrap();
     let (report, log) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success() && report.contains("): passed"), "{report}{log}");
 }
@@ -50,4 +58,25 @@ define_scenario_tests! {
     trickle: "trickle",
     version_mismatch: "version-mismatch",
     writer_faults: "writer-faults",
+}
+
+#[test]
+fn histories_of_load_only_processes_are_checked_together() {
+    let mut config = ClusterConfig::new(find_kvfence_executable().unwrap(), 3, 32 << 20);
+    (config.threads_per_node, config.node_arguments) = (Some(1), vec!["--member-timeout=2s".to_owned()]);
+    let mut cluster = LocalCluster::start(config).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let loads = ["first", "second"].map(|name| {
+        let mut command = create_command();
+        command.args(["--seeds", &cluster.get_seeds().join(","), "--duration=8s", "--prompts=50"]);
+        command.arg("--output-directory").arg(directory.path().join(name)).spawn().unwrap()
+    });
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.pause_node(0).unwrap();
+    assert_eq!(loads.map(|mut load| load.wait().unwrap().success()), [true; 2]);
+
+    let output = create_command().args(["--json", "--check"]).arg(directory.path()).output().unwrap();
+    let report = serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()["report"].take();
+    assert!(output.status.success(), "{report}");
+    assert_eq!((&report["removed_epoch_count"], &report["unattributed_hit_count"]), (&1.into(), &0.into()));
 }
