@@ -78,14 +78,17 @@ pub fn trickle_responses(harness: &mut Harness) -> Result<()> {
     let transfer_time = harness.get_member_timeout() * 2;
     let mut spec = harness.create_load_spec();
     (spec.thread_count, spec.client_count) = (32, 32);
-    spec.workload.max_blocks = 1;
+    // Each piece holds a whole frame header, which the client counts as progress.
+    let byte_count = 1 << 10;
+    spec.workload.models[0].block_bytes = 64 * byte_count;
+    (spec.workload.max_blocks, spec.workload.prompt_count, spec.workload.prompts_per_second) = (1, 60, 1);
+    spec.workload.request_rate = 20.0;
     spec.workload.timeout = transfer_time * 2;
     let first_connection = harness.testbed.links[1].front.get_event_count(Event::AcceptedConnection);
     let slow_reader = harness.start_load("slow-reader", &spec)?;
     harness.run_for(millis(500));
     harness.add_note("node 1 trickles and loses the store");
     let epoch = harness.testbed.find_epoch(1);
-    let byte_count = harness.settings.block_bytes.div_ceil(64);
     let links = &harness.testbed.links[1];
     // The other clients would report the node as slow, which ends the transfers early.
     let connections = Some(first_connection..links.front.get_event_count(Event::AcceptedConnection));
