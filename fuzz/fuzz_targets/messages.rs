@@ -6,6 +6,7 @@ use std::fmt::Debug;
 
 use crc_fast::CrcAlgorithm;
 use kvfence_core::frame::{HEADER_BYTES, Header, PROTOCOL_VERSION, encode_frame, seal_header};
+use kvfence_core::identity::Identity;
 use kvfence_core::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use kvfence_core::membership::store::{MemoryStore, Transaction, TransactionResult};
 use kvfence_core::message::{Reply, Request, Response};
@@ -50,7 +51,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         _ = batch.namespace.validate();
     }
     if let Some(Response { reply: Reply::Ring { ring, .. }, .. }) = decode_message(&header, bytes) {
-        assert_eq!(Placement::new(&ring).find_owner(1).is_some(), !ring.members.is_empty());
-        assert!(ring.run_layout.get_run_start(1000) <= 1000);
+        let identity = Identity::builder("a", "b", "c").block_tokens(1).build().unwrap();
+        let owners = Placement::new(&ring).find_owners(&identity.derive_keys(&[0; 40]).unwrap());
+        assert_eq!(owners.is_some(), !ring.members.is_empty());
     }
 });

@@ -4,7 +4,10 @@
 
 use kvfence_standin::{MAX_REQUEST_TOKENS, TraceFormat, read_trace};
 
-libfuzzer_sys::fuzz_target!(|input: (Vec<(f64, f64, u64, Vec<[u64; 2]>)>, &[u8])| {
+/// A time, a deadline, a count and segments.
+type Line = (f64, f64, u64, Vec<[u64; 2]>);
+
+libfuzzer_sys::fuzz_target!(|input: (Vec<Line>, &[u8])| {
     let (lines, bytes) = input;
     let (mut native, mut mooncake) = (String::new(), String::new());
     for (time, deadline, count, segments) in lines {

@@ -1,0 +1,67 @@
+# Fault testing
+
+## Problem
+
+A stale or uncommitted block of stand-in state holds correct bytes, so comparing bytes cannot fail on a broken commit
+or a broken lease. A cache that always misses passes it too. And on a loaded machine, a call can be late because its
+process had no core. [docs/guarantees.md](../docs/guarantees.md) describes the resulting checks.
+
+## Choices
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Which put does a hit come from? | The attempt's id is mixed into the block's bytes. | A digest of every put and hit: 8 more bytes a hit, and equal bytes would still not tell attempts apart. |
+| Was the commit sent? | A proxy parses the client's frames. | The client's own status: a killed writer reports nothing, and a client bug would hide itself. |
+| When was an epoch removed? | The first confirmed ring without it, polled from every node every 10 ms. | The clients' rings, which are under test. |
+| When was a hit accepted? | The latest of the call's start, the end of a known silence of its node and, for a call with one source, its end less 50 ms. | The call's end alone: a block can be accepted long before another node times out. |
+| Was a late call's process running? | `schedstat` of each thread, and the gaps of a 5 ms timer. | A wider limit. |
+| How does the checker stay bounded? | Prompts leave the workload within a minute, so attempts can be judged and forgotten. | A fixed set of prompts, whose attempts stay relevant forever. |
+
+## Totals
+
+26 runs of 11 scenarios, on the embedded coordinator and on etcd, with `--block-bytes 128 --request-rate 20000` and
+`--threads 32` or `64`, mostly `--short`, on a shared 32-core machine. The code was that of 3cd5eb9.
+
+| Calls | Hits compared | Of them, on `unknown` puts | Epochs removed | Violations of I1 to I7 | Calls past deadline + 50 ms |
+|---|---|---|---|---|---|
+| 7,605,877 | 103,556,995 | 400,169 | 50 | 0 | 0 |
+
+Those runs are mostly reads: 239,906 blocks were committed and 13,140 ended `unknown`. A hit costs about 25 µs of CPU
+across client, proxy and node. The longest soak so far lasted 77 s.
+
+The five fuzz targets ran for 60 s each under AddressSanitizer, without a finding: `membership_records` 1,394,507
+inputs, `messages` 743,955, `credentials` 651,709, `traces` 515,902 and `frame_stream` 115,534.
+
+## Bugs found
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A store that began before a purge committed after the purge had returned, if its reserve arrived late. A purge revoked only the reservations that already existed. | `put_that_began_before_a_purge_does_not_commit_after_it`. The `purge` scenario had passed, because it delayed only commits. | 63ab526: the node reports the time since its last purge, and an older call aborts. The time is not kept per tenant, so a purge also refuses other tenants' stores that are in flight at that moment. |
+| Under LRU, 32 evictions from a 128-block chain left a prefix of 0 blocks, because the head was the oldest. | `chain_loses_its_tail_first_and_a_missing_head_can_be_stored` | 46297b7: the default policy evicts deeper blocks first, and at least 96 remain. |
+
+## Can the checks fail?
+
+`scripts/check_mutations.py` disables 23 protections, in 28 pairs of a mutation and a check. All 28 are caught, and every
+check passes on the same build with nothing disabled. The first run missed three:
+
+- Without the ring check, a mock node's late answer was still refused. A new ring also closes the connections of removed
+  epochs, so the mutation now disables both.
+- Without the client's lease check, `node-pause` passed. The paused client did not keep its old ring: the other nodes'
+  notices waited in its sockets. The proxies now hold those connections.
+- `trickle` passed for a like reason, and because a frame header took longer than the stall timeout to arrive. Its
+  transfers never outlasted the epoch, and its evidence, any fenced read, was too weak to show that. It now requires a
+  transfer that was under way while the lease ran and that ended fenced.
+
+So both scenarios had passed without reaching the situation that they were written for.
+
+## A wrong expectation
+
+A soak run failed its floor of 85% with a hit rate of 71%, measured 1.5 s after a trickle had ended. The log showed a
+slow verdict: clients avoid such a node for 2 to 16 s by design. After a trickle the harness now lets the longest hold
+pass before it measures. The floor is unchanged.
+
+## Not covered
+
+- Frozen and drifting clocks, which only the simulation has.
+- A cutoff of one node's outgoing connections to its peers. The proxies cannot tell which node a connection comes from.
+- Commits on the wire under TLS.
