@@ -376,6 +376,21 @@ def test_local_reset_disables_cache_unless_weights_are_constant(
     assert create_engine().count_cached_blocks(client) == expected_blocks
 
 
+def test_reset_before_a_deferred_load_starts_does_not_fail_the_engine(create_engine: EngineFactory) -> None:
+    create_engine().store_prompt(3 * BLOCK_TOKENS)
+    engine = create_engine()
+    request = engine.add_request(4 * BLOCK_TOKENS)
+    token_count = engine.wait_for_lookup(request)
+    other_request = engine.add_request(4 * BLOCK_TOKENS)
+    engine.planner.handle_cache_reset()
+    (result,) = engine.load_tokens(request, token_count)
+    assert result.ended_loads == {request.request_id}
+    assert engine.wait_for_lookup(other_request) == 0
+    engine.compute_tokens(request, 4 * BLOCK_TOKENS)
+    engine.planner.finish_request(request)
+    assert not engine.planner.has_pending_stores()
+
+
 def test_client_exception_becomes_recomputation(
     create_engine: EngineFactory, client: kvfence.Client, staged: bool
 ) -> None:

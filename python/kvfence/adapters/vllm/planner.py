@@ -194,8 +194,8 @@ class Planner:
                 "kvfence is disabled until the engine restarts: the prefix cache was reset, so the weights "
                 "may have changed. Set 'constant_weights' to true if this engine never replaces them."
             )
-            self._is_enabled = False
-            self._admissions.clear()
+            # The admissions stay: vLLM can defer `plan_load` for tokens that were offered before the reset.
+            self._is_enabled = self._may_load = self._may_store = False
 
     def _detect_local_reset(self) -> None:
         # reset_prefix_cache() tells the connector only on request, but always replaces this index.
