@@ -4,13 +4,15 @@ SGLang's page key covers the tokens, the salt and the LoRA id. The identity adds
 of the weights, and everything else from the running server: model configuration, dtypes, layout, ranks.
 """
 
+import functools
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NoReturn
 
 import sglang
 import torch
 from sglang.srt import runtime_context
+from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorage, HiCacheStorageConfig
 
 import kvfence
@@ -124,9 +126,30 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         return False
 
 
+_updater_call_count = 0
+
+
+def _count_calls(method: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(method)
+    def call_method(*arguments: Any, **keywords: Any) -> Any:
+        global _updater_call_count
+        _updater_call_count += 1
+        return method(*arguments, **keywords)
+
+    return call_method
+
+
+# SGLang tells a back end nothing about an update that names no version. Its updater calls the first
+# method before it loads weights, and the second after every successful update.
+for _name in ("_observe_weight_load", "record_weight_version_after_update"):
+    setattr(SchedulerWeightUpdaterManager, _name, _count_calls(getattr(SchedulerWeightUpdaterManager, _name)))
+
+
 def _count_weight_updates() -> int:
     overrides = runtime_context.get_context().overrides_log()
-    return sum("model_path" in fields or "weight_version" in fields for _, fields in overrides)
+    return _updater_call_count + sum(
+        "model_path" in fields or "weight_version" in fields for _, fields in overrides
+    )
 
 
 def _check_server(config: HiCacheStorageConfig) -> None:

@@ -8,6 +8,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pytest
 from support import LONG_TIMEOUT
@@ -18,6 +19,7 @@ pytest.importorskip("sglang")
 
 import torch
 from sglang.srt.managers.cache_controller import HiCacheController
+from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.allocator import PagedTokenToKVPoolAllocator
 from sglang.srt.mem_cache.hybrid_cache.hybrid_pool_assembler import build_kv_host_pool
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, MLATokenToKVPool
@@ -160,6 +162,25 @@ def test_weight_update_disables_the_back_end(server: Server) -> None:
     with start_controller(server) as controller:
         assert len(write_pages(controller, 2)) == 2
         get_context().override("scheduler.weight_version", weight_version="updated")
+        assert read_pages(controller) == write_pages(controller) == []
+
+
+@pytest.mark.parametrize("is_successful", [True, False])
+def test_weight_update_without_a_version_disables_the_back_end(server: Server, is_successful: bool) -> None:
+    with start_controller(server) as controller:
+        assert len(write_pages(controller, 2)) == 2
+        worker = mock.Mock()
+        runner = worker.model_runner
+        worker.weight_update_runners.return_value = [("target", runner)]
+        runner.weight_updater.load_rejection.return_value = None
+        # A failed update may have replaced some of the weights.
+        runner.weight_updater.update_weights_from_ipc.return_value = (is_successful, "")
+        updater = object.__new__(SchedulerWeightUpdaterManager)
+        updater.tp_worker, updater.draft_worker, updater.metrics_collector = worker, None, None
+        updater.scheduler = mock.Mock()
+        with mock.patch("sglang.srt.managers.scheduler_components.weight_updater.control_request_barrier"):
+            updater.update_weights_from_ipc(mock.Mock(weight_version=None, flush_cache=False))
+        runner.weight_updater.update_weights_from_ipc.assert_called_once()
         assert read_pages(controller) == write_pages(controller) == []
 
 
