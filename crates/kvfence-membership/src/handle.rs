@@ -46,7 +46,7 @@ impl Membership {
     /// Starts the thread, which joins in the background and retries for as long as it must.
     ///
     /// The node must already listen at `address` and keep listening while it has a lease, because
-    /// peers take a refused connection as proof that it has exited. `security` needs `Rights::Member`.
+    /// peers take a refused loopback connection as proof that it has exited. `security` needs `Rights::Member`.
     pub fn start(
         options: MembershipOptions,
         name: &str,

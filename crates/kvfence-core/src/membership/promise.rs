@@ -53,8 +53,8 @@ pub enum PeerReply {
     Promised,
     /// The remover gives no promise, or the probed registration is in use.
     Declined,
-    /// The process at the address does not have the incarnation. A driver also reports this when the
-    /// connection is refused.
+    /// The process at the address does not have the incarnation. A driver also reports this when a
+    /// connection on loopback is refused.
     Absent,
 }
 
