@@ -1,0 +1,74 @@
+# Code review
+
+A model that wrote none of the code read the client, the connection layer, the node's data path, the membership
+drivers, the Python bindings and three engine adapters against what they rely on. The client and the connection
+layer had three unit tests between them, so they came first.
+
+## Faults
+
+Each was reproduced before its fix, except the corrupt block: its tests need the request that the fix adds.
+
+| Fault | Effect | Fix | Test |
+|---|---|---|---|
+| SGLang records an update from tensors, IPC or a process group only if it names a version | Wrong hits: state of the old weights is served, and new state is stored under the old identity | Count the calls of SGLang's weight updater | `test_sglang.py` |
+| A block changes in a node's memory | Every read is `corrupt` and renews the block; every store is `already_present` | `ReportCorruption` | `recovery.rs`, `replies.rs` |
+| Any data renewed all reservations of a connection | 10 KiB/s held all 8 reservations of a 16 MiB node for the test's 30 s | A minimum rate of 1 MiB/s; 128 MiB for each connection | `recovery.rs` |
+| Expiry paused while the request queue was full | A slow reader kept its reservations | Expire during that wait too | `recovery.rs` |
+| A completion callback panics | The connection's task ended, but its handle stayed. Later calls waited for their deadlines. | `catch_unwind` | `calls.rs` |
+| `writev` and `splice` raise `SIGPIPE` | A closed socket killed a program that keeps the default action | Block it on the I/O threads | `sigpipe.rs` |
+| The watchdog ignored a read that awaits a lease renewal | The read waited far beyond the stall timeout | Count it as a read | `replies.rs` |
+| vLLM can defer `update_state_after_alloc` past a cache reset | `KeyError` in the scheduler | Keep the admissions | `test_vllm_transfers.py` |
+| A background call moved a `Box` that I/O threads wrote | Undefined behavior under Miri's aliasing rules | Only `Vec` implements the buffer traits | A compile-fail example |
+| rustix read the kernel's auxiliary vector | The first clock read crashed under Valgrind | `use-libc-auxv` | None; run Valgrind |
+
+Options not taken:
+
+- **Corruption.** Hashing on every get would double the node's memory traffic. Removing a block on a client's word
+  would let a damaged link, or a read-only token, empty the cache. The node therefore hashes only a reported block.
+- **Trickling.** A deadline fixed at the grant must allow for everything queued before it, so a large reservation
+  could still be held without sending it.
+- **SGLang.** Watching for a cache flush, as the vLLM adapter does, misses `flush_cache=False` and takes a plain
+  flush for an update. Wrapping two methods depends on SGLang's internals, but the adapter accepts only 1.0.x.
+
+## Tools
+
+| Tool | Scope | Result after the fixes |
+|---|---|---|
+| AddressSanitizer, with a rebuilt standard library | 64 tests of the client, connection layer and node | No report |
+| Valgrind 3.19 | 15 client tests, 8 arena and connection tests | No error |
+| Miri, 16 seeds | The client's `memory.rs` | No report. It cannot run non-temporal stores. |
+
+None of them sees inside the arena, which is one mapping, or the kernel's references to pages. The Python extension
+and the AVX-512 copy's store instructions were only read.
+
+## Read without a finding
+
+| Part | Compared with |
+|---|---|
+| etcd field numbers, range ends, comparisons, error codes | etcd's `rpc.proto` and `rpctypes/error.go` |
+| Sending by reference | `vmsplice(2)`. A shared page is unmapped, never rewritten, and only an empty pipe is reused. |
+| LMCache's completion tuple, descriptor and buffer lifetime | LMCache 0.5.7's native connector adapter |
+| vLLM's hook order and load errors | vLLM 0.33's scheduler and model runner |
+| Fences, lock order, `select!` cancellation, buffer exports, `fork` | The reader's knowledge of their rules; no source was opened |
+
+## Changes to fault tests
+
+| Commit | Change | Strictness |
+|---|---|---|
+| 07561d3 | Formatting, one export | Same |
+| c3439ff | The paused client's gets must end `fenced`; slow transfers must begin under a lease; a fifth of the calls rely on the client's own timer | Stricter |
+| c3439ff | After a trickle, the hit rate is measured 16 s later than before | **Less strict.** The floor is the same, but a first slow verdict holds a node for 2 s, so a readmission up to 14 s late passes. |
+| 4484234 | The slow reader gets larger blocks and pieces | Same checks. The old workload stalled before it reached the removal. |
+| baaab44 | A new test | Stricter |
+
+No checker was changed.
+
+## Not fixed
+
+- A send by reference holds two pipe descriptors, which the node's connection limit does not count. Near the
+  descriptor limit they could starve the membership connection.
+- Many connections of one tenant can still fill the reservation limit, at 1 MiB/s each. A quota prevents it.
+- A connection's setup counts as silence. If name resolution and handshake together exceed the stall timeout, a busy
+  client gives up on the node again after each readmission.
+- Keepalive does not apply while data is unacknowledged, so a node can keep a vanished client's connection until
+  TCP's retransmissions end.
