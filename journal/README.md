@@ -1,0 +1,20 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their measurements, the wrong guesses and the
+choice. The figures are those of the day; current ones are in [docs/performance.md](../docs/performance.md).
+
+| Entry | Question |
+|---|---|
+| [Baseline](baseline.md) | What did the first working version achieve? |
+| [Data path](data-path.md) | How do verified bytes get from a node to the caller at the lowest cost? |
+| [Arena](arena.md) | How do mixed block sizes share a hard memory limit? |
+| [Placement](placement.md) | Which node holds which blocks of a chain? |
+| [Eviction](eviction.md) | Which block does a full node drop? |
+| [Failure detection](failure-detection.md) | How soon do clients stop waiting for a bad node? |
+| [Load shedding](load-shedding.md) | When does a node refuse writes? |
+| [Membership protocol](membership-protocol.md) | How are epochs issued and removed without etcd's leases? |
+| [Store outage](store-outage.md) | How do nodes keep serving while the membership store is down? |
+| [Fault testing](fault-testing.md) | How are the guarantees checked, and what did the checks find? |
+| [Python bindings](python-bindings.md) | Who owns a buffer, and what do the adapters cost? |
+| [vLLM connector](vllm-connector.md) | How does the connector avoid storing or loading the wrong state? |
+| [Load generator](load-generator.md) | How are kvfence and other caches measured on equal terms? |
