@@ -88,11 +88,6 @@ impl Receiver {
         Ok(())
     }
 
-    /// Whether a further frame has begun to arrive, so that a reply could share a write with the next.
-    pub fn has_buffered_frame(&self) -> bool {
-        self.buffered.len() > self.unread_payload_bytes
-    }
-
     async fn fill_buffer(&mut self, byte_count: usize) -> Result<(), NetError> {
         while self.buffered.len() < byte_count {
             poll_fn(|context| self.poll_read(context, byte_count - self.buffered.len(), &mut |_| ())).await?;

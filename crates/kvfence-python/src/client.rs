@@ -62,7 +62,7 @@ impl Client {
         options: CallOptions,
     ) -> PyResult<Handle> {
         let memory = Segments::from_argument(buffer)?;
-        let destination = memory.lend_for_writing()?;
+        let destination = memory.to_destination()?;
         let session = self.get_session()?;
         let pending =
             session.client.submit_restore(&keys.0, destination, options).map_err(create_value_error)?;
@@ -128,7 +128,7 @@ fn submit_borrowed_store(
     memory: &Segments,
     options: CallOptions,
 ) -> PyResult<Submission> {
-    let pending = session.client.submit_store(&keys.0, memory.lend_for_reading(), options);
+    let pending = session.client.submit_store(&keys.0, memory.to_source(), options);
     Ok(Submission::new(session, pending.map_err(create_value_error)?))
 }
 

@@ -108,12 +108,12 @@ impl Segments {
     }
 
     /// Returns the addresses for a store. See [`Addresses`] for the caller's obligation.
-    pub(crate) fn lend_for_reading(&self) -> Addresses {
+    pub(crate) fn to_source(&self) -> Addresses {
         Addresses(self.ranges.clone())
     }
 
     /// Returns the addresses for a restore. See [`Addresses`] for the caller's obligation.
-    pub(crate) fn lend_for_writing(&self) -> PyResult<WritableAddresses> {
+    pub(crate) fn to_destination(&self) -> PyResult<WritableAddresses> {
         if self.exports.0.iter().any(PyUntypedBuffer::readonly) {
             return Err(create_value_error("buffer is read-only"));
         }
@@ -126,13 +126,13 @@ impl Segments {
                 pair[1].start
             )));
         }
-        Ok(WritableAddresses(self.lend_for_reading()))
+        Ok(WritableAddresses(self.to_source()))
     }
 
     /// Returns the concatenated bytes.
     pub(crate) fn copy_bytes(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(self.byte_count);
-        for Segment { address, length } in self.lend_for_reading().get_segments() {
+        for Segment { address, length } in self.to_source().get_segments() {
             // SAFETY: the range is not empty and lies inside a buffer that `self` keeps exported.
             bytes.extend_from_slice(unsafe { std::slice::from_raw_parts(address, length) });
         }
@@ -160,7 +160,7 @@ unsafe impl Source for Addresses {
     }
 }
 
-// SAFETY: as for `Addresses`; `lend_for_writing` has checked that the ranges are writable and disjoint.
+// SAFETY: as for `Addresses`; `to_destination` has checked that the ranges are writable and disjoint.
 unsafe impl Destination for WritableAddresses {
     fn get_segments_mut(&mut self) -> Vec<Segment> {
         self.0.get_segments()
