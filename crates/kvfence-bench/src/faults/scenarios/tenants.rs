@@ -28,7 +28,11 @@ pub fn exceed_credentials(harness: &mut Harness) -> Result<()> {
     let own_model = spec.workload.models[0].clone();
     let tenant = own_model.fields.tenant.clone();
     spec.claims = create_claims(&tenant, Rights::Read);
+    // A load stores only after a miss, and the default loads can store every prompt of `own_model` first.
+    let unwritten_model = own_model.derive_variant(|model| model.fields.model_version = "unwritten".into());
+    spec.workload.models.push(unwritten_model);
     let read_only = harness.start_load("read-only", &spec)?;
+    spec.workload.models.pop();
     // The same connections carry permitted and denied calls for identical tokens.
     spec.claims = create_claims(OTHER_TENANT, Rights::ReadWrite);
     spec.workload.models.push(own_model.derive_variant(|model| model.fields.tenant = OTHER_TENANT.into()));
