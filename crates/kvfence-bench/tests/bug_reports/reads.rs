@@ -11,6 +11,7 @@ use kvfence_client::{CallOptions, HashOrder, Identity, Status};
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::frame::{HEADER_BYTES, PROTOCOL_VERSION, encode_frame, seal_header};
 use kvfence_core::message::{CommitOutcome, Refusal, Rejection, Reply, Request};
+use kvfence_replay::cpu::read_cpu_seconds;
 
 use crate::fixture::{Blocks, Fixture, LONG_TIMEOUT};
 
@@ -153,20 +154,6 @@ fn chain_loses_its_tail_first_and_a_missing_head_can_be_stored() {
     assert_eq!(chain.restore(&client).prefix_blocks, 128);
 }
 
-/// Returns the user and system time of process `pid`, in ticks of 10 ms.
-fn read_cpu_ticks(pid: u32) -> u64 {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
-    status
-        .rsplit_once(") ")
-        .unwrap()
-        .1
-        .split(' ')
-        .skip(11)
-        .take(2)
-        .map(|field| field.parse::<u64>().unwrap())
-        .sum()
-}
-
 /// <https://github.com/kvcache-ai/Mooncake/issues/2313>
 #[test]
 fn bad_headers_and_foreign_reservations_are_refused() {
@@ -194,8 +181,8 @@ fn bad_headers_and_foreign_reservations_are_refused() {
         assert!(matches!(client.receive().unwrap().0, Reply::Rejected(Rejection::Invalid(_))));
     }
     assert!(read_usage(pid).unwrap().resident_bytes < initial_bytes + (16 << 20));
-    let initial_ticks = read_cpu_ticks(pid);
+    let initial_seconds = read_cpu_seconds(&[pid]).unwrap();
     std::thread::sleep(Duration::from_secs(1));
-    assert!(read_cpu_ticks(pid) - initial_ticks < 20, "the idle node spins");
+    assert!(read_cpu_seconds(&[pid]).unwrap() - initial_seconds < 0.195, "the idle node spins");
     assert_eq!(blocks.restore(&fixture.create_client()).prefix_blocks, 1);
 }
