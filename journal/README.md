@@ -15,6 +15,8 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [Membership protocol](membership-protocol.md) | How are epochs issued and removed without etcd's leases? |
 | [Store outage](store-outage.md) | How do nodes keep serving while the membership store is down? |
 | [Fault testing](fault-testing.md) | How are the guarantees checked, and what did the checks find? |
+| [Independent check](independent-check.md) | Do the guarantees hold under a separately written recorder and checker? |
+| [Code review](code-review.md) | Does the code agree with the interfaces that it relies on? |
 | [Python bindings](python-bindings.md) | Who owns a buffer, and what do the adapters cost? |
 | [vLLM connector](vllm-connector.md) | How does the connector avoid storing or loading the wrong state? |
 | [Load generator](load-generator.md) | How are kvfence and other caches measured on equal terms? |
