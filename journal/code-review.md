@@ -34,7 +34,7 @@ Options not taken:
 
 | Tool | Scope | Result after the fixes |
 |---|---|---|
-| AddressSanitizer, with a rebuilt standard library | 64 tests of the client, connection layer and node | No report |
+| AddressSanitizer and ThreadSanitizer, with a rebuilt standard library | 64 tests of the client, connection layer and node | No report |
 | Valgrind 3.19 | 15 client tests, 8 arena and connection tests | No error |
 | Miri, 16 seeds | The client's `memory.rs` | No report. It cannot run non-temporal stores. |
 
