@@ -60,6 +60,8 @@ and the AVX-512 copy's store instructions were only read.
 | c3439ff | After a trickle, the hit rate is measured 16 s later than before | **Less strict.** The floor is the same, but a first slow verdict holds a node for 2 s, so a readmission up to 14 s late passes. |
 | 4484234 | The slow reader gets larger blocks and pieces | Same checks. The old workload stalled before it reached the removal. |
 | baaab44 | A new test | Stricter |
+| 83a79c2 | The read-only load also asks for a model that nobody stores | Same checks. A denied store now always occurs. |
+| c671123 | The idle limit of 20 ticks is written as 0.195 s | Same |
 
 No checker was changed.
 
