@@ -24,7 +24,7 @@ are not in the repository. The findings hold for the commits named here.
 | Store | Pause for 20 s, restart, cutoff, wipe, snapshot restore; the same during a partition; leader paused, killed or cut off |
 | Clients | Killed, paused for 20 s, cut off |
 
-Purges run during many of these.
+Purges run during many of these. The directed checks were complete only in the second run.
 
 ## Promises
 
@@ -57,22 +57,22 @@ adapters, eviction quality, speed, and more than five nodes or one machine.
 
 Each run has 20 clusters on a shared, heavily loaded 32-core machine.
 
-| Commit | 88f5c9d |
-|---|---|
-| Faults | 78 |
-| Calls | 228,530 |
-| Calls cancelled in flight | 25,142 |
-| Calls without permission | 3,651 |
-| Hits compared byte for byte | 802,638 |
-| Of these, 2 MiB blocks | 51,771 |
-| Blocks committed | 297,107 |
-| Blocks aborted | 448,301 |
-| Epochs removed | 126 |
-| Blocks requested under a removed epoch, none accepted | 235,642 |
-| Blocks refused by the client's lease check | 30 |
-| Purges confirmed | 27 |
-| Deadline overruns explained by measured time in which the client did not run | 17 |
-| Largest resident memory of a node, MiB | 206 |
+| Commit | 88f5c9d | 6292a5c |
+|---|---|---|
+| Faults | 78 | 80 |
+| Calls | 228,530 | 176,403 |
+| Calls cancelled in flight | 25,142 | 18,584 |
+| Calls without permission | 3,651 | 2,951 |
+| Hits compared byte for byte | 802,638 | 533,445 |
+| Of these, 2 MiB blocks | 51,771 | 46,487 |
+| Blocks committed | 297,107 | 235,114 |
+| Blocks aborted | 448,301 | 333,989 |
+| Epochs removed | 126 | 125 |
+| Blocks requested under a removed epoch, none accepted | 235,642 | 164,423 |
+| Blocks refused by the client's lease check | 30 | 38 |
+| Purges confirmed | 27 | 30 |
+| Deadline overruns explained by measured time in which the client did not run | 17 | 2 |
+| Largest resident memory of a node, MiB | 206 | 206 |
 
 To show that the checker can fail, each run plants 17 violations of 16 rules, one at a time, in copies of two
 records. All were detected. Findings 1 to 3 show the same on real histories.
@@ -88,7 +88,8 @@ Findings 1 to 3 break I3 and purge under default flags, at commit 6292a5c. The b
 | 2 | Four nodes are cut from the store. It is wiped, and the fifth node restarts. | The quarantine lasts one member timeout, but promises extend old leases up to the outage limit. | Coordinator 1,180; etcd 1,438 | 456; 763 |
 | 3 | etcd is saved while a node is paused. The node is removed and a purge returns. The other nodes are killed, the snapshot is restored, and the node resumes. | No running node has seen later data, so the old registration is valid again. | etcd 3,421 | 823 |
 
-The hits continued for 17 to 32 s after the removal, until the partition or the run ended.
+The hits continued for 17 to 32 s after the removal. Finding 1 is fixed: a refusal now proves an exit only for a loopback
+address, and the scenario passed on both stores at 06864ac. Findings 2 and 3 were open at that commit, and so was 4.
 
 4. `submit_background_store` with its default copy took 374 to 602 ms for 256 MiB and a timeout of 10 ms, in nine of nine
    attempts on a busy machine (6292a5c). `store` met the deadline with the same buffer.
@@ -104,3 +105,6 @@ The hits continued for 17 to 32 s after the removal, until the partition or the 
 The rule that every client uses every node again first failed 14 times, always for a client without an effective stall
 timeout. In the record examined, it made almost no calls in the final 4 s, after a cutoff and with timeouts of 30 s. The rule
 now covers only clients with the default stall timeout.
+
+The rule on cancellation flagged nine blocks of such a client, 5 s after a cutoff. The node had logged that it closed the
+connection during the cutoff (`stalled_reader`). After a fault, this rule too now leaves those clients out.
