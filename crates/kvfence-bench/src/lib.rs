@@ -5,6 +5,8 @@ pub mod faults;
 pub mod micro;
 mod peers;
 pub mod replay;
+pub mod scale;
+pub mod shard;
 pub mod simulate;
 mod worker;
 pub mod workload;

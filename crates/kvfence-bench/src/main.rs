@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use kvfence_bench::{compare, faults, micro, replay};
+use kvfence_bench::{compare, faults, micro, replay, scale, shard};
 
 /// Load generation, peer comparison, cache simulation and fault injection for kvfence.
 #[derive(Parser)]
@@ -25,6 +25,10 @@ enum Command {
     Micro(micro::MicroOptions),
     /// Estimate hit rate and load balance offline, with the production placement and eviction code
     Simulate(Box<kvfence_bench::simulate::SimulateOptions>),
+    /// Combine the statistics of `replay --shard` runs into one report
+    Merge(shard::MergeOptions),
+    /// Measure etcd load, ring propagation and memory on a large local cluster
+    Scale(scale::ScaleOptions),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -34,6 +38,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Faults(options) => faults::run_faults(*options),
         Command::Micro(options) => micro::run_micro(options),
         Command::Simulate(options) => kvfence_bench::simulate::run_simulate(&options),
+        Command::Merge(options) => shard::run_merge(options),
+        Command::Scale(options) => scale::run_scale(options),
     }
 }
 

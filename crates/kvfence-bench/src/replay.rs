@@ -5,7 +5,7 @@ use std::io;
 use std::num::NonZero;
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
 use bytesize::ByteSize;
@@ -19,6 +19,7 @@ use kvfence_standin::Request;
 use serde::{Deserialize, Serialize};
 
 use crate::peers::{Protocol, ShardedBackend};
+use crate::shard::{Shard, sleep_until};
 use crate::worker::{WorkerProcess, read_message, write_message};
 use crate::workload::WorkloadOptions;
 
@@ -87,6 +88,12 @@ pub struct ReplayOptions {
     /// Local server processes whose CPU time is reported
     #[arg(long, value_name = "PID", value_delimiter = ',')]
     server_pids: Vec<u32>,
+    /// Run only this share of the clients, such as 0/20, and print its statistics for `merge`
+    #[arg(long, value_name = "INDEX/COUNT", requires = "seed", conflicts_with = "json")]
+    shard: Option<Shard>,
+    /// Start the run at this UTC time, such as 2027-01-07T12:00:00Z [default: as soon as possible]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
+    start_at: Option<SystemTime>,
     /// Take a job from the parent process on the standard input
     #[arg(long, hide = true)]
     worker: bool,
@@ -143,14 +150,17 @@ pub fn run_replay(options: ReplayOptions) -> anyhow::Result<ExitCode> {
         Some(count) => count.into(),
         None => options.choose_process_count(client_ids.len(), descriptor_limit)?,
     };
+    let wait_for_start = || options.start_at.map_or(Ok(()), sleep_until);
     let statistics = match processes {
-        1 => options.run_job(&job, || Ok(()))?,
-        _ => run_workers(split_job(job, &client_ids, processes))?,
+        1 => options.run_job(&job, wait_for_start)?,
+        _ => run_workers(split_job(job, &client_ids, processes), wait_for_start)?,
     };
     let (seed, block_bytes) = (options.workload.seed, options.block_bytes.0);
     let output =
         Output { report: statistics.build_report(), seed, block_bytes, clients: client_ids.len(), processes };
-    if options.json {
+    if options.shard.is_some() {
+        write_message(io::stdout(), &statistics)?;
+    } else if options.json {
         write_message(io::stdout(), &output)?;
     } else {
         println!(
@@ -163,7 +173,9 @@ pub fn run_replay(options: ReplayOptions) -> anyhow::Result<ExitCode> {
 
 impl ReplayOptions {
     fn load_job(&self) -> anyhow::Result<Job> {
-        let requests: Vec<Request> = self.workload.load_requests()?.take(MAX_REQUEST_COUNT + 1).collect();
+        let is_selected = |request: &Request| self.shard.is_none_or(|shard| shard.contains(request.client));
+        let requests = self.workload.load_requests()?.filter(is_selected);
+        let requests: Vec<Request> = requests.take(MAX_REQUEST_COUNT + 1).collect();
         ensure!(requests.len() <= MAX_REQUEST_COUNT, "the run has more than {MAX_REQUEST_COUNT} requests");
         ensure!(!requests.is_empty(), "no request arrives within --duration");
         let mut schedule =
@@ -172,7 +184,7 @@ impl ReplayOptions {
         if let Some(workload) = self.workload.get_tellwick() {
             schedule.duration = self.workload.duration.unwrap_or(WorkloadOptions::DEFAULT_DURATION);
             if self.prefill {
-                prefill.extend(workload.generate_prefill()?);
+                prefill.extend(workload.generate_prefill()?.filter(is_selected));
             }
         }
         Ok(Job { prefill, schedule, process_count: 1 })
@@ -276,7 +288,10 @@ fn split_job(job: Job, client_ids: &BTreeSet<u64>, process_count: usize) -> Vec<
 }
 
 /// Runs each job in a copy of this process, starts their schedules together and merges the results.
-fn run_workers(jobs: Vec<Job>) -> anyhow::Result<Statistics> {
+fn run_workers(
+    jobs: Vec<Job>,
+    wait_for_start: impl FnOnce() -> anyhow::Result<()>,
+) -> anyhow::Result<Statistics> {
     let mut workers = Vec::new();
     for job in jobs {
         let mut command = Command::new(std::env::current_exe()?);
@@ -286,6 +301,7 @@ fn run_workers(jobs: Vec<Job>) -> anyhow::Result<Statistics> {
         workers.push(worker);
     }
     workers.iter_mut().try_for_each(|worker| worker.receive::<String>().map(drop))?;
+    wait_for_start()?;
     workers.iter_mut().try_for_each(|worker| worker.send(&"start"))?;
     let mut total: Statistics = workers[0].receive()?;
     for worker in &mut workers[1..] {

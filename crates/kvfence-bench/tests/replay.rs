@@ -43,6 +43,31 @@ fn several_processes_report_the_same_requests_as_one() {
 }
 
 #[test]
+fn merged_shards_report_the_same_requests_as_one_run() {
+    let run_on_new_cluster = |flags: &str| {
+        let cluster = start_cluster();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kvfence-bench"));
+        command.args(["replay", "--block-bytes", "4KiB", "--seeds", &cluster.get_seeds().join(",")]);
+        command.args(WORKLOAD.split(' ')).args(flags.split(' ')).output().unwrap()
+    };
+    let directory = tempfile::tempdir().unwrap();
+    let paths = [0, 1].map(|index| {
+        let path = directory.path().join(format!("{index}.json"));
+        std::fs::write(&path, run_on_new_cluster(&format!("--shard {index}/2")).stdout).unwrap();
+        path
+    });
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kvfence-bench"));
+    let merged = parse_report(&command.args(["merge", "--json"]).args(paths).output().unwrap());
+    let single = parse_report(&run_on_new_cluster("--json"));
+    assert!(single["requests"].as_u64().unwrap() > 10, "{single}");
+    for field in ["requests", "total_requests"] {
+        assert_eq!(single[field], merged[field], "{field}");
+    }
+    let late = run_on_new_cluster("--start-at 2020-01-01T00:00:00Z");
+    assert!(String::from_utf8_lossy(&late.stderr).contains("after --start-at"), "{late:?}");
+}
+
+#[test]
 fn trace_requests_hit_only_under_their_own_identity() {
     let cluster = start_cluster();
     let replay_trace = |model_version: &str| {
