@@ -24,13 +24,17 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(5);
 const MIN_SLOW_SAMPLES: usize = 14;
 /// The number of different connections that must report a stall, or take part in a slow verdict.
 const MIN_REPORTER_COUNT: usize = 3;
+/// A stall verdict also needs this long without a report of service. A busy node has hundreds of
+/// samples a second, so three stalls in a row occur by chance.
+const MIN_SERVICE_GAP: Duration = Duration::from_millis(100);
 /// Samples that arrive this soon after a verdict come from calls that began before it.
 const VERDICT_SETTLING_TIME: Duration = Duration::from_millis(250);
 /// A slow node is avoided for a time that doubles with each verdict, up to `MAX_HOLD`.
 const MIN_HOLD: Duration = Duration::from_secs(2);
 /// The longest time for which one verdict keeps clients from a node.
 pub const MAX_HOLD: Duration = Duration::from_secs(16);
-/// At most one in this many members is avoided for slowness. More slow members mean overload.
+/// If more than one in this many members was slow or stalled within `MAX_HOLD`, the cluster is
+/// overloaded. Then none is avoided for slowness, because that would only remove capacity.
 const MEMBERS_PER_SLOW_VERDICT: usize = 16;
 
 /// How a node served one call.
@@ -101,6 +105,10 @@ struct NodeRecord {
     /// The time, reporter and observation of the latest samples, oldest first.
     samples: VecDeque<(Timestamp, u64, Service)>,
     ignore_until: Timestamp,
+    /// The arrival of the last sample that was not a stall.
+    served_at: Timestamp,
+    /// Until then the node counts as a sign of overload.
+    degraded_until: Timestamp,
     /// The length and the end of the last slow verdict.
     hold: Duration,
     held_until: Timestamp,
@@ -112,14 +120,16 @@ impl NodeRecord {
     }
 
     /// Whether several clients saw a stall since the node last served anyone.
-    fn is_stalled(&self) -> bool {
+    fn is_stalled(&self, now: Timestamp) -> bool {
         let stalls = self.samples.iter().rev().take_while(|sample| sample.2 == Service::Stalled);
-        Self::count_reporters(stalls) >= MIN_REPORTER_COUNT
+        now >= self.served_at + MIN_SERVICE_GAP && Self::count_reporters(stalls) >= MIN_REPORTER_COUNT
     }
 
+    /// A stall never completes a slow verdict, whose hold would outlast a short pause.
     fn is_slow(&self) -> bool {
         let complaints = self.samples.iter().filter(|sample| sample.2 != Service::Normal);
         complaints.clone().count() >= MIN_SLOW_SAMPLES
+            && self.samples.back().is_some_and(|sample| sample.2 == Service::Slow)
             && Self::count_reporters(complaints) >= MIN_REPORTER_COUNT
     }
 }
@@ -153,8 +163,15 @@ impl HealthMonitor {
         record.samples.retain(|sample| now < sample.0 + SAMPLE_LIFETIME);
         record.samples.drain(..record.samples.len().saturating_sub(WINDOW_LENGTH - 1));
         record.samples.push_back((now, reporter, service));
-        let is_stalled = record.is_stalled();
-        if !is_stalled && (!record.is_slow() || !self.has_room_for_slow_verdict(ring, now)) {
+        if service != Service::Stalled {
+            record.served_at = now;
+        }
+        let is_stalled = record.is_stalled(now);
+        if !is_stalled && !record.is_slow() {
+            return None;
+        }
+        record.degraded_until = now + MAX_HOLD;
+        if !is_stalled && self.is_cluster_overloaded(ring, now) {
             return None;
         }
         let record = self.records.get_mut(&epoch)?;
@@ -169,9 +186,9 @@ impl HealthMonitor {
         Some(Suspicion { epoch, hold: record.hold })
     }
 
-    fn has_room_for_slow_verdict(&self, ring: &Ring, now: Timestamp) -> bool {
-        let held_count = self.records.values().filter(|record| now < record.held_until).count();
-        held_count < ring.members.len().div_ceil(MEMBERS_PER_SLOW_VERDICT)
+    fn is_cluster_overloaded(&self, ring: &Ring, now: Timestamp) -> bool {
+        let degraded_count = self.records.values().filter(|record| now < record.degraded_until).count();
+        degraded_count > ring.members.len().div_ceil(MEMBERS_PER_SLOW_VERDICT)
     }
 }
 
@@ -230,16 +247,28 @@ mod tests {
     }
 
     #[test]
-    fn slow_verdicts_back_off_and_are_limited_in_number() {
+    fn a_stall_needs_a_gap_after_the_last_service() {
+        let mut fixture = Fixture::new();
+        assert_eq!(fixture.report(0, [(0, Service::Normal)]), []);
+        assert_eq!(fixture.report(0, (0..50).map(|id| (id, Service::Stalled))), []);
+        fixture.now += MIN_SERVICE_GAP;
+        assert_eq!(fixture.report(0, [(0, Service::Stalled)]), [Duration::ZERO]);
+    }
+
+    #[test]
+    fn slow_verdicts_back_off_and_stop_while_several_nodes_are_slow() {
         let mut fixture = Fixture::new();
         let slow_samples = || (0..20).map(|id| (id, Service::Slow));
         let mixed_samples =
             (0..200).map(|id| (id, if id % 4 == 0 { Service::Normal } else { Service::Slow }));
         assert_eq!(fixture.report(2, mixed_samples), []);
         assert_eq!(fixture.report(0, slow_samples()), [MIN_HOLD]);
-        assert_eq!(fixture.report(1, slow_samples()), []);
         fixture.now += MIN_HOLD;
         assert_eq!(fixture.report(0, slow_samples()), [2 * MIN_HOLD]);
+        assert_eq!(fixture.report(1, slow_samples()), []);
+        fixture.now += 2 * MIN_HOLD;
+        assert_eq!(fixture.report(0, slow_samples()), []);
+        assert_eq!(fixture.report(1, slow_samples()), []);
         fixture.now += 10 * MAX_HOLD;
         assert_eq!(fixture.report(0, slow_samples()), [MIN_HOLD]);
     }
