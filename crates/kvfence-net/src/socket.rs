@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -22,6 +23,12 @@ const SAME_HOST_SEND_BUFFER_BYTES: usize = 256 << 10;
 /// A connection to a machine that vanished ends after about this long.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Linux's default, 200 ms, equals the client's stall timeout, so one lost packet would look like a
+/// stalled node. This leaves time for two retransmissions and exceeds the usual 40 ms ACK delay.
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(50);
+/// From `linux/tcp.h`, since Linux 6.15.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+
 /// Raises the soft descriptor limit, often 1,024, to the hard limit if possible. Returns the limit in force.
 pub fn raise_descriptor_limit() -> usize {
     let maximum = getrlimit(Resource::Nofile).maximum;
@@ -38,6 +45,10 @@ pub fn bind_listener(address: &str, security: &ServerSecurity) -> io::Result<Tcp
         }
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_reuse_address(true)?;
+        if !address.ip().is_loopback() {
+            // Accepted sockets inherit it, so that it applies from their handshake on.
+            shorten_retransmission_timeout(&socket);
+        }
         socket.bind(&address.into())?;
         socket.listen(LISTEN_BACKLOG)?;
         Ok(socket.into())
@@ -47,6 +58,15 @@ pub fn bind_listener(address: &str, security: &ServerSecurity) -> io::Result<Tcp
         .and_then(|mut addresses| addresses.next().ok_or_else(|| io::Error::other("the name has no address")))
         .and_then(bind)
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
+}
+
+/// Does nothing on a kernel without the option. See `journal/scale.md`.
+#[allow(unsafe_code, reason = "socket2 does not have this option")]
+fn shorten_retransmission_timeout(socket: &Socket) {
+    let value = MIN_RETRANSMISSION_TIMEOUT.as_micros() as libc::c_int;
+    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the kernel only reads the `length` bytes of `value`.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, pointer, length) };
 }
 
 fn is_same_host(stream: &TcpStream) -> io::Result<bool> {
@@ -61,6 +81,8 @@ pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     if is_same_host(stream)? {
         // Pacing algorithms such as BBR only add timers where no link exists. Any user may select Reno.
         _ = socket.set_tcp_congestion(b"reno");
+    } else {
+        shorten_retransmission_timeout(&socket);
     }
     let keepalive = TcpKeepalive::new().with_time(DEAD_PEER_TIMEOUT / 2).with_interval(DEAD_PEER_TIMEOUT / 6);
     socket.set_tcp_keepalive(&keepalive.with_retries(3))
