@@ -16,6 +16,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(10);
 /// The pause after a refresh. It doubles, up to `MAX_RETRY_INTERVAL`, while refreshes fail.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// All clients hear of a change from the same node at the same time. A random delay spreads their
+/// requests over the nodes that have announced it by then. It grows with the size of the ring.
+const REFRESH_DELAY_PER_MEMBER: Duration = Duration::from_millis(1);
+const MAX_REFRESH_DELAY: Duration = Duration::from_millis(500);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// The next candidate is asked if the earlier ones have not answered after this long.
 const HEDGE_DELAY: Duration = Duration::from_millis(30);
@@ -42,6 +46,10 @@ pub(crate) async fn run_discovery(router: Arc<Router>) {
         last_failure = failure;
         sleep(MIN_REFRESH_INTERVAL).await;
         _ = timeout(interval, router.refresh_requested.notified()).await;
+        if failure.is_none() {
+            let max_delay = REFRESH_DELAY_PER_MEMBER * router.get_ring().members.len() as u32;
+            sleep(max_delay.min(MAX_REFRESH_DELAY).mul_f64(rand::random())).await;
+        }
     }
 }
 
