@@ -1,0 +1,77 @@
+# Scale
+
+`docs/scale.md` has the current figures and describes the machines. This page has the experiments behind them. Each row
+is one run, with 64 KiB blocks, 48 one-core nodes and 400 clients on separate virtual machines unless it says otherwise.
+The machines differ in speed by up to a factor of 2, and the seed decides which of them hold the popular prompts, so only
+large differences count.
+
+## False alarms under plain load
+
+At the peak request rate, two runs with 24,349 requests had 17 blocks with `node_stalled`, although no node had a fault.
+In the second run the nodes' kernels counted 7 retransmission timeouts. Linux's minimum for that timeout is 200 ms, which
+equals the stall timeout: a loss that fast retransmit cannot repair always looks like a stalled node. Loopback had hidden
+this. To make it measurable, the nodes dropped 0.3% of the packets that they sent, for 15 s at the peak rate:
+
+| Variant | Stalled blocks | Requests | p99 |
+|---|---|---|---|
+| As it was | 23 | 4,960 | 247 ms |
+| A ping on the same connection after each 50 ms of silence | 12 | 4,311 | 238 ms |
+| `net.ipv4.tcp_rto_min_us=40000` on all machines | 0 | 4,630 | 129 ms |
+@LOSS@
+
+The guess behind the ping was that its reply would expose the gap and cause a fast retransmit. It removed half of the
+alarms and none of the tail, so it was dropped. The socket option was chosen because it needs no privilege; 50 ms stays
+above a peer's 40 ms ACK delay. A longer stall timeout would break the 250 ms bound on a restore from a paused node.
+
+The first three rows ran on 44 to 47 nodes, because the restart script started some nodes before their predecessors had
+released their memory. One more run with the sysctl is left out of the table: one machine was slow throughout, the
+monitors avoided it, and 60 blocks stalled.
+
+@PLAIN@
+
+## Verdicts in overload
+
+At 90,000 lookups/s the busiest machines have no CPU left. The most that these 48 nodes delivered with this mix was
+3.4 GB/s. The first version delivered less, because it avoided its three slowest nodes. Those tend to hold popular prompts,
+and each avoided node ends every chain that passes through it.
+
+| Variant, 90,000 lookups/s | Read GB/s | Prefix hit rate | p99 |
+|---|---|---|---|
+| As it was: at most 3 of 48 nodes avoided for slowness | 2.59 | 45% | 444 ms |
+| A stall verdict needs 100 ms without service | 2.23 | 38% | 352 ms |
+| Stall timeout 5 s, so slow verdicts only | 2.93 | 50% | 856 ms |
+| No slow verdicts, with the 100 ms rule | 3.31 | 58% | 541 ms |
+| Neither kind of verdict, stall timeout 5 s | 3.39 | 63% | 1,008 ms (median 913 ms) |
+| **No slow verdict while more than 3 nodes are slow or stalled**, with the 100 ms rule | 3.30 | 58% | 631 ms |
+
+The first guess was that stall verdicts caused the loss, because there were 189 of them in one run at 120,000 lookups/s and
+each makes 400 clients reconnect. The second row refutes it. The 100 ms rule has no measured gain in goodput; it stays
+because a node that has just served a client is not stalled. The stall timeout itself is useful in overload: it costs
+2% of the goodput and cuts the median from 913 ms to 184 ms.
+
+**Not solved:** between the peak and full overload, one to three machines saturate and are avoided as designed. At 60,000
+lookups/s one seed gave a prefix hit rate of 86% (p99 222 ms), and another 58% (p99 252 ms) with the two slowest machines
+avoided. At 75,000 it was 45% and 2.2 GB/s, which is less than at 90,000. A verdict is all or nothing. Shedding only a share
+of a slow node's requests would keep its capacity; that was not built.
+
+## Ring refreshes
+
+Every node announces a ring change on every connection, and a client fetches the ring from the node that announced it
+last. All clients therefore asked the first announcer within milliseconds. By arithmetic, 4,000 clients on 480 nodes would
+give that node 4,000 handshakes (0.23 ms each) and 140 MB to send, about 1 s of work. A client now waits a random time of up
+to 1 ms for each member, at most 500 ms. The nodes learn of a change over one heartbeat interval, so the requests spread over
+them. Fencing does not depend on the delay, because leases bound it.
+
+@JITTER@
+
+Lazy connections were considered and not built. A client with one request a second reaches nearly every node within
+minutes, so they would save no memory, and first requests would pay for a handshake.
+
+## 4,000 clients on 480 nodes
+
+Ten nodes ran on each one-core machine, and 200 clients on each of 20 others. etcd handled the 480 nodes with 0.45 cores and
+270 MB for each member, and no node lost its lease. Starting all clients in the same second failed twice: 40,000 handshakes
+for each core took longer than the 5 s handshake timeout, and the load generator gave up without a ring. With a core for each
+node that start is a tenth of the work.
+
+@BIG@
