@@ -11,6 +11,7 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [Placement](placement.md) | Which node holds which blocks of a chain? |
 | [Eviction](eviction.md) | Which block does a full node drop? |
 | [Failure detection](failure-detection.md) | How soon do clients stop waiting for a bad node? |
+| [Scale](scale.md) | What changes on separate machines, and at 480 nodes? |
 | [Load shedding](load-shedding.md) | When does a node refuse writes? |
 | [Membership protocol](membership-protocol.md) | How are epochs issued and removed without etcd's leases? |
 | [Store outage](store-outage.md) | How do nodes keep serving while the membership store is down? |

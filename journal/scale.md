@@ -17,7 +17,7 @@ this. To make it measurable, the nodes dropped 0.3% of the packets that they sen
 | As it was | 23 | 4,960 | 247 ms |
 | A ping on the same connection after each 50 ms of silence | 12 | 4,311 | 238 ms |
 | `net.ipv4.tcp_rto_min_us=40000` on all machines | 0 | 4,630 | 129 ms |
-@LOSS@
+| **`TCP_RTO_MIN_US` of 50 ms on kvfence's sockets** | 3 | 4,875 | 109 ms |
 
 The guess behind the ping was that its reply would expose the gap and cause a fast retransmit. It removed half of the
 alarms and none of the tail, so it was dropped. The socket option was chosen because it needs no privilege; 50 ms stays
@@ -27,7 +27,9 @@ The first three rows ran on 44 to 47 nodes, because the restart script started s
 released their memory. One more run with the sysctl is left out of the table: one machine was slow throughout, the
 monitors avoided it, and 60 blocks stalled.
 
-@PLAIN@
+With the option and no injected loss, 4 blocks stalled in 16,591 requests, and no monitor issued a verdict. That is 0.24 for
+each 1,000 requests, down from 0.70, but the counts are too small to prove a gain. The cause of the rest was not found. The
+hosts took up to a fifth of a client machine's core away, so a descheduled virtual CPU is the likely one.
 
 ## Verdicts in overload
 
@@ -44,6 +46,8 @@ and each avoided node ends every chain that passes through it.
 | Neither kind of verdict, stall timeout 5 s | 3.39 | 63% | 1,008 ms (median 913 ms) |
 | **No slow verdict while more than 3 nodes are slow or stalled**, with the 100 ms rule | 3.30 | 58% | 631 ms |
 
+All rows but the first had the shorter retransmission timeout and a newer placement, and the fourth and fifth ran on 47 nodes.
+
 The first guess was that stall verdicts caused the loss, because there were 189 of them in one run at 120,000 lookups/s and
 each makes 400 clients reconnect. The second row refutes it. The 100 ms rule has no measured gain in goodput; it stays
 because a node that has just served a client is not stalled. The stall timeout itself is useful in overload: it costs
@@ -54,24 +58,38 @@ lookups/s one seed gave a prefix hit rate of 86% (p99 222 ms), and another 58% (
 avoided. At 75,000 it was 45% and 2.2 GB/s, which is less than at 90,000. A verdict is all or nothing. Shedding only a share
 of a slow node's requests would keep its capacity; that was not built.
 
+The run with the recorded history shows the same effect at the peak rate. Its requests are a third as long and its busiest
+machines ran at 80-92% CPU. Of 13.1 million requested blocks, 123,400 had `node_suspected`, and the monitors' logs have slow
+verdicts in every minute from the second on.
+
 ## Ring refreshes
 
 Every node announces a ring change on every connection, and a client fetches the ring from the node that announced it
 last. All clients therefore asked the first announcer within milliseconds. By arithmetic, 4,000 clients on 480 nodes would
-give that node 4,000 handshakes (0.23 ms each) and 140 MB to send, about 1 s of work. A client now waits a random time of up
+give that node 4,000 handshakes (0.21 ms each) and 120 MB to send, about 1 s of work. A client now waits a random time of up
 to 1 ms for each member, at most 500 ms. The nodes learn of a change over one heartbeat interval, so the requests spread over
 them. Fencing does not depend on the delay, because leases bound it.
 
-@JITTER@
+With 400 clients on 480 local nodes, the busiest node's CPU time in the 3 s of a join went from 60-70 ms to 40-60 ms, which is
+close to the clock's resolution. The last client had the ring after 0.5 s instead of 0.1 s. The gain at 4,000 clients is
+calculated, not measured.
 
-Lazy connections were considered and not built. A client with one request a second reaches nearly every node within
+Lazy connections were considered and not built, although they would have softened the failed start below. A client with one request a second reaches nearly every node within
 minutes, so they would save no memory, and first requests would pay for a handshake.
 
 ## 4,000 clients on 480 nodes
 
 Ten nodes ran on each one-core machine, and 200 clients on each of 20 others. etcd handled the 480 nodes with 0.45 cores and
-270 MB for each member, and no node lost its lease. Starting all clients in the same second failed twice: 40,000 handshakes
+270 MB for each member, before any client connected. Starting all clients in the same second failed twice: 40,000 handshakes
 for each core took longer than the 5 s handshake timeout, and the load generator gave up without a ring. With a core for each
-node that start is a tenth of the work.
+node that start would be a tenth of the work.
 
-@BIG@
+A third attempt, with all changes above and 4 KiB blocks, started one machine's clients every 3 s. The first machines
+completed their prefill, but eight of the 20 got no ring. The other 2,400 clients had a prefix hit rate of 1.7% and no wrong
+hit. 641 calls returned more than 50 ms after their deadline, the latest by 260 ms; `replay` does not record whether
+their process had a core. At least 16 epochs ended, and the cluster did not recover while the clients ran.
+
+The suspected cause is a feedback loop, which was not isolated. A client that sees a stall closes its connection, and
+readmission costs three handshakes (probe, ring, data). Probes repeat at most 500 ms apart and without jitter. On a node with
+no spare CPU that load causes the next stalls. Next to try: keep the probe's connection for data, fetch the ring over an open
+connection, let the probe interval grow with the ring, and limit each client's concurrent handshakes.
