@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import threading
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
@@ -163,6 +164,19 @@ def test_cancelled_store_commits_nothing_from_the_reused_buffer(transfer: Transf
         # The whole block and its commit were in the socket buffers before the cancellation.
         assert handle.result().statuses == ["unknown"]
         assert outcome.statuses == ["miss"] or transfer.buffer == state
+
+
+def test_the_deadline_covers_the_copy_of_a_background_store(transfer: Transfer) -> None:
+    client = transfer.node.create_client()
+    assert client.wait_until_ready()
+    identity = transfer.keys.identity
+    keys = identity.derive_keys([7] * (identity.block_tokens * ((1 << 30) // BLOCK_BYTES)))
+    source = bytes(1 << 30)
+    started_at = time.monotonic()
+    stored = client.submit_background_store(keys, source, timeout=0.005).result()
+    assert time.monotonic() - started_at < 0.005 + 0.05
+    assert set(stored.statuses) == {"aborted"}
+    assert client.lookup(keys, timeout=5) == 0
 
 
 def test_background_stores_over_the_limit_are_dropped(transfer: Transfer) -> None:

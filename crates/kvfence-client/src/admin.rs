@@ -124,10 +124,30 @@ pub async fn purge(
     model_version: Option<&str>,
     timeout: Duration,
 ) -> Result<(), AdminError> {
-    let (address, _) = find_best_seed(config, timeout).await?;
     let request = Request::Purge { tenant: tenant.into(), model_version: model_version.map(Into::into) };
-    match limit_time(&address, timeout, send_request(&address, &config.to_security(), &request)).await? {
-        Reply::Purged => Ok(()),
-        reply => Err(describe_reply(&address, reply)),
+    let (mut config, started_at) = (config.clone(), std::time::Instant::now());
+    loop {
+        let timeout = timeout.saturating_sub(started_at.elapsed());
+        let (address, _) = find_best_seed(&config, timeout).await?;
+        let error = match limit_time(
+            &address,
+            timeout,
+            send_request(&address, &config.to_security(), &request),
+        )
+        .await
+        {
+            Ok(Reply::Purged) => return Ok(()),
+            Ok(reply) => describe_reply(&address, reply),
+            Err(error) => error,
+        };
+        // A purge can be repeated, so another seed takes over from one that failed.
+        config.seeds.retain(|seed| *seed != address);
+        let is_seed_at_fault = matches!(
+            error,
+            AdminError::Connection { .. } | AdminError::Rejected { rejection: Rejection::Failed(_), .. }
+        );
+        if !is_seed_at_fault || config.seeds.is_empty() {
+            return Err(error);
+        }
     }
 }

@@ -5,8 +5,11 @@
 use std::ops::Range;
 
 use kvfence_net::copy::copy_streaming;
+use rustix::mm::{Advice, madvise};
 
 use crate::sync::RwLock;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// A contiguous piece of the caller's memory.
 #[derive(Clone, Copy, Debug)]
@@ -118,6 +121,25 @@ impl CallerMemory {
         *self.segments.write() = None;
     }
 
+    /// Faults in the huge pages under `range` of a restore's memory. Such a fault can take longer than
+    /// the deadline's tolerance, so it must not happen in [`Self::write`], which `revoke` waits for.
+    pub(crate) fn prefault(&self, range: Range<usize>) {
+        let mut addresses = Vec::new();
+        for piece in self.segments.read().iter().flat_map(|segments| find_pieces(segments, range.clone())) {
+            let (start, last) = (piece.address.addr(), piece.address.addr() + piece.length - 1);
+            let page_starts =
+                (start / HUGE_PAGE_BYTES..=last / HUGE_PAGE_BYTES).map(|page| page * HUGE_PAGE_BYTES);
+            addresses.extend(page_starts.map(|page_start| page_start.max(start)));
+        }
+        addresses.dedup_by_key(|address| *address / HUGE_PAGE_BYTES);
+        for address in addresses {
+            let page = std::ptr::without_provenance_mut(address - address % rustix::param::page_size());
+            // SAFETY: this advice reads and changes no byte, so it is harmless even if the call has
+            // ended and the memory is reused or unmapped. Kernels before 5.14 refuse it.
+            _ = unsafe { madvise(page, 1, Advice::LinuxPopulateWrite) };
+        }
+    }
+
     /// Copies `bytes` to `offset` of a restore's memory, unless access is revoked.
     pub(crate) fn write(&self, offset: usize, mut bytes: &[u8]) {
         let Some(segments) = &*self.segments.read() else { return };
@@ -144,6 +166,33 @@ impl CallerMemory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn prefault_makes_a_page_resident_and_keeps_its_bytes() {
+        let mut buffer = vec![0u8; 64 << 20];
+        let (offset, page_bytes) = (32 << 20, rustix::param::page_size());
+        let is_resident = |address: usize| {
+            let mut entry = [0; 8];
+            let pagemap = std::fs::File::open("/proc/self/pagemap").unwrap();
+            std::os::unix::fs::FileExt::read_exact_at(
+                &pagemap,
+                &mut entry,
+                (address / page_bytes * 8) as u64,
+            )
+            .unwrap();
+            u64::from_ne_bytes(entry) >> 63 == 1
+        };
+        buffer[0] = 9;
+        let address = buffer.as_ptr().addr() + offset;
+        // SAFETY: `buffer` is unused until `revoke` returns.
+        let memory = unsafe { CallerMemory::new([Segment::from(&mut buffer[..])]) };
+        assert!(!is_resident(address));
+        memory.prefault(0..1);
+        memory.prefault(offset..offset + 1);
+        assert!(is_resident(address));
+        memory.revoke();
+        assert_eq!((buffer[0], buffer[offset]), (9, 0));
+    }
 
     #[test]
     fn ranges_cross_segments_and_stop_after_revocation() {

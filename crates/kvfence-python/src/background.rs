@@ -1,4 +1,4 @@
-//! The limit on the bytes of unfinished background stores.
+//! The memory of unfinished background stores: its limit and its release.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -33,5 +33,13 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.release();
+    }
+}
+
+/// Frees a store's copy of `byte_count` bytes. Unmapping a large one would delay the calling thread
+/// past a deadline, so that gets a thread of its own.
+pub(crate) fn release_copy(copy: impl Send + 'static, byte_count: usize) {
+    if byte_count > 64 << 20 {
+        _ = std::thread::Builder::new().spawn(move || drop(copy));
     }
 }

@@ -12,6 +12,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 
 use crate::arguments::{convert_integer, convert_timeout, create_value_error};
+use crate::background::release_copy;
 use crate::completion::CompletionQueue;
 use crate::handle::{Handle, SIGNAL_CHECK_INTERVAL, Submission};
 use crate::keys::KeyChain;
@@ -104,8 +105,14 @@ impl Client {
             session.background.dropped_blocks.fetch_add(block_count as u64, Relaxed);
             return Handle::create_refused(py, block_count, "background_limit");
         };
-        let (mut submission, memory, detached) = if copy {
-            let bytes = py.detach(|| memory.copy_bytes());
+        let deadline = Instant::now() + options.timeout;
+        let mut bytes = copy.then(|| py.detach(|| memory.copy_bytes(deadline)));
+        let options = CallOptions { timeout: deadline.saturating_duration_since(Instant::now()), ..options };
+        // A copy that the deadline cut short leaves no time, so the borrowed store commits nothing.
+        if let Some(partial_copy) = bytes.take_if(|bytes| bytes.len() < expected_bytes) {
+            release_copy(partial_copy, expected_bytes);
+        }
+        let (mut submission, memory, detached) = if let Some(bytes) = bytes {
             let pending = session.client.submit_store(&keys.0, bytes, options).map_err(create_value_error)?;
             let mut submission = Submission::new(session, pending);
             let detached = submission._pending.take();
@@ -115,7 +122,7 @@ impl Client {
         };
         submission.charge = Some(charge.clone());
         submission.call.on_done(move || {
-            drop(detached);
+            detached.into_iter().for_each(|copy| release_copy(copy, expected_bytes));
             charge.release();
         });
         Ok(Handle::new(submission, memory, block_count, Status::Unknown))

@@ -129,12 +129,18 @@ impl Segments {
         Ok(WritableAddresses(self.to_source()))
     }
 
-    /// Returns the concatenated bytes.
-    pub(crate) fn copy_bytes(&self) -> Vec<u8> {
+    /// Returns a copy of the bytes, or of as many as could be copied before `deadline`.
+    pub(crate) fn copy_bytes(&self, deadline: std::time::Instant) -> Vec<u8> {
+        const CHUNK_BYTES: usize = 256 << 10;
         let mut bytes = Vec::with_capacity(self.byte_count);
         for Segment { address, length } in self.to_source().get_segments() {
             // SAFETY: the range is not empty and lies inside a buffer that `self` keeps exported.
-            bytes.extend_from_slice(unsafe { std::slice::from_raw_parts(address, length) });
+            for chunk in unsafe { std::slice::from_raw_parts(address, length) }.chunks(CHUNK_BYTES) {
+                if std::time::Instant::now() >= deadline {
+                    return bytes;
+                }
+                bytes.extend_from_slice(chunk);
+            }
         }
         bytes
     }

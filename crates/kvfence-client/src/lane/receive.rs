@@ -122,6 +122,9 @@ impl Lane {
     ) -> Result<BlockHasher, NetError> {
         let (call, index) = (blocks.call.clone(), blocks.indexes[0]);
         self.shared.pipeline.lock().arriving = Some(blocks);
+        if call.is_needed(index) {
+            call.memory.prefault(index * call.block_bytes()..(index + 1) * call.block_bytes());
+        }
         let mut hasher = BlockHasher::new(&call.keys.keys()[index]);
         let received = receiver.receive_payload(|piece| {
             self.record_progress();
