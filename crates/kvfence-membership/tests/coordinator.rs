@@ -115,7 +115,7 @@ async fn purge_reaches_every_node_that_stays_a_member() {
 #[tokio::test]
 async fn outage_fences_only_the_stalled_node_and_a_restart_starts_a_new_generation() {
     let mut coordinator = TestCoordinator::start_new_cluster();
-    let cluster = TestCluster::start(&coordinator.url, &[], 5).await;
+    let cluster = TestCluster::start(&coordinator.url, &["--outage-limit", "15m"], 5).await;
     let old_epoch = cluster.nodes[0].get_epoch().unwrap();
     cluster.wait_until_removers_are_stored().await;
     coordinator.stop().await;

@@ -45,7 +45,7 @@ async fn leader_pause_fences_no_node_even_without_promises() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nodes_serve_through_an_outage_and_a_restart() {
     let mut etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
-    let mut cluster = TestCluster::start(&etcd.get_membership_url(), &[], 4).await;
+    let mut cluster = TestCluster::start(&etcd.get_membership_url(), &["--outage-limit", "15m"], 4).await;
     let epochs = cluster.list_epochs();
     cluster.wait_until_removers_are_stored().await;
     etcd.kill_all();

@@ -50,7 +50,8 @@ pub struct Settings {
 impl Settings {
     /// Returns the product's defaults for a new cluster of `node_count` nodes.
     pub fn new(node_count: usize) -> Self {
-        let (call_interval, timing) = (Duration::from_millis(400), Timing::default());
+        let call_interval = Duration::from_millis(400);
+        let timing = Timing { outage_limit: Duration::from_secs(15 * 60), ..Timing::default() };
         Self { node_count, client_count: 2, call_interval, timing, is_new_cluster: true, defect: None }
     }
 }

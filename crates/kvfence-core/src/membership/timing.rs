@@ -14,7 +14,7 @@ pub struct Timing {
 
 impl Default for Timing {
     fn default() -> Self {
-        Self { member_timeout: Duration::from_secs(6), outage_limit: Duration::from_secs(15 * 60) }
+        Self { member_timeout: Duration::from_secs(6), outage_limit: Duration::ZERO }
     }
 }
 
