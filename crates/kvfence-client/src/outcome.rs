@@ -17,9 +17,6 @@ macro_rules! define_named_enum {
         pub enum $type { $($(#[$variant_meta])* $variant,)* }
 
         impl $type {
-            /// Every variant, in the order of its discriminant.
-            pub const ALL: &[Self] = &[$(Self::$variant,)*];
-
             /// Returns the name that results and metrics use.
             pub fn as_str(self) -> &'static str {
                 match self { $(Self::$variant => $name,)* }
