@@ -93,3 +93,7 @@ The suspected cause is a feedback loop, which was not isolated. A client that se
 readmission costs three handshakes (probe, ring, data). Probes repeat at most 500 ms apart and without jitter. On a node with
 no spare CPU that load causes the next stalls. Next to try: keep the probe's connection for data, fetch the ring over an open
 connection, let the probe interval grow with the ring, and limit each client's concurrent handshakes.
+
+Three changes followed from reading the code after that run. Deadline timers had shared their thread with every probe and
+ring refresh, which can explain the late calls; they now have their own. Nodes that return together share one ring
+refresh, and probes have jitter. The run was not repeated, so their effect at this size is unmeasured.

@@ -186,7 +186,7 @@ impl Client {
     /// Gives the call a timer, because no thread may be waiting for it at its deadline.
     fn create_pending<B>(&self, guard: CancelOnDrop, buffer: B) -> Pending<B> {
         let (call, runtime) = (guard.0.clone(), self.router.runtime.clone());
-        self.router.runtime.control().spawn(async move {
+        self.router.runtime.timers().spawn(async move {
             if tokio::time::timeout_at(call.0.deadline.into(), call.wait_async()).await.is_err() {
                 call.0.finish(Reason::Deadline);
             }

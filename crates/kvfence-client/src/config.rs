@@ -68,7 +68,7 @@ impl From<Duration> for CallOptions {
 #[derive(Clone)]
 pub struct Runtime {
     pub(crate) workers: Arc<WorkerPool>,
-    /// Deadlines and discovery have a thread of their own, so that transfers cannot delay them.
+    /// One thread for discovery and probes, and one for deadlines, which nothing else may delay.
     control: Arc<WorkerPool>,
 }
 
@@ -76,7 +76,11 @@ impl Runtime {
     /// Starts `thread_count` I/O threads; by default one for each core, at most 32.
     pub fn new(thread_count: Option<usize>) -> io::Result<Self> {
         let workers = WorkerPool::new("kvfence-io", thread_count.unwrap_or_else(get_default_thread_count))?;
-        Ok(Self { workers: Arc::new(workers), control: Arc::new(WorkerPool::new("kvfence-control", 1)?) })
+        Ok(Self { workers: Arc::new(workers), control: Arc::new(WorkerPool::new("kvfence-control", 2)?) })
+    }
+
+    pub(crate) fn timers(&self) -> &Handle {
+        self.control.get_handle(1)
     }
 
     pub(crate) fn control(&self) -> &Handle {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kvfence_core::health::HealthSample;
 use kvfence_core::message::{Reply, Request};
@@ -26,7 +26,7 @@ const LONG_BACKLOG_BYTES: usize = 4 << 20;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a readmission waits for another node's ring.
+/// How long a readmission waits for another node's ring, and how long that ring counts as fresh.
 const READMISSION_REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
 
 enum State {
@@ -136,7 +136,7 @@ impl Peer {
         sleep(hold).await;
         let mut interval = MIN_PROBE_INTERVAL;
         loop {
-            sleep(interval).await;
+            sleep(interval.mul_f64(rand::random_range(0.5..1.0))).await;
             interval = (interval * 2).min(MAX_PROBE_INTERVAL);
             match timeout(PROBE_TIMEOUT, send_request(&self.member.address, &router.security, &Request::Ping))
                 .await
@@ -151,7 +151,13 @@ impl Peer {
             }
         }
         // A node whose clock stood still believes in its lease; the other nodes know better.
-        _ = timeout(READMISSION_REFRESH_TIMEOUT, refresh_ring(&router, Some(&self.member.address))).await;
+        // Nodes that return together share one refresh, or a mass reconnection would feed on itself.
+        let mut refreshed_at = router.readmission_refresh.lock().await;
+        if refreshed_at.is_none_or(|time| time.elapsed() > READMISSION_REFRESH_TIMEOUT) {
+            _ = timeout(READMISSION_REFRESH_TIMEOUT, refresh_ring(&router, Some(&self.member.address))).await;
+            *refreshed_at = Some(Instant::now());
+        }
+        drop(refreshed_at);
         let mut state = self.state.lock();
         if matches!(*state, State::Unavailable(_, Some(_))) {
             tracing::info!(node = ?self.member.name, "node is available again");

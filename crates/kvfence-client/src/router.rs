@@ -49,6 +49,8 @@ pub(crate) struct Router {
     pub(crate) runtime: Runtime,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) refresh_requested: Notify,
+    /// When the last refresh for a readmission ended. Held while one runs.
+    pub(crate) readmission_refresh: tokio::sync::Mutex<Option<Instant>>,
     /// Spreads the connections of clients that share a runtime over its threads.
     first_thread_index: usize,
     view: RwLock<Arc<View>>,
@@ -65,6 +67,7 @@ impl Router {
             runtime,
             metrics: Arc::default(),
             refresh_requested: Notify::new(),
+            readmission_refresh: tokio::sync::Mutex::default(),
             first_thread_index: rand::random::<u16>().into(),
             view: RwLock::default(),
             control: Mutex::default(),
