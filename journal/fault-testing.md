@@ -57,8 +57,9 @@ So both scenarios had passed without reaching the situation that they were writt
 ## A wrong expectation
 
 A soak run failed its floor of 85% with a hit rate of 71%, measured 1.5 s after a trickle had ended. The log showed a
-slow verdict: clients avoid such a node for 2 to 16 s by design. After a trickle the harness now lets the longest hold
-pass before it measures. The floor is unchanged.
+slow verdict: clients avoid such a node for 2 to 16 s by design. After a trickle the harness waits until the last hold
+announced in a monitor's `Suspect` notice has ended, and does not wait if there is none. A fixed wait of 16 s was less
+strict, because the first hold is 2 s. The floor is unchanged.
 
 ## Not covered
 

@@ -257,9 +257,13 @@ impl Harness {
         });
     }
 
-    /// Lets the time pass for which clients avoid a node that was reported as slow.
+    /// Waits until the last hold that a monitor has announced ends. Without an active hold it does not wait.
     pub fn wait_for_readmission(&mut self) {
-        self.run_for(kvfence_core::health::MAX_HOLD);
+        let remaining_hold = self.testbed.observer.get_remaining_hold();
+        if !remaining_hold.is_zero() {
+            self.add_note(format!("wait {remaining_hold:.2?} for the announced hold"));
+            self.run_for(remaining_hold);
+        }
     }
 
     /// Waits for a full ring and a refill. Then the hit rate must be healthy.
