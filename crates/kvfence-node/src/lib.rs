@@ -17,6 +17,7 @@ pub mod status;
 pub mod store;
 #[cfg(test)]
 mod test_support;
+mod time_slice;
 
 pub use config::{NodeConfig, SecurityOptions, read_secrets};
 pub use config_file::apply_config_file;

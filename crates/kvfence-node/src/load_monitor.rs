@@ -10,6 +10,8 @@ use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 use parking_lot::Mutex;
 
+use crate::time_slice::TimeSlices;
+
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// A probe that is later than this shows a backlog.
 const DELAY_THRESHOLD: Duration = Duration::from_millis(20);
@@ -59,28 +61,31 @@ impl ProbeHistory {
 
 /// The load of one I/O thread.
 #[derive(Default)]
-pub(crate) struct LoadMonitor(Mutex<ProbeHistory>);
+pub(crate) struct LoadMonitor {
+    history: Mutex<ProbeHistory>,
+    pub(crate) time_slices: TimeSlices,
+}
 
 impl LoadMonitor {
     /// Must run on the monitored thread, before each request is handled.
     pub(crate) fn record_request(self: &Arc<Self>, now: Timestamp) {
-        if self.0.lock().begin_probe(now) {
+        if self.history.lock().begin_probe(now) {
             let (monitor, timer) = (self.clone(), tokio::time::sleep(PROBE_INTERVAL));
             tokio::spawn(async move {
                 timer.await;
-                monitor.0.lock().finish_probe(read_clock());
+                monitor.history.lock().finish_probe(read_clock());
             });
         }
     }
 
     /// Whether the thread has a standing backlog, so that it should shed writes.
     pub(crate) fn is_overloaded(&self, now: Timestamp) -> bool {
-        self.0.lock().is_overloaded(now)
+        self.history.lock().is_overloaded(now)
     }
 
     /// Whether the thread took a request and then stopped running tasks.
     pub(crate) fn is_stuck(&self, now: Timestamp) -> bool {
-        self.0.lock().is_stuck(now)
+        self.history.lock().is_stuck(now)
     }
 }
 

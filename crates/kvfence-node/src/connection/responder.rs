@@ -13,19 +13,21 @@ use tokio::sync::{broadcast, mpsc};
 use tokio::time::timeout;
 
 use super::{ConnectionError, Job, Work, compute_transfer_timeout};
+use crate::load_monitor::LoadMonitor;
 use crate::node::Node;
 use crate::status::NodeStatus;
 use crate::store::{BlockStore, CommittedBlock};
 
 /// Answers share a write until they have this size or no job is waiting.
 const FLUSH_THRESHOLD_BYTES: usize = 16 << 10;
-/// A connection lets its thread's other tasks run after this much payload.
+/// A connection lets its thread's other tasks run after this much payload, or at the end of its time slice.
 const YIELD_INTERVAL_BYTES: usize = 4 << 20;
 
 pub(super) struct Responder<'a> {
     sender: Sender,
     node: &'a Node,
     claims: &'a Claims,
+    load_monitor: &'a LoadMonitor,
     bytes_since_yield: usize,
 }
 
@@ -42,8 +44,13 @@ pub(super) async fn send_block_payload(sender: &mut Sender, block: &Arc<Committe
 }
 
 impl<'a> Responder<'a> {
-    pub(super) fn new(sender: Sender, node: &'a Node, claims: &'a Claims) -> Self {
-        Self { sender, node, claims, bytes_since_yield: 0 }
+    pub(super) fn new(
+        sender: Sender,
+        node: &'a Node,
+        claims: &'a Claims,
+        load_monitor: &'a LoadMonitor,
+    ) -> Self {
+        Self { sender, node, claims, load_monitor, bytes_since_yield: 0 }
     }
 
     /// Runs until the reader has ended and all its jobs are done.
@@ -153,7 +160,7 @@ impl<'a> Responder<'a> {
             self.node.metrics.get_hits.inc();
             self.node.metrics.sent_bytes.inc_by(byte_count as u64);
             self.bytes_since_yield += byte_count;
-            if self.bytes_since_yield >= YIELD_INTERVAL_BYTES {
+            if self.bytes_since_yield >= YIELD_INTERVAL_BYTES || self.load_monitor.time_slices.is_expired() {
                 self.bytes_since_yield = 0;
                 tokio::task::yield_now().await;
             }
