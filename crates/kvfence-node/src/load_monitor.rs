@@ -73,7 +73,11 @@ impl LoadMonitor {
             let (monitor, timer) = (self.clone(), tokio::time::sleep(PROBE_INTERVAL));
             tokio::spawn(async move {
                 timer.await;
-                monitor.history.lock().finish_probe(read_clock());
+                let finished_at = read_clock();
+                monitor.history.lock().finish_probe(finished_at);
+                monitor
+                    .time_slices
+                    .observe_delay(finished_at.duration_since(now).saturating_sub(PROBE_INTERVAL));
             });
         }
     }
