@@ -12,6 +12,7 @@ mod listener;
 mod load_monitor;
 mod metrics;
 mod node;
+mod read_limit;
 mod run;
 pub mod status;
 pub mod store;

@@ -10,6 +10,7 @@ use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 use parking_lot::Mutex;
 
+use crate::read_limit::ReadLimit;
 use crate::time_slice::TimeSlices;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -27,6 +28,7 @@ struct ProbeHistory {
     running_since: Option<Timestamp>,
     finished_at: Timestamp,
     late_count: u32,
+    read_limit: ReadLimit,
 }
 
 impl ProbeHistory {
@@ -37,6 +39,7 @@ impl ProbeHistory {
         }
         if now >= self.finished_at + PROBE_VALIDITY {
             self.late_count = 0;
+            self.read_limit = ReadLimit::default();
         }
         self.running_since = Some(now);
         true
@@ -47,10 +50,11 @@ impl ProbeHistory {
             self.running_since.take().is_some_and(|start| now > start + PROBE_INTERVAL + DELAY_THRESHOLD);
         self.late_count = if is_late { self.late_count.saturating_add(1) } else { 0 };
         self.finished_at = now;
+        self.read_limit.finish_interval();
     }
 
     fn is_overloaded(&self, now: Timestamp) -> bool {
-        self.late_count >= LATE_PROBE_LIMIT
+        (self.late_count >= LATE_PROBE_LIMIT || self.read_limit.is_active())
             && (self.running_since.is_some() || now < self.finished_at + PROBE_VALIDITY)
     }
 
@@ -85,6 +89,11 @@ impl LoadMonitor {
     /// Whether the thread has a standing backlog, so that it should shed writes.
     pub(crate) fn is_overloaded(&self, now: Timestamp) -> bool {
         self.history.lock().is_overloaded(now)
+    }
+
+    /// See [`ReadLimit::admit_block`].
+    pub(crate) fn admit_block(&self, position: u32, time_left: Duration, timeout: Duration) -> bool {
+        self.history.lock().read_limit.admit_block(position, time_left, timeout)
     }
 
     /// Whether the thread took a request and then stopped running tasks.

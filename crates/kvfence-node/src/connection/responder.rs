@@ -115,6 +115,18 @@ impl<'a> Responder<'a> {
         if now < deadline { Ok(admission) } else { Err(Rejection::Expired) }
     }
 
+    fn admit_get(
+        &self,
+        batch: &Batch,
+        position: Option<u32>,
+        deadline: Timestamp,
+    ) -> Result<(Arc<BlockStore>, LeaseGrant), Rejection> {
+        let admission = self.admit_read(batch, deadline)?;
+        let time_left = deadline.duration_since(read_clock());
+        let is_admitted = self.load_monitor.admit_block(position.unwrap_or(0), time_left, batch.timeout);
+        if is_admitted { Ok(admission) } else { Err(Rejection::Overloaded) }
+    }
+
     fn look_up(&self, batch: &Batch, deadline: Timestamp) -> Result<Reply, Rejection> {
         let (store, grant) = self.admit_read(batch, deadline)?;
         let present: Vec<_> =
@@ -134,7 +146,7 @@ impl<'a> Responder<'a> {
     ) -> Result<(), ConnectionError> {
         let mut missing_count = 0;
         for reference in &batch.blocks {
-            let (block, grant) = match self.admit_read(batch, deadline) {
+            let (block, grant) = match self.admit_get(batch, reference.position, deadline) {
                 Ok((store, grant)) => (store.get(&batch.namespace, &reference.key), grant),
                 Err(rejection) => {
                     self.queue_missing(request_id, missing_count);
