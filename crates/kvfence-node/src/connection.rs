@@ -103,11 +103,10 @@ pub(crate) async fn serve_connection(
 ) -> Result<(), ConnectionError> {
     // Subscribing first means that no revocation falls between the handshake and the subscription.
     let mut revocations = node.revocations.subscribe();
-    let requests = std::pin::pin!(serve_requests(stream, node, load_monitor));
     let result = tokio::select! {
         biased;
         _ = revocations.changed() => Ok(()),
-        result = load_monitor.time_slices.run_connection(requests) => result,
+        result = serve_requests(stream, node, load_monitor) => result,
     };
     match result {
         Err(ConnectionError::Net(NetError::Closed)) => Ok(()),
@@ -130,8 +129,7 @@ async fn serve_requests(
     let queue_bytes = Semaphore::new(MAX_QUEUE_BYTES);
     let (job_sender, job_receiver) = mpsc::unbounded_channel();
     let reading = Reader::new(receiver, node, &claims, load_monitor, job_sender, &queue_bytes).run();
-    let mut responding =
-        std::pin::pin!(Responder::new(sender, node, &claims, load_monitor).run(job_receiver, notices));
+    let mut responding = std::pin::pin!(Responder::new(sender, node, &claims).run(job_receiver, notices));
     let error = tokio::select! {
         error = reading => error,
         result = &mut responding => return result,

@@ -12,13 +12,11 @@ mod listener;
 mod load_monitor;
 mod metrics;
 mod node;
-mod read_limit;
 mod run;
 pub mod status;
 pub mod store;
 #[cfg(test)]
 mod test_support;
-mod time_slice;
 
 pub use config::{NodeConfig, SecurityOptions, read_secrets};
 pub use config_file::apply_config_file;

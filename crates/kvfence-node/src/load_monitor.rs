@@ -10,9 +10,6 @@ use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 use parking_lot::Mutex;
 
-use crate::read_limit::ReadLimit;
-use crate::time_slice::TimeSlices;
-
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// A probe that is later than this shows a backlog.
 const DELAY_THRESHOLD: Duration = Duration::from_millis(20);
@@ -28,7 +25,6 @@ struct ProbeHistory {
     running_since: Option<Timestamp>,
     finished_at: Timestamp,
     late_count: u32,
-    read_limit: ReadLimit,
 }
 
 impl ProbeHistory {
@@ -39,7 +35,6 @@ impl ProbeHistory {
         }
         if now >= self.finished_at + PROBE_VALIDITY {
             self.late_count = 0;
-            self.read_limit = ReadLimit::default();
         }
         self.running_since = Some(now);
         true
@@ -50,11 +45,10 @@ impl ProbeHistory {
             self.running_since.take().is_some_and(|start| now > start + PROBE_INTERVAL + DELAY_THRESHOLD);
         self.late_count = if is_late { self.late_count.saturating_add(1) } else { 0 };
         self.finished_at = now;
-        self.read_limit.finish_interval();
     }
 
     fn is_overloaded(&self, now: Timestamp) -> bool {
-        (self.late_count >= LATE_PROBE_LIMIT || self.read_limit.is_active())
+        self.late_count >= LATE_PROBE_LIMIT
             && (self.running_since.is_some() || now < self.finished_at + PROBE_VALIDITY)
     }
 
@@ -65,40 +59,28 @@ impl ProbeHistory {
 
 /// The load of one I/O thread.
 #[derive(Default)]
-pub(crate) struct LoadMonitor {
-    history: Mutex<ProbeHistory>,
-    pub(crate) time_slices: TimeSlices,
-}
+pub(crate) struct LoadMonitor(Mutex<ProbeHistory>);
 
 impl LoadMonitor {
     /// Must run on the monitored thread, before each request is handled.
     pub(crate) fn record_request(self: &Arc<Self>, now: Timestamp) {
-        if self.history.lock().begin_probe(now) {
+        if self.0.lock().begin_probe(now) {
             let (monitor, timer) = (self.clone(), tokio::time::sleep(PROBE_INTERVAL));
             tokio::spawn(async move {
                 timer.await;
-                let finished_at = read_clock();
-                monitor.history.lock().finish_probe(finished_at);
-                monitor
-                    .time_slices
-                    .observe_delay(finished_at.duration_since(now).saturating_sub(PROBE_INTERVAL));
+                monitor.0.lock().finish_probe(read_clock());
             });
         }
     }
 
     /// Whether the thread has a standing backlog, so that it should shed writes.
     pub(crate) fn is_overloaded(&self, now: Timestamp) -> bool {
-        self.history.lock().is_overloaded(now)
-    }
-
-    /// See [`ReadLimit::admit_block`].
-    pub(crate) fn admit_block(&self, position: u32, time_left: Duration, timeout: Duration) -> bool {
-        self.history.lock().read_limit.admit_block(position, time_left, timeout)
+        self.0.lock().is_overloaded(now)
     }
 
     /// Whether the thread took a request and then stopped running tasks.
     pub(crate) fn is_stuck(&self, now: Timestamp) -> bool {
-        self.history.lock().is_stuck(now)
+        self.0.lock().is_stuck(now)
     }
 }
 

@@ -213,9 +213,6 @@ impl<'a> Reader<'a> {
             .await
             .map_err(|_| ConnectionError::StalledWriter)??;
         self.node.metrics.received_bytes.inc_by(byte_count as u64);
-        if self.load_monitor.time_slices.is_expired() {
-            tokio::task::yield_now().await;
-        }
         Ok(())
     }
 

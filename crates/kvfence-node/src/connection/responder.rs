@@ -13,21 +13,19 @@ use tokio::sync::{broadcast, mpsc};
 use tokio::time::timeout;
 
 use super::{ConnectionError, Job, Work, compute_transfer_timeout};
-use crate::load_monitor::LoadMonitor;
 use crate::node::Node;
 use crate::status::NodeStatus;
 use crate::store::{BlockStore, CommittedBlock};
 
 /// Answers share a write until they have this size or no job is waiting.
 const FLUSH_THRESHOLD_BYTES: usize = 16 << 10;
-/// A connection lets its thread's other tasks run after this much payload, or at the end of its time slice.
+/// A connection lets its thread's other tasks run after this much payload.
 const YIELD_INTERVAL_BYTES: usize = 4 << 20;
 
 pub(super) struct Responder<'a> {
     sender: Sender,
     node: &'a Node,
     claims: &'a Claims,
-    load_monitor: &'a LoadMonitor,
     bytes_since_yield: usize,
 }
 
@@ -44,13 +42,8 @@ pub(super) async fn send_block_payload(sender: &mut Sender, block: &Arc<Committe
 }
 
 impl<'a> Responder<'a> {
-    pub(super) fn new(
-        sender: Sender,
-        node: &'a Node,
-        claims: &'a Claims,
-        load_monitor: &'a LoadMonitor,
-    ) -> Self {
-        Self { sender, node, claims, load_monitor, bytes_since_yield: 0 }
+    pub(super) fn new(sender: Sender, node: &'a Node, claims: &'a Claims) -> Self {
+        Self { sender, node, claims, bytes_since_yield: 0 }
     }
 
     /// Runs until the reader has ended and all its jobs are done.
@@ -115,18 +108,6 @@ impl<'a> Responder<'a> {
         if now < deadline { Ok(admission) } else { Err(Rejection::Expired) }
     }
 
-    fn admit_get(
-        &self,
-        batch: &Batch,
-        position: Option<u32>,
-        deadline: Timestamp,
-    ) -> Result<(Arc<BlockStore>, LeaseGrant), Rejection> {
-        let admission = self.admit_read(batch, deadline)?;
-        let time_left = deadline.duration_since(read_clock());
-        let is_admitted = self.load_monitor.admit_block(position.unwrap_or(0), time_left, batch.timeout);
-        if is_admitted { Ok(admission) } else { Err(Rejection::Overloaded) }
-    }
-
     fn look_up(&self, batch: &Batch, deadline: Timestamp) -> Result<Reply, Rejection> {
         let (store, grant) = self.admit_read(batch, deadline)?;
         let present: Vec<_> =
@@ -146,7 +127,7 @@ impl<'a> Responder<'a> {
     ) -> Result<(), ConnectionError> {
         let mut missing_count = 0;
         for reference in &batch.blocks {
-            let (block, grant) = match self.admit_get(batch, reference.position, deadline) {
+            let (block, grant) = match self.admit_read(batch, deadline) {
                 Ok((store, grant)) => (store.get(&batch.namespace, &reference.key), grant),
                 Err(rejection) => {
                     self.queue_missing(request_id, missing_count);
@@ -172,7 +153,7 @@ impl<'a> Responder<'a> {
             self.node.metrics.get_hits.inc();
             self.node.metrics.sent_bytes.inc_by(byte_count as u64);
             self.bytes_since_yield += byte_count;
-            if self.bytes_since_yield >= YIELD_INTERVAL_BYTES || self.load_monitor.time_slices.is_expired() {
+            if self.bytes_since_yield >= YIELD_INTERVAL_BYTES {
                 self.bytes_since_yield = 0;
                 tokio::task::yield_now().await;
             }
