@@ -1,5 +1,8 @@
 //! `kvfence-bench micro`: single calls on an idle cluster, by size, from Rust and from Python.
 
+mod concurrent;
+
+use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -8,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
-use kvfence_client::{Client, ClientConfig, Status};
+use kvfence_client::{Client, ClusterOptions, Status};
 use kvfence_local::{ClusterConfig, LocalCluster, find_kvfence_executable};
 use kvfence_replay::{LatencyHistogram, Percentiles, build_identity};
 use kvfence_standin::{BLOCK_TOKENS, StandinIdentity, generate_tokens};
@@ -35,10 +38,13 @@ enum Sweep {
     BlockSize,
     /// 128 MiB in segments of 4 KiB to 1 MiB
     Scattered,
+    /// Small reads beside a 512-block restore, and 64 clients that store one prompt at once; Rust only
+    Concurrent,
 }
 
 /// The flags of `micro`.
 #[derive(Clone, Debug, clap::Args)]
+#[command(mut_arg("seeds", |seeds| seeds.required(false).env(None)))]
 pub struct MicroOptions {
     /// Groups of cases to run
     #[arg(
@@ -49,7 +55,7 @@ pub struct MicroOptions {
     )]
     sweeps: Vec<Sweep>,
     /// Also time the Python client, with this interpreter
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", conflicts_with = "seeds")]
     python: Option<PathBuf>,
     /// Least time for each case, including untimed generation and comparison
     #[arg(long, default_value = "500ms", value_parser = humantime::parse_duration)]
@@ -57,6 +63,8 @@ pub struct MicroOptions {
     /// Print one JSON line for each row
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    cluster: ClusterOptions,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -84,6 +92,7 @@ impl Sweep {
             segment_bytes,
         };
         match self {
+            Self::Concurrent => Vec::new(),
             Self::Keys => [1, 8, 32, 128].map(|count| Case::Keys { token_count: count << 10 }).into(),
             Self::BlockCount => {
                 [1, 4, 16, 80, 512].map(|count| create_transfer(count << 21, 2 << 20, count << 21)).into()
@@ -207,12 +216,32 @@ fn format_row(row: &Row) -> String {
     format!("{:<12}{description:<34}{}{python_cells}", row.operation, format_cells(row.rust_ms))
 }
 
-/// Runs the command on a local cluster of four nodes with 1 GiB each.
-pub fn run_micro(options: MicroOptions) -> anyhow::Result<ExitCode> {
-    let cluster =
-        LocalCluster::start(ClusterConfig::new(find_kvfence_executable()?, NODE_COUNT, NODE_BYTES))?;
-    let client = Client::new(ClientConfig::new(cluster.get_seeds()))?;
-    let python = options.python.as_ref().map(|python| start_python_client(python, &cluster.get_seeds()));
+fn report_concurrent_cases(client: &Client, options: &MicroOptions) -> anyhow::Result<()> {
+    let times = concurrent::time_small_reads(client, options.case_duration)?;
+    let uploads = concurrent::count_uploads_per_block(client, &options.cluster.create_client_config()?)?;
+    if options.json {
+        let times: BTreeMap<_, _> = times.into_iter().collect();
+        let row = serde_json::json!({"kind": "concurrent", "rust_ms": times, "uploads_per_block": uploads});
+        write_message(io::stdout(), &row)?;
+    } else {
+        times.iter().for_each(|(name, time)| println!("{name:<46}{:>14.3}{:>10.3}", time.p50, time.p99));
+        println!("uploads of each block of a prompt that many clients store at once: {uploads:.2}");
+    }
+    Ok(())
+}
+
+/// Runs the command on the cluster at `--seeds`, or on a local cluster of four nodes with 1 GiB each.
+pub fn run_micro(mut options: MicroOptions) -> anyhow::Result<ExitCode> {
+    let _local_cluster = if options.cluster.seeds.is_empty() {
+        let config = ClusterConfig::new(find_kvfence_executable()?, NODE_COUNT, NODE_BYTES);
+        let cluster = LocalCluster::start(config)?;
+        options.cluster.seeds = cluster.get_seeds();
+        Some(cluster)
+    } else {
+        None
+    };
+    let client = Client::new(options.cluster.create_client_config()?)?;
+    let python = options.python.as_ref().map(|python| start_python_client(python, &options.cluster.seeds));
     let mut python = python.transpose()?;
     if !options.json {
         let format_header =
@@ -239,6 +268,9 @@ pub fn run_micro(options: MicroOptions) -> anyhow::Result<ExitCode> {
                 println!("{}", format_row(&row));
             }
         }
+    }
+    if options.sweeps.contains(&Sweep::Concurrent) {
+        report_concurrent_cases(&client, &options)?;
     }
     Ok(ExitCode::SUCCESS)
 }

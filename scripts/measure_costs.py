@@ -1,0 +1,127 @@
+"""Measure the cost of TLS (needs `openssl`), of quotas with scraping, of connections and of idleness."""
+
+import argparse
+import json
+import statistics
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+from local_cluster import (
+    BENCH,
+    Json,
+    build_replay_command,
+    fetch_metrics,
+    format_seeds,
+    read_cpu_seconds,
+    read_peak_resident_bytes,
+    run_replay,
+    start_cluster,
+    start_process,
+)
+
+CLUSTER_FLAGS = ["--nodes=4", "--memory=1GiB"]
+# More reads than the machine can serve. The buffers bound the restores in flight.
+SATURATING_FLAGS = ["--workload=tellwick", "--clients=1", "--prompts=16", "--zipf-exponent=0", "--seed=1"]
+SATURATING_FLAGS += ["--unique-fraction=0", "--rate=70000", "--prefill", "--buffer-memory=3GiB"]
+SATURATING_FLAGS += ["--duration=1500ms", "--deadline=500ms"]
+
+
+def format_reads(report: Json) -> str:
+    return (
+        f"{report['read_gb_per_second']:.1f} GB/s; CPU-s/GB: node {report['server_cpu_seconds_per_gb']:.3f},"
+        f" client {report['client_cpu_seconds_per_gb']:.3f}"
+    )
+
+
+def measure_tls(round_count: int) -> None:
+    with tempfile.TemporaryDirectory() as directory:
+        certificate, key = Path(directory, "certificate.pem"), Path(directory, "key.pem")
+        command = ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=cache"]
+        command += ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE"]
+        subprocess.run([*command, "-out", certificate, "-keyout", key], check=True, capture_output=True)
+        client_tls = [f"--tls-authority-file={certificate}"]
+        node_tls = [*client_tls, f"--tls-certificate-file={certificate}", f"--tls-key-file={key}"]
+        for label, node_flags, client_flags in [
+            ("plain", [], []),
+            ("TLS", node_tls, client_tls),
+        ] * round_count:
+            with start_cluster(CLUSTER_FLAGS + node_flags) as nodes:
+                print(f"{label}: {format_reads(run_replay(nodes, SATURATING_FLAGS + client_flags))}")
+                command = [BENCH, "micro", "--json", "--sweep=block-count", "--case-duration=100ms"]
+                output = subprocess.check_output([*command, format_seeds(nodes), *client_flags])
+                for row in map(json.loads, output.splitlines()):
+                    if row["block_count"] == 80:
+                        print(f"    idle {row['operation']} of 80 blocks: p50 {row['rust_ms']['p50']:.2f} ms")
+
+
+def scrape_until_stopped(nodes: list[Json], stopped: threading.Event) -> None:
+    while not stopped.wait(1):
+        for node in nodes:
+            fetch_metrics(node)
+
+
+def measure_quotas(round_count: int) -> None:
+    """Two clusters take turns, so that both see the same drift of the machine."""
+    with (
+        start_cluster(CLUSTER_FLAGS) as plain_nodes,
+        start_cluster([*CLUSTER_FLAGS, "--", "--default-tenant-quota=1000MiB"]) as quota_nodes,
+    ):
+        ratios = []
+        for _ in range(round_count):
+            plain = run_replay(plain_nodes, SATURATING_FLAGS)
+            stopped = threading.Event()
+            threading.Thread(target=scrape_until_stopped, args=(quota_nodes, stopped), daemon=True).start()
+            limited = run_replay(quota_nodes, SATURATING_FLAGS)
+            stopped.set()
+            print(f"plain: {format_reads(plain)} | quota and scrapes: {format_reads(limited)}")
+            ratios.append(limited["read_gb_per_second"] / plain["read_gb_per_second"])
+        print(f"ratio: median {statistics.median(ratios):.3f}, {min(ratios):.3f} to {max(ratios):.3f}")
+
+
+def measure_memory(block_bytes: int) -> None:
+    """Fill one node of 16 GiB, then run the `tellwick` mix from 400 clients."""
+    arena_bytes = 16 << 30
+    with start_cluster(["--nodes=1", f"--memory={arena_bytes}"]) as nodes:
+        flags = ["--workload=tellwick", "--prefill", f"--block-bytes={block_bytes}", "--duration=6s"]
+        flags += [f"--prompts={round(1.1 * arena_bytes / block_bytes / 80)}", "--buffer-memory=3GiB"]
+        rate = min(30000, (5 << 30) // block_bytes)
+        report = run_replay(nodes, [*flags, "--clients=400", f"--rate={rate}"])
+        extra_bytes = read_peak_resident_bytes(nodes[0]["pid"]) - arena_bytes
+        print(
+            f"blocks of {block_bytes} bytes: {extra_bytes / 2**20:.0f} MiB beyond the arena"
+            f" ({extra_bytes / arena_bytes:.2%}); hit rate {report['prefix_hit_rate']:.2f}"
+        )
+
+
+def measure_idle(seconds: int) -> None:
+    """One client makes a request, and then none until the measurement has ended."""
+    request = {"client": 0, "tenant": "acme", "model_version": "m", "layout": "l", "segments": [[1, 20480]]}
+    with start_cluster(CLUSTER_FLAGS) as nodes, tempfile.NamedTemporaryFile("w") as trace:
+        for time_ms in (0, 1000 * (seconds + 20)):
+            print(json.dumps(request | {"time_ms": time_ms}), file=trace, flush=True)
+        flags = [f"--trace={trace.name}", "--buffer-memory=256MiB"]
+        with start_process(build_replay_command(nodes, flags)) as client:
+            pids = {"client": client.pid} | {node["name"]: node["pid"] for node in nodes}
+            time.sleep(5)
+            initial_seconds = {name: read_cpu_seconds(pid) for name, pid in pids.items()}
+            time.sleep(seconds)
+            for name, pid in pids.items():
+                print(f"{name}: {(read_cpu_seconds(pid) - initial_seconds[name]) / seconds:.4%} of a core")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    measures = {"tls": measure_tls, "quotas": measure_quotas, "memory": measure_memory, "idle": measure_idle}
+    parser.add_argument("measure", choices=measures)
+    parser.add_argument(
+        "value", type=int, help="rounds for tls and quotas, block bytes for memory, seconds for idle"
+    )
+    arguments = parser.parse_args()
+    measures[arguments.measure](arguments.value)
+
+
+if __name__ == "__main__":
+    main()
