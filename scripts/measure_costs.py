@@ -32,7 +32,7 @@ SATURATING_FLAGS += ["--duration=1500ms", "--deadline=500ms"]
 def format_reads(report: Json) -> str:
     return (
         f"{report['read_gb_per_second']:.1f} GB/s; CPU-s/GB: node {report['server_cpu_seconds_per_gb']:.3f},"
-        f" client {report['client_cpu_seconds_per_gb']:.3f}"
+        f" client {report['client_cpu_seconds_per_gb']:.3f}; hit rate {report['prefix_hit_rate']:.2f}"
     )
 
 
@@ -50,6 +50,8 @@ def measure_tls(round_count: int) -> None:
         ] * round_count:
             with start_cluster(CLUSTER_FLAGS + node_flags) as nodes:
                 print(f"{label}: {format_reads(run_replay(nodes, SATURATING_FLAGS + client_flags))}")
+            # On a full cluster, eviction would prefer the replay's popular blocks to the new ones.
+            with start_cluster(CLUSTER_FLAGS + node_flags) as nodes:
                 command = [BENCH, "micro", "--json", "--sweep=block-count", "--case-duration=100ms"]
                 output = subprocess.check_output([*command, format_seeds(nodes), *client_flags])
                 for row in map(json.loads, output.splitlines()):
@@ -63,22 +65,28 @@ def scrape_until_stopped(nodes: list[Json], stopped: threading.Event) -> None:
             fetch_metrics(node)
 
 
-def measure_quotas(round_count: int) -> None:
-    """Two clusters take turns, so that both see the same drift of the machine."""
-    with (
-        start_cluster(CLUSTER_FLAGS) as plain_nodes,
-        start_cluster([*CLUSTER_FLAGS, "--", "--default-tenant-quota=1000MiB"]) as quota_nodes,
-    ):
-        ratios = []
-        for _ in range(round_count):
-            plain = run_replay(plain_nodes, SATURATING_FLAGS)
-            stopped = threading.Event()
-            threading.Thread(target=scrape_until_stopped, args=(quota_nodes, stopped), daemon=True).start()
-            limited = run_replay(quota_nodes, SATURATING_FLAGS)
+def measure_reads(has_quota: bool) -> float:
+    quota_flags = ["--", "--default-tenant-quota=1GiB"] if has_quota else []
+    with start_cluster(CLUSTER_FLAGS + quota_flags) as nodes:
+        stopped = threading.Event()
+        scraper = threading.Thread(target=scrape_until_stopped, args=(nodes if has_quota else [], stopped))
+        scraper.start()
+        try:
+            report = run_replay(nodes, SATURATING_FLAGS)
+        finally:
             stopped.set()
-            print(f"plain: {format_reads(plain)} | quota and scrapes: {format_reads(limited)}")
-            ratios.append(limited["read_gb_per_second"] / plain["read_gb_per_second"])
-        print(f"ratio: median {statistics.median(ratios):.3f}, {min(ratios):.3f} to {max(ratios):.3f}")
+            scraper.join()
+    print(f"{'quota and scrapes' if has_quota else 'plain'}: {format_reads(report)}")
+    return float(report["read_gb_per_second"])
+
+
+def measure_quotas(round_count: int) -> None:
+    """Each run has a new cluster, and the order within a round alternates."""
+    ratios = []
+    for index in range(round_count):
+        rates = {has_quota: measure_reads(has_quota) for has_quota in (index % 2 == 0, index % 2 == 1)}
+        ratios.append(rates[True] / rates[False])
+    print(f"ratio: median {statistics.median(ratios):.3f}, {min(ratios):.3f} to {max(ratios):.3f}")
 
 
 def measure_memory(block_bytes: int) -> None:
@@ -100,12 +108,13 @@ def measure_idle(seconds: int) -> None:
     """One client makes a request, and then none until the measurement has ended."""
     request = {"client": 0, "tenant": "acme", "model_version": "m", "layout": "l", "segments": [[1, 20480]]}
     with start_cluster(CLUSTER_FLAGS) as nodes, tempfile.NamedTemporaryFile("w") as trace:
-        for time_ms in (0, 1000 * (seconds + 20)):
+        for time_ms in (0, 1000 * (seconds + 30)):
             print(json.dumps(request | {"time_ms": time_ms}), file=trace, flush=True)
         flags = [f"--trace={trace.name}", "--buffer-memory=256MiB"]
         with start_process(build_replay_command(nodes, flags)) as client:
             pids = {"client": client.pid} | {node["name"]: node["pid"] for node in nodes}
-            time.sleep(5)
+            # The generator's temporary threads must have exited.
+            time.sleep(14)
             initial_seconds = {name: read_cpu_seconds(pid) for name, pid in pids.items()}
             time.sleep(seconds)
             for name, pid in pids.items():
