@@ -177,10 +177,11 @@ impl HealthMonitor {
         let record = self.records.get_mut(&epoch)?;
         record.samples.clear();
         record.ignore_until = now + VERDICT_SETTLING_TIME;
-        if is_stalled {
+        let is_relapse = !record.hold.is_zero() && now < record.held_until + SAMPLE_LIFETIME;
+        // A slow node stalls when all clients reconnect to it. Without a hold they would do so again at once.
+        if is_stalled && !is_relapse {
             return Some(Suspicion { epoch, hold: Duration::ZERO });
         }
-        let is_relapse = now < record.held_until + SAMPLE_LIFETIME;
         record.hold = if is_relapse { (2 * record.hold).clamp(MIN_HOLD, MAX_HOLD) } else { MIN_HOLD };
         record.held_until = now + record.hold;
         Some(Suspicion { epoch, hold: record.hold })
@@ -269,6 +270,8 @@ mod tests {
         fixture.now += 2 * MIN_HOLD;
         assert_eq!(fixture.report(0, slow_samples()), []);
         assert_eq!(fixture.report(1, slow_samples()), []);
+        fixture.now += 2 * MIN_HOLD;
+        assert_eq!(fixture.report(0, (0..3).map(|id| (id, Service::Stalled))), [4 * MIN_HOLD]);
         fixture.now += 10 * MAX_HOLD;
         assert_eq!(fixture.report(0, slow_samples()), [MIN_HOLD]);
     }
