@@ -13,6 +13,10 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [Failure detection](failure-detection.md) | How soon do clients stop waiting for a bad node? |
 | [Scale](scale.md) | What changes on separate machines, and at 480 nodes? |
 | [Load shedding](load-shedding.md) | When does a node refuse writes? |
+| [Overload](overload.md) | What happens to goodput at three times the sustainable load? |
+| [Long links](long-links.md) | Do the defaults fill a link with a round trip? |
+| [Shared fetches](shared-fetches.md) | Should concurrent restores of one block share a fetch? |
+| [Operating costs](operating-costs.md) | What do quotas, scrapes and TLS cost? |
 | [Membership protocol](membership-protocol.md) | How are epochs issued and removed without etcd's leases? |
 | [Store outage](store-outage.md) | How do nodes keep serving while the membership store is down? |
 | [Fault testing](fault-testing.md) | How are the guarantees checked, and what did the checks find? |

@@ -108,3 +108,10 @@ core, three alternating runs; AVX-512 gave 10.6-15.1.
 io_uring: system call entry was not visible in the profile, and its zero-copy send also copies on loopback. One loop that
 both hashes and copies: it could save at most the checksum's 6%, and needs a CRC of our own. Splitting one large block
 over several connections.
+
+## Open: small blocks on 48 nodes
+
+With 64 KiB blocks at the peak rate, p99 was 2.7 ms at the baseline, 2.8 to 3.9 ms after zero-copy sends, and 4.5 to 6.9 ms at
+`38f7088`; client CPU went from 0.95 to 1.5 s/GB. These are single runs, hours apart on a noisy host. The first suspect, the
+`madvise` that faults in the caller's pages, is not among the profile's top entries; context switches and wakeups are, with
+about 30%. Reno, the new placement and the host are the remaining candidates, and none was isolated.

@@ -42,3 +42,10 @@ Only five restores waited out the stall timeout; the monitors' notice ended the 
 at its first readmission, when 400 clients reconnected to it at once.
 
 `scale.md` has the behaviour between separate machines, which changed the thresholds.
+
+## A slow node that stalls
+
+With those thresholds and a 16 s fault, the slow node's median interval had a p99 of 218 ms and 64 restores stalled. After
+its first hold, 400 clients reconnected at once, it stalled under their handshakes, and a stall verdict has no hold, so
+they came back at once. A stall soon after a slow verdict now doubles the hold. The median returned to 5.3 ms, with 8 stalls
+(one run each). The first measurement had been too short to show this.
