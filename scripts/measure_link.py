@@ -24,7 +24,7 @@ from local_cluster import BENCH, KVFENCE, read_json_line, start_process
 TUNSETIFF = 0x400454CA
 IFF_TUN_NO_PI = 0x1001
 MTU = 65000
-CLIENT_ADDRESS, NODE_ADDRESS = "10.77.0.1", "10.77.0.2"
+CLIENT_ADDRESS, NODE_ADDRESS = "192.0.2.1", "192.0.2.2"
 
 
 def open_tunnel(name: str) -> int:
