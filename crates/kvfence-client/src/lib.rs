@@ -19,7 +19,7 @@
 //! ```
 //!
 //! A call (`call`) is split by owner (`router`), then over that node's connections (`peer`). Each
-//! connection (`lane`) runs on one I/O thread and settles the call's blocks as replies arrive.
+//! connection (`connection`) runs on one I/O thread and settles the call's blocks as replies arrive.
 
 pub mod admin;
 mod call;
@@ -27,8 +27,8 @@ mod client;
 #[cfg(feature = "clap")]
 mod cluster_options;
 mod config;
+mod connection;
 mod discovery;
-mod lane;
 mod memory;
 mod metrics;
 mod outcome;

@@ -12,14 +12,14 @@ use tokio::time::{sleep, timeout};
 
 use crate::admin::send_request;
 use crate::call::CallState;
+use crate::connection::ConnectionHandle;
 use crate::discovery::refresh_ring;
-use crate::lane::LaneHandle;
 use crate::outcome::Reason;
 use crate::router::Router;
 use crate::sync::Mutex;
 
 /// A call takes a further connection to a node for each this many bytes.
-const MIN_LANE_BYTES: usize = 1 << 20;
+const MIN_CONNECTION_BYTES: usize = 1 << 20;
 /// A small read avoids connections whose backlog exceeds this.
 const LONG_BACKLOG_BYTES: usize = 4 << 20;
 
@@ -31,7 +31,7 @@ const READMISSION_REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
 
 enum State {
     /// The connections, opened on demand.
-    Available(Vec<LaneHandle>),
+    Available(Vec<ConnectionHandle>),
     /// Calls fail at once. The task, if any, readmits the node when it answers again.
     Unavailable(Reason, Option<AbortHandle>),
 }
@@ -59,42 +59,49 @@ impl Peer {
     }
 
     fn admit(self: &Arc<Self>, router: &Arc<Router>, state: &mut State) {
-        *state = State::Available(vec![LaneHandle::spawn(router, self, self.first_thread_index)]);
+        *state = State::Available(vec![ConnectionHandle::spawn(router, self, self.first_thread_index)]);
     }
 
-    /// Spreads the blocks at `indexes` over the least busy of at most `lane_count` connections.
+    /// Spreads the blocks at `indexes` over the least busy of at most `connection_count` connections.
     pub(crate) fn submit(
         self: &Arc<Self>,
         router: &Arc<Router>,
         call: &Arc<CallState>,
         indexes: &[usize],
-        lane_count: usize,
+        connection_count: usize,
     ) {
         let mut state = self.state.lock();
-        let lanes = match &mut *state {
-            State::Available(lanes) => lanes,
+        let connections = match &mut *state {
+            State::Available(connections) => connections,
             &mut State::Unavailable(reason, _) => {
                 drop(state);
                 return call.fail(indexes.iter().copied(), reason);
             }
         };
-        let get_backlog = |lane_index: usize| lanes.get(lane_index).map_or(0, LaneHandle::get_backlog_bytes);
-        let mut backlogs: Vec<_> =
-            (0..lane_count).map(|lane_index| (get_backlog(lane_index), lane_index)).collect();
+        let get_backlog = |connection_index: usize| {
+            connections.get(connection_index).map_or(0, ConnectionHandle::get_backlog_bytes)
+        };
+        let mut backlogs: Vec<_> = (0..connection_count)
+            .map(|connection_index| (get_backlog(connection_index), connection_index))
+            .collect();
         backlogs.sort_unstable();
         if call.is_small_read() && backlogs[0].0 > LONG_BACKLOG_BYTES {
             // One further connection is kept for small reads, so they do not queue behind large ones.
-            backlogs = vec![(0, lane_count)];
+            backlogs = vec![(0, connection_count)];
         }
-        let part_count = (indexes.len() * call.get_transfer_bytes() / MIN_LANE_BYTES)
+        let part_count = (indexes.len() * call.get_transfer_bytes() / MIN_CONNECTION_BYTES)
             .clamp(1, indexes.len().min(backlogs.len()));
         let mut refused_indexes = Vec::new();
-        for (part, &(_, lane_index)) in backlogs[..part_count].iter().enumerate() {
-            while lanes.len() <= lane_index {
-                lanes.push(LaneHandle::spawn(router, self, self.first_thread_index + lanes.len()));
+        for (part, &(_, connection_index)) in backlogs[..part_count].iter().enumerate() {
+            while connections.len() <= connection_index {
+                connections.push(ConnectionHandle::spawn(
+                    router,
+                    self,
+                    self.first_thread_index + connections.len(),
+                ));
             }
             let part_indexes = indexes[part..].iter().copied().step_by(part_count);
-            if !lanes[lane_index].submit(call, part_indexes.clone().collect()) {
+            if !connections[connection_index].submit(call, part_indexes.clone().collect()) {
                 refused_indexes.extend(part_indexes);
             }
         }
@@ -106,17 +113,17 @@ impl Peer {
 
     /// Sends a health report to this node, unless it is unavailable.
     pub(crate) fn send_report(&self, samples: &[HealthSample]) {
-        if let State::Available(lanes) = &*self.state.lock() {
-            lanes[0].send_report(samples);
+        if let State::Available(connections) = &*self.state.lock() {
+            connections[0].send_report(samples);
         }
     }
 
     /// Closes the connections, failing their calls with `reason`, until `hold` has passed and the
     /// node answers a probe.
-    pub(crate) fn trip(self: &Arc<Self>, router: &Arc<Router>, reason: Reason, hold: Duration) {
+    pub(crate) fn open_circuit(self: &Arc<Self>, router: &Arc<Router>, reason: Reason, hold: Duration) {
         let mut state = self.state.lock();
-        let State::Available(lanes) = &mut *state else { return };
-        lanes.drain(..).for_each(|lane| lane.close(reason));
+        let State::Available(connections) = &mut *state else { return };
+        connections.drain(..).for_each(|connection| connection.close(reason));
         tracing::warn!(node = ?self.member.name, address = ?self.member.address, %reason, "node is unavailable");
         router.metrics.count_connection_error(reason);
         let recovery = router.runtime.control().spawn(self.clone().recover(router.clone(), hold));
@@ -127,7 +134,9 @@ impl Peer {
     /// Closes the connections for good.
     pub(crate) fn retire(&self, reason: Reason) {
         match std::mem::replace(&mut *self.state.lock(), State::Unavailable(reason, None)) {
-            State::Available(lanes) => lanes.into_iter().for_each(|lane| lane.close(reason)),
+            State::Available(connections) => {
+                connections.into_iter().for_each(|connection| connection.close(reason))
+            }
             State::Unavailable(_, recovery) => recovery.into_iter().for_each(|task| task.abort()),
         }
     }

@@ -20,8 +20,8 @@ use crate::sync::{Mutex, RwLock};
 /// The most calls that wait for the first ring.
 const MAX_WAITING_CALLS: usize = 4096;
 /// The most connections to one node that are used by default, and at all.
-const MAX_DEFAULT_LANE_COUNT: usize = 16;
-const MAX_LANE_COUNT: usize = 64;
+const MAX_DEFAULT_CONNECTION_COUNT: usize = 16;
+const MAX_CONNECTION_COUNT: usize = 64;
 
 /// A client reports on at most one restore in this time.
 const HEALTH_REPORT_INTERVAL: Duration = Duration::from_millis(50);
@@ -95,10 +95,14 @@ impl Router {
     }
 
     /// The most connections that one call uses for one node.
-    pub(crate) fn get_lane_count(&self, member_count: usize) -> usize {
-        let default =
-            self.runtime.workers.thread_count().div_ceil(member_count.max(1)).min(MAX_DEFAULT_LANE_COUNT);
-        self.config.connections_per_node.unwrap_or(default).clamp(1, MAX_LANE_COUNT)
+    pub(crate) fn get_connection_count(&self, member_count: usize) -> usize {
+        let default = self
+            .runtime
+            .workers
+            .thread_count()
+            .div_ceil(member_count.max(1))
+            .min(MAX_DEFAULT_CONNECTION_COUNT);
+        self.config.connections_per_node.unwrap_or(default).clamp(1, MAX_CONNECTION_COUNT)
     }
 
     pub(crate) fn route(self: &Arc<Self>, call: Arc<CallState>) {
@@ -115,11 +119,11 @@ impl Router {
         // In chain order, so that an unavailable owner spares the later ones their work.
         let mut parts: Vec<_> = indexes_by_owner.into_iter().collect();
         parts.sort_unstable_by_key(|(_, indexes)| indexes[0]);
-        let lane_count = self.get_lane_count(view.peers.len());
+        let connection_count = self.get_connection_count(view.peers.len());
         let is_sampled = call.operation == Operation::Restore && parts.len() > 1 && self.take_report_turn();
         for (owner, indexes) in parts {
             if call.is_needed(indexes[0]) {
-                view.peers[owner].submit(self, &call, &indexes, lane_count);
+                view.peers[owner].submit(self, &call, &indexes, connection_count);
             }
         }
         if is_sampled {
@@ -151,7 +155,7 @@ impl Router {
     pub(crate) fn apply_suspicion(self: &Arc<Self>, suspicion: Suspicion) {
         let view = self.view.read().clone();
         if let Some(peer) = view.peers.iter().find(|peer| peer.member.epoch == suspicion.epoch) {
-            peer.trip(self, Reason::NodeSuspected, suspicion.hold.min(MAX_HOLD));
+            peer.open_circuit(self, Reason::NodeSuspected, suspicion.hold.min(MAX_HOLD));
         }
     }
 
@@ -207,9 +211,9 @@ impl Router {
             return;
         }
         let mut old_peers: HashMap<_, _> = old_view.peers.iter().map(|peer| (&*peer.member, peer)).collect();
-        let lane_count = self.get_lane_count(ring.members.len());
+        let connection_count = self.get_connection_count(ring.members.len());
         let peers = ring.members.iter().enumerate().map(|(index, member)| {
-            let first_thread_index = self.first_thread_index + index * lane_count;
+            let first_thread_index = self.first_thread_index + index * connection_count;
             old_peers
                 .remove(member)
                 .cloned()

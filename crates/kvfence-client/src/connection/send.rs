@@ -1,4 +1,4 @@
-//! Writes a lane's requests and uploads. Requests go out between the chunks of an upload.
+//! Writes a connection's requests and uploads. Requests go out between the chunks of an upload.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -10,7 +10,7 @@ use kvfence_core::message::{Batch, BlockReference, Request};
 use kvfence_net::clock::read_clock;
 use kvfence_net::{NetError, Sender};
 
-use super::Lane;
+use super::NodeConnection;
 use super::pipeline::{Blocks, Expected, Pipeline, SentRequest, Upload};
 use crate::call::{CallState, Operation};
 
@@ -25,7 +25,7 @@ fn queue_request(pipeline: &mut Pipeline, sender: &mut Sender, request: &Request
     sender.queue(request_id, request, 0);
 }
 
-impl Lane {
+impl NodeConnection {
     pub(super) async fn send_requests(&self, sender: &mut Sender) -> Result<Infallible, NetError> {
         loop {
             self.queue_requests(sender);

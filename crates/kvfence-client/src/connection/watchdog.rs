@@ -5,7 +5,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use super::Lane;
+use super::NodeConnection;
 
 const TICKS_PER_STALL_TIMEOUT: u32 = 16;
 /// A connection that only writes, or whose node serves other connections, gets this many stall timeouts.
@@ -31,24 +31,25 @@ impl<'a> Silence<'a> {
     }
 }
 
-impl Lane {
-    /// Completes when the lane has work and the node has been silent for too long. An idle lane has no timer.
+impl NodeConnection {
+    /// Completes when the connection has work and the node has been silent for too long. An idle connection has no timer.
     pub(super) async fn wait_for_stall(&self) {
         loop {
             self.shared.work_submitted.notified().await;
             let mut node_silence = Silence::new(&self.peer.progress_count);
-            let mut lane_silence = Silence::new(&self.shared.progress_count);
+            let mut connection_silence = Silence::new(&self.shared.progress_count);
             let round_trip = self.shared.pipeline.lock().get_min_round_trip();
             let stall_timeout = self.router.config.stall_timeout.max(4 * round_trip);
             loop {
                 tokio::time::sleep(stall_timeout / TICKS_PER_STALL_TIMEOUT).await;
-                let (node_ticks, lane_ticks) = (node_silence.count_tick(), lane_silence.count_tick());
+                let (node_ticks, connection_ticks) =
+                    (node_silence.count_tick(), connection_silence.count_tick());
                 let pipeline = self.shared.pipeline.lock();
                 if pipeline.is_idle() {
                     break;
                 }
                 if node_ticks >= TICKS_PER_STALL_TIMEOUT && pipeline.has_waiting_read()
-                    || lane_ticks >= TICKS_PER_STALL_TIMEOUT * CONNECTION_TIMEOUT_FACTOR
+                    || connection_ticks >= TICKS_PER_STALL_TIMEOUT * CONNECTION_TIMEOUT_FACTOR
                 {
                     return;
                 }

@@ -31,22 +31,23 @@ struct Shared {
     progress_count: AtomicU64,
 }
 
-/// The peer's handle of a lane.
-pub(crate) struct LaneHandle {
+/// The peer's handle of a connection.
+pub(crate) struct ConnectionHandle {
     shared: Arc<Shared>,
     close_sender: oneshot::Sender<Reason>,
 }
 
-impl LaneHandle {
+impl ConnectionHandle {
     /// Starts connecting on I/O thread `thread_index`.
     pub(crate) fn spawn(router: &Arc<Router>, peer: &Arc<Peer>, thread_index: usize) -> Self {
         let (shared, (close_sender, close_receiver)) = (Arc::<Shared>::default(), oneshot::channel());
-        let lane = Lane { router: router.clone(), peer: peer.clone(), shared: shared.clone() };
-        router.runtime.workers.get_handle(thread_index).spawn(lane.run(close_receiver));
+        let connection =
+            NodeConnection { router: router.clone(), peer: peer.clone(), shared: shared.clone() };
+        router.runtime.workers.get_handle(thread_index).spawn(connection.run(close_receiver));
         Self { shared, close_sender }
     }
 
-    /// The payload bytes that this lane still has to move.
+    /// The payload bytes that this connection still has to move.
     pub(crate) fn get_backlog_bytes(&self) -> usize {
         self.shared.pipeline.lock().get_backlog_bytes()
     }
@@ -73,13 +74,13 @@ impl LaneHandle {
     }
 }
 
-struct Lane {
+struct NodeConnection {
     router: Arc<Router>,
     peer: Arc<Peer>,
     shared: Arc<Shared>,
 }
 
-impl Lane {
+impl NodeConnection {
     async fn run(self, mut close_receiver: oneshot::Receiver<Reason>) {
         let reason = tokio::select! {
             biased;
@@ -90,15 +91,15 @@ impl Lane {
             }
             () = self.wait_for_stall() => self.report_failure(Reason::NodeStalled, &mut close_receiver),
         };
-        // The peer has dropped this lane's handle by now, so no task can arrive after this.
+        // The peer has dropped this connection's handle by now, so no task can arrive after this.
         let pipeline = std::mem::take(&mut *self.shared.pipeline.lock());
         pipeline.fail_all(reason);
     }
 
-    /// Trips the circuit breaker, unless another cause closed this lane first.
+    /// Opens the circuit breaker, unless another cause closed this connection first.
     fn report_failure(&self, reason: Reason, close_receiver: &mut oneshot::Receiver<Reason>) -> Reason {
         close_receiver.try_recv().unwrap_or_else(|_| {
-            self.peer.trip(&self.router, reason, Duration::ZERO);
+            self.peer.open_circuit(&self.router, reason, Duration::ZERO);
             if reason == Reason::NodeStalled {
                 self.router.report_health(&[HealthSample {
                     epoch: self.peer.member.epoch,

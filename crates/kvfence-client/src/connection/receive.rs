@@ -1,4 +1,4 @@
-//! Reads a lane's replies, pairs each with its request and settles the blocks.
+//! Reads a connection's replies, pairs each with its request and settles the blocks.
 
 use std::convert::Infallible;
 
@@ -10,7 +10,7 @@ use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 use kvfence_net::{Frame, NetError, Receiver};
 
-use super::Lane;
+use super::NodeConnection;
 use super::pipeline::{Answer, Blocks, Expected, SentRequest, Upload};
 use crate::call::Operation;
 use crate::outcome::Reason;
@@ -40,7 +40,7 @@ fn count_answered_blocks(expected: &Expected, reply: &Reply) -> Option<usize> {
     }
 }
 
-impl Lane {
+impl NodeConnection {
     pub(super) async fn receive_replies(&self, receiver: &mut Receiver) -> Result<Infallible, NetError> {
         loop {
             let Frame { request_id, message, payload_bytes } = receiver.receive().await?;
@@ -149,7 +149,7 @@ impl Lane {
                     .map(|is_present| Some(if is_present { Reason::Ok } else { Reason::NotFound }))
                     .collect(),
             ),
-            // The lane's sender runs on this thread, so it finds the blocks settled and aborts them.
+            // The connection's sender runs on this thread, so it finds the blocks settled and aborts them.
             Reply::Reserved { time_since_purge: Some(age), .. } if call.may_be_older_than(age) => {
                 return call.settle(indexes.into_iter().map(|index| (index, Reason::ReservationExpired)));
             }
