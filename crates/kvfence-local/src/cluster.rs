@@ -13,6 +13,7 @@ use crate::admin::fetch_metric;
 use crate::config::{ClusterConfig, NodeSpec};
 use crate::process::Process;
 
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(60);
 const RING_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -92,7 +93,7 @@ impl LocalCluster {
 
     /// Waits until every node's ring has all nodes, which must all be serving.
     pub fn wait_for_complete_rings(&self) -> Result<()> {
-        let deadline = Instant::now() + self.config.startup_timeout;
+        let deadline = Instant::now() + STARTUP_TIMEOUT;
         let fetch_revision = |node: &Node| fetch_metric(&node.admin_address, "kvfence_ring_revision");
         // A serving node's ring includes the node, so the newest ring includes all nodes.
         let revisions: Vec<_> = self.nodes.iter().map(fetch_revision).collect::<Result<_>>()?;
@@ -130,7 +131,7 @@ impl LocalCluster {
     /// Starts the nodes concurrently and returns once all of them serve.
     pub fn add_nodes(&mut self, specs: Vec<NodeSpec>) -> Result<()> {
         let processes: Vec<_> = specs.iter().map(|spec| self.spawn_node(spec)).collect::<Result<_>>()?;
-        let deadline = Instant::now() + self.config.startup_timeout;
+        let deadline = Instant::now() + STARTUP_TIMEOUT;
         for (mut spec, mut process) in specs.into_iter().zip(processes) {
             let NodeAnnouncement { name, address, admin_address, .. } =
                 self.read_announcement(&spec.name, &mut process, deadline)?;
@@ -170,7 +171,7 @@ impl LocalCluster {
     pub fn restart_node(&mut self, index: usize) -> Result<()> {
         self.respawn_node(index)?;
         let mut node = self.nodes.remove(index);
-        let deadline = Instant::now() + self.config.startup_timeout;
+        let deadline = Instant::now() + STARTUP_TIMEOUT;
         let result = self.read_announcement::<NodeAnnouncement>(&node.name, &mut node.process, deadline);
         self.nodes.insert(index, node);
         result.map(drop)
@@ -198,11 +199,11 @@ impl LocalCluster {
     }
 
     fn start_coordinator(&mut self, listen: &str, is_new_cluster: bool) -> Result<()> {
-        let mut command = self.create_command("coordinator", "coordinator", &[])?;
+        let mut command = self.create_command("coordinator", "coordinator")?;
         command.args(["--listen", listen]).args(&self.config.coordinator_arguments);
         command.args(is_new_cluster.then_some("--new-cluster"));
         let mut process = Process::spawn(command)?;
-        let deadline = Instant::now() + self.config.startup_timeout;
+        let deadline = Instant::now() + STARTUP_TIMEOUT;
         let CoordinatorAnnouncement { address, .. } =
             self.read_announcement("coordinator", &mut process, deadline)?;
         self.membership_url = format!("embedded://{address}");
@@ -211,21 +212,14 @@ impl LocalCluster {
     }
 
     fn spawn_node(&self, spec: &NodeSpec) -> Result<Process> {
-        let mut command = self.create_command(&spec.name, "node", &spec.command_prefix)?;
+        let mut command = self.create_command(&spec.name, "node")?;
         command.args(["--name", &spec.name, "--listen", &spec.listen, "--admin-listen", &spec.admin_listen]);
         command.args(["--membership", &spec.membership_url]).args(&spec.arguments);
         Process::spawn(command)
     }
 
-    fn create_command(&self, name: &str, subcommand: &str, prefix: &[String]) -> Result<Command> {
-        let mut command = match prefix {
-            [] => Command::new(&self.config.executable),
-            [program, arguments @ ..] => {
-                let mut command = Command::new(program);
-                command.args(arguments).arg(&self.config.executable);
-                command
-            }
-        };
+    fn create_command(&self, name: &str, subcommand: &str) -> Result<Command> {
+        let mut command = Command::new(&self.config.executable);
         command.arg(subcommand).stdin(Stdio::null()).stdout(Stdio::piped());
         if let Some(secret_file) = &self.config.secret_file {
             command.arg("--secret-file").arg(secret_file);

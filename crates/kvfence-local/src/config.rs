@@ -1,8 +1,7 @@
-//! What to start.
+//! The configuration of a local cluster and the command lines of its nodes.
 
 use std::num::NonZero;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 
@@ -34,8 +33,6 @@ pub struct ClusterConfig {
     pub log_directory: Option<PathBuf>,
     /// The log filter of the processes, unless `KVFENCE_LOG` is set.
     pub log_filter: String,
-    /// How long processes may take to start serving.
-    pub startup_timeout: Duration,
 }
 
 /// The command line of one node.
@@ -51,8 +48,6 @@ pub struct NodeSpec {
     pub membership_url: String,
     /// All other flags. A later flag overrides an earlier one.
     pub arguments: Vec<String>,
-    /// A command that execs the node in its own process, such as `taskset -c 0-3`.
-    pub command_prefix: Vec<String>,
 }
 
 impl ClusterConfig {
@@ -70,7 +65,6 @@ impl ClusterConfig {
             node_arguments: Vec::new(),
             log_directory: None,
             log_filter: "warn".into(),
-            startup_timeout: Duration::from_secs(120),
         }
     }
 
@@ -87,7 +81,6 @@ impl ClusterConfig {
             admin_listen: self.format_address(1 + admin_offset + index)?,
             membership_url: membership_url.into(),
             arguments,
-            command_prefix: Vec::new(),
         })
     }
 
