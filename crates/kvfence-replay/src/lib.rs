@@ -16,6 +16,7 @@ mod backend;
 mod buffers;
 pub mod cpu;
 mod engine;
+mod executor;
 mod histogram;
 mod kvfence_backend;
 mod report;
