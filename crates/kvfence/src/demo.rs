@@ -1,4 +1,4 @@
-//! `kvfence demo`: the main job on a local cluster, before, during and after the pause of a node.
+//! `kvfence demo`: verified load on a local cluster, before, during and after the pause of a node.
 
 mod paused_node;
 

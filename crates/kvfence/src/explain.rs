@@ -175,6 +175,7 @@ fn read_tokens(path: &Path) -> Result<Vec<u32>> {
 
 fn parse_tokens(text: &str) -> Result<Vec<u32>> {
     let text = text.trim_start_matches('\u{feff}').trim();
+    ensure!(!text.is_empty(), "the input is empty");
     let list = text.strip_prefix('[').and_then(|text| text.strip_suffix(']')).unwrap_or(text);
     let words = list.split(|character: char| character == ',' || character.is_whitespace());
     let tokens = words.filter(|word| !word.is_empty()).enumerate().map(|(index, word)| {
@@ -196,6 +197,11 @@ mod tests {
         {
             assert_eq!(parse_tokens(text).unwrap(), [1, 2, 30], "{text:?}");
         }
+    }
+
+    #[test]
+    fn empty_input_is_an_error() {
+        assert_eq!(parse_tokens("\r\n").unwrap_err().to_string(), "the input is empty");
     }
 
     #[test]

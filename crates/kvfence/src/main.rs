@@ -31,7 +31,7 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run the main job on a local cluster, pause a node and print the result
+    /// Run verified load on a local cluster, pause a node and print the result
     Demo,
     /// Start a coordinator and nodes on loopback
     Up(WithLogging<up::UpOptions>),
