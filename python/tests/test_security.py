@@ -6,6 +6,7 @@ import pytest
 from support import BLOCK_BYTES, create_prompt, is_restored, store_prompt
 
 import kvfence
+from kvfence.adapters.settings import Settings
 from kvfence.testing import LocalCluster, find_executable
 
 
@@ -23,6 +24,10 @@ def test_token_limits_tenants_and_rights(identity: kvfence.Identity, tmp_path: P
         reader = cluster.create_client(issue_token("--tenant", identity.tenant, "--read-only"))
         assert is_restored(pickle.loads(pickle.dumps(reader)), keys, state)
         assert reader.store(*create_prompt(identity, 1, 2)).statuses == ["denied"]
+        token_file = tmp_path / "token"
+        token_file.write_text(issue_token("--tenant", identity.tenant), "utf-8-sig", newline="\r\n")
+        settings = Settings("test", {"seeds": cluster.seeds, "token_file": str(token_file)})
+        assert is_restored(settings.create_client(), keys, state)
         for client in (
             cluster.create_client(issue_token("--tenant", "other")),
             kvfence.Client(cluster.seeds),

@@ -57,7 +57,7 @@ class Settings:
         if not isinstance(seeds, list):
             seeds = self.require_text("seeds", "list node addresses as HOST:PORT,HOST:PORT").split(",")
         token_file = self.values.get("token_file")
-        token = Path(token_file).read_text() if token_file else os.environ.get("KVFENCE_TOKEN")
+        token = Path(token_file).read_text("utf-8-sig") if token_file else os.environ.get("KVFENCE_TOKEN")
         return kvfence.Client(
             [seed.strip() for seed in seeds],
             token.strip() if token else None,
