@@ -30,7 +30,8 @@ class PrefixCache:
     """Restores and stores the state of `model`, one prompt at a time.
 
     `model_version` must change whenever the weights do. The configuration, the dtypes, the attention
-    implementation and the library versions enter the identity automatically.
+    implementation and the library versions enter the identity automatically. Once the model's parameters
+    have changed, `prefill` and `restore` raise `ValueError`.
     """
 
     def __init__(
@@ -45,6 +46,7 @@ class PrefixCache:
         self._run_model([0], cache)
         # The keys and values of one token, each with shape [1, heads, 1, width].
         self._samples = _list_tensors(cache)
+        self._parameter_versions = _list_parameter_versions(model)
         configuration = model.config.to_dict() | {"_name_or_path": None}
         self.identity = kvfence.Identity(
             tenant=tenant,
@@ -93,6 +95,11 @@ class PrefixCache:
         """
         if keys.identity != self.identity or keys.start != 0:
             raise ValueError("keys must come from this object's identity and start at the first block")
+        if self._model.training or _list_parameter_versions(self._model) != self._parameter_versions:
+            raise ValueError(
+                f"the model changed under model_version {self.identity.model_version!r}: its parameters were "
+                "written or replaced, or it is in training mode; use a new PrefixCache and model_version"
+            )
         cache = self._create_cache()
         if not keys:
             return cache, 0
@@ -161,6 +168,11 @@ class PrefixCache:
 
 def _list_tensors(cache: transformers.DynamicCache) -> list[torch.Tensor]:
     return [tensor for layer in cache.layers for tensor in (layer.keys, layer.values)]
+
+
+def _list_parameter_versions(model: Any) -> list[tuple[int, int]]:
+    """PyTorch counts in-place writes, except those through `.data` and those to inference tensors."""
+    return [(each.data_ptr(), 0 if each.is_inference() else each._version) for each in model.parameters()]
 
 
 def _check_model(model: Any) -> None:

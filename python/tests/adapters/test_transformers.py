@@ -73,6 +73,25 @@ def test_other_model_misses(client: kvfence.Client, tenant: str) -> None:
         assert other.prefill(TOKENS).restored_blocks == 0
 
 
+@pytest.mark.parametrize(
+    "change_model",
+    [
+        lambda model: model.load_state_dict({name: 2 * each for name, each in model.state_dict().items()}),
+        lambda model: model.load_state_dict(create_model().state_dict(), assign=True),
+        lambda model: model.bfloat16(),
+        lambda model: model.train(),
+    ],
+    ids=["written", "replaced", "converted", "training"],
+)
+def test_changed_model_is_refused(client: kvfence.Client, tenant: str, change_model: Any) -> None:
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    assert cache.store(cache.prefill(TOKENS)) == 4
+    change_model(model)
+    with pytest.raises(ValueError, match="the model changed under model_version 'v1'"):
+        cache.prefill(TOKENS)
+
+
 def test_unsafe_model_is_refused(client: kvfence.Client, tenant: str) -> None:
     for model, message in (
         (create_model("mistral", sliding_window=8), "full attention"),
