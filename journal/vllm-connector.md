@@ -22,7 +22,26 @@ its device and kernel: on CPUs the instruction set decides how keys are packed i
 - `model_config.revision` compares equal to `"main"`; the commit is in its `resolved` attribute. A local directory
   accepts any `revision`, even 40 hex digits, and ignores it. Only `resolved` counts.
 - `reload_weights` does not tell the connector, and `reset_prefix_cache` does so only on request. The connector
-  detects every reset and turns itself off unless `constant_weights` is set. A reload with no reset stays undetected.
+  detects every reset and turns itself off unless `constant_weights` is set.
+
+## Weight reloads
+
+At first a reload with no reset went undetected. The engine then loaded state of the old weights and, worse, stored
+state of the new weights under the old identity, where every other engine would hit it.
+
+| Option | Finding |
+|---|---|
+| Make `reload_weights` raise | Not built. It breaks an engine feature for the sake of a cache, and misses callers that bypass it. |
+| Compare the parameters' version counters in each step | Not built. vLLM reloads with `param.data.copy_`, which does not increment them. |
+| Hash the weights in each step | Not built. It reads all weights once more, as a decoding step does. |
+| **Wrap the worker's `reload_weights` and the model class's `load_weights`** | Chosen. The first covers the kernel format, the second worker extensions. |
+
+The worker enforces it, because the scheduler learns of a reload only with the next step's report and may have
+planned transfers by then. Stores that had started before the reload continue: their pinned pages are from the old
+weights. Code that writes parameters directly is still detected only by a reset, so that rule stays.
+
+The transformers helper had the same fault. There the version counters work, because `load_state_dict` and
+optimizers write through the parameter itself.
 
 ## When to store
 
@@ -68,6 +87,31 @@ The target was 80% of the plain client. The figures below that are not in the ta
   memory on every rank.
 - The first version of the measurement showed the direct path up to 47% *faster* than the plain client. The plain
   client always ran right after the staged path. A shuffled order and a pause of 50 ms removed the difference.
+
+### What limits the staged path
+
+A throwaway script varied `StagedPages` on the same three shapes: 3 nodes on loopback, 32 cores, 4 PyTorch threads,
+shuffled order, median of 9 runs, restore / store in GB/s. Single runs ranged from under half to almost three times the median,
+so only large differences mean anything. The rows without a copy move no page; they bound what a free copy could give.
+
+| Variant | SmolLM2-135M | Llama-3-8B | Llama-3-70B |
+|---|---|---|---|
+| Plain client | 17.5 / 15.7 | 16.7 / 9.2 | 13.0 / 11.4 |
+| **4 slots of 32 MiB (kept)** | 8.7 / 6.7 | 6.6 / 5.7 | 8.5 / 4.9 |
+| 8 slots of 32 MiB | 8.4 / 6.4 | 6.3 / 3.4 | 6.4 / 2.7 |
+| 16 slots of 8 MiB, or of one block | 6.6 / 5.3 | 7.1 / 5.0 | 4.6 / 4.0 |
+| NumPy copy | 10.3 / 7.3 | 5.9 / 3.8 | 8.3 / 5.6 |
+| NumPy copy, slots allocated by NumPy (huge pages) | 10.5 / 6.1 | 5.9 / 5.9 | 8.2 / 4.7 |
+| The same with 8 slots | 11.1 / 8.2 | 9.3 / 7.3 | 10.5 / 4.7 |
+| No copy | 8.3 / 8.8 | 10.0 / 6.0 | 10.8 / 9.4 |
+| No copy, 8 slots | 13.5 / 8.0 | 10.3 / 7.2 | 14.8 / 10.6 |
+| No copy, huge pages | 20.8 / 11.6 | 9.2 / 7.3 | 16.4 / 7.4 |
+
+There are two causes. Without any copy the path reaches only 47 to 83% of the plain client, because it splits one call
+into several of at most 32 MiB and keeps four in flight. The copy then takes up to half of the rest. More or smaller
+slots, the earlier guess, gain nothing with the PyTorch copy. The best complete variant reaches 41 to 81%, and its copy and
+allocation exist only for CPU tensors, which take the direct path anyway. On a GPU the copy is a DMA transfer, so the slot
+count should be tuned there. Nothing was changed.
 
 ## Time to first token
 

@@ -1,5 +1,6 @@
-"""Small functions that several adapters need."""
+"""Helpers that several adapters need."""
 
+import functools
 import hashlib
 import json
 from collections.abc import Mapping
@@ -7,6 +8,24 @@ from typing import Any
 
 STORED_STATUSES = frozenset({"committed", "already_present", "in_progress"})
 """The store statuses after which an engine need not offer the block again."""
+
+
+class CallCounter:
+    """Counts the calls of an engine's methods, for events of which the engine notifies no plugin."""
+
+    def __init__(self) -> None:
+        self.call_count = 0
+
+    def wrap_method(self, owner: type, name: str) -> None:
+        """Replace the method `name` of `owner` with one that counts each call before it runs."""
+        method = getattr(owner, name)
+
+        @functools.wraps(method)
+        def call_method(*arguments: Any, **keywords: Any) -> Any:
+            self.call_count += 1
+            return method(*arguments, **keywords)
+
+        setattr(owner, name, call_method)
 
 
 def compute_digest(*values: object) -> str:

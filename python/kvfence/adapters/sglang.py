@@ -4,9 +4,8 @@ SGLang's page key covers the tokens, the salt and the LoRA id. The identity adds
 of the weights, and everything else from the running server: model configuration, dtypes, layout, ranks.
 """
 
-import functools
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any, NoReturn
 
 import sglang
@@ -16,7 +15,7 @@ from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWei
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorage, HiCacheStorageConfig
 
 import kvfence
-from kvfence.adapters.common import STORED_STATUSES, compute_digest, raise_refusals, view_bytes
+from kvfence.adapters.common import STORED_STATUSES, CallCounter, compute_digest, raise_refusals, view_bytes
 from kvfence.adapters.settings import Settings
 
 _logger = logging.getLogger(__name__)
@@ -126,28 +125,16 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         return False
 
 
-_updater_call_count = 0
-
-
-def _count_calls(method: Callable[..., Any]) -> Callable[..., Any]:
-    @functools.wraps(method)
-    def call_method(*arguments: Any, **keywords: Any) -> Any:
-        global _updater_call_count
-        _updater_call_count += 1
-        return method(*arguments, **keywords)
-
-    return call_method
-
-
 # SGLang tells a back end nothing about an update that names no version. Its updater calls the first
 # method before it loads weights, and the second after every successful update.
-for _name in ("_observe_weight_load", "record_weight_version_after_update"):
-    setattr(SchedulerWeightUpdaterManager, _name, _count_calls(getattr(SchedulerWeightUpdaterManager, _name)))
+_updater_calls = CallCounter()
+_updater_calls.wrap_method(SchedulerWeightUpdaterManager, "_observe_weight_load")
+_updater_calls.wrap_method(SchedulerWeightUpdaterManager, "record_weight_version_after_update")
 
 
 def _count_weight_updates() -> int:
     overrides = runtime_context.get_context().overrides_log()
-    return _updater_call_count + sum(
+    return _updater_calls.call_count + sum(
         "model_path" in fields or "weight_version" in fields for _, fields in overrides
     )
 

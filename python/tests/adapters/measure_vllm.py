@@ -56,8 +56,8 @@ def measure_transfers(client: kvfence.Client, shape: tuple[int, int, int, int], 
     staged_pages = StagedPages(client, torch.from_numpy(memory), layout, identity.block_bytes)
     workers = {
         "plain": None,
-        "direct": Worker(DirectPages(client, memory, layout), identity, options),
-        "staged": Worker(staged_pages, identity, options),
+        "direct": Worker(DirectPages(client, memory, layout), identity, options, lambda: False),
+        "staged": Worker(staged_pages, identity, options, lambda: False),
     }
     rates = defaultdict(list)
     for _ in range(repeat_count + 1):

@@ -129,17 +129,40 @@ def model_directory(tmp_path: Path) -> Path:
     return Path(shutil.copytree(snapshot, tmp_path / "model"))
 
 
-def test_other_weights_miss(cluster: LocalCluster, model_directory: Path) -> None:
+def change_weights(model_directory: Path) -> None:
     from safetensors.torch import load, save_file
 
-    with Engine(create_settings(cluster, model_version="1"), model=str(model_directory)) as engine:
-        first_run = store_prompt(engine)
     path = model_directory / "model.safetensors"
     weights = load(path.read_bytes())
     weights["model.layers.0.self_attn.k_proj.weight"] *= 0.5
     save_file(weights, path)
+
+
+def test_other_weights_miss(cluster: LocalCluster, model_directory: Path) -> None:
+    with Engine(create_settings(cluster, model_version="1"), model=str(model_directory)) as engine:
+        first_run = store_prompt(engine)
+    change_weights(model_directory)
     with Engine(create_settings(cluster, model_version="2"), model=str(model_directory)) as engine:
         assert store_prompt(engine).outputs != first_run.outputs
+
+
+@pytest.mark.parametrize("method", ["reload_weights", "load_checkpoint"])
+def test_weight_reload_without_reset_disables_connector(
+    cluster: LocalCluster, writer: Engine, cold_run: Generation, model_directory: Path, method: str
+) -> None:
+    change_weights(model_directory)
+    new_prompt = create_prompt(seed=len(method))
+    with Engine(create_settings(cluster), worker_extension_cls="vllm_driver.WorkerExtension") as engine:
+        assert engine.generate(PROMPT[:600]).load_counts == {"load_hit": 2}
+        engine.wait_for_stores()
+        engine.call_workers(method, weights_path=str(model_directory))
+        generation = engine.generate(PROMPT)
+        assert generation.load_counts["load_hit"] == 0
+        assert generation.outputs != cold_run.outputs
+        assert generation.outputs == engine.generate(PROMPT, salt="cold").outputs
+        engine.generate(new_prompt)
+        engine.wait_for_stores()
+    assert not writer.generate(new_prompt).load_counts
 
 
 def test_unversioned_weights_are_refused(

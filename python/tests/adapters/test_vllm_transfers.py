@@ -14,6 +14,7 @@ from typing import Any
 
 import numpy as np
 import pytest
+from support import wait_until
 
 import kvfence
 from kvfence.adapters.vllm.messages import StepPlan, StepReport
@@ -87,6 +88,7 @@ class MockEngine:
         self.planner = Planner(
             client, self.identities, options, manager, PAGE_TOKENS, may_load=may_load, may_store=may_store
         )
+        self.has_reloaded_weights = False
         self.workers, self.views = [], []
         for identity in self.identities:
             memory = np.full(layout.offset + PAGE_COUNT * layout.page_bytes, UNWRITTEN, np.uint8)
@@ -97,7 +99,7 @@ class MockEngine:
                 from kvfence.adapters.vllm.staging import StagedPages
 
                 pages = StagedPages(client, torch.from_numpy(memory), layout, BLOCK_BYTES)
-            self.workers.append(Worker(pages, identity, options))
+            self.workers.append(Worker(pages, identity, options, lambda: self.has_reloaded_weights))
 
     def add_request(self, token_count: int, **attributes: Any) -> Any:
         defaults = {
@@ -173,13 +175,6 @@ class MockEngine:
 
 
 EngineFactory = Callable[..., MockEngine]
-
-
-def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 20
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.001)
 
 
 @pytest.fixture(scope="module")
@@ -389,6 +384,34 @@ def test_reset_before_a_deferred_load_starts_does_not_fail_the_engine(create_eng
     engine.compute_tokens(request, 4 * BLOCK_TOKENS)
     engine.planner.finish_request(request)
     assert not engine.planner.has_pending_stores()
+
+
+def test_reload_drops_a_planned_store(create_engine: EngineFactory, client: kvfence.Client) -> None:
+    engine = create_engine(constant_weights=True)
+    request = engine.add_request(3 * BLOCK_TOKENS)
+    engine.wait_for_lookup(request)
+    engine.compute_tokens(request, 3 * BLOCK_TOKENS)
+    engine.planner.finish_request(request)
+    engine.has_reloaded_weights = True
+    _, (result,) = engine.run_step()
+    assert result.block_counts == {"store_weights_reloaded": 3}
+    assert engine.pool.count_pins() == 0
+    assert create_engine().count_cached_blocks(client) == 0
+
+
+def test_reload_fails_a_load_in_flight_and_disables_cache(create_engine: EngineFactory) -> None:
+    create_engine().store_prompt(3 * BLOCK_TOKENS)
+    engine = create_engine(constant_weights=True)
+    request = engine.add_request(4 * BLOCK_TOKENS)
+    engine.planner.plan_load(request, engine.wait_for_lookup(request))
+    (worker,) = engine.workers
+    worker.start_plan(engine.planner.take_plan([]))
+    worker.wait_for_transfers()
+    engine.has_reloaded_weights = True
+    _, (result,) = engine.run_step()
+    assert result.ended_loads == {request.request_id}
+    assert result.invalid_page_ids == set(engine.page_ids[: 3 * PAGES_PER_BLOCK])
+    assert engine.wait_for_lookup(engine.add_request(4 * BLOCK_TOKENS)) == 0
 
 
 def test_client_exception_becomes_recomputation(

@@ -77,6 +77,10 @@ class Engine:
     def get_block_counts(self) -> Counter[str]:
         return self._call("get_block_counts")
 
+    def call_workers(self, method: str, **keywords: Any) -> None:
+        """Call a method of vLLM's workers or of `WorkerExtension`."""
+        self._call("call_workers", method, keywords)
+
     def wait_for_stores(self) -> None:
         """Wait until no store pins a page, and empty the local prefix cache."""
         deadline = time.monotonic() + _STORE_TIMEOUT_SECONDS
@@ -97,6 +101,22 @@ class Engine:
         self._connection.close()
         self._process.join(_STORE_TIMEOUT_SECONDS)
         self._process.kill()
+
+
+class WorkerExtension:
+    """Updates weights as reinforcement learning frameworks do, without vLLM's `reload_weights`."""
+
+    def load_checkpoint(self: Any, weights_path: str) -> None:
+        from safetensors.torch import load_file
+        from vllm.model_executor.model_loader.reload import (
+            finalize_layerwise_reload,
+            initialize_layerwise_reload,
+        )
+
+        model = self.model_runner.get_model()
+        initialize_layerwise_reload(model)
+        model.load_weights(load_file(f"{weights_path}/model.safetensors").items())
+        finalize_layerwise_reload(model, self.model_config)
 
 
 class _Server:
@@ -134,6 +154,9 @@ class _Server:
         )
         counts["preemptions"] = sum(each.value for each in metrics if each.name == "vllm:num_preemptions")
         return counts
+
+    def call_workers(self, method: str, keywords: dict[str, Any]) -> None:
+        self.llm.collective_rpc(method, kwargs=keywords)
 
     def reset_prefix_cache(self) -> bool:
         return self.llm.reset_prefix_cache()

@@ -19,9 +19,11 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorWorkerMetadata,
 )
 from vllm.distributed.kv_transfer.kv_connector.v1.metrics import KVConnectorPromMetrics, KVConnectorStats
+from vllm.model_executor.model_loader.utils import get_model_cls
 from vllm.platforms import current_platform
 
 import kvfence
+from kvfence.adapters.common import CallCounter
 from kvfence.adapters.vllm.identity import check_configuration, derive_identity
 from kvfence.adapters.vllm.messages import StepPlan, StepReport
 from kvfence.adapters.vllm.options import Options
@@ -186,8 +188,20 @@ class KvfenceConnector(KVConnectorBase_V1):
             pages = DirectPages(self._client, memory.numpy(), layout)
         else:
             pages = StagedPages(self._client, memory, layout, self._identity.block_bytes)
-        self._worker = Worker(pages, self._identity, self._options)
+        reloads = self._install_reload_hooks()
+        self._worker = Worker(pages, self._identity, self._options, lambda: reloads.call_count > 0)
         _logger.info("kvfence uses %s with %r", type(pages).__name__, self._identity)
+
+    def _install_reload_hooks(self) -> CallCounter:
+        """vLLM tells a connector nothing about a reload. The initial load has ended by now."""
+        from vllm.v1.worker.gpu_worker import Worker as EngineWorker
+
+        reloads = CallCounter()
+        # The base class of the CPU worker too. In kernel format, this method bypasses `load_weights`.
+        reloads.wrap_method(EngineWorker, "reload_weights")
+        # Worker extensions and `apply_model` call the model directly.
+        reloads.wrap_method(get_model_cls(self._vllm_config.model_config), "load_weights")
+        return reloads
 
     def _describe_runtime(self, tensor: Any) -> dict[str, str]:
         if tensor.is_cpu:
@@ -243,4 +257,4 @@ class KvfenceConnector(KVConnectorBase_V1):
 
     def build_connector_worker_meta(self) -> _ReportMetadata | None:
         report = self._step_result.report
-        return _ReportMetadata(report) if report.ended_stores or report.failed_loads else None
+        return _ReportMetadata(report) if report != StepReport() else None

@@ -43,10 +43,13 @@ class StepReport:
     ended_stores: Counter[int] = field(default_factory=Counter)
     # By request id: the index of the first block that did not load.
     failed_loads: dict[str, int] = field(default_factory=dict)
+    # Whether a worker has reloaded its weights since it derived its identity.
+    has_reloaded_weights: bool = False
 
     def aggregate(self, other: "StepReport") -> Self:
         """Add another worker's report."""
         self.ended_stores.update(other.ended_stores)
+        self.has_reloaded_weights |= other.has_reloaded_weights
         for request_id, block_index in other.failed_loads.items():
             self.failed_loads[request_id] = min(block_index, self.failed_loads.get(request_id, block_index))
         return self

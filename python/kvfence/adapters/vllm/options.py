@@ -22,9 +22,12 @@ class Options:
     lookup_timeout: float
     timeout_per_gibibyte: float
     max_background_bytes: int
+    # Keeps the cache in use after a reset of vLLM's prefix cache. Off by default because a reset is the
+    # only sign of weights that were written in place. Turn it on for an engine that is reset but never
+    # changes its weights, as in a benchmark. See journal/vllm-connector.md.
     constant_weights: bool
-    # Off by default because CPU tensors are transferred without a copy. Turn it on to run the code
-    # path of GPU tensors on a CPU. See journal/vllm-connector.md.
+    # Runs the code path of GPU tensors on CPU tensors. Off by default because it adds a copy. Turn it on
+    # to test that path without a GPU. See journal/vllm-connector.md.
     force_staging: bool
 
     @classmethod

@@ -171,6 +171,8 @@ class Planner:
 
     def apply_report(self, report: StepReport) -> None:
         """Unpin the pages of ended stores, and arrange to store the blocks that did not load."""
+        if report.has_reloaded_weights:
+            self._disable_cache("a worker reloaded its weights")
         for request_id, block_index in report.failed_loads.items():
             if admission := self._admissions.get(request_id):
                 admission.cached_blocks = min(admission.cached_blocks, block_index)
@@ -188,13 +190,17 @@ class Planner:
         return bool(self._pending_stores)
 
     def handle_cache_reset(self) -> None:
-        """Stop using the cache, because a reset is vLLM's only sign that the weights were replaced."""
-        if self._is_enabled and not self._options.constant_weights:
-            _logger.warning(
-                "kvfence is disabled until the engine restarts: the prefix cache was reset, so the weights "
-                "may have changed. Set 'constant_weights' to true if this engine never replaces them."
+        """Stop using the cache: a reset is the only sign of weights that were written in place."""
+        if not self._options.constant_weights:
+            self._disable_cache(
+                "the prefix cache was reset, so the weights may have changed. "
+                "Set 'constant_weights' to true if this engine never replaces them."
             )
-            # The admissions stay: vLLM can defer `plan_load` for tokens that were offered before the reset.
+
+    def _disable_cache(self, reason: str) -> None:
+        if self._is_enabled:
+            _logger.warning("kvfence is disabled until the engine restarts: %s", reason)
+            # The admissions stay: vLLM can defer `plan_load` for tokens that were offered earlier.
             self._is_enabled = self._may_load = self._may_store = False
 
     def _detect_local_reset(self) -> None:

@@ -13,6 +13,8 @@ from kvfence.adapters.vllm.pages import Pages, PendingTransfer
 
 _logger = logging.getLogger("vllm.kvfence")
 
+_RELOADED_STATUS = "weights_reloaded"
+
 
 @dataclass
 class StepResult:
@@ -29,18 +31,30 @@ class StepResult:
 @dataclass(frozen=True)
 class _FailedTransfer:
     block_count: int
+    status: str
 
     def done(self) -> bool:
         return True
 
     def wait_for_statuses(self) -> list[str]:
-        return ["error"] * self.block_count
+        return [self.status] * self.block_count
 
 
 class Worker:
-    """Runs one rank's transfers in the background. No cache failure raises an exception."""
+    """Runs one rank's transfers in the background. No cache failure raises an exception.
 
-    def __init__(self, pages: Pages, identity: kvfence.Identity, options: Options) -> None:
+    `identity` describes the weights only until `has_reloaded_weights` returns true. From then on every
+    load and every store that has not started fails, including those that the scheduler planned earlier.
+    """
+
+    def __init__(
+        self,
+        pages: Pages,
+        identity: kvfence.Identity,
+        options: Options,
+        has_reloaded_weights: Callable[[], bool],
+    ) -> None:
+        self._has_reloaded_weights = has_reloaded_weights
         self._pages = pages
         self._identity = identity
         self._options = options
@@ -56,7 +70,7 @@ class Worker:
 
     def finish_step(self) -> StepResult:
         """Collect the ended transfers and start the queued stores, without waiting."""
-        result = StepResult()
+        result = StepResult(report=StepReport(has_reloaded_weights=self._has_reloaded_weights()))
         for request_id, (transfer, pending) in list(self._loads.items()):
             if pending.done():
                 del self._loads[request_id]
@@ -82,17 +96,21 @@ class Worker:
         self, start: Callable[[kvfence.KeyChain, Transfer, float], PendingTransfer], transfer: Transfer
     ) -> PendingTransfer:
         block_count = len(transfer.hashes) - transfer.first_block
+        if self._has_reloaded_weights():
+            return _FailedTransfer(block_count, _RELOADED_STATUS)
         timeout = self._options.get_transfer_timeout(block_count * self._identity.block_bytes)
         try:
             return start(transfer.derive_keys(self._identity), transfer, timeout)
         except Exception:
             _logger.exception("kvfence could not start a transfer of %d blocks", block_count)
-            return _FailedTransfer(block_count)
+            return _FailedTransfer(block_count, "error")
 
     def _finish_load(
         self, request_id: str, transfer: Transfer, statuses: list[str], result: StepResult
     ) -> None:
         result.ended_loads.add(request_id)
+        if result.report.has_reloaded_weights:
+            statuses = [_RELOADED_STATUS] * len(statuses)
         hit_count = len(list(itertools.takewhile(lambda status: status == "hit", statuses)))
         result.block_counts.update(f"load_{status}" for status in statuses[: hit_count + 1])
         if hit_count == len(statuses):
