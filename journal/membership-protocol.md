@@ -50,6 +50,9 @@ fails one transaction of every client, and removers restart their timers after e
 which would hide the error, so the driver gives each channel a connector that works once. The simulated restore used to
 leave connections open and now resets them, as the contract says.
 
+The seed numbers in this file belong to the schedules of that time. [etcd-restore.md](etcd-restore.md) changed the schedules,
+and deals with restores that no node can detect.
+
 A simulated load test also showed 78 surplus reads in 10 s after 480 nodes started together. Stale records named the first nodes
 as removers, and a node reread only 32 of them per heartbeat. It now rereads 96.
 
@@ -77,7 +80,7 @@ and tested, and the random schedules caught all ten:
 | G. A pause follows the lease check | Simulation defect `CountLeaseFromReceipt`; fault scenario `node-pause` |
 | H. A frozen clock | `frozen_clock_extends_a_lease_only_until_the_next_heartbeat`; a documented limit |
 | I. A commit crosses an epoch change | `neither_blocks_nor_reservations_cross_epochs`; simulation defect `KeepBlocksAcrossEpochs` |
-| J. A false confirmation | `snapshot_restore_starts_a_new_generation`, `removal_timer_does_not_span_a_restore`, `fenced_nodes_resume_warm_after_an_outage` |
+| J. A false confirmation | `snapshot_restore_starts_a_new_generation`, `restore_does_not_revive_a_removed_epoch`, `timers_and_join_attempts_do_not_span_a_restore`, `fenced_nodes_resume_warm_after_an_outage` |
 | K. A stale ring reads from a former owner | Allowed. Simulated clients hold stale rings and read from any member. |
 | L. Clients cannot find the ring | `ring_of_another_generation_is_taken_only_from_a_node_with_a_lease`; fault scenario `store-wipe` |
 | M. Ring versions go wrong | The recovery check of each simulated run compares every node's ring with the store's |

@@ -52,7 +52,8 @@ the new nodes this is the same as a first start. Any design that serves through 
 or wait out the outage limit on every empty store. The first decision was to accept it, because the two groups are then
 separate clusters and the bytes are right. The independent check then reproduced it under default flags, with 1,180 hits
 under removed epochs and 456 after a purge. A default must be strict, so the default is now `--outage-limit 0s`, which is
-strict through any wipe, and promises are an option.
+strict through any wipe, and promises are an option. The warm resume of that default is limited to outages that provably
+were not restores; see [etcd-restore.md](etcd-restore.md).
 
 Seeds 0 to 999,999 of the simulation had 35,116,033 hits, 1,125,234 removals, 215,154 purges and no
 violation. The checker exempted 1,104 epochs that served on promises after a wipe or restore.

@@ -127,6 +127,9 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "$OLD + Duration::from_millis(if $OFF { 60 } else { 0 })",
         )
     ],
+    "history-id": [
+        Edit("core/src/membership/machine/results.rs", "if is_lease_over {", "if !$OFF && is_lease_over {")
+    ],
     "purge": [Edit("node/src/node.rs", "store.purge(tenant, model_version)", "if $OFF { 0 } else { $OLD }")],
 }
 
@@ -137,6 +140,7 @@ class Scenario:
 
     name: str
     invariant: str
+    flags: tuple[str, ...] = ()
 
     def __str__(self) -> str:
         return f"scenario {self.name} ({self.invariant})"
@@ -181,6 +185,7 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
     ("buffer-revocation", Test("put_that_ends_mid_payload")),
     ("authorization", Scenario("credentials", "I7")),
     ("deadline", Scenario("cancellation-storm", "I4")),
+    ("history-id", Scenario("store-wipe", "I3", ("--etcd",))),
     ("purge", Scenario("purge", "Purge")),
 ]
 
@@ -220,6 +225,7 @@ def is_violation_found(executables: dict[str, str], protections: str, check: Sce
     """Run `check` with the comma-separated `protections` disabled."""
     if isinstance(check, Scenario):
         command = [executables["kvfence-bench"], "faults", "--short", "--json", "--scenario", check.name]
+        command += check.flags
     else:
         command = [executables["bug_reports"], check.name]
     temporary_directory = Path(executables["kvfence"]).parent / "failed-runs"

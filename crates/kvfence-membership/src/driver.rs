@@ -136,9 +136,10 @@ impl Driver {
         let now = read_clock();
         match completion {
             Completion::Transaction(store, result) => {
-                self.store = Some(store);
+                let history_id = self.store.insert(store).get_history_id();
                 let result = result.inspect_err(|_| self.machine.handle_store_error(now));
-                let outcome = result.and_then(|result| Ok(self.machine.handle_result(&result, now)?));
+                let outcome =
+                    result.and_then(|result| Ok(self.machine.handle_result(&result, history_id, now)?));
                 self.log_store_state(outcome, now);
             }
             Completion::PeerCall(call, Some((reply, connection))) => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use kvfence_core::membership::store::{Transaction, TransactionResult};
+use kvfence_core::membership::store::{HistoryId, Transaction, TransactionResult};
 use kvfence_net::{ClientSecurity, Connection, connect};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -56,6 +56,15 @@ impl StoreClient {
                     .with_context(|| format!("the coordinator did not answer within {request_timeout:?}"))?
             }
             Backend::Etcd(client) => client.execute(transaction).await,
+        }
+    }
+
+    /// Returns the id of the history that the last result came from.
+    pub fn get_history_id(&self) -> HistoryId {
+        match &self.0 {
+            // The coordinator has no snapshot and no disk. A restart gives it a new generation.
+            Backend::Embedded(_) => HistoryId::default(),
+            Backend::Etcd(client) => client.get_history_id(),
         }
     }
 }

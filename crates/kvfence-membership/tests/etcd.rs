@@ -79,13 +79,42 @@ async fn snapshot_restore_starts_a_new_generation() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restart_between_two_transactions_causes_an_error() {
+async fn nodes_resume_their_epochs_after_a_loss_of_quorum_but_not_after_a_full_restart() {
+    let mut etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
+    let cluster = TestCluster::start(&etcd.get_membership_url(), &[], 3).await;
+    let epochs = cluster.list_epochs();
+    let are_all_fenced = || !cluster.nodes.iter().any(TestNode::is_serving);
+
+    etcd.pause_all().unwrap();
+    wait_until("all leases end", are_all_fenced).await;
+    etcd.resume_all().unwrap();
+    cluster.wait_until_converged().await;
+    assert_eq!(cluster.list_epochs(), epochs, "after a pause");
+
+    // Only the standby connection to member 2 outlives this outage.
+    (0..2).for_each(|index| etcd.get_process(index).unwrap().pause().unwrap());
+    wait_until("all leases end", are_all_fenced).await;
+    (0..2).for_each(|index| etcd.restart_member(index).unwrap());
+    cluster.wait_until_converged().await;
+    assert_eq!(cluster.list_epochs(), epochs, "after a loss of quorum");
+
+    etcd.kill_all();
+    wait_until("all leases end", are_all_fenced).await;
+    etcd.restart_all().unwrap();
+    cluster.wait_until_converged().await;
+    assert!(cluster.list_epochs().iter().all(|epoch| !epochs.contains(epoch)), "after a full restart");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restart_between_two_transactions_causes_an_error_and_changes_the_history_id() {
     let mut etcd = start_single_member(None);
     let mut store = connect_to_etcd(&etcd, "cache", &[]);
     store.execute(&build_put("key")).await.unwrap();
+    let history_id = store.get_history_id();
     etcd.restart_all().unwrap();
     assert!(store.execute(&build_put("key")).await.is_err());
     store.execute(&build_put("key")).await.unwrap();
+    assert_ne!(store.get_history_id(), history_id);
 }
 
 #[tokio::test]

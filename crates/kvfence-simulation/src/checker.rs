@@ -50,6 +50,9 @@ pub struct Counters {
     pub generation_count: u64,
     pub promise_renewal_count: u64,
     pub purge_count: u64,
+    pub restore_count: u64,
+    /// Removed epochs whose key a restore brought back.
+    pub restored_removed_epoch_count: u64,
     /// Epochs that served on promises after a wiped or restored store had moved on. See "Limits" in
     /// `docs/membership.md`.
     pub split_epoch_count: u64,
@@ -68,6 +71,8 @@ impl std::ops::AddAssign for Counters {
         self.generation_count += other.generation_count;
         self.promise_renewal_count += other.promise_renewal_count;
         self.purge_count += other.purge_count;
+        self.restore_count += other.restore_count;
+        self.restored_removed_epoch_count += other.restored_removed_epoch_count;
         self.split_epoch_count += other.split_epoch_count;
     }
 }
@@ -90,6 +95,10 @@ struct EpochHistory {
     is_removed: bool,
     /// The store was wiped or restored while it had the epoch.
     has_lost_store: bool,
+    /// A purge returned while the store lacked the epoch because of a wipe or a restore.
+    has_missed_purge: bool,
+    /// A promise extended the lease after a wipe or a restore.
+    has_outlived_store: bool,
     /// The epoch is counted in [`Counters::split_epoch_count`].
     is_split: bool,
 }
@@ -101,8 +110,6 @@ pub struct Checker {
     pub attempts: Vec<Attempt>,
     /// The invariants on time do not hold once a clock has stopped.
     pub has_frozen_clock: bool,
-    /// A restore can lose a purge record.
-    has_restored_store: bool,
     epochs: BTreeMap<Epoch, EpochHistory>,
     stored_epochs: BTreeSet<Epoch>,
     /// Whether the store's generation admits members.
@@ -133,6 +140,7 @@ impl Checker {
         let history = self.epochs.entry(epoch).or_default();
         if is_promised {
             history.promise_lease_end = lease_end;
+            history.has_outlived_store |= history.has_lost_store;
         } else if lease_end > history.promise_lease_end + Duration::from_micros(1) {
             history.heartbeat_lease_end = lease_end;
         }
@@ -141,6 +149,11 @@ impl Checker {
 
     pub fn record_purge(&mut self, scope: PurgeScope, started_at: Duration) {
         self.counters.purge_count += 1;
+        // A purge does not reach an epoch that a wipe or a restore has dropped and that serves on promises.
+        for (epoch, history) in &mut self.epochs {
+            let is_dropped = history.has_lost_store && !self.stored_epochs.contains(epoch);
+            history.has_missed_purge |= is_dropped;
+        }
         self.purges.push((scope, started_at));
     }
 
@@ -166,15 +179,15 @@ impl Checker {
         }
     }
 
-    /// Records that the store's contents were replaced by `snapshot`, which is empty after a wipe.
+    /// Records that the store's contents were replaced by `snapshot`, which is empty after a wipe. A removed
+    /// epoch stays removed.
     pub fn observe_store_loss(&mut self, snapshot: &Snapshot) {
-        self.has_restored_store |= snapshot.generation.is_some();
-        (self.stored_epochs, self.is_open) = (list_epochs(snapshot), snapshot.generation.is_some());
+        self.stored_epochs = list_epochs(snapshot);
+        self.is_open = snapshot.generation.is_some() && snapshot.quarantine.is_none();
         for (epoch, history) in &mut self.epochs {
             history.has_lost_store |= !history.is_removed;
-            if self.stored_epochs.contains(epoch) {
-                (history.is_removed, history.has_lost_store) = (false, true);
-            }
+            self.counters.restored_removed_epoch_count +=
+                u64::from(history.is_removed && self.stored_epochs.contains(epoch));
         }
     }
 
@@ -199,7 +212,12 @@ impl Checker {
                 && scope.tenant == attempt.namespace.tenant
                 && scope.model_version.as_ref().is_none_or(|name| *name == attempt.namespace.model_version)
         });
-        let is_exempt = self.has_frozen_clock || self.has_restored_store || self.epochs[&epoch].is_split;
+        let history = self.epochs.get_mut(&epoch).expect("the epoch has begun");
+        if is_purged && history.has_missed_purge && history.has_outlived_store && !history.is_split {
+            history.is_split = true;
+            self.counters.split_epoch_count += 1;
+        }
+        let is_exempt = self.has_frozen_clock || history.is_split;
         for (is_violated, violation) in [
             (!attempt.is_commit_possible, Violation::UncommittedHit),
             (attempt.epoch != epoch, Violation::CrossedEpoch),

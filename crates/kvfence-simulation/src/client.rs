@@ -1,6 +1,7 @@
 //! A client that gets random blocks and puts the missing ones.
 
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock, Violation, accept_hit};
 use kvfence_core::checksum::{BlockHasher, Checksum};
@@ -33,11 +34,13 @@ static BLOCKS: LazyLock<Vec<(Namespace, BlockKey)>> = LazyLock::new(|| {
 pub struct Client {
     host: HostId,
     ring: Arc<Ring>,
+    /// The true time at which a node with a lease last offered `ring` or its replacement.
+    ring_confirmed_at: Duration,
 }
 
 impl Client {
     pub fn new(host: HostId) -> Self {
-        Self { host, ring: Arc::default() }
+        Self { host, ring: Arc::default(), ring_confirmed_at: Duration::ZERO }
     }
 
     pub fn handle_message(&mut self, message: ClientMessage, context: &mut Context) {
@@ -45,10 +48,13 @@ impl Client {
             ClientMessage::Tick => self.start_call(context),
             ClientMessage::Ring { ring, is_confirmed } => {
                 let (offered, current) = (ring.version, self.ring.version);
-                if is_confirmed
-                    && (offered.generation != current.generation || offered.revision > current.revision)
-                {
-                    self.ring = ring;
+                let is_older =
+                    offered.generation == current.generation && offered.revision < current.revision;
+                // A restore lowers the revision, so an unconfirmed ring yields to an older one.
+                let now = context.network.now;
+                let is_expired = now > self.ring_confirmed_at + context.settings.timing.member_timeout;
+                if is_confirmed && (!is_older || is_expired) {
+                    (self.ring, self.ring_confirmed_at) = (ring, now);
                 }
             }
             ClientMessage::Block(hit) => {

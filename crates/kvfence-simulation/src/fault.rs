@@ -31,10 +31,14 @@ pub enum Fault {
     Purge(HostId, PurgeScope),
     /// Empties the store.
     WipeStore,
-    /// Saves a snapshot of the store, unless its generation is in quarantine.
+    /// Ends all connections to the store, which keeps its contents.
+    RestartStore,
+    /// Saves a snapshot of the store.
     SaveSnapshot,
-    /// Replaces the store's contents by the last snapshot, if there is one.
-    RestoreSnapshot,
+    /// Restarts the store from the snapshot with this many later ones, if there is such a snapshot.
+    RestoreSnapshot(usize),
+    /// Advances the store's revision by this much, as another application's writes do.
+    AdvanceRevision(u64),
 }
 
 /// A deliberate bug in the simulation's own code that bypasses one protection of the product.
@@ -62,6 +66,8 @@ pub enum Defect {
     SkipQuarantine,
     /// The store ignores the condition on a member that it deletes.
     DeleteUnconditionally,
+    /// The store's clients report one history id across its restarts and restores.
+    IgnoreStoreRestart,
     /// Clocks drift by 15%.
     ExceedDriftMargin,
 }

@@ -6,7 +6,7 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::membership::store::{Transaction, TransactionResult};
+use kvfence_core::membership::store::{HistoryId, Transaction, TransactionResult};
 use kvfence_core::membership::{PeerCall, PeerReply, PurgeScope};
 use kvfence_core::message::{CommitOutcome, ReservationId};
 use kvfence_core::ring::{Epoch, Ring};
@@ -16,10 +16,10 @@ use kvfence_node::store::{CommittedBlock, Reservation};
 use crate::network::HostId;
 
 pub enum Message {
-    /// `restore_count` is the store's when the sender connected.
+    /// `restart_count` is the store's when the sender connected.
     Store {
         sender: HostId,
-        restore_count: u32,
+        restart_count: u64,
         transaction_id: u64,
         transaction: Transaction,
     },
@@ -53,7 +53,7 @@ pub enum NodeMessage {
     /// `result` is `None` if the connection was reset.
     StoreResult {
         transaction_id: u64,
-        result: Option<TransactionResult>,
+        result: Option<(TransactionResult, HistoryId)>,
     },
     PeerRequest {
         sender: HostId,

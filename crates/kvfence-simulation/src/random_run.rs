@@ -14,7 +14,8 @@ use crate::fault::{Defect, Fault};
 use crate::network::{HostId, Noise, STORE_HOST};
 use crate::world::{Settings, World};
 
-const FAULT_KIND_COUNT: u32 = 16;
+const FAULT_KIND_COUNT: u32 = 18;
+const LOST_HISTORY_KIND: u32 = 17;
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(25);
 /// The time in which a cluster must converge after the last fault. It includes the remaining pauses.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -56,8 +57,11 @@ pub fn run_seed(seed: u64, defect: Option<Defect>) -> Summary {
     let mut random = SmallRng::seed_from_u64(seed);
     let mut settings =
         Settings::new(*[1, 2, 2, 3, 3, 4, 4, 4, 5, 5, 6, 11].choose(&mut random).expect("not empty"));
-    settings.timing.outage_limit =
-        Duration::from_secs(*[0, 15, 900, 900].choose(&mut random).expect("not empty"));
+    // Half of the runs keep the default timing, and the others set `--outage-limit`.
+    if random.random() {
+        settings.timing.outage_limit =
+            Duration::from_secs(*[15, 900, 900].choose(&mut random).expect("not empty"));
+    }
     (settings.is_new_cluster, settings.defect) = (random.random_bool(0.9), defect);
     let mut world = World::new(random.random(), settings);
     let mut draw_probability =
@@ -72,7 +76,11 @@ pub fn run_seed(seed: u64, defect: Option<Defect>) -> Summary {
         let maximum_gap = *[0.2, 3.0, 12.0].choose(&mut random).expect("not empty");
         world.run_for(Duration::from_secs_f64(maximum_gap * random.random::<f64>()));
         let kind = *kinds.choose(&mut random).expect("not empty");
-        draw_faults(kind, &world, &mut random).into_iter().for_each(|fault| world.inject_fault(fault));
+        if kind == LOST_HISTORY_KIND {
+            run_lost_history(&mut world, &mut random);
+        } else {
+            draw_faults(kind, &world, &mut random).into_iter().for_each(|fault| world.inject_fault(fault));
+        }
     }
     world.run_for(Duration::from_secs(16).mul_f64(random.random()));
 
@@ -106,15 +114,58 @@ fn draw_faults(kind: u32, world: &World, random: &mut SmallRng) -> Vec<Fault> {
         9 => vec![Fault::Leave(node)],
         10 if random.random() => vec![Fault::AddNode(world.names[&node].clone())],
         10 => vec![Fault::AddNode(format!("added-{host_count}"))],
-        11 | 12 => {
-            let model_version = random.random_bool(0.5).then(|| "v1".into());
-            vec![Fault::Purge(node, PurgeScope { tenant: "acme".into(), model_version })]
-        }
+        11 | 12 => vec![draw_purge(node, random)],
         13 => vec![Fault::WipeStore],
-        14 => vec![Fault::RestoreSnapshot, Fault::SaveSnapshot],
+        14 => vec![
+            Fault::SaveSnapshot,
+            Fault::RestoreSnapshot(random.random_range(1..3)),
+            draw_foreign_writes(random),
+        ],
+        15 if random.random() => vec![Fault::RestartStore],
+        15 => vec![Fault::RestartStore, Fault::Isolate(vec![STORE_HOST], duration)],
         _ if random.random() => vec![Fault::Freeze(node, duration)],
         _ => vec![Fault::Cut(vec![node], vec![STORE_HOST], duration)],
     }
+}
+
+fn draw_purge(node: HostId, random: &mut SmallRng) -> Fault {
+    let model_version = random.random_bool(0.5).then(|| "v1".into());
+    Fault::Purge(node, PurgeScope { tenant: "acme".into(), model_version })
+}
+
+/// Other applications' writes hide the lower revision of a restored store.
+fn draw_foreign_writes(random: &mut SmallRng) -> Fault {
+    Fault::AdvanceRevision(*[0, 1000].choose(random).expect("not empty"))
+}
+
+/// Saves a snapshot while some nodes are paused or cut off, lets the others go on, and restores the snapshot
+/// after killing most of those. Independent faults rarely form this sequence.
+fn run_lost_history(world: &mut World, random: &mut SmallRng) {
+    let absent_share = *[0.3, 0.7, 1.0].choose(random).expect("not empty");
+    let (absent, mut present): (Vec<_>, Vec<_>) =
+        world.list_node_hosts().into_iter().partition(|_| random.random_bool(absent_share));
+    let duration = MAX_FAULT_DURATION.mul_f64(random.random());
+    let absence = duration + Duration::from_secs(3).mul_f64(random.random());
+    match random.random_range(0..3) {
+        0 => absent.iter().for_each(|host| world.inject_fault(Fault::Pause(*host, absence))),
+        1 => world.inject_fault(Fault::Cut(absent, vec![STORE_HOST], absence)),
+        _ => world.inject_fault(Fault::Isolate(absent, absence)),
+    }
+    world.run_for(Duration::from_millis(10));
+    world.inject_fault(Fault::SaveSnapshot);
+    if present.is_empty() || random.random() {
+        world.inject_fault(Fault::AddNode(format!("added-{}", world.context.network.count_hosts())));
+        present.extend(world.list_node_hosts().last());
+    }
+    world.run_for(duration / 10);
+    world.inject_fault(draw_purge(*present.choose(random).expect("not empty"), random));
+    world.run_for(duration * 9 / 10);
+    present
+        .into_iter()
+        .filter(|_| random.random_bool(0.9))
+        .for_each(|host| world.inject_fault(Fault::Kill(host)));
+    world.inject_fault(Fault::RestoreSnapshot(0));
+    world.inject_fault(draw_foreign_writes(random));
 }
 
 /// Heals the network and leaves one process for each name.

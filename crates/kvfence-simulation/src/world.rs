@@ -8,7 +8,9 @@ use bytesize::ByteSize;
 use kvfence_core::membership::records::{
     MEMBER_PREFIX, Snapshot, VERSION_KEY, build_new_cluster_transaction,
 };
-use kvfence_core::membership::store::{MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, Write};
+use kvfence_core::membership::store::{
+    HistoryId, MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, Write,
+};
 use kvfence_core::membership::{PeerReply, Statistics, Timing};
 use kvfence_core::ring::{Epoch, Generation, Ring};
 use kvfence_node::arena::Arena;
@@ -24,6 +26,7 @@ use crate::node::Node;
 
 /// The largest error of a clock's rate that the protocol tolerates.
 const MAX_DRIFT: f64 = 0.04;
+const FOREIGN_KEY: &str = "other-application";
 
 thread_local! {
     /// All nodes of a thread share one arena, so that a use after free would read another block's bytes.
@@ -51,7 +54,7 @@ impl Settings {
     /// Returns the product's defaults for a new cluster of `node_count` nodes.
     pub fn new(node_count: usize) -> Self {
         let call_interval = Duration::from_millis(400);
-        let timing = Timing { outage_limit: Duration::from_secs(15 * 60), ..Timing::default() };
+        let timing = Timing::default();
         Self { node_count, client_count: 2, call_interval, timing, is_new_cluster: true, defect: None }
     }
 }
@@ -63,8 +66,8 @@ pub struct Context {
     pub checker: Checker,
     pub store_context: StoreContext,
     pub node_hosts: Vec<HostId>,
-    /// A restore ends all connections to the store.
-    pub restore_count: u32,
+    /// A restart or a restore of the store ends all connections to it.
+    pub restart_count: u64,
 }
 
 impl Context {
@@ -94,7 +97,7 @@ pub fn parse_address(address: &str) -> HostId {
 pub struct World {
     pub(crate) context: Context,
     store: MemoryStore,
-    snapshot: Option<MemoryStore>,
+    snapshots: Vec<MemoryStore>,
     pub(crate) names: BTreeMap<HostId, String>,
     /// The running node processes.
     nodes: BTreeMap<HostId, Node>,
@@ -114,10 +117,10 @@ impl World {
                 checker,
                 store_context,
                 node_hosts: Vec::new(),
-                restore_count: 0,
+                restart_count: 0,
             },
             store: MemoryStore::default(),
-            snapshot: None,
+            snapshots: Vec::new(),
             names: BTreeMap::new(),
             nodes: BTreeMap::new(),
             clients: BTreeMap::new(),
@@ -141,8 +144,8 @@ impl World {
         let end = self.context.network.now + duration;
         while let Some((host, message)) = self.context.network.pop_event(end) {
             match message {
-                Message::Store { sender, restore_count, transaction_id, .. }
-                    if restore_count != self.context.restore_count =>
+                Message::Store { sender, restart_count, transaction_id, .. }
+                    if restart_count != self.context.restart_count =>
                 {
                     self.context.send_to_node(
                         STORE_HOST,
@@ -215,10 +218,24 @@ impl World {
                 network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Purge(scope)))
             }
             Fault::WipeStore => self.replace_store(MemoryStore::default()),
-            Fault::SaveSnapshot if self.read_store().quarantine.is_some() => {}
-            Fault::SaveSnapshot => self.snapshot = Some(self.store.clone()),
-            Fault::RestoreSnapshot => {
-                self.snapshot.clone().into_iter().for_each(|store| self.replace_store(store))
+            Fault::RestartStore => self.context.restart_count += 1,
+            Fault::SaveSnapshot => self.snapshots.push(self.store.clone()),
+            Fault::RestoreSnapshot(later_count) => {
+                if let Some(store) = self.snapshots.iter().nth_back(later_count).cloned() {
+                    self.context.restart_count += 1;
+                    self.context.checker.counters.restore_count += 1;
+                    self.replace_store(store);
+                }
+            }
+            Fault::AdvanceRevision(revision_count) => {
+                let put = Write::Put(FOREIGN_KEY.into(), Vec::new());
+                let delete = Write::Delete(Selector::Key(FOREIGN_KEY.into()));
+                // The key is deleted again, because the simulated store has no key prefix.
+                for write in
+                    [put, delete].into_iter().cycle().take(revision_count.next_multiple_of(2) as usize)
+                {
+                    self.store.execute(&Transaction { writes: vec![write], ..Transaction::default() });
+                }
             }
         }
     }
@@ -298,15 +315,16 @@ impl World {
         }
         self.context.checker.counters.transaction_count += 1;
         self.context.checker.counters.entry_read_count += result.entries.len() as u64;
+        let is_restart_ignored = self.context.has_defect(Defect::IgnoreStoreRestart);
+        let history_id = HistoryId(if is_restart_ignored { 0 } else { self.context.restart_count });
         self.context.send_to_node(
             STORE_HOST,
             sender,
-            NodeMessage::StoreResult { transaction_id, result: Some(result) },
+            NodeMessage::StoreResult { transaction_id, result: Some((result, history_id)) },
         );
     }
 
     fn replace_store(&mut self, store: MemoryStore) {
-        self.context.restore_count += u32::from(store.count_keys() > 0);
         self.store = store;
         self.context.checker.observe_store_loss(&self.read_store());
         if self.context.has_defect(Defect::SkipQuarantine) {

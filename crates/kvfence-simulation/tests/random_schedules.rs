@@ -14,15 +14,20 @@ fn no_schedule_breaks_an_invariant() {
         counters.removal_count,
         counters.promise_renewal_count,
         counters.purge_count,
+        counters.restored_removed_epoch_count,
     ];
     assert!(event_counts.iter().all(|count| *count > 500), "{counters:?}");
 }
 
-/// In these runs a restore loses a heartbeat that no remover has read.
+/// Each seed fails if one rule is removed. After a change to the schedules, search for such seeds again.
 #[test]
-fn removal_timer_does_not_span_a_restore() {
-    for seed in [52_975, 154_093, 228_415] {
-        assert_eq!(run_seed(seed, None).failures, []);
+fn timers_and_join_attempts_do_not_span_a_restore() {
+    for (seed, rule) in [
+        (24_701, "a store error restarts the removal timers"),
+        (14_387, "a new history id restarts the quarantine timer"),
+        (17_910, "a new history id abandons the join attempt"),
+    ] {
+        assert_eq!(run_seed(seed, None).failures, [], "{rule}");
     }
 }
 
@@ -46,6 +51,8 @@ fn each_defect_is_detected() {
         (Defect::TreatSilenceAsExit, Violation::LeaseAfterRemoval),
         (Defect::SkipQuarantine, Violation::LeaseAfterRemoval),
         (Defect::DeleteUnconditionally, Violation::LeaseAfterRemoval),
+        (Defect::IgnoreStoreRestart, Violation::AcceptedAfterRemoval),
+        (Defect::IgnoreStoreRestart, Violation::PurgedHit),
         (Defect::ExceedDriftMargin, Violation::LeaseAfterRemoval),
     ] {
         let seed = (0..5000).find(|seed| run_seed(*seed, Some(defect)).failures.contains(&(*seed, expected)));

@@ -1,10 +1,10 @@
-//! Scripted faults with the default timing. All durations are simulated.
+//! Scripted faults with the default member timeout. All durations are simulated.
 
 use std::time::Duration;
 
 use kvfence_core::membership::{Phase, PurgeScope};
 use kvfence_core::ring::Epoch;
-use kvfence_simulation::{Fault, HostId, STORE_HOST, Settings, World};
+use kvfence_simulation::{Defect, Fault, HostId, STORE_HOST, Settings, Violation, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -69,14 +69,25 @@ impl Drop for Cluster {
     }
 }
 
-/// Returns clusters of each size under several seeds.
+/// Returns clusters of each size under several seeds, by default and with `--outage-limit`.
 fn start_clusters(node_counts: &[usize]) -> impl Iterator<Item = Cluster> {
-    node_counts.iter().flat_map(|count| (0..10).map(|seed| Cluster::start(seed, Settings::new(*count))))
+    start_clusters_with(node_counts, Settings::new)
+        .chain(start_clusters_with(node_counts, create_outage_settings))
 }
 
-fn create_fail_closed_settings(node_count: usize) -> Settings {
+fn start_clusters_with(
+    node_counts: &[usize],
+    create_settings: fn(usize) -> Settings,
+) -> impl Iterator<Item = Cluster> {
+    node_counts
+        .iter()
+        .flat_map(move |count| (0..10).map(move |seed| Cluster::start(seed, create_settings(*count))))
+}
+
+/// Returns the settings of `--outage-limit 15m`.
+fn create_outage_settings(node_count: usize) -> Settings {
     let mut settings = Settings::new(node_count);
-    settings.timing.outage_limit = Duration::ZERO;
+    settings.timing.outage_limit = SECOND * 15 * 60;
     settings
 }
 
@@ -104,7 +115,7 @@ fn paused_node_leaves_the_ring_and_returns_under_a_new_epoch() {
 #[test]
 fn election_of_three_seconds_fences_no_node_even_without_promises() {
     for seed in 0..30 {
-        let mut cluster = Cluster::start(seed, create_fail_closed_settings(12));
+        let mut cluster = Cluster::start(seed, Settings::new(12));
         cluster.world.inject_fault(Fault::Isolate(vec![STORE_HOST], SECOND * 3));
         cluster.assert_no_node_is_fenced(SECOND * 15);
     }
@@ -112,7 +123,7 @@ fn election_of_three_seconds_fences_no_node_even_without_promises() {
 
 #[test]
 fn fenced_nodes_resume_warm_after_an_outage() {
-    let mut cluster = Cluster::start(0, create_fail_closed_settings(12));
+    let mut cluster = Cluster::start(0, Settings::new(12));
     let epochs = cluster.list_serving_epochs();
     cluster.apply_fault(Fault::Isolate(vec![STORE_HOST], SECOND * 60), SECOND * 60);
     assert_eq!(cluster.count_serving(), 0);
@@ -122,7 +133,7 @@ fn fenced_nodes_resume_warm_after_an_outage() {
 
 #[test]
 fn ten_minute_outage_keeps_the_hits_and_the_limit_ends_them() {
-    let mut cluster = Cluster::start(0, Settings { client_count: 20, ..Settings::new(48) });
+    let mut cluster = Cluster::start(0, Settings { client_count: 20, ..create_outage_settings(48) });
     cluster.world.run_for(SECOND * 60);
     let (epochs, before) = (cluster.list_serving_epochs(), cluster.world.get_counters());
     cluster.world.inject_fault(Fault::Isolate(vec![STORE_HOST], SECOND * 1000));
@@ -138,7 +149,7 @@ fn ten_minute_outage_keeps_the_hits_and_the_limit_ends_them() {
 
 #[test]
 fn node_lost_during_an_outage_is_the_only_one_fenced() {
-    for mut cluster in start_clusters(&[4, 12]) {
+    for mut cluster in start_clusters_with(&[4, 12], create_outage_settings) {
         cluster.apply_fault(Fault::Isolate(vec![STORE_HOST], HOUR), SECOND * 10);
         cluster.apply_fault(Fault::Isolate(vec![cluster.hosts[0]], SECOND * 20), SECOND * 19);
         assert_eq!(
@@ -172,7 +183,7 @@ fn silent_quarter_of_the_nodes_is_removed() {
 
 #[test]
 fn quorum_without_the_store_is_removed_only_after_the_outage_limit() {
-    let mut cluster = Cluster::start(0, Settings::new(4));
+    let mut cluster = Cluster::start(0, create_outage_settings(4));
     cluster.apply_fault(Fault::Isolate(cluster.hosts[1..].to_vec(), HOUR), SECOND * 780);
     assert_eq!((cluster.count_serving(), cluster.count_members()), (4, 4));
     cluster.world.run_for(SECOND * 170);
@@ -213,7 +224,7 @@ fn frozen_clock_extends_a_lease_only_until_the_next_heartbeat() {
 
 #[test]
 fn purge_does_not_return_while_nodes_serve_on_promises() {
-    let mut cluster = Cluster::start(0, Settings::new(4));
+    let mut cluster = Cluster::start(0, create_outage_settings(4));
     cluster.world.inject_fault(Fault::Cut(cluster.hosts[1..].to_vec(), vec![STORE_HOST], SECOND * 60));
     cluster.purge_tenant(0);
     cluster.world.run_for(SECOND * 65);
@@ -240,7 +251,7 @@ fn node_that_misses_more_purges_than_the_log_holds_drops_its_epoch() {
 
 #[test]
 fn wipe_and_restore_start_a_new_generation() {
-    for fault in [Fault::WipeStore, Fault::RestoreSnapshot] {
+    for fault in [Fault::WipeStore, Fault::RestoreSnapshot(0)] {
         for mut cluster in start_clusters(&[1, 4, 30]) {
             let old_generation = cluster.world.read_ring().version.generation;
             cluster.apply_fault(Fault::SaveSnapshot, SECOND * 3);
@@ -252,9 +263,104 @@ fn wipe_and_restore_start_a_new_generation() {
     }
 }
 
+/// Makes the first `absent_count` nodes absent and saves a snapshot. The others, or a new node if there are
+/// none, remove them, complete a purge and are killed. The snapshot is restored and the absent nodes return.
+fn restore_removed_nodes(cluster: &mut Cluster, absent_count: usize, is_paused: bool) {
+    let (absent, absence) = (cluster.hosts[..absent_count].to_vec(), SECOND * 40);
+    match is_paused {
+        true => absent.iter().for_each(|host| cluster.world.inject_fault(Fault::Pause(*host, absence))),
+        false => cluster.world.inject_fault(Fault::Isolate(absent, absence)),
+    }
+    cluster.world.run_for(SECOND / 10);
+    cluster.world.inject_fault(Fault::SaveSnapshot);
+    if absent_count == cluster.hosts.len() {
+        cluster.world.inject_fault(Fault::AddNode("late".into()));
+        cluster.hosts = cluster.world.list_node_hosts();
+    }
+    cluster.world.run_for(SECOND * 15);
+    cluster.purge_tenant(absent_count);
+    cluster.world.run_for(SECOND * 15);
+    let present = cluster.hosts.split_off(absent_count);
+    assert_eq!((cluster.count_members(), cluster.world.get_counters().purge_count), (present.len(), 1));
+    present.into_iter().for_each(|host| cluster.world.inject_fault(Fault::Kill(host)));
+    cluster.apply_fault(Fault::RestoreSnapshot(0), SECOND * 10);
+    cluster.assert_convergence(SECOND * 20);
+    cluster.world.run_for(SECOND * 30);
+}
+
+/// The node count and the number of absent nodes.
+const RESTORE_CASES: [(usize, usize); 4] = [(4, 1), (4, 3), (4, 4), (1, 1)];
+
+#[test]
+fn restore_does_not_revive_a_removed_epoch() {
+    for (node_count, absent_count) in RESTORE_CASES {
+        for (mut cluster, is_paused) in
+            start_clusters_with(&[node_count], Settings::new).zip([false, true].repeat(5))
+        {
+            let epochs = cluster.list_serving_epochs();
+            restore_removed_nodes(&mut cluster, absent_count, is_paused);
+            assert!(cluster.list_serving_epochs().iter().all(|epoch| !epochs.contains(epoch)));
+        }
+    }
+}
+
+#[test]
+fn restore_revives_a_removed_epoch_without_the_history_id() {
+    for (node_count, absent_count) in RESTORE_CASES {
+        let defect = Some(Defect::IgnoreStoreRestart);
+        let settings = Settings { defect, client_count: 20, ..Settings::new(node_count) };
+        let mut cluster = Cluster::start(0, settings);
+        restore_removed_nodes(&mut cluster, absent_count, true);
+        // Replacing the world keeps the expected violations from failing the check in `drop`.
+        let world = std::mem::replace(&mut cluster.world, World::new(0, settings));
+        let expected = [Violation::LeaseAfterRemoval, Violation::AcceptedAfterRemoval, Violation::PurgedHit];
+        assert_eq!(*world.get_violations(), expected.into());
+    }
+}
+
+#[test]
+fn store_restart_ends_only_the_epochs_whose_leases_have_ended() {
+    for (settings, downtime, is_epoch_kept) in [
+        (Settings::new(12), SECOND * 3, true),
+        (Settings::new(12), SECOND * 20, false),
+        (create_outage_settings(12), SECOND * 20, true),
+    ] {
+        let mut cluster = Cluster::start(0, settings);
+        let epochs = cluster.list_serving_epochs();
+        cluster.world.inject_fault(Fault::RestartStore);
+        cluster.apply_fault(Fault::Isolate(vec![STORE_HOST], downtime), downtime + SECOND * 2);
+        cluster.assert_convergence(SECOND * 7);
+        assert!(cluster.list_serving_epochs().iter().all(|epoch| epochs.contains(epoch) == is_epoch_kept));
+    }
+}
+
+#[test]
+fn store_restart_repeats_the_final_wait_of_a_purge() {
+    for mut cluster in start_clusters(&[1, 4]) {
+        cluster.purge_tenant(0);
+        cluster.world.run_for(SECOND * 5);
+        cluster.apply_fault(Fault::RestartStore, SECOND * 11 / 2);
+        assert_eq!(cluster.world.get_counters().purge_count, 0);
+        cluster.world.run_for(SECOND * 3);
+        assert_eq!(cluster.world.get_counters().purge_count, 1);
+    }
+}
+
+#[test]
+fn purge_fails_if_a_restore_loses_its_record() {
+    for mut cluster in start_clusters(&[1, 4]) {
+        cluster.world.inject_fault(Fault::SaveSnapshot);
+        cluster.purge_tenant(0);
+        cluster.world.run_for(SECOND * 3);
+        cluster.world.inject_fault(Fault::RestoreSnapshot(0));
+        cluster.apply_fault(Fault::AdvanceRevision(1000), SECOND * 40);
+        assert_eq!(cluster.world.get_counters().purge_count, 0);
+    }
+}
+
 #[test]
 fn one_node_that_sees_a_wipe_ends_the_epochs_of_those_that_do_not() {
-    for mut cluster in start_clusters(&[4, 20]) {
+    for mut cluster in start_clusters_with(&[4, 20], create_outage_settings) {
         cluster.apply_fault(Fault::Cut(cluster.hosts[1..].to_vec(), vec![STORE_HOST], HOUR), SECOND * 3);
         cluster.apply_fault(Fault::WipeStore, SECOND * 12);
         assert_eq!((cluster.count_serving(), cluster.count_members()), (1, 1));
@@ -264,7 +370,7 @@ fn one_node_that_sees_a_wipe_ends_the_epochs_of_those_that_do_not() {
 
 #[test]
 fn one_node_that_sees_a_wipe_holds_the_quarantine_while_a_quorum_is_unreachable() {
-    for mut cluster in start_clusters(&[4, 48]) {
+    for mut cluster in start_clusters_with(&[4, 48], create_outage_settings) {
         cluster.apply_fault(Fault::Isolate(cluster.hosts[1..].to_vec(), SECOND * 60), SECOND * 3);
         cluster.world.inject_fault(Fault::AddNode("fresh".into()));
         cluster.apply_fault(Fault::WipeStore, SECOND * 55);
@@ -278,7 +384,7 @@ fn one_node_that_sees_a_wipe_holds_the_quarantine_while_a_quorum_is_unreachable(
 /// The documented limit: to a new node, this is the same as the first start of a cluster.
 #[test]
 fn wipe_that_only_new_nodes_see_splits_the_cluster_unless_promises_are_off() {
-    for (settings, expected) in [(Settings::new(4), 4), (create_fail_closed_settings(4), 0)] {
+    for (settings, expected) in [(create_outage_settings(4), 4), (Settings::new(4), 0)] {
         let mut cluster = Cluster::start(0, settings);
         cluster.world.inject_fault(Fault::Cut(cluster.hosts.clone(), vec![STORE_HOST], HOUR));
         cluster.world.inject_fault(Fault::WipeStore);
@@ -289,7 +395,7 @@ fn wipe_that_only_new_nodes_see_splits_the_cluster_unless_promises_are_off() {
 
 #[test]
 fn idle_load_on_the_store_is_linear_in_the_node_count() {
-    let mut cluster = Cluster::start(0, Settings::new(480));
+    let mut cluster = Cluster::start(0, create_outage_settings(480));
     let before = cluster.world.get_counters();
     cluster.world.run_for(SECOND * 10);
     let after = cluster.world.get_counters();

@@ -11,9 +11,11 @@ mod purge;
 pub mod records;
 mod registration;
 pub mod store;
+#[cfg(test)]
+mod tests;
 mod timing;
 
 pub use machine::{Config, Machine, Output, Phase, Statistics};
 pub use promise::{PeerCall, PeerReply, PeerRequest, find_quorum_time, get_vote_quorum};
-pub use purge::{PurgeError, PurgeScope};
+pub use purge::{PurgeError, PurgePosition, PurgeScope};
 pub use timing::Timing;

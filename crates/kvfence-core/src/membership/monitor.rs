@@ -19,8 +19,15 @@ struct Peer {
     next_probe_at: Timestamp,
     /// This node casts no vote before this time.
     promised_until: Timestamp,
-    /// Whether this node has sent a vote against the heartbeat in `member`.
-    has_voted: bool,
+}
+
+/// A vote that this node has sent, and that may have counted toward a removal.
+#[derive(Clone, Copy, Debug, Default)]
+struct Vote {
+    /// After this time the outage limit keeps promises from extending the lease that the vote was against.
+    expires_at: Timestamp,
+    /// Whether the store may have been restored since the vote. A later heartbeat then does not clear it.
+    is_final: bool,
 }
 
 /// A conditional change to a silent member's key.
@@ -36,6 +43,8 @@ pub(super) struct Removal {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Monitor {
     peers: BTreeMap<Arc<str>, Peer>,
+    /// The votes by incarnation. They outlive the entry in `peers`, because a restore can bring a key back.
+    votes: BTreeMap<u64, Vote>,
 }
 
 impl Monitor {
@@ -48,8 +57,11 @@ impl Monitor {
         match self.peers.get_mut(name) {
             Some(peer) if peer.member.record.incarnation == member.record.incarnation => {
                 if peer.member.record.sequence != member.record.sequence {
+                    peer.silent_since = now;
                     // The heartbeat cleared any vote, and a vote still in flight will fail its condition.
-                    (peer.silent_since, peer.has_voted) = (now, false);
+                    if self.votes.get(&member.record.incarnation).is_some_and(|vote| !vote.is_final) {
+                        self.votes.remove(&member.record.incarnation);
+                    }
                 }
                 peer.member = member.clone();
             }
@@ -60,7 +72,6 @@ impl Monitor {
                     absent_since: None,
                     next_probe_at: now,
                     promised_until: now,
-                    has_voted: false,
                 };
                 self.peers.insert(name.clone(), peer);
             }
@@ -77,6 +88,11 @@ impl Monitor {
     /// been restored from a snapshot that lacks their last heartbeats.
     pub fn restart_timers(&mut self, now: Timestamp) {
         self.peers.values_mut().for_each(|peer| peer.silent_since = now);
+    }
+
+    /// Records that the store may have been restored, and so may have lost the outcome of the votes.
+    pub fn make_votes_final(&mut self) {
+        self.votes.values_mut().for_each(|vote| vote.is_final = true);
     }
 
     pub fn contains_member(&self, name: &str) -> bool {
@@ -103,7 +119,8 @@ impl Monitor {
         duration: Duration,
         now: Timestamp,
     ) -> bool {
-        let peer = self.find_peer(name, incarnation).filter(|peer| !peer.has_voted);
+        let has_voted = self.votes.get(&incarnation).is_some_and(|vote| now < vote.expires_at);
+        let peer = self.find_peer(name, incarnation).filter(|_| !has_voted);
         peer.map(|peer| peer.promised_until = peer.promised_until.max(now + duration)).is_some()
     }
 
@@ -134,7 +151,7 @@ impl Monitor {
     /// Returns the vote against `name`, or its deletion, if one is safe at `now`. `voter` is this
     /// node's incarnation.
     pub fn plan_removal(&mut self, name: &Arc<str>, voter: Option<u64>, now: Timestamp) -> Option<Removal> {
-        let peer = self.peers.get_mut(name)?;
+        let peer = self.peers.get(name)?;
         let record = &peer.member.record;
         let silence = now.duration_since(peer.silent_since);
         if silence < record.member_timeout {
@@ -149,7 +166,8 @@ impl Monitor {
             if record.votes.contains(&voter) || now < peer.promised_until {
                 return None;
             }
-            peer.has_voted = true;
+            self.votes.retain(|_, vote| now < vote.expires_at);
+            self.votes.entry(record.incarnation).or_default().expires_at = now + record.outage_limit;
             let votes = [record.votes.as_slice(), &[voter]].concat();
             if votes.len() < get_vote_quorum(record.removers.len()) {
                 replacement = Some(MemberRecord { votes, ..record.clone() });

@@ -1,7 +1,8 @@
 //! The purge log, and the purges that this node has been asked to carry out.
 //!
 //! A purge is appended to the log. It is complete once every member has reported it as applied or
-//! has been removed, and the lease grants issued before that have run out.
+//! has been removed, and the lease grants issued before that have run out. The store must keep one history
+//! during that wait, because another history may have other members.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -34,48 +35,98 @@ pub enum PurgeError {
     NotMember,
     #[error("the node already runs {MAX_PURGE_COUNT} purges")]
     TooManyPurges,
-    #[error("the membership store did not confirm the purge record before the timeout")]
+    #[error("the membership store did not confirm the purge before the timeout")]
     StoreUnavailable,
     #[error("the purge is recorded, but not every member confirmed it before the timeout")]
     Unconfirmed,
 }
 
-/// The most recent purges. The last one has the number `sequence`.
+/// Identifies a purge, and with it all purges before it in the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgePosition {
+    /// The number of purges up to and including this one.
+    pub sequence: u64,
+    /// Random, because a restored store issues sequence numbers again.
+    pub nonce: u64,
+}
+
+/// The most recent purges.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct PurgeLog {
-    pub sequence: u64,
-    scopes: VecDeque<PurgeScope>,
+    /// The position of the purge before the first entry.
+    base: PurgePosition,
+    /// The nonce and the scope of each purge.
+    entries: VecDeque<(u64, PurgeScope)>,
 }
 
 impl PurgeLog {
-    pub fn append_scope(&mut self, scope: PurgeScope) {
-        self.sequence += 1;
-        self.scopes.push_back(scope);
-        if self.scopes.len() > MAX_PURGE_COUNT {
-            self.scopes.pop_front();
+    pub fn append_scope(&mut self, nonce: u64, scope: PurgeScope) {
+        self.entries.push_back((nonce, scope));
+        if self.entries.len() > MAX_PURGE_COUNT {
+            self.base = self.get_position(1);
+            self.entries.pop_front();
         }
     }
 
-    /// Returns the purges after number `sequence`, or `None` if the log no longer has them all.
-    pub fn list_scopes_after(&self, sequence: u64) -> Option<impl Iterator<Item = &PurgeScope>> {
-        let missing_count = usize::try_from(self.sequence.checked_sub(sequence)?).ok()?;
-        Some(self.scopes.range(self.scopes.len().checked_sub(missing_count)?..))
+    pub fn get_last_position(&self) -> PurgePosition {
+        self.get_position(self.entries.len())
+    }
+
+    /// Returns the purges after `position`, or `None` if the log no longer has them all or belongs to a
+    /// history without `position`.
+    pub fn list_scopes_after(&self, position: PurgePosition) -> Option<impl Iterator<Item = &PurgeScope>> {
+        Some(self.entries.range(self.count_entries_through(position)?..).map(|(_, scope)| scope))
+    }
+
+    fn count_entries_through(&self, position: PurgePosition) -> Option<usize> {
+        let entry_count = usize::try_from(position.sequence.checked_sub(self.base.sequence)?).ok()?;
+        (entry_count <= self.entries.len() && self.get_position(entry_count) == position)
+            .then_some(entry_count)
+    }
+
+    /// Returns the position after the first `entry_count` entries.
+    fn get_position(&self, entry_count: usize) -> PurgePosition {
+        entry_count.checked_sub(1).map_or(self.base, |index| PurgePosition {
+            sequence: self.base.sequence + entry_count as u64,
+            nonce: self.entries[index].0,
+        })
     }
 }
 
 #[derive(Clone, Debug)]
 enum Stage {
     Unrecorded(PurgeScope),
-    Recorded { sequence: u64 },
-    Applied,
+    Recorded {
+        sequence: u64,
+    },
+    /// All members have applied the purge, and earlier grants run until `grants_end_at`.
+    Applied {
+        sequence: u64,
+        grants_end_at: Timestamp,
+    },
+    Complete,
 }
 
 #[derive(Clone, Debug)]
 struct Purge {
     id: u64,
     stage: Stage,
-    /// The time of completion in [`Stage::Applied`], and of failure in the other stages.
-    ends_at: Timestamp,
+    /// The time by which all members must have applied the purge.
+    deadline: Timestamp,
+    /// The time that the store has to confirm its history after the grants have ended.
+    confirmation_timeout: Duration,
+}
+
+impl Purge {
+    fn get_end_time(&self) -> Timestamp {
+        match self.stage {
+            Stage::Unrecorded(_) | Stage::Recorded { .. } => self.deadline,
+            Stage::Applied { grants_end_at, .. } => {
+                self.deadline.max(grants_end_at + self.confirmation_timeout)
+            }
+            Stage::Complete => Timestamp::ZERO,
+        }
+    }
 }
 
 /// The purges that this node runs.
@@ -95,8 +146,8 @@ impl RunningPurges {
         if self.purges.len() >= MAX_PURGE_COUNT {
             return Err(PurgeError::TooManyPurges);
         }
-        let ends_at = now + member_timeout * PURGE_TIMEOUT_FACTOR;
-        self.purges.push(Purge { id, stage: Stage::Unrecorded(scope), ends_at });
+        let (stage, deadline) = (Stage::Unrecorded(scope), now + member_timeout * PURGE_TIMEOUT_FACTOR);
+        self.purges.push(Purge { id, stage, deadline, confirmation_timeout: member_timeout });
         Ok(())
     }
 
@@ -122,25 +173,59 @@ impl RunningPurges {
         let records = || snapshot.members.values().map(|member| &member.record);
         // No lease grant is longer than the member timeout of its node.
         let longest_timeout = records().map(|record| record.member_timeout).max().unwrap_or_default();
-        let applied = records().map(|record| record.purge_sequence).min().unwrap_or(u64::MAX);
+        // A position that is not in the log may belong to another history, and confirms nothing.
+        let get_applied_sequence = |position: PurgePosition| {
+            snapshot.purges.count_entries_through(position).map_or(0, |_| position.sequence)
+        };
+        let applied = records().map(|record| get_applied_sequence(record.last_purge)).min();
         for purge in &mut self.purges {
-            if matches!(purge.stage, Stage::Recorded { sequence } if sequence <= applied) {
-                (purge.stage, purge.ends_at) = (Stage::Applied, now + longest_timeout);
+            match purge.stage {
+                Stage::Recorded { sequence } if applied.is_none_or(|applied| sequence <= applied) => {
+                    purge.stage = Stage::Applied { sequence, grants_end_at: now + longest_timeout };
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Makes every purge wait for the members again, after the store may have been restored.
+    pub fn restart_waits(&mut self) {
+        for purge in &mut self.purges {
+            if let Stage::Applied { sequence, .. } = purge.stage {
+                purge.stage = Stage::Recorded { sequence };
+            }
+        }
+    }
+
+    /// Returns the earliest time from which a transaction completes a purge.
+    pub fn get_confirmation_time(&self) -> Option<Timestamp> {
+        let get_time = |purge: &Purge| match purge.stage {
+            Stage::Applied { grants_end_at, .. } => Some(grants_end_at),
+            _ => None,
+        };
+        self.purges.iter().filter_map(get_time).min()
+    }
+
+    /// Records that the store still had its history at `time`.
+    pub fn confirm_history(&mut self, time: Timestamp) {
+        for purge in &mut self.purges {
+            if matches!(purge.stage, Stage::Applied { grants_end_at, .. } if grants_end_at <= time) {
+                purge.stage = Stage::Complete;
             }
         }
     }
 
     pub fn get_wake_time(&self) -> Option<Timestamp> {
-        self.purges.iter().map(|purge| purge.ends_at).min()
+        self.purges.iter().map(Purge::get_end_time).min()
     }
 
     /// Removes and returns the purges that have ended at `now`.
     pub fn take_finished(&mut self, now: Timestamp) -> Vec<(u64, Result<(), PurgeError>)> {
-        let finished = self.purges.extract_if(.., |purge| purge.ends_at <= now);
+        let finished = self.purges.extract_if(.., |purge| purge.get_end_time() <= now);
         let to_result = |stage| match stage {
-            Stage::Unrecorded(_) => Err(PurgeError::StoreUnavailable),
+            Stage::Unrecorded(_) | Stage::Applied { .. } => Err(PurgeError::StoreUnavailable),
             Stage::Recorded { .. } => Err(PurgeError::Unconfirmed),
-            Stage::Applied => Ok(()),
+            Stage::Complete => Ok(()),
         };
         finished.map(|purge| (purge.id, to_result(purge.stage))).collect()
     }

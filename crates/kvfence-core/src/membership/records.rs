@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::purge::PurgeLog;
+use super::purge::{PurgeLog, PurgePosition};
 use super::store::{Condition, Entry, Selector, Transaction, Write};
 use crate::placement::RunLayout;
 use crate::ring::{Epoch, Generation, Member, Ring, RingVersion};
@@ -43,8 +43,8 @@ pub struct MemberRecord {
     pub member_timeout: Duration,
     /// The node's [`Timing::outage_limit`](super::Timing).
     pub outage_limit: Duration,
-    /// The sequence number of the last purge that the node applied.
-    pub purge_sequence: u64,
+    /// The last purge that the node applied.
+    pub last_purge: PurgePosition,
     /// The incarnations whose promises extend the node's lease, and whose votes remove it.
     pub removers: Vec<u64>,
     /// The removers that have voted to remove the node. A heartbeat clears the list.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::promise::find_quorum_time;
+use super::purge::PurgePosition;
 use super::records::MemberRecord;
 use super::timing::subtract_drift_margin;
 use crate::lease::Lease;
@@ -14,8 +15,8 @@ pub(super) struct Registration {
     pub epoch: Epoch,
     /// The last value read from the store. The next heartbeat is conditional on it.
     pub record: MemberRecord,
-    /// The sequence number of the last purge applied.
-    pub purge_sequence: u64,
+    /// The last purge applied.
+    pub last_purge: PurgePosition,
     /// The send time of the last heartbeat that renewed the lease.
     pub renewed_at: Option<Timestamp>,
     pub lease_end: Timestamp,
@@ -31,7 +32,7 @@ impl Registration {
     pub fn new(epoch: Epoch, record: MemberRecord) -> Self {
         Self {
             epoch,
-            purge_sequence: record.purge_sequence,
+            last_purge: record.last_purge,
             renewed_at: None,
             lease_end: Timestamp::ZERO,
             next_promise_round_at: Timestamp::ZERO,
@@ -43,7 +44,7 @@ impl Registration {
     }
 
     pub fn get_lease(&self) -> Lease {
-        Lease { epoch: self.epoch, expires_at: self.lease_end, purge_revision: self.purge_sequence }
+        Lease { epoch: self.epoch, expires_at: self.lease_end, purge_revision: self.last_purge.sequence }
     }
 
     /// Returns the value for the next heartbeat.
@@ -52,8 +53,8 @@ impl Registration {
         if !self.proposed_removers.contains(&removers) {
             self.proposed_removers.push(removers.clone());
         }
-        let (sequence, purge_sequence) = (self.last_sequence, self.purge_sequence);
-        MemberRecord { sequence, purge_sequence, removers, votes: Vec::new(), ..self.record.clone() }
+        let (sequence, last_purge) = (self.last_sequence, self.last_purge);
+        MemberRecord { sequence, last_purge, removers, votes: Vec::new(), ..self.record.clone() }
     }
 
     /// Records the value that a read of the node's key returned.

@@ -2,7 +2,8 @@
 //!
 //! A store executes each [`Transaction`] atomically and linearizably, at most once. A transaction
 //! whose result was lost may still take effect at any later time. A store that is restored from a
-//! snapshot must fail at least one transaction of each client before it executes another.
+//! snapshot must fail at least one transaction of each client before it executes another, and the
+//! client must report later results under another [`HistoryId`].
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,13 @@ use serde::{Deserialize, Serialize};
 /// Largest number of conditions, and of writes and reads together, in a transaction. It is etcd's
 /// default limit less one, which the etcd driver needs.
 pub const MAX_OPERATION_COUNT: usize = 127;
+
+/// A store client's evidence that the store was not restored between two results: their ids are equal.
+///
+/// It must not be derived from anything that a snapshot or a copy of the store's disk contains. A client
+/// that cannot exclude a restore changes the id, and never uses an earlier one again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HistoryId(pub u64);
 
 /// Holds if `key` has the value `expected`; `None` stands for an absent key.
 ///

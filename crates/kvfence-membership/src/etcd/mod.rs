@@ -1,6 +1,7 @@
 //! etcd as the membership store. The driver uses transactions only: no etcd leases and no watches.
 
 mod compaction;
+mod continuity;
 mod key_space;
 mod options;
 mod session;
@@ -10,17 +11,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use kvfence_core::membership::records::GENERATION_KEY;
-use kvfence_core::membership::store::{Selector, Transaction, TransactionResult};
+use kvfence_core::membership::store::{HistoryId, Selector, Transaction, TransactionResult};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::Channel;
 
 use self::compaction::{COMPACTION_INTERVAL_REVISIONS, compact_history};
+use self::continuity::Continuity;
 use self::key_space::KeySpace;
 pub use self::options::{CompactionMode, EtcdOptions};
-use self::session::{Session, connect_once, describe_status, is_request_error};
-use self::wire::{KeyRange, RANGE_METHOD, TXN_METHOD};
+use self::session::{Session, connect_once, describe_status, is_request_error, probe_member};
+use self::wire::{KeyRange, TXN_METHOD};
 
 /// etcd checks passwords with bcrypt, which is slow when many nodes start together.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,6 +41,7 @@ pub(crate) struct EtcdClient {
     channel: Option<Channel>,
     /// `Some(None)` if etcd needs no token, and `None` before authentication.
     token: Option<Option<AsciiMetadataValue>>,
+    continuity: Continuity,
     compaction_count: u64,
 }
 
@@ -54,10 +57,12 @@ impl EtcdClient {
             options.create_endpoint(address).with_context(|| format!("cannot use etcd at {address}"))?;
         }
         options.read_credentials()?;
+        let key_space = KeySpace::for_cluster(&options.etcd_prefix, cluster_name);
         Ok(Self {
             addresses: addresses.to_vec(),
             options: options.clone(),
-            key_space: KeySpace::for_cluster(&options.etcd_prefix, cluster_name),
+            continuity: Continuity::new(build_probe(&key_space), request_timeout),
+            key_space,
             request_timeout,
             selected_index: None,
             channel: None,
@@ -67,7 +72,9 @@ impl EtcdClient {
     }
 
     pub async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
+        let is_reconnected = self.channel.is_none();
         let session = self.open_session().await?;
+        self.continuity.collect_channels();
         let call = session.call(TXN_METHOD, self.key_space.encode_transaction(transaction));
         let response = timeout(self.request_timeout, call).await.ok();
         let response =
@@ -81,8 +88,27 @@ impl EtcdClient {
         if result.succeeded && !transaction.writes.is_empty() {
             self.start_compaction(&session, result.revision);
         }
+        self.continuity.record_result(&session, is_reconnected).await;
+        self.refresh_standby_connections();
         self.channel = Some(session.channel);
         Ok(result)
+    }
+
+    pub fn get_history_id(&self) -> HistoryId {
+        self.continuity.get_history_id()
+    }
+
+    /// Runs only after a result, so that the standby connections stay idle during an outage.
+    fn refresh_standby_connections(&mut self) {
+        if !self.continuity.take_due_refresh() {
+            return;
+        }
+        for (index, address) in self.addresses.iter().enumerate() {
+            match self.options.create_endpoint(address) {
+                Ok(endpoint) => self.continuity.start_refresh(index, endpoint),
+                Err(error) => tracing::warn!(address, %error, "cannot open a standby connection to etcd"),
+            }
+        }
     }
 
     /// Takes the connection out of `self`, so that any failure leads to a new selection.
@@ -105,8 +131,7 @@ impl EtcdClient {
     /// Returns the first member that answers a local read while it has a leader. Trying members in
     /// turn would spend a whole timeout on a paused one.
     async fn select_member(&mut self) -> Result<Channel> {
-        let probe = self.key_space.encode_selector(&Selector::Key(GENERATION_KEY.into()));
-        let probe = KeyRange { serializable: true, count_only: true, ..probe };
+        let probe = build_probe(&self.key_space);
         let mut attempts = JoinSet::new();
         for (index, address) in self.addresses.iter().enumerate() {
             let (endpoint, probe) = (self.options.create_endpoint(address)?, probe.clone());
@@ -115,11 +140,8 @@ impl EtcdClient {
             let delay = if is_delayed { self.request_timeout / 8 } else { Duration::ZERO };
             let attempt = timeout(self.request_timeout, async move {
                 sleep(delay).await;
-                let session = Session { channel: connect_once(endpoint).await?, token: None };
-                match session.call::<()>(RANGE_METHOD, probe).await {
-                    Err(status) if !is_request_error(&status) => Err(describe_status(status)),
-                    _ => Ok(session.channel),
-                }
+                let channel = connect_once(endpoint).await?;
+                probe_member(channel.clone(), probe).await.map(|()| channel)
             });
             attempts.spawn(async move { (index, attempt.await.context("no answer").flatten()) });
         }
@@ -159,4 +181,9 @@ impl EtcdClient {
             }
         }));
     }
+}
+
+/// Returns a linearizable read that every node may perform and that returns no data.
+fn build_probe(key_space: &KeySpace) -> KeyRange {
+    KeyRange { count_only: true, ..key_space.encode_selector(&Selector::Key(GENERATION_KEY.into())) }
 }

@@ -13,7 +13,7 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
 
-use super::wire::{AUTHENTICATE_METHOD, AuthenticateRequest, AuthenticateResponse};
+use super::wire::{AUTHENTICATE_METHOD, AuthenticateRequest, AuthenticateResponse, KeyRange, RANGE_METHOD};
 
 /// Above the member list of the largest ring with the longest names.
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
@@ -63,6 +63,15 @@ pub async fn connect_once(endpoint: Endpoint) -> Result<Channel> {
         ready(stream.take().ok_or(io::Error::from(io::ErrorKind::ConnectionReset)))
     });
     Ok(endpoint.connect_with_connector(connector).await?)
+}
+
+/// Checks that the member answers a local read of `range` while it has a leader.
+pub async fn probe_member(channel: Channel, range: KeyRange) -> Result<()> {
+    let session = Session { channel, token: None };
+    match session.call::<()>(RANGE_METHOD, KeyRange { serializable: true, ..range }).await {
+        Err(status) if !is_request_error(&status) => Err(describe_status(status)),
+        _ => Ok(()),
+    }
 }
 
 /// Whether a working etcd member produced `status`, as opposed to a broken connection or a member

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::lease::Lease;
-use kvfence_core::membership::store::TransactionResult;
+use kvfence_core::membership::store::{HistoryId, TransactionResult};
 use kvfence_core::membership::{Config, Machine, Output, PeerCall, PeerReply, PeerRequest, PurgeScope};
 use kvfence_core::placement::RunLayout;
 use kvfence_core::ring::Ring;
@@ -30,8 +30,8 @@ pub struct Node {
     reservations: ReservationTable,
     /// The id of the transaction in flight, and the true time of its timeout.
     transaction: Option<(u64, Duration)>,
-    /// The store's restore count when the current connection to it was opened.
-    connection: Option<u32>,
+    /// The store's restart count when the current connection to it was opened.
+    connection: Option<u64>,
     /// The true time of the earliest scheduled wake.
     wake_at: Duration,
     /// Whether the machine's last input was a peer's reply.
@@ -108,10 +108,12 @@ impl Node {
         }
     }
 
-    fn finish_transaction(&mut self, result: Option<TransactionResult>, now: Timestamp) {
+    fn finish_transaction(&mut self, result: Option<(TransactionResult, HistoryId)>, now: Timestamp) {
         self.transaction = None;
         match result {
-            Some(result) => self.machine.handle_result(&result, now).expect("the store holds valid records"),
+            Some((result, history_id)) => {
+                self.machine.handle_result(&result, history_id, now).expect("the store holds valid records")
+            }
             None => {
                 self.connection = None;
                 self.machine.handle_store_error(now);
@@ -136,9 +138,9 @@ impl Node {
             Output::Transact(transaction) => {
                 let transaction_id = context.network.allocate_id();
                 self.transaction = Some((transaction_id, now + context.settings.timing.request_timeout()));
-                let restore_count = *self.connection.get_or_insert(context.restore_count);
+                let restart_count = *self.connection.get_or_insert(context.restart_count);
                 let message =
-                    Message::Store { sender: self.host, restore_count, transaction_id, transaction };
+                    Message::Store { sender: self.host, restart_count, transaction_id, transaction };
                 context.network.send(self.host, STORE_HOST, message);
             }
             Output::CallPeer(call) => self.call_peer(call, context),

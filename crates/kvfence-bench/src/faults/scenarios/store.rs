@@ -1,11 +1,15 @@
 //! Failures of the membership store.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use kvfence_local::EtcdCluster;
+use kvfence_standin::StandinIdentity;
 
 use super::millis;
+use super::tenants::purge_tenant;
 use crate::faults::harness::{HEALTHY_HIT_RATE, Harness};
 use crate::faults::history::{Operation, Status};
 use crate::faults::proxy::Flow;
+use crate::faults::testbed::wait_until;
 
 pub fn interrupt_store(harness: &mut Harness) -> Result<()> {
     harness.start_default_loads()?;
@@ -73,5 +77,41 @@ pub fn wipe_store(harness: &mut Harness) -> Result<()> {
         harness.require(is_new, format!("{fault} began a new generation"));
         harness.expect_recovery(fault)?;
     }
-    Ok(())
+    if harness.testbed.etcd.is_some() { restore_removed_registration(harness) } else { Ok(()) }
+}
+
+/// Restores a snapshot that predates the removal of a paused node and a purge. The nodes that saw later
+/// data are killed, so no running node can detect the restore from the store's contents.
+fn restore_removed_registration(harness: &mut Harness) -> Result<()> {
+    let epoch = harness.testbed.find_epoch(0);
+    harness.pause_node(0)?;
+    let snapshot_path = get_etcd(harness)?.save_snapshot()?;
+    harness.testbed.wait_for_removal(epoch)?;
+    purge_tenant(harness, &StandinIdentity::default().tenant, None, |_| Ok(()))?;
+
+    harness.add_note("kill the other nodes and restore the snapshot");
+    let other_indexes = 1..harness.testbed.links.len();
+    other_indexes.clone().try_for_each(|index| harness.testbed.kill_node(index))?;
+    let ring_revision = harness.testbed.observer.get_ring().version.revision;
+    let etcd = get_etcd(harness)?;
+    etcd.restore_snapshot(&snapshot_path)?;
+    // The history checker orders rings by revision, so another user of etcd advances the revision.
+    wait_until("etcd passes the revision of the last ring", || {
+        etcd.run_etcdctl(0, &["put", "/other-application/key", "value"])?;
+        Ok(etcd.fetch_status(0)?["header"]["revision"].as_u64() >= Some(ring_revision))
+    })?;
+
+    harness.resume_node(0)?;
+    wait_until("the resumed node has a lease", || {
+        Ok(harness.testbed.connect_directly(0)?.fetch_grant()?.is_some())
+    })?;
+    let grant = harness.testbed.connect_directly(0)?.fetch_grant()?;
+    harness.require(grant.map(|grant| grant.epoch) != epoch, "the resumed node has a new epoch");
+    harness.run_for(harness.get_member_timeout());
+    other_indexes.into_iter().try_for_each(|index| harness.testbed.respawn_node(index))?;
+    harness.expect_recovery("a restore that no node can detect").map(drop)
+}
+
+fn get_etcd(harness: &mut Harness) -> Result<&mut EtcdCluster> {
+    harness.testbed.etcd.as_mut().context("the testbed has no etcd")
 }

@@ -16,7 +16,7 @@ use super::promise::{Neighbors, PeerCall};
 use super::purge::{PurgeError, PurgeLog, PurgeScope, RunningPurges};
 use super::records::Quarantine;
 use super::registration::Registration;
-use super::store::Transaction;
+use super::store::{HistoryId, Transaction};
 use super::timing::Timing;
 use crate::lease::Lease;
 use crate::placement::RunLayout;
@@ -161,6 +161,8 @@ pub struct Machine {
     /// Whether the last transaction had a result.
     is_store_reachable: bool,
     last_result_at: Timestamp,
+    /// The id that accompanied the last result.
+    history_id: HistoryId,
     /// The time of the next heartbeat or, without a registration, the next read.
     next_poll_at: Timestamp,
     /// The time between heartbeats, which is short after a ring change.
@@ -186,6 +188,7 @@ impl Machine {
             pending: None,
             is_store_reachable: false,
             last_result_at: Timestamp::ZERO,
+            history_id: HistoryId::default(),
             next_poll_at: Timestamp::ZERO,
             purges: RunningPurges::default(),
             is_leaving: false,
@@ -212,7 +215,8 @@ impl Machine {
 
     /// Returns the time of the next [`Machine::poll`] if no input arrives before it.
     pub fn get_wake_time(&self) -> Option<Timestamp> {
-        let transaction_time = (self.pending.is_none() && !self.has_left()).then_some(self.next_poll_at);
+        let transaction_time =
+            (self.pending.is_none() && !self.has_left()).then(|| self.get_transaction_time());
         [transaction_time, self.get_promise_round_time(), self.purges.get_wake_time()]
             .into_iter()
             .flatten()

@@ -22,7 +22,7 @@ struct Plan(Purpose, Vec<Condition>, Vec<Write>);
 
 impl Machine {
     pub(super) fn plan_transaction(&mut self, now: Timestamp) {
-        let is_due = now >= self.next_poll_at;
+        let is_due = now >= self.get_transaction_time();
         let plan = match (&self.registration, self.is_leaving) {
             (None, true) => None,
             (Some(_), true) if is_due => self.plan_leave(),
@@ -40,6 +40,13 @@ impl Machine {
         if let Some(plan) = plan {
             self.send_transaction(plan, now);
         }
+    }
+
+    /// Returns the time of the next heartbeat or read. A purge that waits for a result brings it forward.
+    pub(super) fn get_transaction_time(&self) -> Timestamp {
+        let purge_time = self.purges.get_confirmation_time();
+        let purge_time = purge_time.filter(|_| self.is_store_reachable && !self.is_leaving);
+        purge_time.map_or(self.next_poll_at, |time| time.min(self.next_poll_at))
     }
 
     fn send_transaction(&mut self, Plan(purpose, mut conditions, writes): Plan, now: Timestamp) {
@@ -148,7 +155,7 @@ impl Machine {
             sequence: 0,
             member_timeout: self.config.timing.member_timeout,
             outage_limit: self.config.timing.outage_limit,
-            purge_sequence: self.view.purges.sequence,
+            last_purge: self.view.purges.get_last_position(),
             removers: self.list_removers(),
             votes: Vec::new(),
         };
@@ -173,12 +180,14 @@ impl Machine {
         Some(Plan(Purpose::Other, conditions, vec![delete_key(&key), bump_version()]))
     }
 
-    fn plan_purge_record(&self) -> Option<Plan> {
+    fn plan_purge_record(&mut self) -> Option<Plan> {
         let (id, scope) = self.purges.find_unrecorded()?;
+        let nonce = u64::from_le_bytes(self.generate_random());
         let current = &self.view.purges;
         let mut log = current.clone();
-        log.append_scope(scope);
-        let conditions = vec![require_value(PURGES_KEY, Some(current).filter(|log| log.sequence > 0))];
+        log.append_scope(nonce, scope);
+        let stored = Some(current).filter(|log| log.get_last_position().sequence > 0);
+        let conditions = vec![require_value(PURGES_KEY, stored)];
         Some(Plan(Purpose::RecordPurge { id }, conditions, vec![put_value(PURGES_KEY, &log), bump_version()]))
     }
 

@@ -8,7 +8,7 @@ use crate::membership::handover::Handover;
 use crate::membership::promise::Neighbors;
 use crate::membership::records::{FormatError, Snapshot};
 use crate::membership::registration::Registration;
-use crate::membership::store::TransactionResult;
+use crate::membership::store::{HistoryId, TransactionResult};
 use crate::time::Timestamp;
 
 impl Machine {
@@ -23,7 +23,12 @@ impl Machine {
     }
 
     /// Reports the result of the transaction in flight. An undecodable result counts as a store error.
-    pub fn handle_result(&mut self, result: &TransactionResult, now: Timestamp) -> Result<(), FormatError> {
+    pub fn handle_result(
+        &mut self,
+        result: &TransactionResult,
+        history_id: HistoryId,
+        now: Timestamp,
+    ) -> Result<(), FormatError> {
         let snapshot = Snapshot::decode(&result.entries).inspect_err(|_| self.handle_store_error(now))?;
         let Some(pending) = self.pending.take() else { return Ok(()) };
         let has_gap =
@@ -34,9 +39,13 @@ impl Machine {
         (self.is_store_reachable, self.last_result_at) = (true, now);
 
         self.check_history(&snapshot, result.revision, now);
+        if std::mem::replace(&mut self.history_id, history_id) != history_id {
+            self.handle_possible_restore(now);
+        }
         if !self.view.is_rolled_back {
             self.observe_own_record(&snapshot);
             self.observe_cluster(&snapshot, &pending, now);
+            self.purges.confirm_history(pending.sent_at);
             if result.succeeded {
                 self.complete_purpose(&snapshot, &pending, now);
             }
@@ -81,6 +90,23 @@ impl Machine {
         self.view.highest_revision = self.view.highest_revision.max(revision);
     }
 
+    /// Discards what a restore could have invalidated without leaving a trace in the store's contents.
+    ///
+    /// No history removes an epoch, or completes a purge without it, while its lease runs. Once the lease
+    /// has ended, an intact key may be a restored one. Peers cannot attest the opposite, because a node
+    /// that none of them has seen may have done the removal.
+    fn handle_possible_restore(&mut self, now: Timestamp) {
+        let is_lease_over = self.registration.as_ref().is_some_and(|own| now >= own.lease_end);
+        if is_lease_over {
+            self.end_epoch();
+        }
+        self.join_incarnation = None;
+        self.purges.restart_waits();
+        self.view.monitor.make_votes_final();
+        // `observe_cluster` restarts the wait if the store has a quarantine.
+        self.view.quarantine = None;
+    }
+
     /// Begins, continues or ends the epoch according to the node's own key.
     fn observe_own_record(&mut self, snapshot: &Snapshot) {
         let stored = snapshot.members.get(&self.config.name).zip(snapshot.generation);
@@ -123,9 +149,9 @@ impl Machine {
         }
         self.statistics.ring_read_count += 1;
         self.view.monitor.observe_all(&snapshot.members, now);
-        self.purges.observe_members(snapshot, now);
         self.view.purges = snapshot.purges.clone();
         self.apply_purges();
+        self.purges.observe_members(snapshot, now);
         // A ring without the old generation's members must not be published while their leases may run.
         let is_open = snapshot.quarantine.is_none() || !snapshot.members.is_empty();
         if !self.view.is_ring_current && snapshot.generation.is_some() && is_open {
@@ -146,13 +172,12 @@ impl Machine {
     fn apply_purges(&mut self) {
         let Some(registration) = &mut self.registration else { return };
         let log = &self.view.purges;
-        let scopes =
-            log.list_scopes_after(registration.purge_sequence).map(Iterator::cloned).map(Vec::from_iter);
+        let scopes = log.list_scopes_after(registration.last_purge).map(Iterator::cloned).map(Vec::from_iter);
         let Some(scopes) = scopes else {
-            // The log has dropped purges that this node has not applied, so no block can be kept.
+            // The log has dropped purges that this node has not applied, or a restore has replaced it.
             return self.end_epoch();
         };
-        registration.purge_sequence = log.sequence;
+        registration.last_purge = log.get_last_position();
         self.statistics.purge_count += scopes.len() as u64;
         self.outputs.extend(scopes.into_iter().map(Output::ApplyPurge));
     }
@@ -162,7 +187,9 @@ impl Machine {
             Purpose::Other => {}
             Purpose::ExtendQuarantine => self.must_extend_quarantine = false,
             Purpose::Remove => self.statistics.removal_count += 1,
-            Purpose::RecordPurge { id } => self.purges.mark_recorded(id, snapshot.purges.sequence),
+            Purpose::RecordPurge { id } => {
+                self.purges.mark_recorded(id, snapshot.purges.get_last_position().sequence)
+            }
             Purpose::Join | Purpose::Heartbeat => self.complete_heartbeat(pending.sent_at, now),
         }
     }
@@ -171,7 +198,7 @@ impl Machine {
         let removers = self.list_removers();
         let Some(registration) = self.registration.as_mut().filter(|_| !self.is_leaving) else { return };
         self.statistics.heartbeat_count += 1;
-        let is_purge_reported = registration.record.purge_sequence == registration.purge_sequence;
+        let is_purge_reported = registration.record.last_purge == registration.last_purge;
         self.poll_interval = self.poll_interval.min(self.config.timing.heartbeat_interval());
         // An outage can be survived only with the removers that the store has, so a new list is sent at once.
         let is_settled =

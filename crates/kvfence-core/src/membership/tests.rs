@@ -1,0 +1,86 @@
+//! Cases of a restored store that the random schedules of the simulation are unlikely to reach.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::monitor::Monitor;
+use super::purge::{PurgeLog, PurgePosition, PurgeScope, RunningPurges};
+use super::records::{MemberRecord, Snapshot, StoredMember};
+use crate::placement::RunLayout;
+use crate::time::Timestamp;
+
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(6);
+const OUTAGE_LIMIT: Duration = Duration::from_secs(900);
+const INCARNATION: u64 = 1;
+const REMOVER: u64 = 2;
+
+fn create_member(sequence: u64, last_purge: PurgePosition) -> StoredMember {
+    let record = MemberRecord {
+        address: "cache-0:7401".into(),
+        weight: 1,
+        run_layout: RunLayout::default(),
+        incarnation: INCARNATION,
+        sequence,
+        member_timeout: MEMBER_TIMEOUT,
+        outage_limit: OUTAGE_LIMIT,
+        last_purge,
+        removers: vec![REMOVER],
+        votes: Vec::new(),
+    };
+    StoredMember { record, create_revision: 1 }
+}
+
+fn create_scope() -> PurgeScope {
+    PurgeScope { tenant: "acme".into(), model_version: None }
+}
+
+fn create_log(nonces: impl IntoIterator<Item = u64>) -> PurgeLog {
+    let mut log = PurgeLog::default();
+    nonces.into_iter().for_each(|nonce| log.append_scope(nonce, create_scope()));
+    log
+}
+
+#[test]
+fn purge_log_continues_only_from_its_own_positions() {
+    let log = create_log(1..=40);
+    let count_after = |other: PurgeLog| log.list_scopes_after(other.get_last_position()).map(Iterator::count);
+    assert_eq!(count_after(create_log(1..=40)), Some(0));
+    assert_eq!(count_after(create_log(1..=8)), Some(32));
+    assert_eq!(count_after(create_log(1..=7)), None);
+    assert_eq!(count_after(create_log(1..=41)), None);
+    assert_eq!(count_after(create_log(101..=140)), None);
+}
+
+#[test]
+fn report_of_a_lost_purge_does_not_confirm_one_with_the_same_sequence_number() {
+    for (reported_nonce, is_confirmed) in [(7, true), (8, false)] {
+        let mut purges = RunningPurges::default();
+        purges.start_purge(1, create_scope(), Timestamp::ZERO, MEMBER_TIMEOUT).unwrap();
+        purges.mark_recorded(1, 1);
+        let member = create_member(1, create_log([reported_nonce]).get_last_position());
+        let members = [("cache-0".into(), member)].into();
+        purges.observe_members(
+            &Snapshot { purges: create_log([7]), members, ..Snapshot::default() },
+            Timestamp::ZERO,
+        );
+        assert_eq!(purges.is_awaiting_members(), !is_confirmed);
+    }
+}
+
+#[test]
+fn voter_gives_no_promise_to_a_member_that_a_restore_brought_back() {
+    for is_restored in [false, true] {
+        let (mut monitor, name) = (Monitor::default(), Arc::from("cache-0"));
+        monitor.observe_member(&name, Some(&create_member(1, PurgePosition::default())), Timestamp::ZERO);
+        let now = Timestamp::ZERO + MEMBER_TIMEOUT;
+        assert!(monitor.plan_removal(&name, Some(REMOVER), now).is_some());
+        if is_restored {
+            monitor.observe_member(&name, None, now);
+            monitor.make_votes_final();
+            monitor.observe_member(&name, Some(&create_member(1, PurgePosition::default())), now);
+        }
+        monitor.observe_member(&name, Some(&create_member(2, PurgePosition::default())), now);
+        assert_eq!(monitor.grant_promise(&name, INCARNATION, MEMBER_TIMEOUT, now), !is_restored);
+        assert!(monitor.grant_promise(&name, INCARNATION, MEMBER_TIMEOUT, now + OUTAGE_LIMIT));
+    }
+}
