@@ -12,9 +12,9 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use block::ClaimGuard;
+use block::{ClaimGuard, OpenPut, PutSlot, abort_put};
 pub use block::{CommittedBlock, Reservation};
 use claims::ClaimTable;
 use index::Index;
@@ -149,19 +149,36 @@ impl BlockStore {
         self.state.lock().index.find(id, namespace, key, UseKind::Lookup).is_some()
     }
 
-    /// Reserves memory for a block of the validated `namespace`, evicting others if necessary.
+    /// Reserves memory for a block of the validated `namespace`, evicting others if necessary. If a
+    /// stalled writer of the same key holds the claim or the memory that this needs, its put is aborted.
     pub fn reserve(
         self: &Arc<Self>,
         namespace: &Namespace,
         block: BlockReference,
         now: Timestamp,
     ) -> Result<Reservation, NotReserved> {
-        let claim = self.claim_key(namespace, block.key, now)?;
-        let memory = self.allocate(&claim.name).ok_or(NotReserved::Refused(Refusal::OutOfMemory))?;
-        Ok(Reservation::new(claim, memory, block.position))
+        let id = self.compute_id(namespace, &block.key);
+        // Each further attempt follows the removal of a claim that is older than `now`.
+        loop {
+            let result = self.try_reserve(
+                BlockName { id, namespace: namespace.clone(), key: block.key },
+                block.position,
+                now,
+            );
+            if matches!(result, Ok(_) | Err(NotReserved::AlreadyPresent)) {
+                return result;
+            }
+            let mut state = self.state.lock();
+            if state.claims.is_exclusive(id, now) {
+                return result;
+            }
+            let Some(slot) = state.claims.revoke_stalled(id, now) else { return result };
+            drop(state);
+            abort_put(slot);
+        }
     }
 
-    /// Removes the blocks of `tenant`, or of one of its model versions, and prevents the commit of
+    /// Removes the blocks of `tenant`, or of one of its model versions, and aborts
     /// every open reservation for them. Returns the number of blocks removed.
     pub fn purge(&self, tenant: &str, model_version: Option<&str>) -> usize {
         let block_count = self.remove_matching(|namespace| {
@@ -209,9 +226,10 @@ impl BlockStore {
 
     fn remove_matching(&self, is_match: impl Fn(&Namespace) -> bool) -> usize {
         let mut state = self.state.lock();
-        state.claims.revoke(&is_match);
+        let slots = state.claims.revoke(&is_match);
         let mut ids = state.index.list_matching(&is_match);
         drop(state);
+        slots.into_iter().for_each(abort_put);
         // A fixed order keeps a seeded simulation reproducible.
         ids.sort_unstable();
         let remove_blocks = |ids: &[BlockId]| {
@@ -221,14 +239,26 @@ impl BlockStore {
         ids.chunks(MAX_REMOVALS_PER_LOCK).map(|ids| remove_blocks(ids).len()).sum()
     }
 
+    fn try_reserve(
+        self: &Arc<Self>,
+        name: BlockName,
+        position: Option<u32>,
+        now: Timestamp,
+    ) -> Result<Reservation, NotReserved> {
+        let slot = Arc::default();
+        let claim = self.claim_key(name, Arc::downgrade(&slot), now)?;
+        let memory = self.allocate(&claim.name).ok_or(NotReserved::Refused(Refusal::OutOfMemory))?;
+        Ok(Reservation::new(slot, OpenPut { memory, claim }, position))
+    }
+
     /// Checks the limits, enforces the tenant's quota and counts the block as reserved.
     fn claim_key(
         self: &Arc<Self>,
-        namespace: &Namespace,
-        key: BlockKey,
+        name: BlockName,
+        slot: Weak<PutSlot>,
         now: Timestamp,
     ) -> Result<ClaimGuard, NotReserved> {
-        let name = BlockName { id: self.compute_id(namespace, &key), namespace: namespace.clone(), key };
+        let namespace = &name.namespace;
         let footprint = compute_footprint(namespace.block_bytes);
         let capacity_bytes = self.context.arena.capacity_bytes();
         let reserved_limit_bytes = (capacity_bytes / 2).max(MIN_RESERVED_LIMIT_BYTES).min(capacity_bytes);
@@ -240,9 +270,9 @@ impl BlockStore {
         let mut victims = Vec::new();
         let mut state = self.state.lock();
         let State { index, claims, is_closed } = &mut *state;
-        if index.find(name.id, namespace, &key, UseKind::DuplicatePut).is_some() {
+        if index.find(name.id, namespace, &name.key, UseKind::DuplicatePut).is_some() {
             return Err(NotReserved::AlreadyPresent);
-        } else if claims.is_in_progress(name.id, now) {
+        } else if claims.is_exclusive(name.id, now) || claims.is_full(name.id) {
             return Err(NotReserved::InProgress);
         } else if *is_closed || index.get_total_usage().reserved_bytes + footprint > reserved_limit_bytes {
             return Err(NotReserved::Refused(Refusal::OutOfMemory));
@@ -258,7 +288,7 @@ impl BlockStore {
             self.context.counters.quota_evictions.inc();
             victims.push(victim);
         }
-        let progress = claims.insert(name.id, namespace.clone(), now);
+        let progress = claims.insert(name.id, namespace.clone(), slot, now);
         Ok(ClaimGuard { store: self.clone(), name, progress, is_committed: false })
     }
 

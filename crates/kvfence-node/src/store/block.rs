@@ -1,11 +1,12 @@
 //! The two states of a block. Only [`Reservation::commit`] turns the first into the second.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::message::{CommitOutcome, Refusal};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
+use parking_lot::Mutex;
 
 use super::claims::Progress;
 use super::{BlockName, BlockStore};
@@ -53,65 +54,90 @@ impl Drop for ClaimGuard {
     }
 }
 
-/// A block that is being written. It owns its memory; dropping it aborts the put.
-pub struct Reservation {
+/// The memory and the claim of a put. Dropping it aborts the put.
+pub(super) struct OpenPut {
     // Fields drop in this order, so the memory is free before the store stops counting it.
-    memory: Allocation,
-    claim: ClaimGuard,
+    pub(super) memory: Allocation,
+    pub(super) claim: ClaimGuard,
+}
+
+/// Holds an [`OpenPut`] until its commit or abort. A write holds the lock while it copies, so an
+/// abort by another thread takes the memory only between writes.
+pub(super) type PutSlot = Mutex<Option<OpenPut>>;
+
+/// Aborts the put in `slot`, if it is still open. The caller must not hold the store's lock.
+pub(super) fn abort_put(slot: Weak<PutSlot>) {
+    drop(slot.upgrade().and_then(|slot| slot.lock().take()));
+}
+
+/// A block that is being written. Dropping it aborts the put. If the store aborts the put first,
+/// later writes are discarded and the commit is refused.
+pub struct Reservation {
+    slot: Arc<PutSlot>,
+    progress: Arc<Progress>,
+    epoch: Epoch,
+    byte_count: usize,
     position: Option<u32>,
     /// `None` after more bytes arrived than the block has.
     hasher: Option<BlockHasher>,
 }
 
 impl Reservation {
-    pub(super) fn new(claim: ClaimGuard, memory: Allocation, position: Option<u32>) -> Self {
-        Self { hasher: Some(BlockHasher::new(&claim.name.key)), memory, claim, position }
+    pub(super) fn new(slot: Arc<PutSlot>, put: OpenPut, position: Option<u32>) -> Self {
+        let (progress, epoch) = (put.claim.progress.clone(), put.claim.store.epoch());
+        let (byte_count, hasher) = (put.memory.byte_count(), Some(BlockHasher::new(&put.claim.name.key)));
+        *slot.lock() = Some(put);
+        Self { slot, progress, epoch, byte_count, position, hasher }
     }
 
     /// The epoch that granted this reservation.
     pub fn epoch(&self) -> Epoch {
-        self.claim.store.epoch()
+        self.epoch
     }
 
     /// The block's size.
     pub fn byte_count(&self) -> usize {
-        self.memory.byte_count()
+        self.byte_count
     }
 
     /// Returns the number of bytes that the block still takes.
     pub fn count_missing_bytes(&self) -> usize {
-        self.hasher.as_ref().map_or(0, |hasher| self.byte_count() - hasher.byte_count())
+        self.hasher.as_ref().map_or(0, |hasher| self.byte_count - hasher.byte_count())
     }
 
     /// Appends the next piece of the block.
     pub fn write(&mut self, bytes: &[u8]) {
-        self.hasher.take_if(|hasher| hasher.byte_count() + bytes.len() > self.memory.byte_count());
-        if let Some(hasher) = &mut self.hasher {
-            self.memory.write(hasher.byte_count(), bytes);
+        self.hasher.take_if(|hasher| hasher.byte_count() + bytes.len() > self.byte_count);
+        if let Some(hasher) = &mut self.hasher
+            && let Some(put) = &mut *self.slot.lock()
+        {
+            put.memory.write(hasher.byte_count(), bytes);
             hasher.update(bytes);
         }
     }
 
     /// Records that the writer was active at `now`.
     pub fn record_progress(&self, now: Timestamp) {
-        self.claim.progress.record(now);
+        self.progress.record(now);
     }
 
     /// The last time at which the writer was active.
     pub fn get_progress_time(&self) -> Timestamp {
-        self.claim.progress.get_time()
+        self.progress.get_time()
     }
 
     /// Makes the block readable if it is complete, matches `checksum` and is the key's first commit.
     /// The caller checks the lease first.
     pub fn commit(self, checksum: Checksum) -> CommitOutcome {
-        let Self { memory, mut claim, position, hasher } = self;
-        match hasher.filter(|hasher| hasher.byte_count() == memory.byte_count()) {
+        let Some(OpenPut { memory, mut claim }) = self.slot.lock().take() else {
+            return CommitOutcome::Refused(Refusal::UnknownReservation);
+        };
+        match self.hasher.filter(|hasher| hasher.byte_count() == self.byte_count) {
             None => CommitOutcome::Refused(Refusal::LengthMismatch),
             Some(hasher) if hasher.finish() != checksum => CommitOutcome::Refused(Refusal::ChecksumMismatch),
             Some(_) => {
                 let block = CommittedBlock { name: claim.name.clone(), memory, checksum };
-                claim.store.clone().publish(&mut claim, block, position)
+                claim.store.clone().publish(&mut claim, block, self.position)
             }
         }
     }

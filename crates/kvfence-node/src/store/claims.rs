@@ -1,13 +1,15 @@
 //! Which writers may commit each key that is being written.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kvfence_core::eviction::BlockId;
 use kvfence_core::identity::Namespace;
 use kvfence_core::time::Timestamp;
+
+use super::block::PutSlot;
 
 /// The most concurrent reservations of one key.
 const MAX_CLAIMS_PER_KEY: usize = 2;
@@ -33,6 +35,7 @@ struct Claim {
     namespace: Namespace,
     created_at: Timestamp,
     progress: Arc<Progress>,
+    slot: Weak<PutSlot>,
 }
 
 impl Claim {
@@ -41,29 +44,48 @@ impl Claim {
     }
 }
 
-/// The claims by block id. A reservation whose claim is gone keeps its memory but cannot commit.
+/// The claims by block id. A reservation whose claim is gone cannot commit. Methods that take a claim
+/// from its writer return its slot, so that the caller can abort the put outside its lock.
 #[derive(Default)]
 pub(super) struct ClaimTable(HashMap<BlockId, Vec<Claim>>);
 
 impl ClaimTable {
-    /// Whether other writers keep a new one out.
-    pub(super) fn is_in_progress(&self, id: BlockId, now: Timestamp) -> bool {
-        let Some(claims) = self.0.get(&id) else { return false };
-        let mut active_claims = claims.iter().filter(|claim| !claim.is_stalled(now));
-        active_claims.clone().count() >= MAX_CLAIMS_PER_KEY
-            || active_claims.any(|claim| now < claim.created_at + EXCLUSIVE_PERIOD)
+    /// Whether a writer in its exclusive period keeps a new one out.
+    pub(super) fn is_exclusive(&self, id: BlockId, now: Timestamp) -> bool {
+        let mut claims = self.0.get(&id).into_iter().flatten();
+        claims.any(|claim| !claim.is_stalled(now) && now < claim.created_at + EXCLUSIVE_PERIOD)
     }
 
-    /// Adds a claim. At the limit, it replaces the claim that has been inactive for longest.
-    pub(super) fn insert(&mut self, id: BlockId, namespace: Namespace, now: Timestamp) -> Arc<Progress> {
-        let claims = self.0.entry(id).or_default();
-        if claims.len() >= MAX_CLAIMS_PER_KEY {
-            claims.sort_by_cached_key(|claim| claim.progress.get_time());
-            claims.remove(0);
-        }
+    /// Removes the claim that has been inactive for longest, if it is stalled.
+    pub(super) fn revoke_stalled(&mut self, id: BlockId, now: Timestamp) -> Option<Weak<PutSlot>> {
+        let stalled_claims = self.0.get(&id)?.iter().filter(|claim| claim.is_stalled(now));
+        let claim = stalled_claims.min_by_key(|claim| claim.progress.get_time())?;
+        let (progress, slot) = (claim.progress.clone(), claim.slot.clone());
+        self.remove(id, &progress);
+        Some(slot)
+    }
+
+    /// Whether the key takes no further claim.
+    pub(super) fn is_full(&self, id: BlockId) -> bool {
+        self.0.get(&id).is_some_and(|claims| claims.len() >= MAX_CLAIMS_PER_KEY)
+    }
+
+    /// Adds a claim to a key that is not full.
+    pub(super) fn insert(
+        &mut self,
+        id: BlockId,
+        namespace: Namespace,
+        slot: Weak<PutSlot>,
+        now: Timestamp,
+    ) -> Arc<Progress> {
         let progress = Arc::new(Progress(AtomicU64::new(0)));
         progress.record(now);
-        claims.push(Claim { namespace, created_at: now, progress: progress.clone() });
+        self.0.entry(id).or_default().push(Claim {
+            namespace,
+            created_at: now,
+            progress: progress.clone(),
+            slot,
+        });
         progress
     }
 
@@ -78,10 +100,12 @@ impl ClaimTable {
     }
 
     /// Removes the claims whose namespace satisfies `is_match`.
-    pub(super) fn revoke(&mut self, is_match: impl Fn(&Namespace) -> bool) {
+    pub(super) fn revoke(&mut self, is_match: impl Fn(&Namespace) -> bool) -> Vec<Weak<PutSlot>> {
+        let mut slots = Vec::new();
         self.0.retain(|_, claims| {
-            claims.retain(|claim| !is_match(&claim.namespace));
+            slots.extend(claims.extract_if(.., |claim| is_match(&claim.namespace)).map(|claim| claim.slot));
             !claims.is_empty()
         });
+        slots
     }
 }

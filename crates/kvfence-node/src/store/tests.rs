@@ -114,6 +114,63 @@ fn stalled_writers_block_a_key_for_less_than_a_second_and_the_first_commit_wins(
 }
 
 #[test]
+fn stalled_writers_at_a_memory_limit_block_their_key_for_less_than_a_second() {
+    // The limits are the reserved memory, the whole arena and the tenant's quota.
+    for (memory_bytes, block_bytes, default_bytes) in
+        [(256 * MIB, 64 * MIB, None), (4 * MIB, 4 * MIB, None), (8 * MIB, MIB, Some(MIB as u64))]
+    {
+        let quotas = Quotas { default_bytes, ..Quotas::default() };
+        let store = BlockStore::new(EPOCH, create_context(memory_bytes, quotas));
+        let namespace = create_namespace("acme", block_bytes);
+        let reserve = |milliseconds| store.reserve(&namespace, create_reference(1), get_time(milliseconds));
+        let mut stalled_puts = [reserve(0).unwrap(), reserve(600).unwrap()];
+        assert_eq!(write_and_commit(reserve(1200).unwrap(), &namespace, 1), CommitOutcome::Committed);
+        // The first writer's memory now belongs to the committed block.
+        stalled_puts.iter_mut().for_each(|reservation| reservation.write(&[0xff; 4096]));
+        assert!(read_block(&store, &namespace, 1));
+        let [first, second] = stalled_puts;
+        assert_eq!(write_and_commit(first, &namespace, 1), REVOKED);
+        drop(second);
+        store.close();
+        assert_empty(&store);
+    }
+}
+
+#[test]
+fn an_active_writer_and_a_stalled_writer_of_another_key_keep_their_memory() {
+    let (store, namespace) = (create_store(4 * MIB), create_namespace("acme", 2 * MIB));
+    let [active, stalled] =
+        [1, 2].map(|number| store.reserve(&namespace, create_reference(number), START).unwrap());
+    active.record_progress(get_time(900));
+    let outcome = store.reserve(&namespace, create_reference(1), get_time(1000));
+    assert_eq!(outcome.err(), Some(NotReserved::Refused(Refusal::OutOfMemory)));
+    assert_eq!(write_and_commit(active, &namespace, 1), CommitOutcome::Committed);
+    assert_eq!(write_and_commit(stalled, &namespace, 2), CommitOutcome::Committed);
+}
+
+#[test]
+fn a_purge_releases_the_memory_of_a_stalled_writer() {
+    let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 2 * MIB));
+    let _stalled = store.reserve(&namespace, create_reference(1), START).unwrap();
+    store.purge("acme", None);
+    put_block(&store, &namespace, 1);
+}
+
+#[test]
+fn a_takeover_during_a_write_never_changes_the_new_block() {
+    let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 2 * MIB));
+    for number in 0..100 {
+        let mut replaced = store.reserve(&namespace, create_reference(number), START).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| (0..8).for_each(|_| replaced.write(&[0xff; 256 << 10])));
+            let reservation = store.reserve(&namespace, create_reference(number), get_time(600)).unwrap();
+            assert_eq!(write_and_commit(reservation, &namespace, number), CommitOutcome::Committed);
+        });
+        assert!(read_block(&store, &namespace, number));
+    }
+}
+
+#[test]
 fn a_slow_writer_admits_one_more_and_two_active_writers_admit_none() {
     let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 100));
     let reserve = |milliseconds| store.reserve(&namespace, create_reference(1), get_time(milliseconds));
