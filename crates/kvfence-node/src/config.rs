@@ -50,7 +50,7 @@ pub struct NodeConfig {
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=256))]
     pub threads: Option<usize>,
 
-    /// Most client connections; the descriptor limit can lower it
+    /// Most client connections; each needs three descriptors, so the descriptor limit can lower it
     #[arg(long, env = "KVFENCE_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 65_536)]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=1 << 20))]
     pub max_connections: usize,

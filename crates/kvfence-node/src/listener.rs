@@ -13,15 +13,19 @@ use crate::node::Node;
 
 /// Descriptors kept for membership, the admin address and files.
 const RESERVED_DESCRIPTOR_COUNT: usize = 128;
-/// Descriptors of one I/O thread's event loop.
-const DESCRIPTORS_PER_THREAD: usize = 4;
+/// Descriptors of one I/O thread: four of its event loop, and both ends of its four idle pipes.
+const DESCRIPTORS_PER_THREAD: usize = 12;
+/// A connection has its socket, and both ends of a pipe while a zero-copy send waits for the client.
+const DESCRIPTORS_PER_CONNECTION: usize = 3;
 /// The pause after a failed accept, which otherwise would fail again at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Raises the soft descriptor limit to the hard one, and returns the connections that it permits.
 pub(crate) fn raise_descriptor_limit(thread_count: usize) -> usize {
     let limit = kvfence_net::raise_descriptor_limit();
-    limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_THREAD * thread_count).max(1)
+    let available_count =
+        limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_THREAD * thread_count);
+    (available_count / DESCRIPTORS_PER_CONNECTION).max(1)
 }
 
 /// Returns the next connection, retrying after errors.

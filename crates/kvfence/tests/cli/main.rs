@@ -1,6 +1,7 @@
 //! End-to-end tests of the `kvfence` command, on real processes.
 
 mod demo;
+mod descriptor_limit;
 mod errors;
 mod inspection;
 mod lifecycle;
