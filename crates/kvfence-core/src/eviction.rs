@@ -3,6 +3,7 @@
 
 mod hit_density;
 mod lru;
+mod protection;
 mod queues;
 mod reuse_model;
 
@@ -23,11 +24,20 @@ pub enum UseKind {
     DuplicatePut,
 }
 
+/// Where a new block is in its chain.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ChainLink {
+    /// The block's position, or 0 if that is unknown.
+    pub position: u32,
+    /// The block that the same writer stored on this node just before. The two are taken as one
+    /// chain if `position` is the greater.
+    pub predecessor: Option<BlockId>,
+}
+
 /// Chooses which committed block to evict. Every call takes amortized constant time.
 pub trait EvictionPolicy: Send {
-    /// Adds a committed block of `size_bytes` at `position` in its chain, if that is known. Has no
-    /// effect if `id` is resident.
-    fn insert(&mut self, id: BlockId, size_bytes: u64, position: Option<u32>);
+    /// Adds a committed block of `size_bytes`. Has no effect if `id` is resident.
+    fn insert(&mut self, id: BlockId, size_bytes: u64, link: ChainLink);
 
     /// Records a use. The caller reports every kind, and the policy decides which ones count. Has no
     /// effect unless `id` is resident.

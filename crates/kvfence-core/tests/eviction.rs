@@ -2,16 +2,22 @@
 
 use std::collections::HashSet;
 
-use kvfence_core::eviction::{EvictionPolicy, LruPolicy, UseKind, create_default_policy};
+use kvfence_core::eviction::{ChainLink, EvictionPolicy, LruPolicy, UseKind, create_default_policy};
 use proptest::prelude::*;
+
+/// Inserts the block at `position` of the chain whose ids start at `first_id`.
+fn insert_chain_block(policy: &mut dyn EvictionPolicy, first_id: u64, position: u32) {
+    let id = first_id + u64::from(position);
+    policy.insert(id, 2 << 20, ChainLink { position, predecessor: (position > 0).then(|| id - 1) });
+}
 
 #[test]
 fn a_chain_loses_its_deepest_blocks_first() {
     let mut policy = create_default_policy();
-    (0..128).for_each(|position| policy.insert(position.into(), 2 << 20, Some(position)));
+    (0..128).for_each(|position| insert_chain_block(&mut *policy, 0, position));
     for position in 0..32 {
         assert_eq!(policy.pop_victim(), Some(127 - u64::from(position)));
-        policy.insert(1000 + u64::from(position), 2 << 20, Some(position));
+        insert_chain_block(&mut *policy, 1000, position);
     }
 }
 
@@ -22,25 +28,25 @@ fn blocks_without_reuse_go_oldest_first() {
         if id >= 100 {
             assert_eq!(policy.pop_victim(), Some(id - 100));
         }
-        policy.insert(id, 4096, None);
+        policy.insert(id, 4096, ChainLink::default());
     }
 }
 
 proptest! {
     #[test]
     fn exactly_the_resident_blocks_are_evicted(
-        operations in prop::collection::vec((0..8u8, 0..60u64, 1..1u64 << 26, prop::option::of(0..200u32)), 0..600),
+        operations in prop::collection::vec((0..8u8, 0..60u64, 1..1u64 << 26, 0..200u32, prop::option::of(0..60u64)), 0..600),
     ) {
         for mut policy in [create_default_policy(), Box::new(LruPolicy::default()) as Box<dyn EvictionPolicy>] {
             let mut resident_ids = HashSet::new();
-            for &(operation, id, size_bytes, position) in &operations {
+            for &(operation, id, size_bytes, position, predecessor) in &operations {
                 match operation {
                     0 => prop_assert_eq!(policy.remove(id), resident_ids.remove(&id)),
                     1 => prop_assert!(policy.pop_victim().map_or(resident_ids.is_empty(), |id| resident_ids.remove(&id))),
                     2 => policy.record_use(id, UseKind::Read),
                     3 => policy.record_use(id, UseKind::DuplicatePut),
                     _ => {
-                        policy.insert(id, size_bytes, position);
+                        policy.insert(id, size_bytes, ChainLink { position, predecessor });
                         resident_ids.insert(id);
                     }
                 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use kvfence_core::eviction::{BlockId, EvictionPolicy, UseKind};
+use kvfence_core::eviction::{BlockId, ChainLink, EvictionPolicy, UseKind};
 
 use super::chains::{Chain, Reference};
 
@@ -40,7 +40,7 @@ impl Node {
     }
 
     /// The node's memory must be at least `size_bytes`.
-    fn insert_block(&mut self, reference: Reference, position: u32, size_bytes: u64) {
+    fn insert_block(&mut self, reference: Reference, link: ChainLink, size_bytes: u64) {
         while self.free_bytes < size_bytes {
             let victim = match &mut self.evictor {
                 Evictor::Online(policy) => policy.pop_victim(),
@@ -52,8 +52,10 @@ impl Node {
         self.free_bytes -= size_bytes;
         self.blocks.insert(reference.id, (size_bytes, reference.next_request));
         match &mut self.evictor {
-            Evictor::Online(policy) => policy.insert(reference.id, size_bytes, Some(position)),
-            Evictor::Offline(ranks) => _ = ranks.insert((reference.next_request, position, reference.id)),
+            Evictor::Online(policy) => policy.insert(reference.id, size_bytes, link),
+            Evictor::Offline(ranks) => {
+                _ = ranks.insert((reference.next_request, link.position, reference.id))
+            }
         }
     }
 }
@@ -127,9 +129,11 @@ impl Scenario<'_> {
                     counts.transferred_blocks[owner] += 1;
                 }
             }
+            let mut predecessors = vec![None; self.node_count];
             for (reference, owner, position) in blocks.skip(prefix_blocks) {
                 if !nodes[owner].use_block(reference, position, UseKind::DuplicatePut) {
-                    nodes[owner].insert_block(reference, position, chain.block_bytes);
+                    let link = ChainLink { position, predecessor: predecessors[owner].replace(reference.id) };
+                    nodes[owner].insert_block(reference, link, chain.block_bytes);
                     counts.transferred_blocks[owner] += 1;
                 }
             }

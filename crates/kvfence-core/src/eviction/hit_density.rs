@@ -4,9 +4,10 @@
 //! the fronts of these queues. Evicted blocks stay in a bounded queue of ghosts, which keeps their use
 //! counts and lets the model observe reuse at ages that the cache does not reach.
 
+use super::protection::Protection;
 use super::queues::Queues;
 use super::reuse_model::{CLASS_COUNT, ReuseModel, find_class};
-use super::{BlockId, EvictionPolicy, UseKind};
+use super::{BlockId, ChainLink, EvictionPolicy, UseKind};
 
 /// The density factors of chain positions from 0, 8, 16, 32, 64 and 128. A block is of use only while
 /// all earlier ones are resident, so deeper blocks go first.
@@ -19,8 +20,6 @@ const SAMPLE_COUNT: usize = 4;
 const MIN_UPDATE_INSERTIONS: u64 = 16;
 
 // Durations, in turnovers. A turnover is the insertion of as many bytes as are resident.
-/// Blocks younger than this go last, so that a writer can read back what it has just stored.
-const PROTECTED_AGE: f32 = 1.0 / 16.0;
 /// Uses within this time can be steps of one request.
 const REQUEST_DURATION: f32 = 1.0 / 8.0;
 const UPDATE_INTERVAL: f32 = 1.0 / 8.0;
@@ -37,6 +36,13 @@ struct Entry {
     last_use_kind: Option<UseKind>,
 }
 
+impl Entry {
+    fn find_queue(&self) -> usize {
+        let depth = ((self.position / 4).max(1).ilog2() as usize).min(DEPTH_FACTORS.len() - 1);
+        find_class(self.use_count) * DEPTH_FACTORS.len() + depth
+    }
+}
+
 /// Learns from the request stream how the chance of reuse depends on a block's age and use count.
 /// It values a hit by its bytes, so it prefers no block size.
 #[derive(Debug, Default)]
@@ -48,8 +54,8 @@ pub struct HitDensityPolicy {
     model_updated_at: Option<u64>,
     resident_count: usize,
     resident_bytes: u64,
-    /// The block of the last insertion or use.
-    previous_block: Option<(BlockId, Entry)>,
+    protection: Protection,
+    last_used_block: Option<(BlockId, Entry)>,
     sample_draw: u32,
 }
 
@@ -60,17 +66,6 @@ impl HitDensityPolicy {
 
     fn convert_to_turnovers(&self, duration: u64) -> f32 {
         duration as f32 / self.resident_bytes.max(1) as f32
-    }
-
-    /// Queues a block that was just inserted or used. Calls with rising positions are taken as one
-    /// chain: its blocks get one time, and the deeper ones are queued in front.
-    fn enqueue_block(&mut self, id: BlockId, mut entry: Entry) {
-        let predecessor = self.previous_block.filter(|(_, previous)| previous.position < entry.position);
-        entry.last_used_at = predecessor.map_or(self.clock, |(_, previous)| previous.last_used_at);
-        let depth = ((entry.position / 4).max(1).ilog2() as usize).min(DEPTH_FACTORS.len() - 1);
-        let queue_index = find_class(entry.use_count) * DEPTH_FACTORS.len() + depth;
-        self.queues.insert_before(queue_index, predecessor.map(|(id, _)| id), id, entry);
-        self.previous_block = Some((id, entry));
     }
 
     /// Reports a reuse to the model and returns the block's new use count.
@@ -116,7 +111,7 @@ impl HitDensityPolicy {
 }
 
 impl EvictionPolicy for HitDensityPolicy {
-    fn insert(&mut self, id: BlockId, size_bytes: u64, position: Option<u32>) {
+    fn insert(&mut self, id: BlockId, size_bytes: u64, link: ChainLink) {
         let use_count = match self.queues.get(id) {
             None => 1.0,
             Some((GHOST_QUEUE, ghost)) => {
@@ -128,9 +123,23 @@ impl EvictionPolicy for HitDensityPolicy {
         self.resident_count += 1;
         self.resident_bytes += size_bytes;
         self.advance_clock(size_bytes);
-        let position = position.unwrap_or(0);
-        let entry = Entry { last_used_at: self.clock, size_bytes, position, use_count, last_use_kind: None };
-        self.enqueue_block(id, entry);
+        let position = link.position;
+        let mut entry =
+            Entry { last_used_at: self.clock, size_bytes, position, use_count, last_use_kind: None };
+        // The blocks of a chain get one time, and the deeper ones are queued in front.
+        let mut successor = None;
+        if let Some((queue_index, predecessor)) = link.predecessor.and_then(|id| self.queues.get(id))
+            && predecessor.position < position
+        {
+            entry.last_used_at = predecessor.last_used_at;
+            successor = match queue_index {
+                // A block behind a hole goes before the blocks of the remaining prefix.
+                GHOST_QUEUE => self.queues.get_front(entry.find_queue()).map(|(id, _)| id),
+                _ => link.predecessor,
+            };
+        }
+        self.queues.insert_before(entry.find_queue(), successor, id, entry);
+        self.protection.record_insertion(entry.last_used_at, self.clock, self.resident_bytes);
     }
 
     fn record_use(&mut self, id: BlockId, kind: UseKind) {
@@ -142,7 +151,13 @@ impl EvictionPolicy for HitDensityPolicy {
             entry.use_count = self.count_reuse(&entry);
         }
         self.queues.remove(id);
-        self.enqueue_block(id, Entry { last_use_kind: Some(kind), ..entry });
+        // Uses with rising positions are taken as one chain, whose deeper blocks are queued in front.
+        let predecessor = self.last_used_block.filter(|(_, previous)| {
+            previous.position < entry.position && previous.last_used_at == self.clock
+        });
+        let entry = Entry { last_used_at: self.clock, last_use_kind: Some(kind), ..entry };
+        self.queues.insert_before(entry.find_queue(), predecessor.map(|(id, _)| id), id, entry);
+        self.last_used_block = Some((id, entry));
     }
 
     fn remove(&mut self, id: BlockId) -> bool {
@@ -150,12 +165,15 @@ impl EvictionPolicy for HitDensityPolicy {
     }
 
     fn pop_victim(&mut self) -> Option<BlockId> {
+        let max_protected_age = self.protection.compute_max_age(self.clock, self.resident_bytes);
         let fronts = (0..GHOST_QUEUE).filter_map(|queue_index| {
             let (id, entry) = self.queues.get_front(queue_index)?;
             let (class, depth) = (queue_index / DEPTH_FACTORS.len(), queue_index % DEPTH_FACTORS.len());
             let age = self.compute_age(entry.last_used_at);
             let density = self.model.estimate_density(class, age) * DEPTH_FACTORS[depth];
-            Some((self.convert_to_turnovers(age) < PROTECTED_AGE, density, id))
+            // Reads do not advance the clock, so all blocks can be recent. Then the unread ones go last.
+            let is_protected = age <= max_protected_age;
+            Some(((is_protected, is_protected && entry.last_use_kind.is_none()), density, id))
         });
         let (_, _, id) =
             fronts.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)))?;

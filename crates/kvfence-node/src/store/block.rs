@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use kvfence_core::checksum::{BlockHasher, Checksum};
+use kvfence_core::eviction::{BlockId, ChainLink};
 use kvfence_core::message::{CommitOutcome, Refusal};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
@@ -74,10 +75,11 @@ pub(super) fn abort_put(slot: Weak<PutSlot>) {
 /// later writes are discarded and the commit is refused.
 pub struct Reservation {
     slot: Arc<PutSlot>,
-    progress: Arc<Progress>,
+    pub(super) id: BlockId,
+    pub(super) progress: Arc<Progress>,
     epoch: Epoch,
     byte_count: usize,
-    position: Option<u32>,
+    pub(super) link: ChainLink,
     /// `None` after more bytes arrived than the block has.
     hasher: Option<BlockHasher>,
 }
@@ -86,8 +88,10 @@ impl Reservation {
     pub(super) fn new(slot: Arc<PutSlot>, put: OpenPut, position: Option<u32>) -> Self {
         let (progress, epoch) = (put.claim.progress.clone(), put.claim.store.epoch());
         let (byte_count, hasher) = (put.memory.byte_count(), Some(BlockHasher::new(&put.claim.name.key)));
+        let (id, link) =
+            (put.claim.name.id, ChainLink { position: position.unwrap_or(0), predecessor: None });
         *slot.lock() = Some(put);
-        Self { slot, progress, epoch, byte_count, position, hasher }
+        Self { slot, id, progress, epoch, byte_count, link, hasher }
     }
 
     /// The epoch that granted this reservation.
@@ -137,7 +141,7 @@ impl Reservation {
             Some(hasher) if hasher.finish() != checksum => CommitOutcome::Refused(Refusal::ChecksumMismatch),
             Some(_) => {
                 let block = CommittedBlock { name: claim.name.clone(), memory, checksum };
-                claim.store.clone().publish(&mut claim, block, self.position)
+                claim.store.clone().publish(&mut claim, block, self.link)
             }
         }
     }

@@ -29,6 +29,10 @@ impl Progress {
     pub(super) fn get_time(&self) -> Timestamp {
         Timestamp::from_origin(Duration::from_nanos(self.0.load(Ordering::Relaxed)))
     }
+
+    pub(super) fn is_stalled(&self, now: Timestamp) -> bool {
+        now >= self.get_time() + STALL_TIMEOUT
+    }
 }
 
 struct Claim {
@@ -36,12 +40,6 @@ struct Claim {
     created_at: Timestamp,
     progress: Arc<Progress>,
     slot: Weak<PutSlot>,
-}
-
-impl Claim {
-    fn is_stalled(&self, now: Timestamp) -> bool {
-        now >= self.progress.get_time() + STALL_TIMEOUT
-    }
 }
 
 /// The claims by block id. A reservation whose claim is gone cannot commit. Methods that take a claim
@@ -53,12 +51,12 @@ impl ClaimTable {
     /// Whether a writer in its exclusive period keeps a new one out.
     pub(super) fn is_exclusive(&self, id: BlockId, now: Timestamp) -> bool {
         let mut claims = self.0.get(&id).into_iter().flatten();
-        claims.any(|claim| !claim.is_stalled(now) && now < claim.created_at + EXCLUSIVE_PERIOD)
+        claims.any(|claim| !claim.progress.is_stalled(now) && now < claim.created_at + EXCLUSIVE_PERIOD)
     }
 
     /// Removes the claim that has been inactive for longest, if it is stalled.
     pub(super) fn revoke_stalled(&mut self, id: BlockId, now: Timestamp) -> Option<Weak<PutSlot>> {
-        let stalled_claims = self.0.get(&id)?.iter().filter(|claim| claim.is_stalled(now));
+        let stalled_claims = self.0.get(&id)?.iter().filter(|claim| claim.progress.is_stalled(now));
         let claim = stalled_claims.min_by_key(|claim| claim.progress.get_time())?;
         let (progress, slot) = (claim.progress.clone(), claim.slot.clone());
         self.remove(id, &progress);

@@ -1,12 +1,15 @@
 //! The open reservations of one connection.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use kvfence_core::eviction::BlockId;
 use kvfence_core::message::ReservationId;
 use kvfence_core::time::Timestamp;
 
 use super::Reservation;
+use super::claims::Progress;
 
 /// A reservation without activity for this long is released.
 pub const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,6 +31,8 @@ pub struct ReservationTable {
     /// The time by which a writer at the minimum rate would have sent the data so far; at most the present.
     minimum_rate_time: Timestamp,
     last_id: u64,
+    /// The block of the last reservation, which may have ended.
+    last_block: Option<(BlockId, Arc<Progress>)>,
     refreshed_at: Timestamp,
 }
 
@@ -42,11 +47,15 @@ impl ReservationTable {
         self.reservations.len() >= MAX_RESERVATION_COUNT || self.reserved_bytes >= MAX_RESERVED_BYTES
     }
 
-    /// Adds `reservation` under an id that this table has not used before.
-    pub fn insert(&mut self, reservation: Reservation) -> ReservationId {
+    /// Adds `reservation` under an id that this table has not used before. A client reserves a chain's
+    /// blocks in order, so the previous block is this one's predecessor unless its writer has been idle.
+    pub fn insert(&mut self, mut reservation: Reservation) -> ReservationId {
         self.last_id += 1;
         self.reserved_bytes += reservation.byte_count();
         let granted_at = reservation.get_progress_time();
+        let previous_block = self.last_block.replace((reservation.id, reservation.progress.clone()));
+        reservation.link.predecessor =
+            previous_block.filter(|(_, progress)| !progress.is_stalled(granted_at)).map(|(id, _)| id);
         self.reservations.insert(self.last_id, (reservation, granted_at));
         ReservationId(self.last_id)
     }
