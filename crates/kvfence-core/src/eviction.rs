@@ -1,5 +1,5 @@
-//! Eviction policies. A policy sees block ids, sizes and chain positions. It has no clock: it
-//! measures age by its own operations.
+//! Eviction policies. A policy sees block ids, sizes and chain positions. It reads no clock, and
+//! measures age in inserted bytes.
 
 mod hit_density;
 mod lru;
@@ -9,6 +9,8 @@ mod reuse_model;
 
 pub use hit_density::HitDensityPolicy;
 pub use lru::LruPolicy;
+
+use crate::time::Timestamp;
 
 /// Identifies a block within one policy. Ids must be uniformly distributed hashes.
 pub type BlockId = u64;
@@ -24,20 +26,22 @@ pub enum UseKind {
     DuplicatePut,
 }
 
-/// Where a new block is in its chain.
+/// Where a new block is in its chain, and when it arrived.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct ChainLink {
+pub struct PutContext {
     /// The block's position, or 0 if that is unknown.
     pub position: u32,
     /// The block that the same writer stored on this node just before. The two are taken as one
     /// chain if `position` is the greater.
     pub predecessor: Option<BlockId>,
+    /// The arrival time of the block's last byte.
+    pub written_at: Timestamp,
 }
 
 /// Chooses which committed block to evict. Every call takes amortized constant time.
 pub trait EvictionPolicy: Send {
     /// Adds a committed block of `size_bytes`. Has no effect if `id` is resident.
-    fn insert(&mut self, id: BlockId, size_bytes: u64, link: ChainLink);
+    fn insert(&mut self, id: BlockId, size_bytes: u64, context: PutContext);
 
     /// Records a use. The caller reports every kind, and the policy decides which ones count. Has no
     /// effect unless `id` is resident.

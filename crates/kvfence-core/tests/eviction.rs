@@ -1,14 +1,20 @@
 //! The contract of the eviction policies, and the default policy's order.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
-use kvfence_core::eviction::{ChainLink, EvictionPolicy, LruPolicy, UseKind, create_default_policy};
+use kvfence_core::eviction::{EvictionPolicy, LruPolicy, PutContext, UseKind, create_default_policy};
+use kvfence_core::time::Timestamp;
 use proptest::prelude::*;
 
 /// Inserts the block at `position` of the chain whose ids start at `first_id`.
 fn insert_chain_block(policy: &mut dyn EvictionPolicy, first_id: u64, position: u32) {
     let id = first_id + u64::from(position);
-    policy.insert(id, 2 << 20, ChainLink { position, predecessor: (position > 0).then(|| id - 1) });
+    policy.insert(
+        id,
+        2 << 20,
+        PutContext { position, predecessor: (position > 0).then(|| id - 1), ..PutContext::default() },
+    );
 }
 
 #[test]
@@ -28,7 +34,7 @@ fn blocks_without_reuse_go_oldest_first() {
         if id >= 100 {
             assert_eq!(policy.pop_victim(), Some(id - 100));
         }
-        policy.insert(id, 4096, ChainLink::default());
+        policy.insert(id, 4096, PutContext::default());
     }
 }
 
@@ -46,7 +52,7 @@ proptest! {
                     2 => policy.record_use(id, UseKind::Read),
                     3 => policy.record_use(id, UseKind::DuplicatePut),
                     _ => {
-                        policy.insert(id, size_bytes, ChainLink { position, predecessor });
+                        policy.insert(id, size_bytes, PutContext { position, predecessor, written_at: Timestamp::from_origin(Duration::from_secs(id)) });
                         resident_ids.insert(id);
                     }
                 }

@@ -19,7 +19,7 @@ pub use block::{CommittedBlock, Reservation};
 use claims::ClaimTable;
 use index::Index;
 pub use index::Usage;
-use kvfence_core::eviction::{BlockId, ChainLink, UseKind};
+use kvfence_core::eviction::{BlockId, PutContext, UseKind};
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{BlockReference, CommitOutcome, Refusal};
@@ -341,7 +341,7 @@ impl BlockStore {
     }
 
     /// Enters a verified block into the index, if its writer still holds a claim and is the first.
-    fn publish(&self, claim: &mut ClaimGuard, block: CommittedBlock, link: ChainLink) -> CommitOutcome {
+    fn publish(&self, claim: &mut ClaimGuard, block: CommittedBlock, context: PutContext) -> CommitOutcome {
         let BlockName { id, namespace, key } = &claim.name;
         let mut state = self.state.lock();
         let has_claim = state.claims.remove(*id, &claim.progress);
@@ -351,7 +351,7 @@ impl BlockStore {
             return CommitOutcome::Refused(Refusal::UnknownReservation);
         }
         claim.is_committed = true;
-        let displaced = state.index.insert(block, link);
+        let displaced = state.index.insert(block, context);
         drop((state, displaced));
         CommitOutcome::Committed
     }

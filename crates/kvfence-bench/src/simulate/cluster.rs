@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use kvfence_core::eviction::{BlockId, ChainLink, EvictionPolicy, UseKind};
+use kvfence_core::eviction::{BlockId, EvictionPolicy, PutContext, UseKind};
 
 use super::chains::{Chain, Reference};
 
@@ -40,7 +40,7 @@ impl Node {
     }
 
     /// The node's memory must be at least `size_bytes`.
-    fn insert_block(&mut self, reference: Reference, link: ChainLink, size_bytes: u64) {
+    fn insert_block(&mut self, reference: Reference, context: PutContext, size_bytes: u64) {
         while self.free_bytes < size_bytes {
             let victim = match &mut self.evictor {
                 Evictor::Online(policy) => policy.pop_victim(),
@@ -52,9 +52,9 @@ impl Node {
         self.free_bytes -= size_bytes;
         self.blocks.insert(reference.id, (size_bytes, reference.next_request));
         match &mut self.evictor {
-            Evictor::Online(policy) => policy.insert(reference.id, size_bytes, link),
+            Evictor::Online(policy) => policy.insert(reference.id, size_bytes, context),
             Evictor::Offline(ranks) => {
-                _ = ranks.insert((reference.next_request, link.position, reference.id))
+                _ = ranks.insert((reference.next_request, context.position, reference.id))
             }
         }
     }
@@ -132,8 +132,12 @@ impl Scenario<'_> {
             let mut predecessors = vec![None; self.node_count];
             for (reference, owner, position) in blocks.skip(prefix_blocks) {
                 if !nodes[owner].use_block(reference, position, UseKind::DuplicatePut) {
-                    let link = ChainLink { position, predecessor: predecessors[owner].replace(reference.id) };
-                    nodes[owner].insert_block(reference, link, chain.block_bytes);
+                    let context = PutContext {
+                        position,
+                        predecessor: predecessors[owner].replace(reference.id),
+                        written_at: chain.arrival,
+                    };
+                    nodes[owner].insert_block(reference, context, chain.block_bytes);
                     counts.transferred_blocks[owner] += 1;
                 }
             }

@@ -7,7 +7,7 @@
 use super::protection::Protection;
 use super::queues::Queues;
 use super::reuse_model::{CLASS_COUNT, ReuseModel, find_class};
-use super::{BlockId, ChainLink, EvictionPolicy, UseKind};
+use super::{BlockId, EvictionPolicy, PutContext, UseKind};
 
 /// The density factors of chain positions from 0, 8, 16, 32, 64 and 128. A block is of use only while
 /// all earlier ones are resident, so deeper blocks go first.
@@ -111,7 +111,7 @@ impl HitDensityPolicy {
 }
 
 impl EvictionPolicy for HitDensityPolicy {
-    fn insert(&mut self, id: BlockId, size_bytes: u64, link: ChainLink) {
+    fn insert(&mut self, id: BlockId, size_bytes: u64, context: PutContext) {
         let use_count = match self.queues.get(id) {
             None => 1.0,
             Some((GHOST_QUEUE, ghost)) => {
@@ -123,23 +123,28 @@ impl EvictionPolicy for HitDensityPolicy {
         self.resident_count += 1;
         self.resident_bytes += size_bytes;
         self.advance_clock(size_bytes);
-        let position = link.position;
+        let position = context.position;
         let mut entry =
             Entry { last_used_at: self.clock, size_bytes, position, use_count, last_use_kind: None };
         // The blocks of a chain get one time, and the deeper ones are queued in front.
         let mut successor = None;
-        if let Some((queue_index, predecessor)) = link.predecessor.and_then(|id| self.queues.get(id))
+        if let Some((queue_index, predecessor)) = context.predecessor.and_then(|id| self.queues.get(id))
             && predecessor.position < position
         {
             entry.last_used_at = predecessor.last_used_at;
             successor = match queue_index {
                 // A block behind a hole goes before the blocks of the remaining prefix.
                 GHOST_QUEUE => self.queues.get_front(entry.find_queue()).map(|(id, _)| id),
-                _ => link.predecessor,
+                _ => context.predecessor,
             };
         }
         self.queues.insert_before(entry.find_queue(), successor, id, entry);
-        self.protection.record_insertion(entry.last_used_at, self.clock, self.resident_bytes);
+        self.protection.record_insertion(
+            entry.last_used_at,
+            self.clock,
+            context.written_at,
+            self.resident_bytes,
+        );
     }
 
     fn record_use(&mut self, id: BlockId, kind: UseKind) {

@@ -1,7 +1,7 @@
 //! Least recently used eviction, the reference that other policies are measured against.
 
 use super::queues::Queues;
-use super::{BlockId, ChainLink, EvictionPolicy, UseKind};
+use super::{BlockId, EvictionPolicy, PutContext, UseKind};
 
 /// Evicts the least recently used block. Every kind of use counts.
 #[derive(Debug, Default)]
@@ -10,7 +10,7 @@ pub struct LruPolicy {
 }
 
 impl EvictionPolicy for LruPolicy {
-    fn insert(&mut self, id: BlockId, _size_bytes: u64, _link: ChainLink) {
+    fn insert(&mut self, id: BlockId, _size_bytes: u64, _context: PutContext) {
         if !self.queues.contains(id) {
             self.queues.push_back(0, id, ());
         }

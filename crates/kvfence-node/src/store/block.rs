@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use kvfence_core::checksum::{BlockHasher, Checksum};
-use kvfence_core::eviction::{BlockId, ChainLink};
+use kvfence_core::eviction::{BlockId, PutContext};
 use kvfence_core::message::{CommitOutcome, Refusal};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
@@ -79,7 +79,7 @@ pub struct Reservation {
     pub(super) progress: Arc<Progress>,
     epoch: Epoch,
     byte_count: usize,
-    pub(super) link: ChainLink,
+    pub(super) context: PutContext,
     /// `None` after more bytes arrived than the block has.
     hasher: Option<BlockHasher>,
 }
@@ -88,10 +88,10 @@ impl Reservation {
     pub(super) fn new(slot: Arc<PutSlot>, put: OpenPut, position: Option<u32>) -> Self {
         let (progress, epoch) = (put.claim.progress.clone(), put.claim.store.epoch());
         let (byte_count, hasher) = (put.memory.byte_count(), Some(BlockHasher::new(&put.claim.name.key)));
-        let (id, link) =
-            (put.claim.name.id, ChainLink { position: position.unwrap_or(0), predecessor: None });
+        let (id, context) =
+            (put.claim.name.id, PutContext { position: position.unwrap_or(0), ..PutContext::default() });
         *slot.lock() = Some(put);
-        Self { slot, id, progress, epoch, byte_count, link, hasher }
+        Self { slot, id, progress, epoch, byte_count, context, hasher }
     }
 
     /// The epoch that granted this reservation.
@@ -141,7 +141,8 @@ impl Reservation {
             Some(hasher) if hasher.finish() != checksum => CommitOutcome::Refused(Refusal::ChecksumMismatch),
             Some(_) => {
                 let block = CommittedBlock { name: claim.name.clone(), memory, checksum };
-                claim.store.clone().publish(&mut claim, block, self.link)
+                let context = PutContext { written_at: self.progress.get_time(), ..self.context };
+                claim.store.clone().publish(&mut claim, block, context)
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use kvfence_core::eviction::{BlockId, ChainLink, EvictionPolicy, UseKind, create_default_policy};
+use kvfence_core::eviction::{BlockId, EvictionPolicy, PutContext, UseKind, create_default_policy};
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use serde::Serialize;
@@ -92,18 +92,22 @@ impl Index {
     }
 
     /// Turns the block's reserved bytes into committed bytes. Returns a block with a colliding id.
-    pub(super) fn insert(&mut self, block: CommittedBlock, link: ChainLink) -> Option<Arc<CommittedBlock>> {
+    pub(super) fn insert(
+        &mut self,
+        block: CommittedBlock,
+        context: PutContext,
+    ) -> Option<Arc<CommittedBlock>> {
         let name = &block.name;
         let displaced = self.remove(name.id);
         let size_bytes = compute_footprint(name.namespace.block_bytes) as u64;
-        self.policy.insert(name.id, size_bytes, link);
+        self.policy.insert(name.id, size_bytes, context);
         let tenant_policy = self.update_usage(name, |usage, footprint| {
             usage.block_count += 1;
             usage.committed_bytes += footprint;
             usage.reserved_bytes -= footprint;
         });
         if let Some(policy) = tenant_policy {
-            policy.insert(name.id, size_bytes, link);
+            policy.insert(name.id, size_bytes, context);
         }
         self.blocks.insert(name.id, Arc::new(block));
         displaced

@@ -54,7 +54,7 @@ impl ReservationTable {
         self.reserved_bytes += reservation.byte_count();
         let granted_at = reservation.get_progress_time();
         let previous_block = self.last_block.replace((reservation.id, reservation.progress.clone()));
-        reservation.link.predecessor =
+        reservation.context.predecessor =
             previous_block.filter(|(_, progress)| !progress.is_stalled(granted_at)).map(|(id, _)| id);
         self.reservations.insert(self.last_id, (reservation, granted_at));
         ReservationId(self.last_id)

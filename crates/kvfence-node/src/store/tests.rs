@@ -1,3 +1,5 @@
+mod chains;
+
 use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
@@ -50,7 +52,7 @@ impl BlockStore {
         let first_byte = block.memory.iter_slices().next().unwrap()[0];
         block.memory.write(0, &[!first_byte]);
         index.add_reserved_bytes(&block.name, false);
-        index.insert(block, ChainLink::default());
+        index.insert(block, PutContext::default());
     }
 }
 
@@ -241,46 +243,6 @@ fn reserved_memory_is_bounded_and_a_refusal_evicts_nothing() {
     let outcome = store.reserve(&large, create_reference(1), START);
     assert_eq!(outcome.err(), Some(NotReserved::Refused(Refusal::OutOfMemory)));
     assert!(read_block(&store, &small, 0));
-}
-
-/// Stores a chain of 4 KiB blocks through one connection's table, and calls `on_commit` after each.
-fn put_chain(store: &Arc<BlockStore>, first_number: u64, block_count: u32, mut on_commit: impl FnMut(u32)) {
-    let (namespace, mut table) = (create_namespace("acme", 4096), ReservationTable::default());
-    for position in 0..block_count {
-        let number = first_number + u64::from(position);
-        let block = BlockReference { position: Some(position), ..create_reference(number) };
-        let id = table.insert(store.reserve(&namespace, block, START).unwrap());
-        assert_eq!(write_and_commit(table.remove(id).unwrap(), &namespace, number), CommitOutcome::Committed);
-        on_commit(position);
-    }
-}
-
-/// Returns the prefix that remains of a new chain in a store of 2,048 blocks that are all read often.
-fn measure_new_prefix(block_count: u32, has_concurrent_load: bool) -> usize {
-    const FIRST_NUMBER: u64 = 1 << 20;
-    let (store, namespace) = (create_store(8 * MIB), create_namespace("acme", 4096));
-    (0..32).for_each(|index| put_chain(&store, index * 64, 64, |_| {}));
-    (0..8 * 2048).for_each(|number| assert!(read_block(&store, &namespace, number % 2048)));
-    put_chain(&store, FIRST_NUMBER, block_count, |position| {
-        if has_concurrent_load {
-            read_block(&store, &namespace, u64::from(position) * 37 % 2048);
-            if position % 16 == 0 {
-                put_chain(&store, 2 * FIRST_NUMBER + u64::from(position), 4, |_| {});
-            }
-        }
-    });
-    (FIRST_NUMBER..).take_while(|&number| read_block(&store, &namespace, number)).count()
-}
-
-#[test]
-fn a_new_chain_is_complete_after_its_last_commit() {
-    assert_eq!([false, true].map(|has_load| measure_new_prefix(512, has_load)), [512; 2]);
-}
-
-#[test]
-fn a_chain_that_exceeds_half_of_the_memory_loses_its_deepest_blocks() {
-    let prefixes = [false, true].map(|has_load| measure_new_prefix(1536, has_load));
-    assert!(prefixes.iter().all(|prefix| (600..1100).contains(prefix)), "the prefixes are {prefixes:?}");
 }
 
 #[test]

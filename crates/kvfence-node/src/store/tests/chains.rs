@@ -1,0 +1,70 @@
+//! A new chain in a store of 2,048 blocks that are all read often.
+
+use super::*;
+
+const BLOCK_BYTES: usize = 4096;
+const CHAIN_FIRST_NUMBER: u64 = 1 << 20;
+
+/// Stores the blocks at `positions` through one connection's table, each at the time from `get_put_time`.
+fn put_chain(
+    store: &Arc<BlockStore>,
+    first_number: u64,
+    positions: impl Iterator<Item = u32>,
+    mut get_put_time: impl FnMut(u32) -> Timestamp,
+) {
+    let (namespace, mut table) = (create_namespace("acme", BLOCK_BYTES), ReservationTable::default());
+    for position in positions {
+        let number = first_number + u64::from(position);
+        let block = BlockReference { position: Some(position), ..create_reference(number) };
+        let id = table.insert(store.reserve(&namespace, block, get_put_time(position)).unwrap());
+        assert_eq!(write_and_commit(table.remove(id).unwrap(), &namespace, number), CommitOutcome::Committed);
+    }
+}
+
+fn count_prefix_blocks(store: &BlockStore, first_number: u64) -> usize {
+    let namespace = create_namespace("acme", BLOCK_BYTES);
+    (first_number..).take_while(|&number| read_block(store, &namespace, number)).count()
+}
+
+/// The chains start at multiples of 128, and are stored in the first 32 s.
+fn create_full_store() -> Arc<BlockStore> {
+    let store = create_store(2048 * BLOCK_BYTES);
+    (0..32).for_each(|index| put_chain(&store, index * 128, 0..64, |_| get_time(index * 1000)));
+    (0..256).for_each(|index| assert_eq!(count_prefix_blocks(&store, index % 32 * 128), 64));
+    store
+}
+
+/// Returns the prefix that remains of a chain that is stored at 50 blocks a second.
+fn measure_new_prefix(block_count: u32, has_concurrent_load: bool) -> usize {
+    let store = create_full_store();
+    put_chain(&store, CHAIN_FIRST_NUMBER, 0..block_count, |position| {
+        let now = get_time(60_000 + 20 * u64::from(position));
+        if has_concurrent_load && position % 16 == 0 {
+            count_prefix_blocks(&store, u64::from(position) / 16 % 32 * 128);
+            put_chain(&store, 2 * CHAIN_FIRST_NUMBER + u64::from(position), 0..4, |_| now);
+        }
+        now
+    });
+    count_prefix_blocks(&store, CHAIN_FIRST_NUMBER)
+}
+
+#[test]
+fn a_new_chain_is_complete_after_its_last_commit() {
+    assert_eq!([false, true].map(|has_load| measure_new_prefix(512, has_load)), [512; 2]);
+}
+
+#[test]
+fn a_new_chain_is_complete_if_its_connections_finish_at_different_times() {
+    let store = create_full_store();
+    for first_position in 0..8 {
+        let now = get_time(60_000 + 30 * u64::from(first_position));
+        put_chain(&store, CHAIN_FIRST_NUMBER, (first_position..512).step_by(8), |_| now);
+    }
+    assert_eq!(count_prefix_blocks(&store, CHAIN_FIRST_NUMBER), 512);
+}
+
+#[test]
+fn a_chain_that_exceeds_half_of_the_memory_loses_its_deepest_blocks() {
+    let prefixes = [false, true].map(|has_load| measure_new_prefix(1536, has_load));
+    assert!(prefixes.iter().all(|prefix| (600..1100).contains(prefix)), "the prefixes are {prefixes:?}");
+}
