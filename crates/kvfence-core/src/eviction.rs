@@ -10,8 +10,6 @@ mod reuse_model;
 pub use hit_density::HitDensityPolicy;
 pub use lru::LruPolicy;
 
-use crate::time::Timestamp;
-
 /// Identifies a block within one policy. Ids must be uniformly distributed hashes.
 pub type BlockId = u64;
 
@@ -26,7 +24,7 @@ pub enum UseKind {
     DuplicatePut,
 }
 
-/// Where a new block is in its chain, and when it arrived.
+/// Where a new block is in its chain, and when its put began.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PutContext {
     /// The block's position, or 0 if that is unknown.
@@ -34,14 +32,19 @@ pub struct PutContext {
     /// The block that the same writer stored on this node just before. The two are taken as one
     /// chain if `position` is the greater.
     pub predecessor: Option<BlockId>,
-    /// The arrival time of the block's last byte.
-    pub written_at: Timestamp,
+    /// The result of [`EvictionPolicy::get_clock`] when the put began, or `None` if it began just now.
+    pub reserved_at: Option<u64>,
 }
 
 /// Chooses which committed block to evict. Every call takes amortized constant time.
 pub trait EvictionPolicy: Send {
     /// Adds a committed block of `size_bytes`. Has no effect if `id` is resident.
     fn insert(&mut self, id: BlockId, size_bytes: u64, context: PutContext);
+
+    /// Returns the policy's current time, for [`PutContext::reserved_at`].
+    fn get_clock(&self) -> u64 {
+        0
+    }
 
     /// Records a use. The caller reports every kind, and the policy decides which ones count. Has no
     /// effect unless `id` is resident.

@@ -1,10 +1,8 @@
 //! The contract of the eviction policies, and the default policy's order.
 
 use std::collections::HashSet;
-use std::time::Duration;
 
 use kvfence_core::eviction::{EvictionPolicy, LruPolicy, PutContext, UseKind, create_default_policy};
-use kvfence_core::time::Timestamp;
 use proptest::prelude::*;
 
 /// Inserts the block at `position` of the chain whose ids start at `first_id`.
@@ -52,7 +50,7 @@ proptest! {
                     2 => policy.record_use(id, UseKind::Read),
                     3 => policy.record_use(id, UseKind::DuplicatePut),
                     _ => {
-                        policy.insert(id, size_bytes, PutContext { position, predecessor, written_at: Timestamp::from_origin(Duration::from_secs(id)) });
+                        policy.insert(id, size_bytes, PutContext { position, predecessor, reserved_at: Some(policy.get_clock()).filter(|_| id % 2 == 0) });
                         resident_ids.insert(id);
                     }
                 }

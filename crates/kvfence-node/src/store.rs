@@ -289,7 +289,8 @@ impl BlockStore {
             victims.push(victim);
         }
         let progress = claims.insert(name.id, namespace.clone(), slot, now);
-        Ok(ClaimGuard { store: self.clone(), name, progress, is_committed: false })
+        let reserved_at = index.get_clocks(&namespace.tenant);
+        Ok(ClaimGuard { store: self.clone(), name, progress, reserved_at, is_committed: false })
     }
 
     /// Allocates a block's memory. If bytes are lacking it evicts, and if only whole pages are
@@ -351,7 +352,7 @@ impl BlockStore {
             return CommitOutcome::Refused(Refusal::UnknownReservation);
         }
         claim.is_committed = true;
-        let displaced = state.index.insert(block, context);
+        let displaced = state.index.insert(block, context, claim.reserved_at);
         drop((state, displaced));
         CommitOutcome::Committed
     }

@@ -9,7 +9,6 @@ use kvfence_core::identity::Identity;
 use kvfence_core::keys::{BlockKey, HashOrder, KeyChain};
 use kvfence_core::placement::{Placement, RunLayout};
 use kvfence_core::ring::{Epoch, Generation, Member, Ring};
-use kvfence_core::time::Timestamp;
 use kvfence_standin::{BLOCK_TOKENS, Request, RequestStream};
 
 /// The most requested blocks in one simulation. Each takes about 30 bytes.
@@ -28,7 +27,6 @@ pub struct Reference {
 pub struct Chain {
     pub references: Vec<Reference>,
     pub block_bytes: u64,
-    pub arrival: Timestamp,
 }
 
 fn compute_hash(value: impl Hash) -> u64 {
@@ -66,7 +64,6 @@ pub fn build_chains(requests: RequestStream, block_sizes: &[u64]) -> anyhow::Res
         chains.push(Chain {
             references: ids.into_iter().map(|id| Reference { id, next_request: u32::MAX }).collect(),
             block_bytes: block_sizes[first_id as usize % block_sizes.len()],
-            arrival: Timestamp::from_origin(request.arrival),
         });
     }
     ensure!(!chains.is_empty(), "no request has a full block of {BLOCK_TOKENS} tokens");

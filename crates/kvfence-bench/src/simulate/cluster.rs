@@ -135,7 +135,7 @@ impl Scenario<'_> {
                     let context = PutContext {
                         position,
                         predecessor: predecessors[owner].replace(reference.id),
-                        written_at: chain.arrival,
+                        reserved_at: None,
                     };
                     nodes[owner].insert_block(reference, context, chain.block_bytes);
                     counts.transferred_blocks[owner] += 1;

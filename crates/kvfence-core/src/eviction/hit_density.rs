@@ -124,9 +124,15 @@ impl EvictionPolicy for HitDensityPolicy {
         self.resident_bytes += size_bytes;
         self.advance_clock(size_bytes);
         let position = context.position;
-        let mut entry =
-            Entry { last_used_at: self.clock, size_bytes, position, use_count, last_use_kind: None };
-        // The blocks of a chain get one time, and the deeper ones are queued in front.
+        let mut entry = Entry {
+            last_used_at: context.reserved_at.unwrap_or(self.clock),
+            size_bytes,
+            position,
+            use_count,
+            last_use_kind: None,
+        };
+        // The blocks of a chain get the time of its first reservation, which is about the same on all
+        // connections of one store. The deeper blocks are queued in front.
         let mut successor = None;
         if let Some((queue_index, predecessor)) = context.predecessor.and_then(|id| self.queues.get(id))
             && predecessor.position < position
@@ -139,12 +145,11 @@ impl EvictionPolicy for HitDensityPolicy {
             };
         }
         self.queues.insert_before(entry.find_queue(), successor, id, entry);
-        self.protection.record_insertion(
-            entry.last_used_at,
-            self.clock,
-            context.written_at,
-            self.resident_bytes,
-        );
+        self.protection.record_insertion(entry.last_used_at, self.clock, self.resident_bytes);
+    }
+
+    fn get_clock(&self) -> u64 {
+        self.clock
     }
 
     fn record_use(&mut self, id: BlockId, kind: UseKind) {

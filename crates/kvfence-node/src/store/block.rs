@@ -10,6 +10,7 @@ use kvfence_core::time::Timestamp;
 use parking_lot::Mutex;
 
 use super::claims::Progress;
+use super::index::PolicyClocks;
 use super::{BlockName, BlockStore};
 use crate::arena::Allocation;
 
@@ -44,6 +45,7 @@ pub(super) struct ClaimGuard {
     pub(super) store: Arc<BlockStore>,
     pub(super) name: BlockName,
     pub(super) progress: Arc<Progress>,
+    pub(super) reserved_at: PolicyClocks,
     pub(super) is_committed: bool,
 }
 
@@ -141,8 +143,7 @@ impl Reservation {
             Some(hasher) if hasher.finish() != checksum => CommitOutcome::Refused(Refusal::ChecksumMismatch),
             Some(_) => {
                 let block = CommittedBlock { name: claim.name.clone(), memory, checksum };
-                let context = PutContext { written_at: self.progress.get_time(), ..self.context };
-                claim.store.clone().publish(&mut claim, block, context)
+                claim.store.clone().publish(&mut claim, block, self.context)
             }
         }
     }

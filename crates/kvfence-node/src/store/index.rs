@@ -25,6 +25,13 @@ pub struct Usage {
     pub reserved_bytes: usize,
 }
 
+/// The clocks of the node's policy and of one tenant's policy.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PolicyClocks {
+    node: Option<u64>,
+    tenant: Option<u64>,
+}
+
 struct Tenant {
     usage: Usage,
     /// The eviction order among this tenant's blocks. Only a tenant with a quota has one.
@@ -52,6 +59,14 @@ impl Index {
 
     pub(super) fn get_tenant_usage(&self, tenant: &str) -> Usage {
         self.tenants.get(tenant).map(|tenant| tenant.usage).unwrap_or_default()
+    }
+
+    pub(super) fn get_clocks(&self, tenant: &str) -> PolicyClocks {
+        let tenant_policy = self.tenants.get(tenant).and_then(|tenant| tenant.policy.as_ref());
+        PolicyClocks {
+            node: Some(self.policy.get_clock()),
+            tenant: tenant_policy.map(|policy| policy.get_clock()),
+        }
     }
 
     pub(super) fn list_tenants(&self) -> Vec<(Arc<str>, Usage)> {
@@ -96,18 +111,19 @@ impl Index {
         &mut self,
         block: CommittedBlock,
         context: PutContext,
+        reserved_at: PolicyClocks,
     ) -> Option<Arc<CommittedBlock>> {
         let name = &block.name;
         let displaced = self.remove(name.id);
         let size_bytes = compute_footprint(name.namespace.block_bytes) as u64;
-        self.policy.insert(name.id, size_bytes, context);
+        self.policy.insert(name.id, size_bytes, PutContext { reserved_at: reserved_at.node, ..context });
         let tenant_policy = self.update_usage(name, |usage, footprint| {
             usage.block_count += 1;
             usage.committed_bytes += footprint;
             usage.reserved_bytes -= footprint;
         });
         if let Some(policy) = tenant_policy {
-            policy.insert(name.id, size_bytes, context);
+            policy.insert(name.id, size_bytes, PutContext { reserved_at: reserved_at.tenant, ..context });
         }
         self.blocks.insert(name.id, Arc::new(block));
         displaced

@@ -52,7 +52,7 @@ impl BlockStore {
         let first_byte = block.memory.iter_slices().next().unwrap()[0];
         block.memory.write(0, &[!first_byte]);
         index.add_reserved_bytes(&block.name, false);
-        index.insert(block, PutContext::default());
+        index.insert(block, PutContext::default(), Default::default());
     }
 }
 

@@ -56,9 +56,29 @@ fn a_new_chain_is_complete_after_its_last_commit() {
 #[test]
 fn a_new_chain_is_complete_if_its_connections_finish_at_different_times() {
     let store = create_full_store();
-    for first_position in 0..8 {
-        let now = get_time(60_000 + 30 * u64::from(first_position));
-        put_chain(&store, CHAIN_FIRST_NUMBER, (first_position..512).step_by(8), |_| now);
+    let (namespace, now) = (create_namespace("acme", BLOCK_BYTES), get_time(60_000));
+    let reserve = |table: &mut ReservationTable, position: u32| {
+        let block = BlockReference {
+            position: Some(position),
+            ..create_reference(CHAIN_FIRST_NUMBER + u64::from(position))
+        };
+        table.insert(store.reserve(&namespace, block, now).unwrap())
+    };
+    // Each of 8 connections has every eighth block. All begin together, and then run one at a time.
+    let connections = [0, 1, 2, 3, 4, 5, 6, 7].map(|first_position| {
+        let mut table = ReservationTable::default();
+        (first_position, reserve(&mut table, first_position), table)
+    });
+    for (first_position, first_id, mut table) in connections {
+        for position in (first_position..512).step_by(8) {
+            let id = if position == first_position { first_id } else { reserve(&mut table, position) };
+            let outcome = write_and_commit(
+                table.remove(id).unwrap(),
+                &namespace,
+                CHAIN_FIRST_NUMBER + u64::from(position),
+            );
+            assert_eq!(outcome, CommitOutcome::Committed);
+        }
     }
     assert_eq!(count_prefix_blocks(&store, CHAIN_FIRST_NUMBER), 512);
 }
