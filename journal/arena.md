@@ -54,3 +54,19 @@ each hold of the store's lock.
 The index, the policy and the allocator took 398 bytes a block outside the arena (resident memory, 262,144
 blocks). With a 64-byte unit, 16 GiB of tiny blocks would need 100 GB of index, so a smaller unit would need a
 separate limit on the block count. The 4 KiB unit is that limit, and bounds the index at 10% of the arena.
+
+## Memory of stalled writers
+
+Two stalled writers of a 64 MiB block filled the reserved memory of a 256 MiB node. The key stayed refused until they
+expired after 5 s, although the claims allowed a third writer after 0.5 s. One stalled writer did the same at a tenant's quota.
+
+| Option | Result |
+|---|---|
+| A higher reserved limit | Not built. It fails again on a smaller node or under a quota. |
+| Expire reservations after 0.5 s | Not built. It aborts every briefly paused writer, even if nobody needs its memory. |
+| Abort any stalled put when memory is short | Not built. Under overload, slow writers would abort each other. |
+| Abort a stalled put of the same key when a new one would be refused | Chosen. It frees exactly the bytes that the new put needs. |
+
+No I/O refers to a reservation's memory: a write copies from the connection's buffer. It holds a lock of the reservation
+while it copies, and the abort takes the memory under that lock. A receive straight into the arena would have to hold
+it too. A purge now releases the memory of open puts in the same way.

@@ -70,4 +70,64 @@ with seed 9001 and 0.5, 2 and 8 GiB.
 | Cycle | 0 / 0 / 40 | 41 / 0 / 221 | 864 / 798 / 864 |
 | Blocks of 1, 2 and 8 MiB | 355 / 220 / 433 | 595 / 475 / 658 | 778 / 698 / 829 |
 
-"Never below LRU" is missed by 0.001 on the trace at the largest capacity, where LRU is within 0.02 of the offline rule.
+"Never below LRU" is missed where LRU is within 0.02 of the offline rule on the trace. A finer sweep shows more than the
+0.001 above: the gap is 0.003 at 5 GiB, and also 0.003 on conversations at 8 GiB with seed 9101.
+
+## Attempts to close the gap to LRU
+
+All lost. Thousandths, tuning inputs. None is committed; each was a change of one to three lines.
+
+| Variant | Trace: 0.4, 4, 5, 7 GiB | tellwick: 0.5, 2, 8 GiB | Conversations, 8 GiB |
+|---|---|---|---|
+| LRU | 90.4 382.1 388.6 393.6 | 400 608 788 | 536 |
+| **Default** | 146.3 381.4 385.9 391.7 | 518 687 838 | 531 |
+| No depth factors | 132.7 382.0 387.6 391.6 | 509 683 833 | 527 |
+| Class prior with weight 128 | 140.1 381.2 386.6 391.9 | 506 682 833 | 532 |
+| Recency bias with exponent 4 instead of 0.5 | 116.5 382.0 387.3 392.5 | 488 672 830 | 540 |
+| The exponent starts at 8.5 and falls with the turnovers | 145.8 382.1 386.9 392.7 | 517 687 836 | 534 |
+| Density never rises with age | 149.4 381.4 385.9 391.8 | 518 688 838 | 532 |
+| LRU for the first three turnovers | 146.6 382.2 388.6 393.6 | 517 687 815 | 533 |
+
+The last variant meets the target, but only because the trace ends after about three turnovers at these sizes. That fits
+the trace's length, and would change nothing on a node that runs for a day. The monotonic density looked free until the
+cycle pattern fell from 79 to 6.
+
+## A new chain evicted its own head
+
+A 512-block chain kept a prefix of 33 right after its store. There were three causes.
+
+1. Reads do not advance the clock, so on a node with hot content every block was in the protected sixteenth. The new
+   block then had the lowest density.
+2. A chain longer than that sixteenth left it head first.
+3. Chains were recognized by rising positions in consecutive calls of the policy. That holds in the simulator, but a
+   node interleaves reads, other writers and up to eight connections of one store.
+
+The check: four real nodes of 128 MiB, 36 hot prompts that overfill them, then a new chain of 512 blocks of 256 KiB and
+its restore. Half of the trials have a second client that reads and writes. The machine was heavily loaded.
+
+| Design | Complete chains | tellwick: 0.5, 2 GiB | Commit |
+|---|---|---|---|
+| Before | 0 of 20; prefixes of 2 to 133 | 518 687 | |
+| Always protect half of the memory | Not run | 473 654 | |
+| The connection names each block's predecessor; the protected age covers the oldest chain being written; unread blocks go last | 0 of 10 | 513 686 | Protect a chain while its connection writes it |
+| Also keep a finished chain protected for 100 to 200 ms | 10 of 16 | 487 687 | Protect a finished chain for a wall-clock period |
+| Instead date a chain from its first reservation | 11 of 20 | 515 687 | Date a chain from its first reservation |
+| **Also end a chain after 20 ms without an open reservation, instead of 500 ms** | 20 of 20 | 515 687 | |
+
+The first design passed every store test and failed on real nodes. The wrong guess was that one store uses one
+connection for a node: the first connection to finish lost its protection while the others still evicted. In the fourth row,
+a connection's new chain inherited the time of its previous one. A chain id in `Reserve` would replace both heuristics,
+and was not built.
+
+Before / after / LRU with the fresh seed 9101, scaled down:
+
+| Workload | Small | Middle | Large |
+|---|---|---|---|
+| Scans | 289 / 287 / 203 | 451 / 451 / 369 | 576 / 576 / 470 |
+| Shifts | 414 / 412 / 300 | 586 / 587 / 546 | 714 / 714 / 713 |
+| Drift | 412 / 409 / 302 | 585 / 585 / 541 | 716 / 716 / 715 |
+| Conversations | 60 / 58 / 2 | 319 / 319 / 314 | 508 / 508 / 511 |
+| Cycle | 0 / 0 / 0 | 115 / 115 / 0 | 875 / 875 / 473 |
+| Blocks of 1, 2 and 8 MiB | 315 / 300 / 193 | 545 / 543 / 426 | 769 / 768 / 691 |
+
+At full scale, `tellwick` seeds 9101 to 9103 gain 55% to 65% of the distance from LRU to the offline rule.

@@ -62,3 +62,50 @@ layout that was tried avoids it for every length while keeping 85%. `--run-lengt
 | Busiest node, 8 blocks shared by all | 6 | 4.79 (4.39-5.24) | 0 |
 
 With the same 2,000 prompts on 480 nodes, the busiest node has 8.8 times the mean: one run of the most popular prompt.
+
+## Other layouts against the skew
+
+Means of 40 seeds from 100 for Zipf and the usable prefix, and of 6 seeds for shared blocks. The variants with hashed
+boundaries or more than five lengths were a few lines in a copy of `find_owners`, and are not committed.
+
+| Run lengths | Usable | Busiest: Zipf | 8 shared | 12 shared | 24 shared |
+|---|---|---|---|---|---|
+| **2, 5, 9** | 0.863 | 1.76 | 4.90 | 4.77 | |
+| 2, 5, 8 | 0.852 | 1.69 | 4.43 | 4.32 | |
+| 2, 5, 5, 9 | 0.855 | 1.74 | 2.75 | 2.79 | |
+| 2, 5, 5, 10 | 0.862 | 1.83 | 2.69 | 2.76 | |
+| 2, 5, 5, 5, 10 | 0.854 | 1.81 | 2.73 | 2.73 | |
+| 2, 4, 4, 10 | 0.858 | 1.79 | 2.24 | 5.31 | |
+| 2, 5, 5, 10, 10, 9 | 0.858 | 1.77 | 2.75 | 2.73 | 5.32 |
+| 2, 3, 4 and so on to 12 | 0.835 | 1.76 | 2.18 | 2.71 | 3.73 |
+| 2, six runs of 5, then 24 | 0.855 | 2.46 | 2.82 | 2.70 | 2.78 |
+| A key starts a run with probability 1/8 | 0.867 | 2.27 | 7.17 | 6.99 | 8.47 |
+| The same with 1/6, lengths 3 to 12 | 0.859 | 1.81 | 4.98 | 5.43 | 5.48 |
+| The same with 1/4, lengths 5 to 11 | 0.866 | 1.75 | 4.07 | 4.51 | 4.64 |
+
+Hashed boundaries do not help, because the busiest node is the one with the longest hot run. The finalists, on 150 fresh
+seeds from 200:
+
+| Run lengths | Usable | Seeds at 0.85 or more | Busiest, Zipf | Seeds at 1.75 or less |
+|---|---|---|---|---|
+| **2, 5, 9** | 0.863 (0.850-0.872) | 149 | 1.75 (1.47-2.25) | 80 |
+| 2, 5, 5, 9 | 0.855 (0.842-0.865) | 121 | 1.77 (1.48-2.33) | 73 |
+| 2, 5, 5, 10, 9 | 0.857 (0.844-0.866) | 135 | 1.78 (1.49-2.40) | 72 |
+
+The earlier 1.72 came from 20 slightly favorable seeds. The layout stays. A third leading run only moves the limit from 7
+shared blocks to 12 (with 16 the busiest node has 5.4 times the mean), and a fifth of the seeds then miss the usable prefix.
+
+## Why the goals conflict
+
+This estimate is for fixed boundaries, runs on distinct nodes and `tellwick`'s means: prompts of 32 to 128 blocks and
+requests of 92, so the mean node carries 92 / 48 = 1.92 blocks of each request.
+
+- Every request loads the node of a run that starts inside the shared prefix, so a ratio of 3 allows it 5 blocks. To cover
+  every shared length up to 32, runs start at 0, 5 and so on to 35 at the latest.
+- The most popular prompt has 12.2% of the requests. Its run of `k` blocks gives a node `0.878 + 0.122 k / 1.92` times the
+  mean even if no other popular prompt shares it, so 1.75 allows 13 blocks. Later runs start at 48, 61 and so on at the latest.
+- A run that starts at `s` costs `E[max(P - s, 0)] / (48 E[P])` of the usable prefix, where `P` is the prompt's length.
+  These starts sum to 0.153, which leaves at most 0.847.
+
+The three goals thus cannot all hold for every shared length up to 32. The bound is optimistic: collisions between popular
+prompts already bring runs of 9 to 1.75.

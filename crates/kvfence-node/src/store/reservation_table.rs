@@ -21,6 +21,8 @@ const MAX_RESERVATION_COUNT: usize = 8192;
 const MAX_RESERVED_BYTES: usize = 128 << 20;
 /// The least time between two updates of all queued reservations.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
+/// Within one store, a reserve follows the previous block's last byte at once. A later one starts a chain.
+const MAX_CHAIN_GAP: Duration = Duration::from_millis(20);
 
 /// Expiry needs `&mut self`, so it cannot release memory that a write is using.
 #[derive(Default)]
@@ -53,9 +55,11 @@ impl ReservationTable {
         self.last_id += 1;
         self.reserved_bytes += reservation.byte_count();
         let granted_at = reservation.get_progress_time();
+        let is_previous_open = self.reservations.contains_key(&(self.last_id - 1));
         let previous_block = self.last_block.replace((reservation.id, reservation.progress.clone()));
-        reservation.context.predecessor =
-            previous_block.filter(|(_, progress)| !progress.is_stalled(granted_at)).map(|(id, _)| id);
+        reservation.context.predecessor = previous_block
+            .filter(|(_, progress)| is_previous_open || granted_at <= progress.get_time() + MAX_CHAIN_GAP)
+            .map(|(id, _)| id);
         self.reservations.insert(self.last_id, (reservation, granted_at));
         ReservationId(self.last_id)
     }

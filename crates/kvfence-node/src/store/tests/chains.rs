@@ -34,11 +34,11 @@ fn create_full_store() -> Arc<BlockStore> {
     store
 }
 
-/// Returns the prefix that remains of a chain that is stored at 50 blocks a second.
+/// Returns the prefix that remains of a chain that is stored at 100 blocks a second.
 fn measure_new_prefix(block_count: u32, has_concurrent_load: bool) -> usize {
     let store = create_full_store();
     put_chain(&store, CHAIN_FIRST_NUMBER, 0..block_count, |position| {
-        let now = get_time(60_000 + 20 * u64::from(position));
+        let now = get_time(60_000 + 10 * u64::from(position));
         if has_concurrent_load && position % 16 == 0 {
             count_prefix_blocks(&store, u64::from(position) / 16 % 32 * 128);
             put_chain(&store, 2 * CHAIN_FIRST_NUMBER + u64::from(position), 0..4, |_| now);
@@ -87,4 +87,21 @@ fn a_new_chain_is_complete_if_its_connections_finish_at_different_times() {
 fn a_chain_that_exceeds_half_of_the_memory_loses_its_deepest_blocks() {
     let prefixes = [false, true].map(|has_load| measure_new_prefix(1536, has_load));
     assert!(prefixes.iter().all(|prefix| (600..1100).contains(prefix)), "the prefixes are {prefixes:?}");
+}
+
+#[test]
+fn a_block_follows_the_previous_one_only_if_that_is_open_or_has_just_ended() {
+    let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", BLOCK_BYTES));
+    for (is_previous_open, milliseconds, has_predecessor) in
+        [(true, 400, true), (false, 5, true), (false, 100, false)]
+    {
+        let mut table = ReservationTable::default();
+        let previous_id = table.insert(store.reserve(&namespace, create_reference(1), START).unwrap());
+        if !is_previous_open {
+            table.remove(previous_id);
+        }
+        let id =
+            table.insert(store.reserve(&namespace, create_reference(2), get_time(milliseconds)).unwrap());
+        assert_eq!(table.remove(id).unwrap().context.predecessor.is_some(), has_predecessor);
+    }
 }
