@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import random
+import statistics
 import tempfile
 
 from local_cluster import Json, read_peak_resident_bytes, run_replay, start_cluster
@@ -11,6 +12,7 @@ from local_cluster import Json, read_peak_resident_bytes, run_replay, start_clus
 NODE_BYTES = 384 << 20
 PROMPT_COUNT = 40
 INTERVAL_SECONDS = 0.25
+WARMUP_SECONDS = 2
 
 
 def write_trace(path: str, phases: list[tuple[float, float]], client_count: int) -> None:
@@ -31,9 +33,12 @@ def write_trace(path: str, phases: list[tuple[float, float]], client_count: int)
                 print(json.dumps(request | identity | {"segments": segments}), file=trace)
 
 
-def print_report(label: str, report: Json) -> None:
+def print_report(label: str, report: Json, seconds: float) -> None:
+    """Print the goodput of the steady state, which excludes the arrivals of the last deadline."""
+    steady = [entry for entry in report["timeline"] if WARMUP_SECONDS <= entry["start_seconds"] < seconds - 1]
+    goodput = statistics.mean(entry["read_gb_per_second"] for entry in steady)
     print(
-        f"{label}: {report['read_gb_per_second']:.2f} GB/s read, {report['write_gb_per_second']:.2f} written;"
+        f"{label}: {goodput:.2f} GB/s read, {report['write_gb_per_second']:.2f} written;"
         f" hit rate {report['prefix_hit_rate']:.2f}; writes accepted {report['write_success_rate']:.2f};"
         f" p50 {report['restore_ms']['p50']:.0f} ms, p99 {report['restore_ms']['p99']:.0f} ms;"
         f" buffer wait p99 {report['buffer_wait_ms']['p99']:.0f} ms;"
@@ -50,7 +55,7 @@ def main() -> None:
     parser.add_argument("--clients", type=int, default=100)
     parser.add_argument("--connections", type=int, default=1, help="from each client to each node")
     parser.add_argument("--block-bytes", default="64KiB")
-    parser.add_argument("--seconds", type=float, default=4, help="length of each step")
+    parser.add_argument("--seconds", type=float, default=8, help="length of each step, more than 3")
     parser.add_argument("--recovery-rate", type=float, help="rate that follows a repetition of the last step")
     arguments = parser.parse_args()
     cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
@@ -67,7 +72,7 @@ def main() -> None:
 
         run_phases([(1.5, min(arguments.rates))])
         for rate in arguments.rates:
-            print_report(f"{rate:.0f} lookups/s", run_phases([(arguments.seconds, rate)]))
+            print_report(f"{rate:.0f} lookups/s", run_phases([(arguments.seconds, rate)]), arguments.seconds)
         if arguments.recovery_rate:
             report = run_phases([(2, arguments.rates[-1]), (2.5, arguments.recovery_rate)])
             for entry in report["timeline"][round(1.5 / INTERVAL_SECONDS) :]:

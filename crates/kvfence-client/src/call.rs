@@ -1,6 +1,7 @@
 //! The shared state of one call: which blocks are settled, and when the call ends.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, MutexGuard, OnceLock};
@@ -49,23 +50,27 @@ enum BlockState {
 
 struct Progress {
     blocks: Vec<BlockState>,
-    /// When each block was settled, counted from the call's start.
-    settle_times: Vec<Duration>,
+    /// When each block was submitted and settled, counted from the call's start.
+    times: Vec<Range<Duration>>,
     /// The number of leading settled blocks.
     settled_count: usize,
     outcome: Option<Outcome>,
     callbacks: Vec<Box<dyn FnOnce() + Send>>,
+    /// Gets `settled_count` whenever it grows, until the call ends.
+    prefix_callback: Option<Arc<dyn Fn(usize) + Send + Sync>>,
 }
 
 pub(crate) struct CallState {
     pub(crate) operation: Operation,
     pub(crate) keys: KeyChain,
-    started_at: Instant,
+    pub(crate) started_at: Instant,
     pub(crate) deadline: Instant,
     pub(crate) memory: CallerMemory,
     /// The owner of each block, once the call is routed.
     pub(crate) owners: OnceLock<Vec<Arc<Member>>>,
-    stops_at_hole: bool,
+    pub(crate) stops_at_hole: bool,
+    /// Whether the call only measures a slow node; see [`crate::health_reports`].
+    pub(crate) is_shadow: bool,
     /// Blocks from this index on cannot change the outcome. Written under the `progress` lock.
     needed_count: AtomicUsize,
     progress: Mutex<Progress>,
@@ -81,8 +86,6 @@ impl CallState {
         options: CallOptions,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let (blocks, settle_times) =
-            (vec![BlockState::Pending; keys.len()], vec![Duration::ZERO; keys.len()]);
         let started_at = Instant::now();
         Self {
             operation,
@@ -92,13 +95,15 @@ impl CallState {
             memory,
             owners: OnceLock::new(),
             stops_at_hole: operation != Operation::Store && !options.allow_holes,
+            is_shadow: false,
             needed_count: AtomicUsize::new(keys.len()),
             progress: Mutex::new(Progress {
-                blocks,
-                settle_times,
+                blocks: vec![BlockState::Pending; keys.len()],
+                times: vec![Range::default(); keys.len()],
                 settled_count: 0,
                 outcome: None,
                 callbacks: Vec::new(),
+                prefix_callback: None,
             }),
             finished: Condvar::new(),
             metrics,
@@ -174,18 +179,43 @@ impl CallState {
             if self.is_needed(index) && !matches!(progress.blocks[index], BlockState::Settled(..)) {
                 let (status, reason) = self.get_result(rewind(progress.blocks[index]), reason);
                 progress.blocks[index] = BlockState::Settled(status, reason);
-                progress.settle_times[index] = elapsed;
+                progress.times[index].end = elapsed;
                 if self.stops_at_hole && status != Status::Hit {
                     self.needed_count.store(index + 1, Ordering::Relaxed);
                 }
             }
         }
+        let previous_count = progress.settled_count;
         while matches!(progress.blocks.get(progress.settled_count), Some(BlockState::Settled(..))) {
             progress.settled_count += 1;
         }
-        if !self.is_needed(progress.settled_count) {
+        let settled_count = progress.settled_count;
+        if !self.is_needed(settled_count) {
             self.finish_locked(progress, Reason::BehindHole);
+        } else if settled_count > previous_count
+            && let Some(callback) = progress.prefix_callback.clone()
+        {
+            drop(progress);
+            callback(settled_count);
         }
+    }
+
+    /// Makes each growth of the settled prefix run `callback`, which is dropped when the call ends.
+    pub(crate) fn set_prefix_callback(&self, callback: impl Fn(usize) + Send + Sync + 'static) {
+        let mut progress = self.progress.lock();
+        if progress.outcome.is_none() {
+            progress.prefix_callback = Some(Arc::new(callback));
+        }
+    }
+
+    /// Records that the blocks in `range` are submitted now rather than at the call's start.
+    pub(crate) fn record_submission(&self, range: Range<usize>) {
+        let elapsed = self.started_at.elapsed();
+        self.progress.lock().times[range].fill(elapsed..elapsed);
+    }
+
+    pub(crate) fn get_timeout(&self) -> Duration {
+        self.deadline - self.started_at
     }
 
     /// Ends the call, giving unsettled blocks `reason`. Afterwards the memory is the caller's again.
@@ -215,6 +245,7 @@ impl CallState {
         self.metrics.count_call(self.operation, &outcome);
         progress.outcome = Some(outcome);
         let callbacks = std::mem::take(&mut progress.callbacks);
+        let _prefix_callback = progress.prefix_callback.take();
         drop(progress);
         self.finished.notify_all();
         for callback in callbacks {
@@ -224,16 +255,17 @@ impl CallState {
     }
 
     /// Returns each node's part in the hits of an ended restore. If the deadline ended it, the node
-    /// that held it up counts with the whole timeout.
+    /// that held it up counts with the time until then.
     pub(crate) fn list_transfers(&self) -> Vec<Transfer> {
         let progress = self.progress.lock();
         let mut transfers = BTreeMap::new();
         for (index, block) in progress.outcome.iter().flat_map(|outcome| &outcome.blocks).enumerate() {
-            let elapsed = match (progress.blocks[index], block.reason) {
-                (BlockState::Settled(Status::Hit, _), _) => progress.settle_times[index],
-                (_, Reason::Deadline) => self.deadline - self.started_at,
+            let end = match (progress.blocks[index], block.reason) {
+                (BlockState::Settled(Status::Hit, _), _) => progress.times[index].end,
+                (_, Reason::Deadline) => self.get_timeout(),
                 _ => continue,
             };
+            let elapsed = end.saturating_sub(progress.times[index].start);
             let Some(epoch) = block.member.as_ref().map(|member| member.epoch) else { continue };
             let transfer = transfers.entry(epoch).or_insert(Transfer { epoch, block_count: 0, elapsed });
             transfer.block_count += 1;

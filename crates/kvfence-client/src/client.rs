@@ -14,7 +14,7 @@ use crate::call::{CallState, Operation};
 use crate::config::{CallOptions, ClientConfig, Runtime};
 use crate::discovery::run_discovery;
 use crate::memory::{CallerMemory, Destination, Segment, Source};
-use crate::outcome::{Outcome, Reason};
+use crate::outcome::Outcome;
 use crate::pending::{Call, CancelOnDrop, Pending};
 use crate::router::Router;
 
@@ -185,14 +185,7 @@ impl Client {
 
     /// Gives the call a timer, because no thread may be waiting for it at its deadline.
     fn create_pending<B>(&self, guard: CancelOnDrop, buffer: B) -> Pending<B> {
-        let (call, runtime) = (guard.0.clone(), self.router.runtime.clone());
-        self.router.runtime.timers().spawn(async move {
-            if tokio::time::timeout_at(call.0.deadline.into(), call.wait_async()).await.is_err() {
-                call.0.finish(Reason::Deadline);
-            }
-            // The timer keeps its thread alive even if the client is dropped first.
-            drop(runtime);
-        });
+        guard.0.start_deadline_timer(&self.router.runtime);
         Pending { guard, buffer }
     }
 }

@@ -18,7 +18,7 @@
 //! # }
 //! ```
 //!
-//! A call (`call`) is split by owner (`router`), then over that node's connections (`peer`). Each
+//! A call (`call`) is split by owner (`dispatch`), then over that node's connections (`peer`). Each
 //! connection (`connection`) runs on one I/O thread and settles the call's blocks as replies arrive.
 
 pub mod admin;
@@ -29,6 +29,8 @@ mod cluster_options;
 mod config;
 mod connection;
 mod discovery;
+mod dispatch;
+mod health_reports;
 mod memory;
 mod metrics;
 mod outcome;

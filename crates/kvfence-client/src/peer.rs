@@ -4,14 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use kvfence_core::health::HealthSample;
-use kvfence_core::message::{Reply, Request};
+use kvfence_core::health::{HealthSample, SLOW_NODE_HOLD};
 use kvfence_core::ring::Member;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::admin::send_request;
-use crate::call::CallState;
+use crate::call::{CallState, Operation};
 use crate::connection::ConnectionHandle;
 use crate::discovery::refresh_ring;
 use crate::outcome::Reason;
@@ -23,10 +21,15 @@ const MIN_CONNECTION_BYTES: usize = 1 << 20;
 /// A small read avoids connections whose backlog exceeds this.
 const LONG_BACKLOG_BYTES: usize = 4 << 20;
 
+/// How long stores avoid a node after it reported overload, or a restore gave up on its blocks.
+const OVERLOAD_HOLD: Duration = Duration::from_millis(500);
+
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// A large ring raises the longest interval, so that a client's probes of all nodes have a bounded rate.
+const PROBE_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a readmission waits for another node's ring, and how long that ring counts as fresh.
+/// How long a readmission waits for another node's ring.
 const READMISSION_REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
 
 enum State {
@@ -36,12 +39,22 @@ enum State {
     Unavailable(Reason, Option<AbortHandle>),
 }
 
+/// Until when new calls fail at once although the connections stay open.
+#[derive(Default)]
+struct Holds {
+    /// Applies to all calls but shadow restores.
+    slow_until: Option<Instant>,
+    /// Applies to stores. Even a refused store takes the node's time from its reads.
+    overloaded_until: Option<Instant>,
+}
+
 pub(crate) struct Peer {
     pub(crate) member: Arc<Member>,
     /// Increases whenever any connection to the node makes progress.
     pub(crate) progress_count: AtomicU64,
     first_thread_index: usize,
     state: Mutex<State>,
+    holds: Mutex<Holds>,
 }
 
 impl Peer {
@@ -53,13 +66,36 @@ impl Peer {
             progress_count: AtomicU64::new(0),
             first_thread_index,
             state,
+            holds: Mutex::default(),
         });
-        peer.admit(router, &mut peer.state.lock());
+        let mut state = peer.state.lock();
+        *state = State::Available(vec![ConnectionHandle::spawn(router, &peer, first_thread_index).0]);
+        drop(state);
         peer
     }
 
-    fn admit(self: &Arc<Self>, router: &Arc<Router>, state: &mut State) {
-        *state = State::Available(vec![ConnectionHandle::spawn(router, self, self.first_thread_index)]);
+    /// Makes calls avoid the node for [`SLOW_NODE_HOLD`].
+    pub(crate) fn mark_slow(&self) {
+        self.holds.lock().slow_until = Some(Instant::now() + SLOW_NODE_HOLD);
+    }
+
+    pub(crate) fn is_slow(&self, time: Instant) -> bool {
+        Some(time) < self.holds.lock().slow_until
+    }
+
+    /// Makes stores avoid the node for [`OVERLOAD_HOLD`].
+    pub(crate) fn mark_overloaded(&self) {
+        self.holds.lock().overloaded_until = Some(Instant::now() + OVERLOAD_HOLD);
+    }
+
+    /// Returns why `call` must not use the node, if a hold applies to it.
+    fn find_hold(&self, call: &CallState) -> Option<Reason> {
+        if !call.is_shadow && self.is_slow(call.started_at) {
+            return Some(Reason::NodeSuspected);
+        }
+        let is_shed =
+            call.operation == Operation::Store && Some(call.started_at) < self.holds.lock().overloaded_until;
+        is_shed.then_some(Reason::Overloaded)
     }
 
     /// Spreads the blocks at `indexes` over the least busy of at most `connection_count` connections.
@@ -70,6 +106,9 @@ impl Peer {
         indexes: &[usize],
         connection_count: usize,
     ) {
+        if let Some(reason) = self.find_hold(call) {
+            return call.fail(indexes.iter().copied(), reason);
+        }
         let mut state = self.state.lock();
         let connections = match &mut *state {
             State::Available(connections) => connections,
@@ -94,11 +133,9 @@ impl Peer {
         let mut refused_indexes = Vec::new();
         for (part, &(_, connection_index)) in backlogs[..part_count].iter().enumerate() {
             while connections.len() <= connection_index {
-                connections.push(ConnectionHandle::spawn(
-                    router,
-                    self,
-                    self.first_thread_index + connections.len(),
-                ));
+                connections.push(
+                    ConnectionHandle::spawn(router, self, self.first_thread_index + connections.len()).0,
+                );
             }
             let part_indexes = indexes[part..].iter().copied().step_by(part_count);
             if !connections[connection_index].submit(call, part_indexes.clone().collect()) {
@@ -118,15 +155,14 @@ impl Peer {
         }
     }
 
-    /// Closes the connections, failing their calls with `reason`, until `hold` has passed and the
-    /// node answers a probe.
-    pub(crate) fn open_circuit(self: &Arc<Self>, router: &Arc<Router>, reason: Reason, hold: Duration) {
+    /// Closes the connections, failing their calls with `reason`, until a new one completes its handshake.
+    pub(crate) fn open_circuit(self: &Arc<Self>, router: &Arc<Router>, reason: Reason) {
         let mut state = self.state.lock();
         let State::Available(connections) = &mut *state else { return };
         connections.drain(..).for_each(|connection| connection.close(reason));
         tracing::warn!(node = ?self.member.name, address = ?self.member.address, %reason, "node is unavailable");
         router.metrics.count_connection_error(reason);
-        let recovery = router.runtime.control().spawn(self.clone().recover(router.clone(), hold));
+        let recovery = router.runtime.control().spawn(self.clone().recover(router.clone()));
         let reason = if reason == Reason::NodeStalled { Reason::NodeSuspected } else { reason };
         *state = State::Unavailable(reason, Some(recovery.abort_handle()));
     }
@@ -141,36 +177,40 @@ impl Peer {
         }
     }
 
-    async fn recover(self: Arc<Self>, router: Arc<Router>, hold: Duration) {
-        sleep(hold).await;
+    /// Probes the node with connections, and keeps the first that works for the calls.
+    async fn recover(self: Arc<Self>, router: Arc<Router>) {
+        let member_count = router.get_ring().members.len() as u32;
+        let max_interval = MAX_PROBE_INTERVAL.max(PROBE_INTERVAL_PER_MEMBER * member_count);
         let mut interval = MIN_PROBE_INTERVAL;
         loop {
             sleep(interval.mul_f64(rand::random_range(0.5..1.0))).await;
-            interval = (interval * 2).min(MAX_PROBE_INTERVAL);
-            match timeout(PROBE_TIMEOUT, send_request(&self.member.address, &router.security, &Request::Ping))
-                .await
-            {
-                Ok(Ok(Reply::Pong { .. })) => break,
-                Ok(Err(error)) => {
-                    if let State::Unavailable(reason, Some(_)) = &mut *self.state.lock() {
-                        *reason = Reason::from(&error);
-                    }
+            interval = (interval * 2).min(max_interval);
+            let (connection, handshake) = ConnectionHandle::spawn(&router, &self, self.first_thread_index);
+            let Ok(Ok(result)) = timeout(PROBE_TIMEOUT, handshake).await else { continue };
+            if result.is_ok() {
+                self.refresh_for_readmission(&router, max_interval / 5).await;
+            }
+            let mut state = self.state.lock();
+            let State::Unavailable(reason, Some(_)) = &mut *state else { return };
+            match result {
+                Err(failure) => *reason = failure,
+                // A connection that fails after this check finds the peer available and opens the circuit.
+                Ok(()) if connection.has_failed() => {}
+                Ok(()) => {
+                    tracing::info!(node = ?self.member.name, "node is available again");
+                    return *state = State::Available(vec![connection]);
                 }
-                _ => {}
             }
         }
-        // A node whose clock stood still believes in its lease; the other nodes know better.
-        // Nodes that return together share one refresh, or a mass reconnection would feed on itself.
+    }
+
+    /// Fetches the ring from another node, unless a readmission did so within `max_age`. A node whose
+    /// clock stood still believes in its lease; the other nodes know better.
+    async fn refresh_for_readmission(&self, router: &Arc<Router>, max_age: Duration) {
         let mut refreshed_at = router.readmission_refresh.lock().await;
-        if refreshed_at.is_none_or(|time| time.elapsed() > READMISSION_REFRESH_TIMEOUT) {
-            _ = timeout(READMISSION_REFRESH_TIMEOUT, refresh_ring(&router, Some(&self.member.address))).await;
+        if refreshed_at.is_none_or(|time| time.elapsed() > max_age) {
+            _ = timeout(READMISSION_REFRESH_TIMEOUT, refresh_ring(router, Some(&self.member.address))).await;
             *refreshed_at = Some(Instant::now());
-        }
-        drop(refreshed_at);
-        let mut state = self.state.lock();
-        if matches!(*state, State::Unavailable(_, Some(_))) {
-            tracing::info!(node = ?self.member.name, "node is available again");
-            self.admit(&router, &mut state);
         }
     }
 }

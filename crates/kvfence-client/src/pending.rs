@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 
 use crate::call::CallState;
+use crate::config::Runtime;
 use crate::outcome::{Outcome, Reason};
 
 /// Observes and cancels a call, from any thread.
@@ -41,8 +42,20 @@ impl Call {
         self.0.add_callback(callback);
     }
 
+    /// Ends the call at its deadline, even if no thread waits for it.
+    pub(crate) fn start_deadline_timer(&self, runtime: &Runtime) {
+        let (call, timer_runtime) = (self.clone(), runtime.clone());
+        runtime.timers().spawn(async move {
+            if tokio::time::timeout_at(call.0.deadline.into(), call.wait_async()).await.is_err() {
+                call.0.finish(Reason::Deadline);
+            }
+            // The timer keeps its thread alive even if the client is dropped first.
+            drop(timer_runtime);
+        });
+    }
+
     /// Completes when the call ends.
-    pub(crate) fn wait_async(&self) -> impl Future<Output = ()> + use<> {
+    fn wait_async(&self) -> impl Future<Output = ()> + use<> {
         let (sender, receiver) = oneshot::channel::<()>();
         self.on_done(move || drop(sender));
         async { _ = receiver.await }

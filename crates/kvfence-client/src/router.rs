@@ -1,17 +1,20 @@
-//! Holds the client's ring and splits each call among the owners of its blocks.
+//! Holds the client's ring, with a peer for each member, and finds the owners of a call's blocks.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::{Arc, Condvar};
 use std::time::{Duration, Instant};
 
-use kvfence_core::health::{HealthSample, MAX_HOLD, Suspicion, classify_transfers, select_monitors};
+use kvfence_core::health::{Suspicion, Verdict};
+use kvfence_core::message::Reply;
 use kvfence_core::placement::Placement;
 use kvfence_core::ring::{Ring, RingVersion};
 use kvfence_net::ClientSecurity;
 use tokio::sync::Notify;
 
-use crate::call::{CallState, Operation};
+use crate::call::CallState;
 use crate::config::{ClientConfig, Runtime};
+use crate::dispatch::{Congestion, dispatch_call};
+use crate::health_reports::measure_restore;
 use crate::metrics::Metrics;
 use crate::outcome::Reason;
 use crate::peer::Peer;
@@ -23,15 +26,12 @@ const MAX_WAITING_CALLS: usize = 4096;
 const MAX_DEFAULT_CONNECTION_COUNT: usize = 16;
 const MAX_CONNECTION_COUNT: usize = 64;
 
-/// A client reports on at most one restore in this time.
-const HEALTH_REPORT_INTERVAL: Duration = Duration::from_millis(50);
-
 /// A ring with its placement, and one peer for each member.
 #[derive(Default)]
-struct View {
+pub(crate) struct View {
     ring: Arc<Ring>,
     placement: Placement,
-    peers: Vec<Arc<Peer>>,
+    pub(crate) peers: Vec<Arc<Peer>>,
 }
 
 /// What changes only under one lock, together with the view.
@@ -56,7 +56,9 @@ pub(crate) struct Router {
     view: RwLock<Arc<View>>,
     control: Mutex<Control>,
     ring_installed: Condvar,
-    next_report_at: Mutex<Instant>,
+    /// The earliest start of the next restore that is reported to the monitors.
+    pub(crate) next_report_at: Mutex<Instant>,
+    pub(crate) congestion: Mutex<Congestion>,
 }
 
 impl Router {
@@ -73,7 +75,12 @@ impl Router {
             control: Mutex::default(),
             ring_installed: Condvar::new(),
             next_report_at: Mutex::new(Instant::now()),
+            congestion: Mutex::default(),
         }
+    }
+
+    pub(crate) fn get_view(&self) -> Arc<View> {
+        self.view.read().clone()
     }
 
     pub(crate) fn get_ring(&self) -> Arc<Ring> {
@@ -109,53 +116,33 @@ impl Router {
         if call.keys.is_empty() {
             return call.finish(Reason::Ok);
         }
-        let view = self.view.read().clone();
+        let view = self.get_view();
         let Some(owners) = view.placement.find_owners(&call.keys) else { return self.defer_call(call) };
         _ = call.owners.set(owners.iter().map(|&owner| view.peers[owner].member.clone()).collect());
-        let mut indexes_by_owner = BTreeMap::<usize, Vec<usize>>::new();
-        for (index, owner) in owners.into_iter().enumerate() {
-            indexes_by_owner.entry(owner).or_default().push(index);
-        }
-        // In chain order, so that an unavailable owner spares the later ones their work.
-        let mut parts: Vec<_> = indexes_by_owner.into_iter().collect();
-        parts.sort_unstable_by_key(|(_, indexes)| indexes[0]);
-        let connection_count = self.get_connection_count(view.peers.len());
-        let is_sampled = call.operation == Operation::Restore && parts.len() > 1 && self.take_report_turn();
-        for (owner, indexes) in parts {
-            if call.is_needed(indexes[0]) {
-                view.peers[owner].submit(self, &call, &indexes, connection_count);
+        dispatch_call(self, &view, &call, &owners);
+        measure_restore(self, &view, &call, &owners);
+    }
+
+    /// Handles a reply of `sender` that answers no request.
+    pub(crate) fn handle_notice(self: &Arc<Self>, sender: &Peer, notice: &Reply) {
+        match *notice {
+            Reply::Suspect(suspicion) => self.apply_suspicion(suspicion),
+            Reply::Overloaded => {
+                sender.mark_overloaded();
+                self.congestion.lock().record_overload(Instant::now());
             }
-        }
-        if is_sampled {
-            let (router, ended_call) = (self.clone(), call.clone());
-            call.add_callback(move || {
-                router.report_health(&classify_transfers(&ended_call.list_transfers()))
-            });
-        }
-    }
-
-    /// Selects restores for reports before their outcome is known, so that the samples are unbiased.
-    fn take_report_turn(&self) -> bool {
-        let (mut next_report_at, now) = (self.next_report_at.lock(), Instant::now());
-        let is_due = now >= *next_report_at;
-        if is_due {
-            *next_report_at = now + HEALTH_REPORT_INTERVAL;
-        }
-        is_due
-    }
-
-    pub(crate) fn report_health(&self, samples: &[HealthSample]) {
-        let view = self.view.read().clone();
-        if !samples.is_empty() {
-            select_monitors(view.peers.len()).for_each(|index| view.peers[index].send_report(samples));
+            _ => {}
         }
     }
 
     /// Follows a monitor's advice to avoid a node.
-    pub(crate) fn apply_suspicion(self: &Arc<Self>, suspicion: Suspicion) {
-        let view = self.view.read().clone();
+    fn apply_suspicion(self: &Arc<Self>, suspicion: Suspicion) {
+        let view = self.get_view();
         if let Some(peer) = view.peers.iter().find(|peer| peer.member.epoch == suspicion.epoch) {
-            peer.open_circuit(self, Reason::NodeSuspected, suspicion.hold.min(MAX_HOLD));
+            match suspicion.verdict {
+                Verdict::Stalled => peer.open_circuit(self, Reason::NodeSuspected),
+                Verdict::Slow | Verdict::StillSlow => peer.mark_slow(),
+            }
         }
     }
 
@@ -206,7 +193,7 @@ impl Router {
         is_replacement: impl FnOnce(&Ring) -> bool,
     ) {
         let mut control = self.control.lock();
-        let old_view = self.view.read().clone();
+        let old_view = self.get_view();
         if control.is_closed || !is_replacement(&old_view.ring) {
             return;
         }
@@ -231,7 +218,7 @@ impl Router {
 
     pub(crate) fn close(&self) {
         self.control.lock().is_closed = true;
-        let view = self.view.read().clone();
+        let view = self.get_view();
         view.peers.iter().for_each(|peer| peer.retire(Reason::ClientClosed));
         self.fail_waiting_calls(Reason::ClientClosed);
         self.ring_installed.notify_all();

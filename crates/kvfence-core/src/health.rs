@@ -21,19 +21,30 @@ const SLOW_MARGIN: Duration = Duration::from_millis(10);
 /// A monitor judges a node by this many of its latest samples, none older than `SAMPLE_LIFETIME`.
 const WINDOW_LENGTH: usize = 16;
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(5);
+/// The complaints in the window that a slow verdict needs, and that its renewal needs.
 const MIN_SLOW_SAMPLES: usize = 14;
+const MIN_RENEWAL_SAMPLES: usize = 8;
+/// The consecutive normal samples that show a recovery.
+const MIN_RECOVERY_SAMPLES: usize = 9;
 /// The number of different connections that must report a stall, or take part in a slow verdict.
 const MIN_REPORTER_COUNT: usize = 3;
 /// A stall verdict also needs this long without a report of service. A busy node has hundreds of
 /// samples a second, so three stalls in a row occur by chance.
 const MIN_SERVICE_GAP: Duration = Duration::from_millis(100);
-/// Samples that arrive this soon after a verdict come from calls that began before it.
+/// Samples that arrive this soon after a stall verdict come from calls that began before it.
 const VERDICT_SETTLING_TIME: Duration = Duration::from_millis(250);
-/// A slow node is avoided for a time that doubles with each verdict, up to `MAX_HOLD`.
-const MIN_HOLD: Duration = Duration::from_secs(2);
-/// The longest time for which one verdict keeps clients from a node.
-pub const MAX_HOLD: Duration = Duration::from_secs(16);
-/// If more than one in this many members was slow or stalled within `MAX_HOLD`, the cluster is
+/// How long one verdict keeps calls from a slow node. Shadow restores measure the node meanwhile, and
+/// each slow one renews the verdict, so a node is used again this long after it recovers.
+pub const SLOW_NODE_HOLD: Duration = Duration::from_millis(500);
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(125);
+/// A verdict can be renewed for this long, which bridges a gap in the shadow restores.
+const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
+/// A node that recovers this soon after a slow verdict was only busy. Avoiding it would waste its
+/// capacity, so it gets no slow verdict for `BUSY_PERIOD`.
+const DRAIN_TIME: Duration = Duration::from_millis(1500);
+const BUSY_PERIOD: Duration = Duration::from_secs(60);
+const OVERLOAD_PERIOD: Duration = Duration::from_secs(16);
+/// If more than one in this many members was slow or stalled within `OVERLOAD_PERIOD`, the cluster is
 /// overloaded. Then none is avoided for slowness, because that would only remove capacity.
 const MEMBERS_PER_SLOW_VERDICT: usize = 16;
 
@@ -57,13 +68,24 @@ pub struct HealthSample {
     pub service: Service,
 }
 
+/// Why a monitor advises to avoid a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Avoid it until it completes a new handshake.
+    Stalled,
+    /// Avoid it for [`SLOW_NODE_HOLD`].
+    Slow,
+    /// Renews [`Self::Slow`].
+    StillSlow,
+}
+
 /// A monitor's advice to avoid a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Suspicion {
     /// The node to avoid.
     pub epoch: Epoch,
-    /// How long to avoid it. After that a client readmits it as soon as it answers a probe.
-    pub hold: Duration,
+    /// The cause, which determines for how long.
+    pub verdict: Verdict,
 }
 
 /// Returns the indexes of the monitors in a ring of `member_count` members. There are two, so that
@@ -79,7 +101,7 @@ pub struct Transfer {
     pub epoch: Epoch,
     /// The number of blocks that it delivered.
     pub block_count: usize,
-    /// The time from the call's start to its last block.
+    /// The longest time from the submission of one of these blocks to its arrival.
     pub elapsed: Duration,
 }
 
@@ -109,9 +131,11 @@ struct NodeRecord {
     served_at: Timestamp,
     /// Until then the node counts as a sign of overload.
     degraded_until: Timestamp,
-    /// The length and the end of the last slow verdict.
-    hold: Duration,
-    held_until: Timestamp,
+    /// The time of the last slow verdict.
+    slow_at: Option<Timestamp>,
+    /// A recovery before this time shows that the node was only busy.
+    drain_end: Timestamp,
+    busy_until: Timestamp,
 }
 
 impl NodeRecord {
@@ -125,10 +149,15 @@ impl NodeRecord {
         now >= self.served_at + MIN_SERVICE_GAP && Self::count_reporters(stalls) >= MIN_REPORTER_COUNT
     }
 
-    /// A stall never completes a slow verdict, whose hold would outlast a short pause.
-    fn is_slow(&self) -> bool {
+    fn has_recovered(&self) -> bool {
+        let normal_samples = self.samples.iter().rev().take_while(|sample| sample.2 == Service::Normal);
+        normal_samples.count() >= MIN_RECOVERY_SAMPLES
+    }
+
+    /// Whether the latest sample is slow and the window has `min_complaint_count` complaints.
+    fn is_slow(&self, min_complaint_count: usize) -> bool {
         let complaints = self.samples.iter().filter(|sample| sample.2 != Service::Normal);
-        complaints.clone().count() >= MIN_SLOW_SAMPLES
+        complaints.clone().count() >= min_complaint_count
             && self.samples.back().is_some_and(|sample| sample.2 == Service::Slow)
             && Self::count_reporters(complaints) >= MIN_REPORTER_COUNT
     }
@@ -166,25 +195,33 @@ impl HealthMonitor {
         if service != Service::Stalled {
             record.served_at = now;
         }
-        let is_stalled = record.is_stalled(now);
-        if !is_stalled && !record.is_slow() {
+        if record.is_stalled(now) {
+            record.samples.clear();
+            record.ignore_until = now + VERDICT_SETTLING_TIME;
+            record.degraded_until = now + OVERLOAD_PERIOD;
+            return Some(Suspicion { epoch, verdict: Verdict::Stalled });
+        }
+        if now < record.drain_end && record.has_recovered() {
+            record.busy_until = now + BUSY_PERIOD;
+        }
+        let (verdict, min_complaint_count) = match record.slow_at {
+            Some(time) if now < time + MIN_RENEWAL_INTERVAL => return None,
+            Some(time) if now < time + RENEWAL_PERIOD => (Verdict::StillSlow, MIN_RENEWAL_SAMPLES),
+            _ => (Verdict::Slow, MIN_SLOW_SAMPLES),
+        };
+        if !record.is_slow(min_complaint_count) {
             return None;
         }
-        record.degraded_until = now + MAX_HOLD;
-        if !is_stalled && self.is_cluster_overloaded(ring, now) {
+        record.degraded_until = now + OVERLOAD_PERIOD;
+        if now < record.busy_until || self.is_cluster_overloaded(ring, now) {
             return None;
         }
         let record = self.records.get_mut(&epoch)?;
-        record.samples.clear();
-        record.ignore_until = now + VERDICT_SETTLING_TIME;
-        let is_relapse = !record.hold.is_zero() && now < record.held_until + SAMPLE_LIFETIME;
-        // A slow node stalls when all clients reconnect to it. Without a hold they would do so again at once.
-        if is_stalled && !is_relapse {
-            return Some(Suspicion { epoch, hold: Duration::ZERO });
+        record.slow_at = Some(now);
+        if verdict == Verdict::Slow {
+            record.drain_end = now + DRAIN_TIME;
         }
-        record.hold = if is_relapse { (2 * record.hold).clamp(MIN_HOLD, MAX_HOLD) } else { MIN_HOLD };
-        record.held_until = now + record.hold;
-        Some(Suspicion { epoch, hold: record.hold })
+        Some(Suspicion { epoch, verdict })
     }
 
     fn is_cluster_overloaded(&self, ring: &Ring, now: Timestamp) -> bool {
@@ -220,8 +257,8 @@ mod tests {
             Self { monitor: HealthMonitor::default(), ring, now: Timestamp::ZERO + Duration::from_secs(100) }
         }
 
-        /// Returns the holds of the resulting suspicions.
-        fn report(&mut self, node: u64, samples: impl IntoIterator<Item = (u64, Service)>) -> Vec<Duration> {
+        /// Returns the verdicts of the resulting suspicions.
+        fn report(&mut self, node: u64, samples: impl IntoIterator<Item = (u64, Service)>) -> Vec<Verdict> {
             let suspicions = samples.into_iter().filter_map(|(reporter, service)| {
                 self.now += Duration::from_millis(1);
                 self.monitor.record(
@@ -231,7 +268,7 @@ mod tests {
                     self.now,
                 )
             });
-            suspicions.map(|suspicion| suspicion.hold).collect()
+            suspicions.map(|suspicion| suspicion.verdict).collect()
         }
     }
 
@@ -243,7 +280,7 @@ mod tests {
             fixture.report(1, (0..50).flat_map(|id| [(id, Service::Stalled), (id, Service::Normal)])),
             []
         );
-        assert_eq!(fixture.report(2, (0..50).map(|id| (id, Service::Stalled))), [Duration::ZERO]);
+        assert_eq!(fixture.report(2, (0..50).map(|id| (id, Service::Stalled))), [Verdict::Stalled]);
         assert_eq!(fixture.report(99, (0..50).map(|id| (id, Service::Stalled))), []);
     }
 
@@ -253,27 +290,51 @@ mod tests {
         assert_eq!(fixture.report(0, [(0, Service::Normal)]), []);
         assert_eq!(fixture.report(0, (0..50).map(|id| (id, Service::Stalled))), []);
         fixture.now += MIN_SERVICE_GAP;
-        assert_eq!(fixture.report(0, [(0, Service::Stalled)]), [Duration::ZERO]);
+        assert_eq!(fixture.report(0, [(0, Service::Stalled)]), [Verdict::Stalled]);
+    }
+
+    fn create_slow_samples() -> impl Iterator<Item = (u64, Service)> {
+        (0..20).map(|id| (id, Service::Slow))
     }
 
     #[test]
-    fn slow_verdicts_back_off_and_stop_while_several_nodes_are_slow() {
+    fn only_a_slow_sample_renews_a_slow_verdict() {
         let mut fixture = Fixture::new();
-        let slow_samples = || (0..20).map(|id| (id, Service::Slow));
-        let mixed_samples =
-            (0..200).map(|id| (id, if id % 4 == 0 { Service::Normal } else { Service::Slow }));
-        assert_eq!(fixture.report(2, mixed_samples), []);
-        assert_eq!(fixture.report(0, slow_samples()), [MIN_HOLD]);
-        fixture.now += MIN_HOLD;
-        assert_eq!(fixture.report(0, slow_samples()), [2 * MIN_HOLD]);
-        assert_eq!(fixture.report(1, slow_samples()), []);
-        fixture.now += 2 * MIN_HOLD;
-        assert_eq!(fixture.report(0, slow_samples()), []);
-        assert_eq!(fixture.report(1, slow_samples()), []);
-        fixture.now += 2 * MIN_HOLD;
-        assert_eq!(fixture.report(0, (0..3).map(|id| (id, Service::Stalled))), [4 * MIN_HOLD]);
-        fixture.now += 10 * MAX_HOLD;
-        assert_eq!(fixture.report(0, slow_samples()), [MIN_HOLD]);
+        let create_mixed_samples =
+            || (0..100).map(|id| (id, if id % 4 == 0 { Service::Normal } else { Service::Slow }));
+        assert_eq!(fixture.report(2, create_mixed_samples()), []);
+        assert_eq!(fixture.report(0, create_slow_samples()), [Verdict::Slow]);
+        fixture.now += MIN_RENEWAL_INTERVAL;
+        assert_eq!(fixture.report(0, create_mixed_samples()), [Verdict::StillSlow]);
+        fixture.now += DRAIN_TIME;
+        assert_eq!(fixture.report(0, (0..9).map(|id| (id, Service::Normal))), []);
+        assert_eq!(fixture.report(0, [(0, Service::Slow)]), []);
+        fixture.now += RENEWAL_PERIOD;
+        assert_eq!(fixture.report(0, create_slow_samples()), [Verdict::Slow]);
+    }
+
+    #[test]
+    fn a_node_that_recovers_once_it_is_avoided_gets_no_further_slow_verdict() {
+        let mut fixture = Fixture::new();
+        assert_eq!(fixture.report(0, create_slow_samples()), [Verdict::Slow]);
+        fixture.now += SLOW_NODE_HOLD;
+        assert_eq!(fixture.report(0, (0..9).map(|id| (id, Service::Normal))), []);
+        assert_eq!(fixture.report(0, create_slow_samples()), []);
+        fixture.now += MIN_SERVICE_GAP;
+        assert_eq!(fixture.report(0, (0..3).map(|id| (id, Service::Stalled))), [Verdict::Stalled]);
+        fixture.now += BUSY_PERIOD;
+        assert_eq!(fixture.report(0, create_slow_samples()), [Verdict::Slow]);
+    }
+
+    #[test]
+    fn slow_verdicts_stop_while_several_nodes_are_slow() {
+        let mut fixture = Fixture::new();
+        assert_eq!(fixture.report(0, create_slow_samples()), [Verdict::Slow]);
+        assert_eq!(fixture.report(1, create_slow_samples()), []);
+        fixture.now += SLOW_NODE_HOLD;
+        assert_eq!(fixture.report(0, create_slow_samples()), []);
+        fixture.now += OVERLOAD_PERIOD;
+        assert_eq!(fixture.report(0, create_slow_samples()), [Verdict::Slow]);
     }
 
     #[test]

@@ -119,6 +119,8 @@ pub enum Reply {
     Peer(PeerReply),
     /// Sent with request id 0 by a monitor that advises to avoid a node.
     Suspect(Suspicion),
+    /// Sent with request id 0 before the answer to a get, by a thread with a standing backlog.
+    Overloaded,
 }
 
 /// Why a node did not carry out a request.

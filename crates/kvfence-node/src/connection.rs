@@ -129,7 +129,8 @@ async fn serve_requests(
     let queue_bytes = Semaphore::new(MAX_QUEUE_BYTES);
     let (job_sender, job_receiver) = mpsc::unbounded_channel();
     let reading = Reader::new(receiver, node, &claims, load_monitor, job_sender, &queue_bytes).run();
-    let mut responding = std::pin::pin!(Responder::new(sender, node, &claims).run(job_receiver, notices));
+    let mut responding =
+        std::pin::pin!(Responder::new(sender, node, &claims, load_monitor).run(job_receiver, notices));
     let error = tokio::select! {
         error = reading => error,
         result = &mut responding => return result,

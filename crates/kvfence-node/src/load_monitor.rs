@@ -1,7 +1,7 @@
-//! Measures how late an I/O thread runs its tasks.
+//! Keeps a pass over an I/O thread's connections short, and measures the thread's backlog.
 //!
-//! A request starts a probe unless one is running: a timer, whose lateness is the event loop's
-//! delay. An idle thread runs no probe and so uses no CPU.
+//! A request starts a probe unless one is running: a timer, which finds a backlog if it is late or if
+//! many connections wait for the next pass. An idle thread runs no probe and so uses no CPU.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,12 +10,18 @@ use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 use parking_lot::Mutex;
 
+/// After this much payload in one pass, each connection sends only one block. Otherwise a thread with
+/// hundreds of busy connections leaves each silent for longer than the clients' stall timeout.
+const PASS_BYTES: usize = 4 << 20;
+/// This many connections that wait for the next pass show a backlog.
+const WAITING_CONNECTION_THRESHOLD: usize = 8;
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// A probe that is later than this shows a backlog.
 const DELAY_THRESHOLD: Duration = Duration::from_millis(20);
-/// The thread is overloaded after this many consecutive late probes. A burst or a pause delays fewer.
-const LATE_PROBE_LIMIT: u32 = 4;
-/// A probe says nothing about the load this long after it finished.
+/// The thread is overloaded after this many consecutive probes with a backlog. A burst or a pause has fewer.
+const BACKLOG_PROBE_LIMIT: u32 = 4;
+/// A probe says nothing about the load this long after it finished. Shedding hides the backlog from
+/// most probes, so the overload lasts until none has found one for this long.
 const PROBE_VALIDITY: Duration = Duration::from_millis(500);
 /// A thread that has not finished a probe for this long is stuck.
 const STUCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -24,7 +30,8 @@ const STUCK_TIMEOUT: Duration = Duration::from_secs(5);
 struct ProbeHistory {
     running_since: Option<Timestamp>,
     finished_at: Timestamp,
-    late_count: u32,
+    backlog_count: u32,
+    overloaded_until: Timestamp,
 }
 
 impl ProbeHistory {
@@ -34,22 +41,25 @@ impl ProbeHistory {
             return false;
         }
         if now >= self.finished_at + PROBE_VALIDITY {
-            self.late_count = 0;
+            self.backlog_count = 0;
         }
         self.running_since = Some(now);
         true
     }
 
-    fn finish_probe(&mut self, now: Timestamp) {
+    fn finish_probe(&mut self, now: Timestamp, waiting_count: usize) {
         let is_late =
             self.running_since.take().is_some_and(|start| now > start + PROBE_INTERVAL + DELAY_THRESHOLD);
-        self.late_count = if is_late { self.late_count.saturating_add(1) } else { 0 };
+        let has_backlog = is_late || waiting_count >= WAITING_CONNECTION_THRESHOLD;
+        self.backlog_count = if has_backlog { self.backlog_count.saturating_add(1) } else { 0 };
+        if self.backlog_count >= BACKLOG_PROBE_LIMIT || has_backlog && self.is_overloaded(now) {
+            self.overloaded_until = now + PROBE_VALIDITY;
+        }
         self.finished_at = now;
     }
 
     fn is_overloaded(&self, now: Timestamp) -> bool {
-        self.late_count >= LATE_PROBE_LIMIT
-            && (self.running_since.is_some() || now < self.finished_at + PROBE_VALIDITY)
+        now < self.overloaded_until
     }
 
     fn is_stuck(&self, now: Timestamp) -> bool {
@@ -57,30 +67,62 @@ impl ProbeHistory {
     }
 }
 
+/// One pass of the event loop over the ready connections.
+#[derive(Default)]
+struct Pass {
+    index: u64,
+    sent_bytes: usize,
+}
+
 /// The load of one I/O thread.
 #[derive(Default)]
-pub(crate) struct LoadMonitor(Mutex<ProbeHistory>);
+pub(crate) struct LoadMonitor {
+    probes: Mutex<ProbeHistory>,
+    pass: Mutex<Pass>,
+    /// Each connection that waits for the next pass holds a clone.
+    waiters: Arc<()>,
+}
 
 impl LoadMonitor {
+    /// Counts a sent block, and waits for the next pass if this one has sent [`PASS_BYTES`].
+    pub(crate) async fn charge_payload(&self, byte_count: usize) {
+        let pass_index = {
+            let mut pass = self.pass.lock();
+            pass.sent_bytes += byte_count;
+            if pass.sent_bytes < PASS_BYTES {
+                return;
+            }
+            pass.index
+        };
+        let _waiter = self.waiters.clone();
+        // The runtime resumes a yielded task only after it has polled the sockets and timers.
+        tokio::task::yield_now().await;
+        let mut pass = self.pass.lock();
+        if pass.index == pass_index {
+            *pass = Pass { index: pass_index + 1, sent_bytes: 0 };
+        }
+    }
+
     /// Must run on the monitored thread, before each request is handled.
     pub(crate) fn record_request(self: &Arc<Self>, now: Timestamp) {
-        if self.0.lock().begin_probe(now) {
+        if self.probes.lock().begin_probe(now) {
             let (monitor, timer) = (self.clone(), tokio::time::sleep(PROBE_INTERVAL));
             tokio::spawn(async move {
                 timer.await;
-                monitor.0.lock().finish_probe(read_clock());
+                let waiting_count = Arc::strong_count(&monitor.waiters) - 1;
+                monitor.probes.lock().finish_probe(read_clock(), waiting_count);
             });
         }
     }
 
     /// Whether the thread has a standing backlog, so that it should shed writes.
     pub(crate) fn is_overloaded(&self, now: Timestamp) -> bool {
-        self.0.lock().is_overloaded(now)
+        self.probes.lock().is_overloaded(now)
     }
 
     /// Whether the thread took a request and then stopped running tasks.
     pub(crate) fn is_stuck(&self, now: Timestamp) -> bool {
-        self.0.lock().is_stuck(now)
+        self.probes.lock().is_stuck(now)
     }
 }
 
@@ -92,7 +134,7 @@ mod tests {
         for &delay_ms in delays_ms {
             assert!(history.begin_probe(*now));
             *now += PROBE_INTERVAL + Duration::from_millis(delay_ms);
-            history.finish_probe(*now);
+            history.finish_probe(*now, 0);
         }
     }
 
@@ -104,6 +146,8 @@ mod tests {
         run_probes(&mut history, &mut now, &[30]);
         assert!(history.is_overloaded(now));
         assert!(!history.is_overloaded(now + PROBE_VALIDITY));
+        run_probes(&mut history, &mut now, &[1, 1, 1, 1, 1, 1, 1, 1, 30, 1, 1, 1, 1, 1, 1, 1, 1, 1]);
+        assert!(history.is_overloaded(now));
         run_probes(&mut history, &mut now, &[1]);
         assert!(!history.is_overloaded(now));
     }

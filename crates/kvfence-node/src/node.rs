@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use kvfence_core::health::{HealthMonitor, HealthSample, MAX_REPORT_SAMPLES};
+use kvfence_core::health::{HealthMonitor, HealthSample, MAX_REPORT_SAMPLES, Verdict};
 use kvfence_core::lease::{Lease, LeaseGrant};
 use kvfence_core::message::{Rejection, Reply};
 use kvfence_core::ring::{Epoch, Ring, RingVersion};
@@ -138,7 +138,9 @@ impl Node {
         let (ring, mut monitor) = (self.get_ring(), self.health_monitor.lock());
         for &sample in samples.iter().take(MAX_REPORT_SAMPLES) {
             if let Some(suspicion) = monitor.record(&ring, reporter, sample, now) {
-                tracing::warn!(epoch = %suspicion.epoch, hold = ?suspicion.hold, "clients report a stalled or slow node");
+                if suspicion.verdict != Verdict::StillSlow {
+                    tracing::warn!(epoch = %suspicion.epoch, verdict = ?suspicion.verdict, "clients report a stalled or slow node");
+                }
                 self.push_notice(Reply::Suspect(suspicion));
             }
         }

@@ -257,15 +257,6 @@ impl Harness {
         });
     }
 
-    /// Waits until the last hold that a monitor has announced ends. Without an active hold it does not wait.
-    pub fn wait_for_readmission(&mut self) {
-        let remaining_hold = self.testbed.observer.get_remaining_hold();
-        if !remaining_hold.is_zero() {
-            self.add_note(format!("wait {remaining_hold:.2?} for the announced hold"));
-            self.run_for(remaining_hold);
-        }
-    }
-
     /// Waits for a full ring and a refill. Then the hit rate must be healthy.
     pub fn expect_recovery(&mut self, fault: &str) -> Result<Span> {
         self.testbed.wait_for_full_ring()?;

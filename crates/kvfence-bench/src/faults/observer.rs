@@ -1,13 +1,13 @@
-//! Polls nodes for their rings, to learn of removals and holds independently of the clients under test.
+//! Polls nodes for their rings, to learn of removals independently of the clients under test.
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use kvfence_core::message::{Reply, Request, Response};
 use kvfence_core::ring::{Generation, Ring, RingVersion};
-use kvfence_net::{ClientSecurity, Connection};
+use kvfence_net::ClientSecurity;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -22,8 +22,6 @@ struct State {
     versions: HashSet<RingVersion>,
     generations: HashSet<Generation>,
     latest: Arc<Ring>,
-    /// The latest end time of the holds announced in `Reply::Suspect` notices.
-    held_until: Option<Instant>,
 }
 
 /// Records each confirmed ring version when it is first seen.
@@ -44,12 +42,6 @@ impl Observer {
         self.state.lock().latest.clone()
     }
 
-    /// Returns the time until every announced hold has ended, or zero if none is active.
-    pub fn get_remaining_hold(&self) -> Duration {
-        let held_until = self.state.lock().held_until;
-        held_until.map_or(Duration::ZERO, |end| end.saturating_duration_since(Instant::now()))
-    }
-
     /// Polls `address` every `interval` until the returned set is dropped.
     pub fn start_polling(&self, runtime: &Handle, address: &str, interval: Duration) -> JoinSet<()> {
         let (observer, address) = (self.clone(), address.to_owned());
@@ -68,32 +60,15 @@ impl Observer {
         let mut connection =
             timeout(REQUEST_TIMEOUT, kvfence_net::connect(address, &self.security)).await??;
         loop {
-            let pong = timeout(REQUEST_TIMEOUT, self.send_request(&mut connection, &Request::Ping)).await??;
+            let pong: Response = timeout(REQUEST_TIMEOUT, connection.call(&Request::Ping)).await??;
             if !self.state.lock().versions.contains(&pong.ring_version) {
-                let response =
-                    timeout(REQUEST_TIMEOUT, self.send_request(&mut connection, &Request::GetRing)).await??;
+                let response: Response =
+                    timeout(REQUEST_TIMEOUT, connection.call(&Request::GetRing)).await??;
                 if let Reply::Ring { ring, grant: Some(_) } = response.reply {
                     self.record_ring(ring);
                 }
             }
             sleep(interval).await;
-        }
-    }
-
-    /// Returns the response to `request`. Unlike `Connection::call`, it records `Reply::Suspect` notices.
-    async fn send_request(&self, connection: &mut Connection, request: &Request) -> Result<Response> {
-        let request_id = connection.sender.allocate_request_id();
-        connection.sender.queue(request_id, request, 0);
-        connection.sender.flush().await?;
-        loop {
-            let frame = connection.receiver.receive::<Response>().await?;
-            if frame.request_id == request_id {
-                return Ok(frame.message);
-            }
-            if let Reply::Suspect(suspicion) = frame.message.reply {
-                let mut state = self.state.lock();
-                state.held_until = state.held_until.max(Some(Instant::now() + suspicion.hold));
-            }
         }
     }
 

@@ -8,8 +8,7 @@ mod watchdog;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use kvfence_core::health::{HealthSample, MAX_REPORT_SAMPLES, Service};
 use kvfence_net::{Connection, NetError, connect};
@@ -17,6 +16,7 @@ use tokio::sync::{Notify, oneshot};
 
 use self::pipeline::Pipeline;
 use crate::call::CallState;
+use crate::health_reports::report_health;
 use crate::outcome::Reason;
 use crate::peer::Peer;
 use crate::router::Router;
@@ -29,7 +29,10 @@ struct Shared {
     work_submitted: Notify,
     /// Increases whenever this connection makes progress.
     progress_count: AtomicU64,
+    has_failed: AtomicBool,
 }
+
+type HandshakeSender = oneshot::Sender<Result<(), Reason>>;
 
 /// The peer's handle of a connection.
 pub(crate) struct ConnectionHandle {
@@ -38,13 +41,27 @@ pub(crate) struct ConnectionHandle {
 }
 
 impl ConnectionHandle {
-    /// Starts connecting on I/O thread `thread_index`.
-    pub(crate) fn spawn(router: &Arc<Router>, peer: &Arc<Peer>, thread_index: usize) -> Self {
+    /// Starts connecting on I/O thread `thread_index`. The receiver gets the result of the handshake.
+    pub(crate) fn spawn(
+        router: &Arc<Router>,
+        peer: &Arc<Peer>,
+        thread_index: usize,
+    ) -> (Self, oneshot::Receiver<Result<(), Reason>>) {
         let (shared, (close_sender, close_receiver)) = (Arc::<Shared>::default(), oneshot::channel());
+        let (handshake_sender, handshake_receiver) = oneshot::channel();
         let connection =
             NodeConnection { router: router.clone(), peer: peer.clone(), shared: shared.clone() };
-        router.runtime.workers.get_handle(thread_index).spawn(connection.run(close_receiver));
-        Self { shared, close_sender }
+        router
+            .runtime
+            .workers
+            .get_handle(thread_index)
+            .spawn(connection.run(close_receiver, handshake_sender));
+        (Self { shared, close_sender }, handshake_receiver)
+    }
+
+    /// Whether the connection failed. This becomes true before it opens the peer's circuit breaker.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.shared.has_failed.load(Ordering::SeqCst)
     }
 
     /// The payload bytes that this connection still has to move.
@@ -81,11 +98,11 @@ struct NodeConnection {
 }
 
 impl NodeConnection {
-    async fn run(self, mut close_receiver: oneshot::Receiver<Reason>) {
+    async fn run(self, mut close_receiver: oneshot::Receiver<Reason>, handshake_sender: HandshakeSender) {
         let reason = tokio::select! {
             biased;
             reason = &mut close_receiver => reason.unwrap_or(Reason::ClientClosed),
-            error = self.drive_connection() => {
+            error = self.drive_connection(handshake_sender) => {
                 tracing::debug!(node = ?self.peer.member.name, %error, "connection failed");
                 self.report_failure(Reason::from(&error), &mut close_receiver)
             }
@@ -98,24 +115,26 @@ impl NodeConnection {
 
     /// Opens the circuit breaker, unless another cause closed this connection first.
     fn report_failure(&self, reason: Reason, close_receiver: &mut oneshot::Receiver<Reason>) -> Reason {
+        self.shared.has_failed.store(true, Ordering::SeqCst);
         close_receiver.try_recv().unwrap_or_else(|_| {
-            self.peer.open_circuit(&self.router, reason, Duration::ZERO);
+            self.peer.open_circuit(&self.router, reason);
             if reason == Reason::NodeStalled {
-                self.router.report_health(&[HealthSample {
-                    epoch: self.peer.member.epoch,
-                    service: Service::Stalled,
-                }]);
+                report_health(
+                    &self.router,
+                    &[HealthSample { epoch: self.peer.member.epoch, service: Service::Stalled }],
+                );
             }
             reason
         })
     }
 
-    async fn drive_connection(&self) -> NetError {
-        let Connection { mut receiver, mut sender } =
-            match connect(&self.peer.member.address, &self.router.security).await {
-                Ok(connection) => connection,
-                Err(error) => return error,
-            };
+    async fn drive_connection(&self, handshake_sender: HandshakeSender) -> NetError {
+        let result = connect(&self.peer.member.address, &self.router.security).await;
+        _ = handshake_sender.send(result.as_ref().map(drop).map_err(Reason::from));
+        let Connection { mut receiver, mut sender } = match result {
+            Ok(connection) => connection,
+            Err(error) => return error,
+        };
         self.record_progress();
         let Err(error) = tokio::select! {
             biased;

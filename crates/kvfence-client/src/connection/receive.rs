@@ -47,9 +47,7 @@ impl NodeConnection {
             let Response { ring_version, reply } = message;
             self.router.observe_version(&self.peer.member.address, ring_version);
             if request_id == 0 {
-                if let Reply::Suspect(suspicion) = reply {
-                    self.router.apply_suspicion(suspicion);
-                }
+                self.router.handle_notice(&self.peer, &reply);
                 continue;
             }
             self.record_progress();

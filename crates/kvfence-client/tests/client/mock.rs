@@ -70,6 +70,14 @@ impl MockNode {
         *self.state.offer.lock().unwrap() = (create_ring(&self.address, epoch), grant);
     }
 
+    /// Makes the node offer a ring in which it is each of `member_count` members.
+    pub fn offer_members(&self, member_count: usize) {
+        let ring = &mut self.state.offer.lock().unwrap().0;
+        let create_member =
+            |index| Member { name: format!("mock-{index}").into(), ..ring.members[0].clone() };
+        Arc::make_mut(ring).members = (0..member_count).map(create_member).collect();
+    }
+
     pub fn count_connections(&self) -> usize {
         self.state.connection_count.load(Ordering::SeqCst)
     }
@@ -113,7 +121,8 @@ async fn serve_connection(stream: TcpStream, state: &State) -> Result<(), NetErr
         for reply in replies {
             let payload =
                 if let Reply::Block { key, .. } = &reply { generate_block(key) } else { Vec::new() };
-            let request_id = if matches!(reply, Reply::Suspect(_)) { 0 } else { request_id };
+            let request_id =
+                if matches!(reply, Reply::Suspect(_) | Reply::Overloaded) { 0 } else { request_id };
             sender.queue(request_id, &Response { ring_version, reply }, payload.len());
             sender.send_payload(&[&payload]).await?;
         }

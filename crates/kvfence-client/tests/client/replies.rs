@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kvfence_client::{Reason, Status};
 use kvfence_core::checksum::Checksum;
-use kvfence_core::health::Suspicion;
+use kvfence_core::health::{Suspicion, Verdict};
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{CommitOutcome, Rejection, Reply, Request, ReservationId, ReserveOutcome};
 
@@ -91,7 +91,7 @@ fn read_that_waits_for_a_lease_renewal_gives_up_after_the_stall_timeout() {
 fn suspected_node_is_avoided_and_then_readmitted() {
     let node = MockNode::start(|request| match request {
         Request::Lookup(_) => {
-            vec![Reply::Suspect(Suspicion { epoch: EPOCH, hold: Duration::from_millis(50) })]
+            vec![Reply::Suspect(Suspicion { epoch: EPOCH, verdict: Verdict::Stalled })]
         }
         request => serve_hits(request),
     });

@@ -13,20 +13,19 @@ use tokio::sync::{broadcast, mpsc};
 use tokio::time::timeout;
 
 use super::{ConnectionError, Job, Work, compute_transfer_timeout};
+use crate::load_monitor::LoadMonitor;
 use crate::node::Node;
 use crate::status::NodeStatus;
 use crate::store::{BlockStore, CommittedBlock};
 
 /// Answers share a write until they have this size or no job is waiting.
 const FLUSH_THRESHOLD_BYTES: usize = 16 << 10;
-/// A connection lets its thread's other tasks run after this much payload.
-const YIELD_INTERVAL_BYTES: usize = 4 << 20;
 
 pub(super) struct Responder<'a> {
     sender: Sender,
     node: &'a Node,
     claims: &'a Claims,
-    bytes_since_yield: usize,
+    load_monitor: &'a LoadMonitor,
 }
 
 /// Sends the queued frames and then the bytes of `block`: its whole pages by reference, if the
@@ -42,8 +41,13 @@ pub(super) async fn send_block_payload(sender: &mut Sender, block: &Arc<Committe
 }
 
 impl<'a> Responder<'a> {
-    pub(super) fn new(sender: Sender, node: &'a Node, claims: &'a Claims) -> Self {
-        Self { sender, node, claims, bytes_since_yield: 0 }
+    pub(super) fn new(
+        sender: Sender,
+        node: &'a Node,
+        claims: &'a Claims,
+        load_monitor: &'a LoadMonitor,
+    ) -> Self {
+        Self { sender, node, claims, load_monitor }
     }
 
     /// Runs until the reader has ended and all its jobs are done.
@@ -125,6 +129,9 @@ impl<'a> Responder<'a> {
         batch: &Batch,
         deadline: Timestamp,
     ) -> Result<(), ConnectionError> {
+        if self.load_monitor.is_overloaded(read_clock()) {
+            self.queue(0, Reply::Overloaded, 0);
+        }
         let mut missing_count = 0;
         for reference in &batch.blocks {
             let (block, grant) = match self.admit_read(batch, deadline) {
@@ -152,11 +159,7 @@ impl<'a> Responder<'a> {
             drop(block);
             self.node.metrics.get_hits.inc();
             self.node.metrics.sent_bytes.inc_by(byte_count as u64);
-            self.bytes_since_yield += byte_count;
-            if self.bytes_since_yield >= YIELD_INTERVAL_BYTES {
-                self.bytes_since_yield = 0;
-                tokio::task::yield_now().await;
-            }
+            self.load_monitor.charge_payload(byte_count).await;
         }
         self.queue_missing(request_id, missing_count);
         Ok(())

@@ -470,6 +470,7 @@ async fn an_overloaded_thread_sheds_writes_serves_reads_and_recovers() {
     let reply = client.call(Request::Reserve(create_batch(&namespace, &[1, 2]))).await;
     assert!(matches!(&reply, Reply::Reserved { outcomes, .. } if *outcomes == expected), "{reply:?}");
     client.send(&Request::Get(create_batch(&namespace, &[1])), &[]).await;
+    assert_eq!(client.receive().await, Reply::Overloaded);
     client.expect_block(&namespace, 1).await;
 
     backlogs.iter().for_each(|backlog| backlog.abort());

@@ -71,7 +71,6 @@ pub fn trickle_responses(harness: &mut Harness) -> Result<()> {
     harness.expect_blocks("timeouts behind one byte at a time", span, FAILED_READS, |blocks| {
         blocks.min_count = 4
     });
-    harness.wait_for_readmission();
     harness.expect_recovery("the trickle")?;
 
     // Single blocks that take longer to arrive than the node stays in the ring.

@@ -127,8 +127,5 @@ fn inject_fault(harness: &mut Harness, fault: Fault, load: LoadId) -> Result<Spa
     }
     let links = &harness.testbed.links[index];
     links.store.iter().chain([&links.front]).for_each(Proxy::clear_faults);
-    if matches!(fault, Fault::Trickle) {
-        harness.wait_for_readmission();
-    }
     harness.expect_recovery(&format!("{fault:?}"))
 }
