@@ -49,3 +49,27 @@ With those thresholds and a 16 s fault, the slow node's median interval had a p9
 its first hold, 400 clients reconnected at once, it stalled under their handshakes, and a stall verdict has no hold, so
 they came back at once. A stall soon after a slow verdict now doubles the hold. The median returned to 5.3 ms, with 8 stalls
 (one run each). The first measurement had been too short to show this.
+
+## Measuring a node while it is avoided
+
+The doubling hold had three costs: a recovered node stayed unused for up to 16 s, which failed the soak scenario; each retry
+cost real restores (287 ms at worst); and each verdict closed 400 connections. All three come from having no evidence about
+a node that nobody uses.
+
+| Source of evidence | Verdict |
+|---|---|
+| Pings | Not built. A node with a tenth of its bandwidth answers them at once. |
+| A small share of real restores | Not built. To keep p99, the share gives under 3 samples a second, so recovery takes seconds. |
+| A synthetic transfer from each client | Not built. 400 clients would load the node more than its traffic does. |
+| **Shadow restores** | A client fetches what a restore skipped and discards it. No caller waits, and the load is below normal. |
+
+The hold is now 500 ms, a slow shadow restore renews it, and the connections stay open. With a node that runs a tenth of the
+time for 8 s, the longest restore after the first second took 18 ms, and the hit rate was normal after the fault (one run).
+
+The wrong guess was that this also suits a node that is slow only from its load, by switching its traffic on and off. Four
+nodes just above their capacity then lost 0.2 to 0.3 of the prefix hit rate, with 210 to 550 restores of about 1,400 ended by
+`node_suspected`. Such a node recovers as soon as it is avoided, and a faulty one does not. So a recovery within 1.5 s now
+exempts the node for a minute. The price: a node that is faulty for under 1.5 s and then for longer is not avoided in that minute.
+
+A readmission took three handshakes: probe, ring and data. The probe's connection is now kept for the calls. That also ends a
+loop in which a handshake longer than the stall timeout kept a busy client off a node for good.

@@ -54,12 +54,13 @@ check passes on the same build with nothing disabled. The first run missed three
 
 So both scenarios had passed without reaching the situation that they were written for.
 
-## A wrong expectation
+## An expectation that was right
 
-A soak run failed its floor of 85% with a hit rate of 71%, measured 1.5 s after a trickle had ended. The log showed a
-slow verdict: clients avoid such a node for 2 to 16 s by design. After a trickle the harness waits until the last hold
-announced in a monitor's `Suspect` notice has ended, and does not wait if there is none. A fixed wait of 16 s was less
-strict, because the first hold is 2 s. The floor is unchanged.
+A soak run failed its floor of 85% with a hit rate of 71%, measured 1.5 s after a trickle had ended. Clients avoided a slow
+node for 2 to 16 s by design, so the test was taken to be wrong, and the harness was made to wait for the announced hold.
+It then failed again in CI, with 72%; that run's history was not kept, and the likely cause is a verdict that came just after
+the harness had looked. The fault was the product's: it kept a recovered node unused. The hold is now 500 ms
+([failure-detection.md](failure-detection.md)), and the harness does not wait at all. The floor never changed.
 
 ## Not covered
 

@@ -17,6 +17,7 @@ A request starts a 50 ms timer unless one is running. After four consecutive tim
 the thread refuses new puts. One timer that is on time ends the shedding, and a pause of the process delays only one.
 The same timer detects a stuck thread: if it has not fired after 5 s, the node stops its heartbeats. The thresholds
 are first choices and were not tuned. The signal does not see a saturated network link.
+[overload.md](overload.md) later added a second sign of a backlog and made the shedding last longer.
 
 ## Measurement
 

@@ -3,8 +3,10 @@
 ## Problem
 
 The goal is goodput (bytes in usable prefixes) above 90% of the maximum at three times the sustainable load.
-[load-shedding.md](load-shedding.md) reached 85% on one node with 256 KiB blocks. A harsher set-up collapses, and
-**the goal is not met**. Nothing below is in the product.
+[load-shedding.md](load-shedding.md) reached 85% on one node with 256 KiB blocks. A harsher set-up collapsed.
+The first four attempts were on the node and failed; the [second round](#second-round-the-client-paces) is in the product.
+
+## First round
 
 Scaled down: `scripts/measure_overload.py 22000 30000 66000`. Four single-threaded nodes share one core; 100 clients
 have one connection to each; 64 KiB blocks; 1 s deadline. Each cell is one run of 3.5 or 4.5 s. Low-priority builds
@@ -13,7 +15,7 @@ time that includes the last restore's return, which understates the rows whose c
 
 | Variant | GB/s at 22,000 lookups/s | 30,000 | 66,000 | Restores ended by `node_stalled` / `node_suspected` at 66,000 | Hit rate back at 0.8 after |
 |---|---|---|---|---|---|
-| Product | 1.24 | 0.62 | 0.31 | 381 / 1,608 | 0.5 s (128 KiB blocks, 8 connections) |
+| Before | 1.24 | 0.62 | 0.31 | 381 / 1,608 | 0.5 s (128 KiB blocks, 8 connections) |
 | A. Fixed time slices | 1.01 | 1.13 | 0.30 | 207 / 1,681 | 0.5 s (the same) |
 | B. A, with a position limit driven by timer lateness | 0.54 | | 0.35 | 275 / 1,417 | 1.0 s |
 | C. Adaptive time slices | 1.07 | 0.31 | 0.21 | 0 / 0 | 2.0 s |
@@ -21,7 +23,7 @@ time that includes the last restore's return, which understates the rows whose c
 | C on one node with the whole core | 0.99 | 1.17 | 0.65 | 0 / 0 | 1.5 s |
 | D on one node with the whole core | 0.96 | 1.11 | 0.71 | 0 / 0 | 2.0 s |
 
-## Three causes
+### Three causes
 
 1. **False stalls.** A connection sends up to 4 MiB before it yields. With 100 busy connections on a quarter of a
    core, one pass takes an estimated 800 ms, and clients take 200 ms of silence for a pause. Three reports make all
@@ -32,7 +34,7 @@ time that includes the last restore's return, which understates the rows whose c
 3. **Slow verdicts.** In D no client saw a stall, yet `node_suspected` ended 1,096 restores. That leaves the monitors'
    verdict on the busiest node, which costs most prefixes when there are only four nodes.
 
-## What was tried
+### What was tried
 
 - **A** ("Bound a pass over a node thread's connections to 60 ms") gives each connection 60 ms divided by the number
   of connections. The wrong guess was that this bounds the pass: slices count elapsed time, and while other processes
@@ -45,7 +47,49 @@ time that includes the last restore's return, which understates the rows whose c
   timeout. It sheds nearly all writes first and has a p50 of 81 ms at 66,000, where C has 1,540 ms. But it halved the
   goodput at the sustainable load in its one run, and its limit rises too slowly afterwards.
 
-## Choice
+None was better at all loads, and all were removed.
 
-The product stays as it was: no variant is better at all loads, and none went through the fault scenarios. D is the
-most promising. It needs a limit that recovers faster, and no slow verdicts while nodes report overload.
+## Second round: the client paces
+
+The first round's 25% was partly its own error. On machines that ran nothing else, and with 8 s steps, the same code kept 58
+to 92% of its best rate. The script now takes the goodput from the steady part of the timeline.
+
+A node sees only its own CPU. At Tellwick the link is the likelier limit, and a node cannot tell a full link from a slow
+reader. Work behind holes is a property of the call, so the client is the place to prevent it, whatever the bottleneck. A
+priority queue on the node with a cap on concurrent transfers was designed and dropped: slow readers would hold its slots.
+
+Same set-up on 8-core virtual machines of uneven speed; GB/s read, mean (range) over 4 or 6 runs on several machines. Rows
+are comparable within a group, whose variants ran in rotation on the same machines.
+
+| Variant | 22,000 lookups/s | 30,000 | 66,000 | p50 at 66,000 |
+|---|---|---|---|---|
+| Before | 1.00 (0.73-1.22) | 0.99 (0.91-1.10) | 0.89 (0.76-1.08) | 84-134 ms |
+| E. Short passes, no pacing | 0.92 (0.81-1.01) | 0.74 (0.60-0.83) | 0.70 (0.61-0.83) | 1,925-1,974 ms |
+| F. Short passes and pacing | 0.93 (0.84-0.99) | 0.93 (0.70-1.08) | 1.17 (1.09-1.36) | 1,450-1,745 ms |
+| G. F, and restores stop early when a node reports overload | 0.90 (0.66-1.17) | 0.93 (0.64-1.06) | 0.88 (0.71-1.05) | 492-537 ms |
+| | | | | |
+| Before | 1.00 (0.84-1.12) | 1.05 (0.70-1.35) | 0.85 (0.56-1.20) | 60-161 ms |
+| H. G, no slow verdicts for busy nodes, shedding that lasts 0.5 s | 1.05 (0.89-1.20) | 1.07 (0.92-1.26) | 1.00 (0.78-1.26) | 471-623 ms |
+| I. H, and a client sends no store at all for 0.5 s after a report | 1.21 (1.15-1.27) | 1.39 (1.12-1.67) | 1.43 (0.93-1.85) | 532-766 ms |
+| | | | | |
+| Before | 0.87 (0.73-1.15) | 1.07 (0.76-1.30) | 0.87 (0.53-1.09) | 70-152 ms |
+| **J. H, and no store to the reporting node or for blocks that a restore gave up** | 1.00 (0.87-1.11) | 1.21 (0.95-1.43) | 1.11 (0.76-1.55) | 590-762 ms |
+
+Latencies above the 1 s deadline include the wait for the load generator's buffers.
+
+- **Short passes** (E) end the false stalls with a byte budget for the whole pass instead of time slices. Alone they lose
+  goodput, as C did, because the false stalls had been shedding load.
+- **Pacing** (F over E) gains 67% at 66,000. But every restore then waits out its deadline, even at 1.3 times the capacity.
+- **Stopping early** (G) halves that latency and first lost the gain: the shorter queues switched write shedding off, and
+  each cut restore offered some 60 blocks to the nodes. H and J take that back.
+- I is the fastest and was not kept. One hot node among 48 would stop a busy client from storing anywhere.
+
+With the link as the limit (12 virtual machines capped at 200 Mbit/s, 100 clients, 240 prompts, one run each), no node reports
+overload, so this is pacing alone:
+
+| Lookups/s | 2,500 | 3,500 | 5,000 | 9,000 |
+|---|---|---|---|---|
+| Before, GB/s | 0.147 | 0.174 | 0.184 | 0.130 |
+| J | 0.148 | 0.174 | 0.203 | 0.207 |
+
+Writes are not shed there; they use the other direction of the link. Queues in the capped link still cause false stalls.

@@ -21,7 +21,7 @@ const SLOW_MARGIN: Duration = Duration::from_millis(10);
 /// A monitor judges a node by this many of its latest samples, none older than `SAMPLE_LIFETIME`.
 const WINDOW_LENGTH: usize = 16;
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(5);
-/// The complaints in the window that a slow verdict needs, and that its renewal needs.
+/// The slow or stalled samples in the window that a slow verdict needs, and that its renewal needs.
 const MIN_SLOW_SAMPLES: usize = 14;
 const MIN_RENEWAL_SAMPLES: usize = 8;
 /// The consecutive normal samples that show a recovery.
@@ -154,12 +154,12 @@ impl NodeRecord {
         normal_samples.count() >= MIN_RECOVERY_SAMPLES
     }
 
-    /// Whether the latest sample is slow and the window has `min_complaint_count` complaints.
-    fn is_slow(&self, min_complaint_count: usize) -> bool {
-        let complaints = self.samples.iter().filter(|sample| sample.2 != Service::Normal);
-        complaints.clone().count() >= min_complaint_count
+    /// Whether the latest sample is slow and the window has `min_degraded_count` slow or stalled samples.
+    fn is_slow(&self, min_degraded_count: usize) -> bool {
+        let degraded_samples = self.samples.iter().filter(|sample| sample.2 != Service::Normal);
+        degraded_samples.clone().count() >= min_degraded_count
             && self.samples.back().is_some_and(|sample| sample.2 == Service::Slow)
-            && Self::count_reporters(complaints) >= MIN_REPORTER_COUNT
+            && Self::count_reporters(degraded_samples) >= MIN_REPORTER_COUNT
     }
 }
 
@@ -204,12 +204,12 @@ impl HealthMonitor {
         if now < record.drain_end && record.has_recovered() {
             record.busy_until = now + BUSY_PERIOD;
         }
-        let (verdict, min_complaint_count) = match record.slow_at {
+        let (verdict, min_degraded_count) = match record.slow_at {
             Some(time) if now < time + MIN_RENEWAL_INTERVAL => return None,
             Some(time) if now < time + RENEWAL_PERIOD => (Verdict::StillSlow, MIN_RENEWAL_SAMPLES),
             _ => (Verdict::Slow, MIN_SLOW_SAMPLES),
         };
-        if !record.is_slow(min_complaint_count) {
+        if !record.is_slow(min_degraded_count) {
             return None;
         }
         record.degraded_until = now + OVERLOAD_PERIOD;
