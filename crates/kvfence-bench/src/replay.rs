@@ -40,14 +40,6 @@ enum BackendName {
     Resp,
 }
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-enum VerifyMode {
-    /// Every byte of every hit
-    Full,
-    /// Ten words of every hit and every byte of one hit in 128
-    Sampled,
-}
-
 /// The flags of `replay`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ReplayOptions {
@@ -59,7 +51,7 @@ pub struct ReplayOptions {
     block_bytes: ByteSize,
     /// How much of each hit is compared with the stand-in state
     #[arg(long, default_value = "full")]
-    verify: VerifyMode,
+    verify: Verification,
     /// Store all prompts of the workload before the run
     #[arg(long, conflicts_with = "trace")]
     prefill: bool,
@@ -246,12 +238,8 @@ impl ReplayOptions {
         let buffer_count = (buffer_count / job.process_count)
             .min(block_counts().sum())
             .max(block_counts().max().unwrap_or(0));
-        let verification = match self.verify {
-            VerifyMode::Full => Verification::Full,
-            VerifyMode::Sampled => Verification::Sampled,
-        };
         let backend = self.create_backend(job.process_count)?;
-        let mut replay = Replay::new(backend, BufferPool::new(block_bytes, buffer_count, verification)?)?;
+        let mut replay = Replay::new(backend, BufferPool::new(block_bytes, buffer_count, self.verify)?)?;
         replay.server_pids.clone_from(&self.server_pids);
         replay.prepare_clients(&job.schedule.requests)?;
         let prefill = replay.run_prefill(&job.prefill)?;

@@ -30,6 +30,7 @@ pub(crate) type CoordinatorReply = Result<TransactionResult, String>;
 pub struct CoordinatorOptions {
     /// Let the first nodes serve at once instead of after one member timeout. Only for the first start:
     /// after a restart, nodes of the earlier coordinator still hold leases
+    // Off by default, because it breaks fencing on a restart; see journal/membership-protocol.md.
     #[arg(long)]
     pub new_cluster: bool,
 }

@@ -30,7 +30,7 @@ const SPACED_SAMPLE_COUNT: usize = 8;
 const FULL_COMPARISON_PERIOD: u32 = 128;
 
 /// How much of each hit is compared with the stand-in state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Verification {
     /// Every byte of every hit.
     Full,

@@ -13,7 +13,7 @@ const DEADLINE_SLACK: Micros = 50_000;
 
 /// The blocks that an expectation selects, and how many of them count.
 #[derive(Clone, Copy, Default)]
-struct Tally {
+struct BlockCounts {
     selected_count: u64,
     matching_count: u64,
 }
@@ -21,15 +21,15 @@ struct Tally {
 pub struct CallChecker<'a> {
     facts: &'a Facts,
     pub attempts: Attempts,
-    tallies: Vec<Tally>,
+    block_counts: Vec<BlockCounts>,
     trend: Trend<'a>,
     report: Report,
 }
 
 impl<'a> CallChecker<'a> {
     pub fn new(facts: &'a Facts, report: Report) -> Self {
-        let tallies = vec![Tally::default(); facts.expectations.len()];
-        Self { facts, attempts: Attempts::default(), tallies, trend: Trend::new(facts), report }
+        let block_counts = vec![BlockCounts::default(); facts.expectations.len()];
+        Self { facts, attempts: Attempts::default(), block_counts, trend: Trend::new(facts), report }
     }
 
     pub fn check_call(&mut self, process: &Process, mut call: Call) -> Result<()> {
@@ -142,16 +142,16 @@ impl<'a> CallChecker<'a> {
         let is_selected = |name: &Option<String>, index: TextIndex| {
             name.as_ref().is_none_or(|name| name == self.facts.texts.get(index))
         };
-        for (expectation, tally) in self.facts.expectations.iter().zip(&mut self.tallies) {
+        for (expectation, counts) in self.facts.expectations.iter().zip(&mut self.block_counts) {
             if expectation.span.overlaps(&call.span)
                 && expectation.operation == call.operation
                 && expectation.process_id.is_none_or(|id| id == process.id)
                 && is_selected(&expectation.tenant, call.tenant)
             {
                 for run in call.runs.iter().filter(|run| is_selected(&expectation.node, run.node)) {
-                    tally.selected_count += u64::from(run.block_count);
+                    counts.selected_count += u64::from(run.block_count);
                     if expectation.statuses.is_empty() || expectation.statuses.contains(&run.status) {
-                        tally.matching_count += u64::from(run.block_count);
+                        counts.matching_count += u64::from(run.block_count);
                     }
                 }
             }
@@ -160,8 +160,8 @@ impl<'a> CallChecker<'a> {
 
     pub fn finish(mut self) -> Report {
         self.attempts.expire_attempts(Micros::MAX, self.facts, &mut self.report);
-        for (expectation, tally) in self.facts.expectations.iter().zip(self.tallies) {
-            let Tally { selected_count, matching_count } = tally;
+        for (expectation, counts) in self.facts.expectations.iter().zip(self.block_counts) {
+            let BlockCounts { selected_count, matching_count } = counts;
             let share = matching_count as f64 / selected_count.max(1) as f64;
             let (min_count, min_share) = (expectation.min_count, expectation.min_share);
             let description = format!(

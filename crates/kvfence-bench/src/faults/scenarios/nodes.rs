@@ -83,10 +83,15 @@ pub fn restart_in_turn(harness: &mut Harness) -> Result<()> {
     }
     let span = Span::until_now(start);
     harness.expect_hit_rate("during the restarts", span, 0.4);
-    let harmless =
+    let permitted_statuses =
         [Status::Hit, Status::Miss, Status::Skipped, Status::Fenced, Status::Timeout, Status::Unavailable];
-    harness.expect_blocks("reads that hit or missed", span, (Operation::Restore, &harmless), |blocks| {
-        blocks.min_share = 1.0;
-    });
+    harness.expect_blocks(
+        "reads that hit or missed",
+        span,
+        (Operation::Restore, &permitted_statuses),
+        |blocks| {
+            blocks.min_share = 1.0;
+        },
+    );
     harness.expect_recovery("the restarts").map(drop)
 }
