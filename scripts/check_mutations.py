@@ -57,7 +57,8 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "node/src/store/reservation_table.rs",
             "pub fn clear(&mut self) -> usize {",
             """$OLD if $OFF {
-                std::mem::take(&mut self.reservations).into_values().for_each(Reservation::commit_unasked);
+                std::mem::take(&mut self.reservations).into_values()
+                    .for_each(|(entry, _)| entry.commit_unasked());
             }""",
         ),
     ],
