@@ -7,7 +7,7 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 |---|---|
 | [Baseline](baseline.md) | What did the first working version achieve? |
 | [Data path](data-path.md) | How do verified bytes get from a node to the caller at the lowest cost? |
-| [Arena](arena.md) | How do mixed block sizes share a hard memory limit? |
+| [Arena](arena.md) | How do mixed block sizes share a hard memory limit, also with stalled writers? |
 | [Placement](placement.md) | Which node holds which blocks of a chain? |
 | [Eviction](eviction.md) | Which block does a full node drop? |
 | [Failure detection](failure-detection.md) | How soon do clients stop waiting for a bad node? |
@@ -19,6 +19,7 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [Operating costs](operating-costs.md) | What do quotas, scrapes and TLS cost? |
 | [Membership protocol](membership-protocol.md) | How are epochs issued and removed without etcd's leases? |
 | [Store outage](store-outage.md) | How do nodes keep serving while the membership store is down? |
+| [etcd restore](etcd-restore.md) | How does a node know that the store was not rolled back? |
 | [Fault testing](fault-testing.md) | How are the guarantees checked, and what did the checks find? |
 | [Independent check](independent-check.md) | Do the guarantees hold under a separately written recorder and checker? |
 | [Code review](code-review.md) | Does the code agree with the interfaces that it relies on? |
