@@ -4,7 +4,8 @@
 
 use std::ops::Range;
 
-use kvfence_net::copy::copy_streaming;
+use kvfence_core::checksum::BlockHasher;
+use kvfence_net::copy::copy_and_hash;
 use rustix::mm::{Advice, madvise};
 
 use crate::sync::RwLock;
@@ -140,14 +141,15 @@ impl CallerMemory {
         }
     }
 
-    /// Copies `bytes` to `offset` of a restore's memory, unless access is revoked.
-    pub(crate) fn write(&self, offset: usize, mut bytes: &[u8]) {
+    /// Copies `bytes` to `offset` of a restore's memory and adds them to `hasher`, unless access is revoked.
+    pub(crate) fn write(&self, offset: usize, mut bytes: &[u8], hasher: &mut BlockHasher) {
         let Some(segments) = &*self.segments.read() else { return };
         for piece in find_pieces(segments, offset..offset + bytes.len()) {
             let source = bytes.split_off(..piece.length).expect("the pieces cover at most `bytes`");
             // SAFETY: the read lock excludes `revoke`, so the contract of `new` holds. Each block is
             // requested once, on one connection, so no other thread writes this range.
-            copy_streaming(unsafe { std::slice::from_raw_parts_mut(piece.address, piece.length) }, source);
+            let destination = unsafe { std::slice::from_raw_parts_mut(piece.address, piece.length) };
+            copy_and_hash(destination, source, hasher);
         }
     }
 
@@ -165,7 +167,12 @@ impl CallerMemory {
 
 #[cfg(test)]
 mod tests {
+    use kvfence_core::checksum::Checksum;
+    use kvfence_core::keys::BlockKey;
+
     use super::*;
+
+    const KEY: BlockKey = BlockKey([7; 32]);
 
     #[test]
     fn prefault_makes_a_page_resident_and_keeps_its_bytes() {
@@ -200,10 +207,12 @@ mod tests {
         // SAFETY: `buffers` is unused until `revoke` returns.
         let memory =
             unsafe { CallerMemory::new(buffers.iter_mut().map(|buffer| Segment::from(&mut buffer[..]))) };
-        memory.write(1, &[1, 2, 3, 4, 5]);
+        let mut hasher = BlockHasher::new(&KEY);
+        memory.write(1, &[1, 2, 3, 4, 5], &mut hasher);
         assert_eq!(memory.read(2..7, |pieces| pieces.concat()), Some(vec![2, 3, 4, 5, 0]));
         memory.revoke();
-        memory.write(0, &[9; 8]);
+        memory.write(0, &[9; 8], &mut hasher);
+        assert_eq!(hasher.finish(), Checksum::compute(&KEY, &[1, 2, 3, 4, 5]));
         assert_eq!(memory.read(0..1, |_| ()), None);
         assert_eq!(buffers.concat(), [0, 1, 2, 3, 4, 5, 0, 0]);
     }
@@ -215,7 +224,9 @@ mod tests {
         // SAFETY: `buffer` is only moved until `revoke` returns.
         let memory = unsafe { CallerMemory::new(buffer.get_segments_mut()) };
         std::thread::scope(|scope| {
-            scope.spawn(|| (1..=20).for_each(|value| memory.write(0, &[value; 64])));
+            scope.spawn(|| {
+                (1..=20).for_each(|value| memory.write(0, &[value; 64], &mut BlockHasher::new(&KEY)))
+            });
             let moved = std::hint::black_box(buffer);
             std::thread::yield_now();
             memory.revoke();

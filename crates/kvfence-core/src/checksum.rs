@@ -18,6 +18,24 @@ impl Checksum {
     }
 }
 
+/// Returns the factors whose carry-less products with the low and the high half of 16 message bytes,
+/// XORed, move those bytes `distance_bytes` towards the message's end without changing its checksum.
+pub const fn compute_fold_factors(distance_bytes: usize) -> [u64; 2] {
+    // A carry-less product of two bit-reflected values includes one further factor of x.
+    [compute_power_of_x(8 * distance_bytes + 63), compute_power_of_x(8 * distance_bytes - 1)]
+}
+
+/// Returns x to the power of `exponent` modulo the CRC's polynomial, bit-reflected.
+const fn compute_power_of_x(mut exponent: usize) -> u64 {
+    const REFLECTED_POLYNOMIAL: u64 = 0x9a6c_9329_ac4b_c9b5;
+    let mut power = 1 << 63;
+    while exponent > 0 {
+        power = (power >> 1) ^ ((power & 1) * REFLECTED_POLYNOMIAL);
+        exponent -= 1;
+    }
+    power
+}
+
 /// Computes a [`Checksum`] over pieces. The result does not depend on where the pieces split.
 pub struct BlockHasher {
     key: BlockKey,
@@ -37,6 +55,15 @@ impl BlockHasher {
     pub fn update(&mut self, bytes: &[u8]) {
         self.digest.update(bytes);
         self.byte_count += bytes.len();
+    }
+
+    /// Adds `byte_count` bytes that the caller folds itself. `fold` XORs its argument, the CRC register,
+    /// into their first 8 bytes and returns a message with the same remainder modulo the polynomial.
+    pub fn update_folded<const N: usize>(&mut self, byte_count: usize, fold: impl FnOnce(u64) -> [u8; N]) {
+        let folded = fold(self.digest.get_state());
+        self.digest = Digest::new_with_init_state(CrcAlgorithm::Crc64Nvme, 0);
+        self.digest.update(&folded);
+        self.byte_count += byte_count;
     }
 
     /// The key that the checksum is bound to.

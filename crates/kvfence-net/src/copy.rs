@@ -4,6 +4,8 @@
 //! leaves the socket buffers in the cache. `journal/data-path.md` has the measurements.
 #![allow(unsafe_code, reason = "non-temporal stores into the arena and the caller's buffers")]
 
+use kvfence_core::checksum::BlockHasher;
+
 /// Copies `source` to `destination`, which the CPU will not read again soon.
 ///
 /// # Panics
@@ -17,9 +19,27 @@ pub fn copy_streaming(destination: &mut [u8], source: &[u8]) {
     destination.copy_from_slice(source);
 }
 
+/// Like [`copy_streaming`], and adds the bytes to `hasher`. With AVX-512, one loop does both, and
+/// the checksum is computed while the stores wait for memory.
+pub fn copy_and_hash(destination: &mut [u8], source: &[u8], hasher: &mut BlockHasher) {
+    assert_eq!(destination.len(), source.len(), "the lengths of destination and source differ");
+    #[cfg(target_arch = "x86_64")]
+    if source.len() >= x86::MIN_STREAMING_BYTES
+        && is_x86_feature_detected!("avx512f")
+        && is_x86_feature_detected!("vpclmulqdq")
+    {
+        // SAFETY: the CPU has both features.
+        return unsafe { x86::copy_and_fold(destination, source, hasher) };
+    }
+    hasher.update(source);
+    copy_streaming(destination, source);
+}
+
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
+
+    use kvfence_core::checksum::{BlockHasher, compute_fold_factors};
 
     /// Below this, the fence after the stores costs more than they save.
     pub(super) const MIN_STREAMING_BYTES: usize = 2048;
@@ -28,13 +48,62 @@ mod x86 {
     #[repr(C, align(64))]
     struct Line([u8; 64]);
 
-    pub(super) fn copy_non_temporal(destination: &mut [u8], source: &[u8]) {
+    /// Lines that are folded independently of each other, which hides the multiplier's latency.
+    const GROUP_LINE_COUNT: usize = 4;
+    const GROUP_BYTES: usize = GROUP_LINE_COUNT * size_of::<Line>();
+
+    /// Copies the bytes before and after the aligned groups of `N` lines in `destination`. Returns those
+    /// groups, and the parts of `source` before them, for them and after them.
+    fn copy_edges<'a, 'b, const N: usize>(
+        destination: &'a mut [u8],
+        source: &'b [u8],
+    ) -> (&'a mut [[Line; N]], [&'b [u8]; 3]) {
         // SAFETY: every bit pattern is a valid `Line`.
-        let (head, lines, tail) = unsafe { destination.align_to_mut::<Line>() };
+        let (head, groups, tail) = unsafe { destination.align_to_mut::<[Line; N]>() };
         let (source_head, rest) = source.split_at(head.len());
-        let (source_lines, source_tail) = rest.split_at(size_of_val(lines));
+        let (source_groups, source_tail) = rest.split_at(size_of_val(groups));
         head.copy_from_slice(source_head);
         tail.copy_from_slice(source_tail);
+        (groups, [source_head, source_groups, source_tail])
+    }
+
+    #[target_feature(enable = "avx512f,vpclmulqdq")]
+    pub(super) fn copy_and_fold(destination: &mut [u8], source: &[u8], hasher: &mut BlockHasher) {
+        let (groups, [head, middle, tail]) = copy_edges::<GROUP_LINE_COUNT>(destination, source);
+        if groups.is_empty() {
+            return hasher.update(source);
+        }
+        hasher.update(head);
+        hasher.update_folded::<GROUP_BYTES>(middle.len(), |register| {
+            let [low_factor, high_factor] = const { compute_fold_factors(GROUP_BYTES) };
+            let factors = _mm512_broadcast_i32x4(_mm_set_epi64x(high_factor as i64, low_factor as i64));
+            let mut sums = [_mm512_setzero_si512(); GROUP_LINE_COUNT];
+            // What the earlier groups add to the next one.
+            let mut carries = sums;
+            carries[0] = _mm512_maskz_set1_epi64(1, register as i64);
+            for (group, bytes) in groups.iter_mut().zip(middle.chunks_exact(GROUP_BYTES)) {
+                for (index, (line, bytes)) in group.iter_mut().zip(bytes.chunks_exact(64)).enumerate() {
+                    // SAFETY: `bytes` covers 64 bytes.
+                    let value = unsafe { _mm512_loadu_si512(bytes.as_ptr().cast()) };
+                    // SAFETY: `line` is aligned, and the fence below comes before any other access to it.
+                    unsafe { _mm512_stream_si512(line.0.as_mut_ptr().cast(), value) };
+                    sums[index] = _mm512_xor_si512(carries[index], value);
+                    carries[index] = _mm512_xor_si512(
+                        _mm512_clmulepi64_epi128::<0x00>(sums[index], factors),
+                        _mm512_clmulepi64_epi128::<0x11>(sums[index], factors),
+                    );
+                }
+            }
+            _mm_sfence();
+            // SAFETY: both types are plain bytes of the same size.
+            unsafe { std::mem::transmute::<[__m512i; GROUP_LINE_COUNT], [u8; GROUP_BYTES]>(sums) }
+        });
+        hasher.update(tail);
+    }
+
+    pub(super) fn copy_non_temporal(destination: &mut [u8], source: &[u8]) {
+        let (groups, [_, source_lines, _]) = copy_edges::<1>(destination, source);
+        let lines = groups.as_flattened_mut();
         if is_x86_feature_detected!("avx512f") {
             // SAFETY: the CPU has AVX-512F.
             unsafe { stream_lines_avx512(lines, source_lines) }
@@ -70,9 +139,31 @@ mod x86 {
 
 #[cfg(test)]
 mod tests {
+    use kvfence_core::checksum::Checksum;
+    use kvfence_core::keys::BlockKey;
+    use proptest::collection::vec;
+    use proptest::prelude::any;
+
     use super::*;
 
     proptest::proptest! {
+        #[test]
+        fn hashing_copy_matches_the_library_checksum_at_any_alignment_and_split(
+            key: [u8; 32],
+            source in vec(any::<u8>(), 0..20_000),
+            offset in 0..300usize,
+            piece_bytes in 1..12_000usize,
+        ) {
+            let (key, mut destination) = (BlockKey(key), vec![0; offset + source.len() + 300]);
+            let mut hasher = BlockHasher::new(&key);
+            let pieces = destination[offset..][..source.len()].chunks_mut(piece_bytes);
+            for (piece, source_piece) in pieces.zip(source.chunks(piece_bytes)) {
+                copy_and_hash(piece, source_piece, &mut hasher);
+            }
+            assert_eq!((hasher.finish(), hasher.byte_count()), (Checksum::compute(&key, &source), source.len()));
+            assert_eq!(destination, [&vec![0; offset][..], &source, &[0; 300]].concat());
+        }
+
         #[test]
         fn copies_exactly_the_range_at_any_alignment(offset in 0..130usize, skip in 0..70usize, length in 0..9000usize) {
             let source: Vec<u8> = (0..skip + length).map(|index| (index % 251) as u8 + 1).collect();

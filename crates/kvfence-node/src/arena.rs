@@ -149,7 +149,17 @@ impl Allocation {
     ///
     /// # Panics
     /// If the bytes end after [`Self::byte_count`], or the pages are shared.
-    pub fn write(&mut self, mut offset: usize, mut bytes: &[u8]) {
+    pub fn write(&mut self, offset: usize, bytes: &[u8]) {
+        self.write_with(offset, bytes, copy_streaming);
+    }
+
+    /// Like [`Self::write`], but `copy` gets the destination and the source of each contiguous piece, in order.
+    pub fn write_with(
+        &mut self,
+        mut offset: usize,
+        mut bytes: &[u8],
+        mut copy: impl FnMut(&mut [u8], &[u8]),
+    ) {
         assert!(!*self.is_shared.get_mut(), "the allocation's pages are shared with the kernel");
         assert!(offset + bytes.len() <= self.byte_count, "the write ends after the allocation");
         for (address, length) in self.iter_ranges() {
@@ -160,7 +170,7 @@ impl Allocation {
             let memory = unsafe { slice::from_raw_parts_mut(address, length) };
             if let Some(destination) = memory.get_mut(offset..) {
                 let (piece, rest) = bytes.split_at(bytes.len().min(destination.len()));
-                copy_streaming(&mut destination[..piece.len()], piece);
+                copy(&mut destination[..piece.len()], piece);
                 bytes = rest;
             }
             offset = offset.saturating_sub(length);

@@ -128,8 +128,7 @@ impl NodeConnection {
             self.record_progress();
             if payload_bytes == call.block_bytes() && call.is_needed(index) {
                 let offset = index * payload_bytes + hasher.byte_count();
-                hasher.update(piece);
-                call.memory.write(offset, piece);
+                call.memory.write(offset, piece, &mut hasher);
             }
         });
         received.await?;

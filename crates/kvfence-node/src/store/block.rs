@@ -7,6 +7,7 @@ use kvfence_core::eviction::{BlockId, PutContext};
 use kvfence_core::message::{CommitOutcome, Refusal};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
+use kvfence_net::copy::copy_and_hash;
 use parking_lot::Mutex;
 
 use super::claims::Progress;
@@ -117,8 +118,9 @@ impl Reservation {
         if let Some(hasher) = &mut self.hasher
             && let Some(put) = &mut *self.slot.lock()
         {
-            put.memory.write(hasher.byte_count(), bytes);
-            hasher.update(bytes);
+            put.memory.write_with(hasher.byte_count(), bytes, |destination, source| {
+                copy_and_hash(destination, source, hasher)
+            });
         }
     }
 
