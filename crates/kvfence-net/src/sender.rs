@@ -6,8 +6,10 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use kvfence_core::frame::encode_frame;
+use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use serde::Serialize;
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncWrite, AsyncWriteExt, Interest};
+use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 
 use crate::splice::send_by_reference;
@@ -27,6 +29,29 @@ impl Stream {
         match self {
             Self::Plain(stream) => stream,
             Self::Layered(stream) => stream,
+        }
+    }
+
+    /// A layered stream ignores `flags`.
+    fn poll_send(
+        &mut self,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+        flags: SendFlags,
+    ) -> Poll<io::Result<usize>> {
+        let stream: &TcpStream = match self {
+            Self::Plain(stream) => (*stream).as_ref(),
+            Self::Layered(stream) => return Pin::new(stream).poll_write_vectored(context, slices),
+        };
+        loop {
+            ready!(stream.poll_write_ready(context))?;
+            let send = || {
+                Ok(sendmsg(stream, slices, &mut SendAncillaryBuffer::default(), flags | SendFlags::NOSIGNAL)?)
+            };
+            match stream.try_io(Interest::WRITABLE, send) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
         }
     }
 }
@@ -58,7 +83,9 @@ impl Sender {
     /// The kernel then reads the pages of `bytes` at any later time, even after the connection is
     /// closed. The peer receives whatever they hold then, so they must never be written again.
     pub async fn send_by_reference(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        self.flush().await?;
+        if self.can_send_by_reference() && !bytes.is_empty() {
+            self.send_corked(&[]).await?;
+        }
         if let Stream::Plain(stream) = &self.stream {
             bytes = send_by_reference(stream.as_ref(), bytes).await?;
         }
@@ -83,22 +110,30 @@ impl Sender {
 
     /// Hands everything queued to the kernel. The future can be dropped without loss.
     pub async fn flush(&mut self) -> io::Result<()> {
-        poll_fn(|context| self.poll_send_payload(context, [].into_iter())).await?;
-        self.stream.as_writer().flush().await
+        self.send_payload(&[]).await
     }
 
     /// Sends everything queued and then `pieces`. The connection is unusable if the future is dropped.
     pub async fn send_payload(&mut self, pieces: &[&[u8]]) -> io::Result<()> {
+        self.send_pieces(pieces, SendFlags::empty()).await
+    }
+
+    /// Like [`Self::send_payload`], but the kernel keeps a partial last packet for the next write to
+    /// fill. That write must follow at once; without it the packet leaves only after TCP's probe timeout.
+    pub async fn send_corked(&mut self, pieces: &[&[u8]]) -> io::Result<()> {
+        self.send_pieces(pieces, SendFlags::MORE).await
+    }
+
+    async fn send_pieces(&mut self, pieces: &[&[u8]], flags: SendFlags) -> io::Result<()> {
         let mut slices: Vec<_> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
         let mut unsent = &mut slices[..];
         IoSlice::advance_slices(&mut unsent, 0);
-        while !unsent.is_empty() {
-            let sent =
-                poll_fn(|context| self.poll_send_payload(context, unsent.iter().map(|slice| &**slice)));
+        while !unsent.is_empty() || !self.queued.is_empty() {
+            let sent = poll_fn(|context| self.poll_send(context, unsent.iter().map(|slice| &**slice), flags));
             let byte_count = sent.await?;
             IoSlice::advance_slices(&mut unsent, byte_count);
         }
-        self.flush().await
+        self.stream.as_writer().flush().await
     }
 
     /// Writes everything queued and as much of `pieces` as the kernel takes in the same call, and
@@ -107,6 +142,15 @@ impl Sender {
         &mut self,
         context: &mut Context<'_>,
         pieces: impl Iterator<Item = &'a [u8]> + Clone,
+    ) -> Poll<io::Result<usize>> {
+        self.poll_send(context, pieces, SendFlags::empty())
+    }
+
+    fn poll_send<'a>(
+        &mut self,
+        context: &mut Context<'_>,
+        pieces: impl Iterator<Item = &'a [u8]> + Clone,
+        flags: SendFlags,
     ) -> Poll<io::Result<usize>> {
         loop {
             let mut slices = [IoSlice::new(&self.queued); 1 + MAX_SLICE_COUNT];
@@ -119,7 +163,7 @@ impl Sender {
             if slices.is_empty() {
                 return Poll::Ready(Ok(0));
             }
-            let written = ready!(Pin::new(self.stream.as_writer()).poll_write_vectored(context, slices))?;
+            let written = ready!(self.stream.poll_send(context, slices, flags))?;
             if written == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }

@@ -39,7 +39,9 @@ pub(crate) async fn send_by_reference<'a>(stream: &TcpStream, mut bytes: &'a [u8
             unsafe { vmsplice(&pipe.input, &[IoSliceRaw::from_slice(bytes)], SpliceFlags::NONBLOCK) };
         let Ok(mut queued_bytes @ 1..) = result else { break };
         while queued_bytes > 0 {
-            let send = || Ok(splice(&pipe.output, None, stream, None, queued_bytes, SpliceFlags::NONBLOCK)?);
+            let mut flags = SpliceFlags::NONBLOCK;
+            flags.set(SpliceFlags::MORE, queued_bytes < bytes.len());
+            let send = || Ok(splice(&pipe.output, None, stream, None, queued_bytes, flags)?);
             // A copying send of the rest reports the error again if the socket is its cause.
             let Ok(sent_bytes @ 1..) = stream.async_io(Interest::WRITABLE, send).await else {
                 return Ok(bytes);

@@ -17,7 +17,7 @@ pub fn get_default_thread_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get).min(MAX_DEFAULT_THREAD_COUNT)
 }
 
-/// Makes a write to a closed socket on this thread only fail with `EPIPE`. `writev` and `splice` have
+/// Makes a write to a closed socket on this thread only fail with `EPIPE`. `splice` and the `writev` under TLS have
 /// no `MSG_NOSIGNAL`, and the program that embeds a client may not ignore `SIGPIPE`.
 #[allow(unsafe_code, reason = "sets the signal mask for socket calls")]
 fn block_sigpipe() {

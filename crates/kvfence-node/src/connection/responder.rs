@@ -29,15 +29,19 @@ pub(super) struct Responder<'a> {
 }
 
 /// Sends the queued frames and then the bytes of `block`: its whole pages by reference, if the
-/// connection can, and the rest by copy.
-pub(super) async fn send_block_payload(sender: &mut Sender, block: &Arc<CommittedBlock>) -> io::Result<()> {
+/// connection can, and the rest by copy. Unless `is_last` is set, another write must follow at once.
+pub(super) async fn send_block_payload(
+    sender: &mut Sender,
+    block: &Arc<CommittedBlock>,
+    is_last: bool,
+) -> io::Result<()> {
     let slices: Vec<_> = block.memory().iter_slices().collect();
     let page_count = if sender.can_send_by_reference() { block.memory().share_pages() } else { 0 };
     let (pages, tail) = slices.split_at(page_count);
     for page in pages {
         sender.send_by_reference(page).await?;
     }
-    sender.send_payload(tail).await
+    if is_last { sender.send_payload(tail).await } else { sender.send_corked(tail).await }
 }
 
 impl<'a> Responder<'a> {
@@ -133,7 +137,7 @@ impl<'a> Responder<'a> {
             self.queue(0, Reply::Overloaded, 0);
         }
         let mut missing_count = 0;
-        for reference in &batch.blocks {
+        for (index, reference) in batch.blocks.iter().enumerate() {
             let (block, grant) = match self.admit_read(batch, deadline) {
                 Ok((store, grant)) => (store.get(&batch.namespace, &reference.key), grant),
                 Err(rejection) => {
@@ -153,8 +157,10 @@ impl<'a> Responder<'a> {
                 Reply::Block { grant, key: reference.key, checksum: block.checksum() },
                 byte_count,
             );
-            let transfer =
-                timeout(compute_transfer_timeout(byte_count), send_block_payload(&mut self.sender, &block));
+            let transfer = timeout(
+                compute_transfer_timeout(byte_count),
+                send_block_payload(&mut self.sender, &block, index + 1 == batch.blocks.len()),
+            );
             transfer.await.map_err(|_| ConnectionError::StalledReader)??;
             drop(block);
             self.node.metrics.get_hits.inc();

@@ -362,7 +362,7 @@ async fn a_paused_reader_neither_pins_its_page_nor_sees_the_next_tenant() {
     // The reader pauses before the last 4 KiB, which stay in the kernel after the connection closes.
     let mut bytes = vec![0; 2 * MIB - 4096];
     let (sent, read) =
-        tokio::join!(responder::send_block_payload(&mut sender, &block), reader.read_exact(&mut bytes));
+        tokio::join!(responder::send_block_payload(&mut sender, &block, true), reader.read_exact(&mut bytes));
     assert!(sent.is_ok() && read.is_ok());
     drop((sender, block));
 
