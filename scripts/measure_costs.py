@@ -1,12 +1,15 @@
 """Measure the cost of TLS (needs `openssl`), of quotas with scraping, of connections and of idleness."""
 
 import argparse
+import functools
 import json
+import math
 import statistics
 import subprocess
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from local_cluster import (
@@ -27,6 +30,8 @@ CLUSTER_FLAGS = ["--nodes=4", "--memory=1GiB"]
 SATURATING_FLAGS = ["--workload=tellwick", "--clients=1", "--prompts=16", "--zipf-exponent=0", "--seed=1"]
 SATURATING_FLAGS += ["--unique-fraction=0", "--rate=70000", "--prefill", "--buffer-memory=3GiB"]
 SATURATING_FLAGS += ["--duration=1500ms", "--deadline=500ms"]
+# Half of these nodes have a quota.
+QUOTA_NODE_COUNT = 6
 
 
 def format_reads(report: Json) -> str:
@@ -65,28 +70,44 @@ def scrape_until_stopped(nodes: list[Json], stopped: threading.Event) -> None:
             fetch_metrics(node)
 
 
-def measure_reads(has_quota: bool) -> float:
+def measure_node_cost(has_quota: bool, flags: list[str], started: threading.Barrier) -> float:
+    """Return the CPU-s/GB of a new node. The replay begins when every party of `started` has its node."""
     quota_flags = ["--", "--default-tenant-quota=1GiB"] if has_quota else []
-    with start_cluster(CLUSTER_FLAGS + quota_flags) as nodes:
+    with start_cluster(["--nodes=1", "--memory=1GiB", "--threads=2", *quota_flags]) as nodes:
         stopped = threading.Event()
         scraper = threading.Thread(target=scrape_until_stopped, args=(nodes if has_quota else [], stopped))
+        started.wait(timeout=60)
         scraper.start()
         try:
-            report = run_replay(nodes, SATURATING_FLAGS)
+            return float(run_replay(nodes, flags)["server_cpu_seconds_per_gb"])
         finally:
             stopped.set()
             scraper.join()
-    print(f"{'quota and scrapes' if has_quota else 'plain'}: {format_reads(report)}")
-    return float(report["read_gb_per_second"])
 
 
 def measure_quotas(round_count: int) -> None:
-    """Each run has a new cluster, and the order within a round alternates."""
-    ratios = []
-    for index in range(round_count):
-        rates = {has_quota: measure_reads(has_quota) for has_quota in (index % 2 == 0, index % 2 == 1)}
-        ratios.append(rates[True] / rates[False])
-    print(f"ratio: median {statistics.median(ratios):.3f}, {min(ratios):.3f} to {max(ratios):.3f}")
+    """Run nodes with and without a quota at the same time and load, so that host noise affects all alike."""
+    for block_bytes, rate in [(2 << 20, 1000), (64 << 10, 16000)]:
+        flags = ["--workload=tellwick", "--prefill", "--clients=1", "--threads=2", "--buffer-memory=1GiB"]
+        flags += [f"--block-bytes={block_bytes}", f"--rate={rate}", "--duration=3s"]
+        # The prompts exceed the memory, so that every store evicts.
+        flags += [f"--prompts={round(1.2 * 2**30 / block_bytes / 80)}"]
+        log_ratios = []
+        for index in range(round_count):
+            quotas = [(index + node_index) % 2 == 0 for node_index in range(QUOTA_NODE_COUNT)]
+            measure = functools.partial(
+                measure_node_cost, flags=[*flags, f"--seed={index}"], started=threading.Barrier(len(quotas))
+            )
+            with ThreadPoolExecutor(len(quotas)) as executor:
+                costs = list(executor.map(measure, quotas))
+            with_quota, without_quota = costs[index % 2 :: 2], costs[1 - index % 2 :: 2]
+            log_ratios.append(math.log(sum(with_quota) / sum(without_quota)))
+        mean, margin = statistics.mean(log_ratios), 2 * statistics.stdev(log_ratios) / math.sqrt(round_count)
+        print(
+            f"blocks of {block_bytes} bytes: node CPU per GB with a quota and scrapes is {math.exp(mean):.3f}x"
+            f" ({math.exp(mean - margin):.3f} to {math.exp(mean + margin):.3f}, two standard errors)",
+            flush=True,
+        )
 
 
 def measure_memory(block_bytes: int) -> None:

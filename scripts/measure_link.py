@@ -24,7 +24,7 @@ from local_cluster import BENCH, KVFENCE, read_json_line, start_process
 TUNSETIFF = 0x400454CA
 IFF_TUN_NO_PI = 0x1001
 MTU = 65000
-CLIENT_ADDRESS, NODE_ADDRESS = "192.0.2.1", "192.0.2.2"
+LINK_NETWORK, CLIENT_ADDRESS, NODE_ADDRESS = "192.0.2.0/30", "192.0.2.1", "192.0.2.2"
 
 
 def open_tunnel(name: str) -> int:
@@ -61,7 +61,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("round_trip_ms", type=float)
     parser.add_argument("--gbit", type=float, default=25, help="rate of the link in each direction")
-    parser.add_argument("--sweep", default="block-count", help="passed to `kvfence-bench micro`")
+    parser.add_argument("--congestion", default="cubic", help="congestion control on both sides")
+    parser.add_argument("--block-count", default="1,80", help="passed to `kvfence-bench micro`")
+    parser.add_argument("--rounds", type=int, default=3, help="alternations of raw TCP and kvfence")
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     if not arguments.in_namespace:
@@ -78,6 +80,7 @@ def main() -> None:
         for prefix, device, address in [([], "client0", CLIENT_ADDRESS), (on_node, "node0", NODE_ADDRESS)]:
             commands = f"link set lo up\naddress add {address}/30 dev {device}\n"
             commands += f"link set {device} mtu {MTU} txqueuelen 10000 up\n"
+            commands += f"route replace {LINK_NETWORK} dev {device} congctl {arguments.congestion}\n"
             subprocess.run([*prefix, "ip", "-batch", "-"], input=commands.encode(), check=True)
         for source, target in (tunnels, tunnels[::-1]):
             relay_arguments = (source, target, arguments.round_trip_ms / 2000, arguments.gbit * 1e9 / 8)
@@ -99,12 +102,11 @@ def main() -> None:
         coordinator = read_json_line(start_on_node(KVFENCE, "coordinator", "--listen=127.0.0.1:0"))
         flags = ["--name=node", "--memory=3GiB", f"--membership=embedded://{coordinator['address']}"]
         node = read_json_line(start_on_node(KVFENCE, "node", f"--listen={NODE_ADDRESS}:0", *flags))
-        print(
-            f"raw TCP from the node, 8 streams: {measure_raw_stream(['--reverse', '--parallel=8']):.2f} GB/s"
-        )
-        print(f"raw TCP from the node, 1 stream: {measure_raw_stream(['--reverse']):.2f} GB/s", flush=True)
-        flags = [f"--seeds={node['address']}", f"--sweep={arguments.sweep}", "--case-duration=200ms"]
-        subprocess.run([BENCH, "micro", *flags], check=True)
+        flags = [f"--seeds={node['address']}", "--sweep=block-count", f"--block-count={arguments.block_count}"]
+        for _ in range(arguments.rounds):
+            raw_rate = measure_raw_stream(["--reverse", "--parallel=8"])
+            print(f"raw TCP from the node, 8 streams: {raw_rate:.2f} GB/s", flush=True)
+            subprocess.run([BENCH, "micro", *flags, "--case-duration=1s"], check=True)
 
 
 if __name__ == "__main__":

@@ -54,6 +54,10 @@ pub struct MicroOptions {
         default_value = "keys,block-count,block-size,scattered"
     )]
     sweeps: Vec<Sweep>,
+    /// Block counts of the block-count sweep
+    #[arg(long = "block-count", value_name = "N", value_delimiter = ',', default_value = "1,4,16,80,512")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=512))]
+    block_counts: Vec<u16>,
     /// Also time the Python client, with this interpreter
     #[arg(long, value_name = "FILE", conflicts_with = "seeds")]
     python: Option<PathBuf>,
@@ -84,7 +88,7 @@ struct Row {
 }
 
 impl Sweep {
-    fn create_cases(self) -> Vec<Case> {
+    fn create_cases(self, block_counts: &[u16]) -> Vec<Case> {
         const TOTAL_BYTES: usize = 128 << 20;
         let create_transfer = |total_bytes: usize, block_bytes, segment_bytes| Case::Transfer {
             block_count: total_bytes / block_bytes,
@@ -95,7 +99,8 @@ impl Sweep {
             Self::Concurrent => Vec::new(),
             Self::Keys => [1, 8, 32, 128].map(|count| Case::Keys { token_count: count << 10 }).into(),
             Self::BlockCount => {
-                [1, 4, 16, 80, 512].map(|count| create_transfer(count << 21, 2 << 20, count << 21)).into()
+                let totals = block_counts.iter().map(|&count| usize::from(count) << 21);
+                totals.map(|total_bytes| create_transfer(total_bytes, 2 << 20, total_bytes)).collect()
             }
             Self::BlockSize => [64 << 10, 256 << 10, 2 << 20, 8 << 20, 32 << 20]
                 .map(|size| create_transfer(TOTAL_BYTES, size, TOTAL_BYTES))
@@ -249,7 +254,7 @@ pub fn run_micro(mut options: MicroOptions) -> anyhow::Result<ExitCode> {
         let python_header = python.as_ref().map(|_| format_header("Python")).unwrap_or_default();
         println!("{:<46}{}{python_header}", "", format_header("Rust"));
     }
-    for case in options.sweeps.iter().flat_map(|sweep| sweep.create_cases()) {
+    for case in options.sweeps.iter().flat_map(|sweep| sweep.create_cases(&options.block_counts)) {
         let rust_times = run_rust_case(&client, case, options.case_duration)?;
         let python_times = python
             .as_mut()
