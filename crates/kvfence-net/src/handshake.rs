@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
-use crate::socket::{configure_socket, limit_same_host_send_buffer};
+use crate::socket::{configure_socket, grow_receive_buffer, limit_same_host_send_buffer};
 use crate::{ClientTls, Connection, NetError, ServerTls};
 
 /// The cluster name unless one is configured.
@@ -153,6 +153,7 @@ async fn connect_target(
     let stream = TcpStream::connect(target).await?;
     configure_socket(&stream)?;
     limit_same_host_send_buffer(&stream)?;
+    grow_receive_buffer(&stream)?;
     let mut connection = match &security.tls {
         Some(tls) => Connection::from_tls_stream(tls.connect(address, stream).await.map_err(NetError::Tls)?),
         None => Connection::from_stream(stream),

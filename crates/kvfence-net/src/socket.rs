@@ -20,6 +20,8 @@ const LISTEN_BACKLOG: i32 = 4096;
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
 /// See [`limit_same_host_send_buffer`].
 const SAME_HOST_SEND_BUFFER_BYTES: usize = 256 << 10;
+/// See [`grow_receive_buffer`].
+const INITIAL_RECEIVE_WINDOW_BYTES: libc::c_int = 2 << 20;
 /// A connection to a machine that vanished ends after about this long.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -60,13 +62,33 @@ pub fn bind_listener(address: &str, security: &ServerSecurity) -> io::Result<Tcp
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
 }
 
-/// Does nothing on a kernel without the option. See `journal/scale.md`.
-#[allow(unsafe_code, reason = "socket2 does not have this option")]
-fn shorten_retransmission_timeout(socket: &Socket) {
-    let value = MIN_RETRANSMISSION_TIMEOUT.as_micros() as libc::c_int;
+#[allow(unsafe_code, reason = "socket2 does not have these options")]
+fn set_option(socket: &Socket, level: libc::c_int, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
     let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the descriptor is open, and the kernel only reads the `length` bytes of `value`.
-    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, pointer, length) };
+    let result = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Does nothing on a kernel without the option. See `journal/scale.md`.
+fn shorten_retransmission_timeout(socket: &Socket) {
+    _ = set_option(
+        socket,
+        libc::IPPROTO_TCP,
+        TCP_RTO_MIN_US,
+        MIN_RETRANSMISSION_TIMEOUT.as_micros() as libc::c_int,
+    );
+}
+
+/// Lets a new connection receive a block without stopping at a full window. Linux raises the buffer's
+/// limit to fit `SO_RCVLOWAT` and keeps it. `SO_RCVBUF` would end autotuning and is capped by `rmem_max`.
+pub(crate) fn grow_receive_buffer(stream: &TcpStream) -> io::Result<()> {
+    let set_low_water_mark =
+        |value| set_option(&SockRef::from(stream), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value);
+    if set_low_water_mark(INITIAL_RECEIVE_WINDOW_BYTES).is_ok() {
+        set_low_water_mark(1)?;
+    }
+    Ok(())
 }
 
 fn is_same_host(stream: &TcpStream) -> io::Result<bool> {
@@ -128,5 +150,23 @@ impl Connection {
                 return Ok(frame.message);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn grown_receive_buffer_still_delivers_a_single_byte() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        grow_receive_buffer(&stream).unwrap();
+        assert!(SockRef::from(&stream).recv_buffer_size().unwrap() >= INITIAL_RECEIVE_WINDOW_BYTES as usize);
+        let (mut peer, _) = listener.accept().await.unwrap();
+        peer.write_u8(7).await.unwrap();
+        assert_eq!(tokio::time::timeout(DEAD_PEER_TIMEOUT, stream.read_u8()).await.unwrap().unwrap(), 7);
     }
 }
