@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use kvfence_client::{CallOptions, ClientConfig, ClientTls, Status, Token};
+use kvfence_client::{CallOptions, ClientConfig, ClientTls, Reason, Status, Token};
 use kvfence_core::identity::check_range;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
@@ -103,14 +103,14 @@ impl Client {
         let session = self.get_session()?;
         let Some(charge) = session.background.try_charge(memory.byte_count, self.max_background_bytes) else {
             session.background.dropped_blocks.fetch_add(block_count as u64, Relaxed);
-            return Handle::create_refused(py, block_count, "background_limit");
+            return Handle::create_unsubmitted(py, block_count, Status::Refused, "background_limit");
         };
         let deadline = Instant::now() + options.timeout;
         let mut bytes = copy.then(|| py.detach(|| memory.copy_bytes(deadline)));
         let options = CallOptions { timeout: deadline.saturating_duration_since(Instant::now()), ..options };
-        // A copy that the deadline cut short leaves no time, so the borrowed store commits nothing.
         if let Some(partial_copy) = bytes.take_if(|bytes| bytes.len() < expected_bytes) {
             release_copy(partial_copy, expected_bytes);
+            return Handle::create_unsubmitted(py, block_count, Status::Aborted, Reason::Deadline.as_str());
         }
         let (mut submission, memory, detached) = if let Some(bytes) = bytes {
             let pending = session.client.submit_store(&keys.0, bytes, options).map_err(create_value_error)?;

@@ -64,10 +64,15 @@ impl Handle {
         Self { state, block_count, status_after_fork }
     }
 
-    /// Returns the handle of a store that was refused before its submission.
-    pub(crate) fn create_refused(py: Python<'_>, block_count: usize, reason: &'static str) -> PyResult<Self> {
-        let outcome = Py::new(py, Outcome::create_failure(block_count, Status::Refused, reason))?;
-        Ok(Self { state: Mutex::new(State::Ended(outcome)), block_count, status_after_fork: Status::Refused })
+    /// Returns the handle of a store that ended before its submission.
+    pub(crate) fn create_unsubmitted(
+        py: Python<'_>,
+        block_count: usize,
+        status: Status,
+        reason: &'static str,
+    ) -> PyResult<Self> {
+        let outcome = Py::new(py, Outcome::create_failure(block_count, status, reason))?;
+        Ok(Self { state: Mutex::new(State::Ended(outcome)), block_count, status_after_fork: status })
     }
 
     /// Returns the call, unless its outcome has been recorded or it belongs to the parent process.
