@@ -89,28 +89,30 @@ def prepare_transfer_round(
 def prepare_idle_round(
     client: kvfence.Client, segment_ids: list[int], block_count: int, block_bytes: int
 ) -> Round:
-    """Derive keys and restore stored prompts. Compares the first words of every hit and one whole hit."""
+    """Derive keys and restore stored prompts. Compares the first words of every hit and one whole hit.
+
+    The expected bytes are generated in advance, so that the restores follow each other as closely as Rust's.
+    """
     identity = kvfence.Identity(*FIELDS, block_bytes=block_bytes)
     blocks = allocate_blocks(block_count, block_bytes)
     prompts = []
     for segment_id in segment_ids:
         tokens = standin.generate_tokens(segment_id, block_count * BLOCK_TOKENS)
         seeds = standin.derive_seeds(*FIELDS, tokens)
-        prompts.append(
-            (tokens, seeds, np.stack([generate_words(seed, SAMPLE_WORD_COUNT * 8) for seed in seeds]))
-        )
+        first_words = np.stack([generate_words(seed, SAMPLE_WORD_COUNT * 8) for seed in seeds])
+        index = random.randrange(block_count)
+        prompts.append((tokens, first_words, index, generate_words(seeds[index], block_bytes)))
     next_prompts = itertools.cycle(prompts)
 
     def run_round() -> list[float]:
-        tokens, seeds, first_words = next(next_prompts)
+        tokens, first_words, index, expected_block = next(next_prompts)
         blocks[:, :SAMPLE_WORD_COUNT] = 0
         restored, seconds = time_call(
             lambda: client.restore(identity.derive_keys(tokens), blocks, TIMEOUT_SECONDS)
         )
         if restored.prefix_blocks != block_count:
             raise RuntimeError(f"restored {restored.prefix_blocks} of {block_count} blocks")
-        index = random.randrange(block_count)
-        is_block_correct = np.array_equal(blocks[index], generate_words(seeds[index], block_bytes))
+        is_block_correct = np.array_equal(blocks[index], expected_block)
         if not (is_block_correct and np.array_equal(blocks[:, :SAMPLE_WORD_COUNT], first_words)):
             raise RuntimeError("wrong hit: a restored block differs from the stand-in state")
         return [seconds]
