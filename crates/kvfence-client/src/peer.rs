@@ -10,7 +10,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::call::{CallState, Operation};
-use crate::connection::ConnectionHandle;
+use crate::connection::{ConnectionHandle, Task};
 use crate::discovery::refresh_ring;
 use crate::outcome::Reason;
 use crate::router::Router;
@@ -130,21 +130,18 @@ impl Peer {
         }
         let part_count = (indexes.len() * call.get_transfer_bytes() / MIN_CONNECTION_BYTES)
             .clamp(1, indexes.len().min(backlogs.len()));
-        let mut refused_indexes = Vec::new();
-        for (part, &(_, connection_index)) in backlogs[..part_count].iter().enumerate() {
+        let mut is_queued = false;
+        for (task, (_, connection_index)) in Task::create_shares(call, indexes, part_count).zip(backlogs) {
             while connections.len() <= connection_index {
                 connections.push(
                     ConnectionHandle::spawn(router, self, self.first_thread_index + connections.len()).0,
                 );
             }
-            let part_indexes = indexes[part..].iter().copied().step_by(part_count);
-            if !connections[connection_index].submit(call, part_indexes.clone().collect()) {
-                refused_indexes.extend(part_indexes);
-            }
+            is_queued |= connections[connection_index].submit(task);
         }
         drop(state);
-        if !refused_indexes.is_empty() {
-            call.fail(refused_indexes, Reason::QueueFull);
+        if !is_queued {
+            call.fail(indexes.iter().copied(), Reason::QueueFull);
         }
     }
 

@@ -4,9 +4,9 @@
 mod pipeline;
 mod receive;
 mod send;
+mod task;
 mod watchdog;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -15,7 +15,7 @@ use kvfence_net::{Connection, NetError, connect};
 use tokio::sync::{Notify, oneshot};
 
 use self::pipeline::Pipeline;
-use crate::call::CallState;
+pub(crate) use self::task::Task;
 use crate::health_reports::report_health;
 use crate::outcome::Reason;
 use crate::peer::Peer;
@@ -69,9 +69,9 @@ impl ConnectionHandle {
         self.shared.pipeline.lock().get_backlog_bytes()
     }
 
-    /// Queues blocks of `call`, in ascending order. `false` if the queue is full.
-    pub(crate) fn submit(&self, call: &Arc<CallState>, indexes: VecDeque<usize>) -> bool {
-        let is_queued = self.shared.pipeline.lock().push_task(call, indexes);
+    /// Queues `task`. `false` if the queue is full.
+    pub(crate) fn submit(&self, task: Task) -> bool {
+        let is_queued = self.shared.pipeline.lock().push_task(task);
         self.shared.send_requested.notify_one();
         self.shared.work_submitted.notify_one();
         is_queued

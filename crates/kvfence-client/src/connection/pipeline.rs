@@ -13,6 +13,7 @@ use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::message::{Request, ReservationId};
 use kvfence_core::time::Timestamp;
 
+use super::task::Task;
 use crate::call::{CallState, Operation};
 use crate::outcome::Reason;
 
@@ -21,11 +22,17 @@ const MAX_TASK_COUNT: usize = 4096;
 /// The most requests that await a reply on one connection.
 const MAX_REQUEST_COUNT: usize = 1024;
 const MIN_WINDOW_BYTES: usize = 4 << 20;
+/// The least window for a call on several connections, which cover each other's pauses. Requesting
+/// later spreads the blocks better.
+const MIN_SHARED_WINDOW_BYTES: usize = 2 << 20;
 const MAX_WINDOW_BYTES: usize = 64 << 20;
 /// The window covers one round trip at this rate, which is about the most that one TCP stream reaches.
 const STREAM_BYTES_PER_SECOND: f64 = 4e9;
 /// A block takes at least this much of the window, which bounds the number of small blocks in it.
 const MIN_BLOCK_CHARGE: usize = 16 << 10;
+/// A store lets its connection's restores go first for this long, and for at most this share of its timeout.
+const MAX_STORE_DELAY: Duration = Duration::from_millis(30);
+const MAX_STORE_DELAY_SHARE: f64 = 0.125;
 
 /// Blocks of one call, in ascending order.
 pub(super) struct Blocks {
@@ -40,10 +47,6 @@ impl Blocks {
 
     pub(super) fn fail(self, reason: Reason) {
         self.call.fail(self.indexes, reason);
-    }
-
-    fn is_needed(&self) -> bool {
-        self.indexes.front().is_some_and(|&index| self.call.is_needed(index))
     }
 }
 
@@ -89,7 +92,7 @@ pub(super) struct Upload {
 #[derive(Default)]
 pub(super) struct Pipeline {
     /// Blocks not yet requested: small reads first, and otherwise in the order of their calls.
-    tasks: VecDeque<Blocks>,
+    tasks: VecDeque<Task>,
     /// In the order of their replies.
     pub(super) requests: VecDeque<SentRequest>,
     pub(super) uploads: VecDeque<Upload>,
@@ -115,22 +118,23 @@ fn get_charge(call: &CallState) -> usize {
 }
 
 impl Pipeline {
-    pub(super) fn push_task(&mut self, call: &Arc<CallState>, indexes: VecDeque<usize>) -> bool {
-        self.tasks.retain(Blocks::is_needed);
+    pub(super) fn push_task(&mut self, task: Task) -> bool {
+        self.tasks.retain(Task::is_needed);
         let has_room = self.tasks.len() < MAX_TASK_COUNT;
         if has_room {
-            let position = if call.is_small_read() {
+            let position = if task.call.is_small_read() {
                 self.tasks.partition_point(|task| task.call.is_small_read())
             } else {
                 self.tasks.len()
             };
-            self.tasks.insert(position, Blocks { call: call.clone(), indexes });
+            self.tasks.insert(position, task);
         }
         has_room
     }
 
     pub(super) fn get_backlog_bytes(&self) -> usize {
-        let queued = self.tasks.iter().map(|task| task.indexes.len() * task.call.get_transfer_bytes());
+        let queued =
+            self.tasks.iter().map(|task| task.estimate_block_count() * task.call.get_transfer_bytes());
         queued.chain(self.window_use).sum()
     }
 
@@ -142,30 +146,48 @@ impl Pipeline {
         self.min_round_trip.unwrap_or_default()
     }
 
+    fn compute_window_bytes(&self, task: &Task) -> usize {
+        let round_trip_bytes = (self.get_min_round_trip().as_secs_f64() * STREAM_BYTES_PER_SECOND) as usize;
+        let min_bytes = if task.is_shared() { MIN_SHARED_WINDOW_BYTES } else { MIN_WINDOW_BYTES };
+        (2 * round_trip_bytes).clamp(min_bytes, MAX_WINDOW_BYTES)
+    }
+
+    /// Whether `task` may request blocks now. If not, a reply or an upload is due that changes this.
+    fn can_request(&self, task: &Task) -> bool {
+        let call = &task.call;
+        // Refilling only a half-empty window keeps the batches of small blocks large. Taking more than
+        // an even share only into an empty one leaves blocks for the connections that start later.
+        let max_use = if task.has_share() { self.compute_window_bytes(task) / 2 } else { 0 };
+        let has_room = get_charge(call) == 0 || self.window_use[get_direction(call)] <= max_use;
+        let is_restoring = self.window_use[0] > 0 || self.arriving.is_some();
+        let is_delayed = || {
+            let delay = MAX_STORE_DELAY.min(call.get_timeout().mul_f64(MAX_STORE_DELAY_SHARE));
+            call.started_at.elapsed() < delay
+        };
+        has_room && !(call.operation == Operation::Store && is_restoring && is_delayed())
+    }
+
     /// Removes the next blocks to request from the queue and charges them to their window.
     pub(super) fn pop_batch(&mut self) -> Option<Blocks> {
-        self.tasks.retain(Blocks::is_needed);
-        if self.requests.len() >= MAX_REQUEST_COUNT {
-            return None;
+        loop {
+            self.tasks.retain(Task::is_needed);
+            if self.requests.len() >= MAX_REQUEST_COUNT {
+                return None;
+            }
+            let position = self.tasks.iter().position(|task| self.can_request(task))?;
+            let window_bytes = self.compute_window_bytes(&self.tasks[position]);
+            let task = &mut self.tasks[position];
+            let (charge, window_use) =
+                (get_charge(&task.call), &mut self.window_use[get_direction(&task.call)]);
+            let block_limit =
+                window_bytes.saturating_sub(*window_use).checked_div(charge).unwrap_or(usize::MAX);
+            // Another connection may have taken the last blocks meanwhile.
+            let indexes = task.take_batch(block_limit.clamp(1, MAX_REQUEST_BLOCKS));
+            if !indexes.is_empty() {
+                *window_use += indexes.len() * charge;
+                return Some(Blocks { call: task.call.clone(), indexes });
+            }
         }
-        let round_trip_bytes = (self.get_min_round_trip().as_secs_f64() * STREAM_BYTES_PER_SECOND) as usize;
-        let window_bytes = (2 * round_trip_bytes).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
-        // Refilling only a half-empty window keeps the batches of small blocks large.
-        let has_room = |call: &CallState| {
-            get_charge(call) == 0 || self.window_use[get_direction(call)] <= window_bytes / 2
-        };
-        let position = self.tasks.iter().position(|task| has_room(&task.call))?;
-        let task = &mut self.tasks[position];
-        let (charge, window_use) = (get_charge(&task.call), &mut self.window_use[get_direction(&task.call)]);
-        let block_limit = window_bytes.saturating_sub(*window_use).checked_div(charge).unwrap_or(usize::MAX);
-        let needed_count = task.indexes.partition_point(|&index| task.call.is_needed(index));
-        let block_count = block_limit.clamp(1, MAX_REQUEST_BLOCKS).min(needed_count.max(1));
-        *window_use += block_count * charge;
-        let batch = Blocks { call: task.call.clone(), indexes: task.indexes.drain(..block_count).collect() };
-        if task.indexes.is_empty() {
-            self.tasks.remove(position);
-        }
-        Some(batch)
     }
 
     /// Returns the window share of `block_count` blocks of `call`.
@@ -192,12 +214,14 @@ impl Pipeline {
             Expected::Renewal(answer) => Some(&answer.call),
             Expected::Commit(_) => None,
         });
-        let others = self.tasks.iter().chain(&self.arriving).map(|blocks| &blocks.call);
+        let others =
+            self.tasks.iter().map(|task| &task.call).chain(self.arriving.iter().map(|blocks| &blocks.call));
         requested.chain(others).any(|call| call.operation != Operation::Store)
     }
 
     pub(super) fn fail_all(self, reason: Reason) {
-        self.arriving.into_iter().chain(self.tasks).for_each(|blocks| blocks.fail(reason));
+        self.arriving.into_iter().for_each(|blocks| blocks.fail(reason));
+        self.tasks.iter().for_each(|task| task.call.fail(task.take_all(), reason));
         self.uploads.iter().for_each(|upload| upload.call.fail([upload.index], reason));
         self.expired_answers.iter().for_each(|answer| answer.fail(reason));
         for request in self.requests {

@@ -132,7 +132,11 @@ impl NodeConnection {
             }
         });
         received.await?;
-        self.shared.pipeline.lock().arriving = None;
+        let mut pipeline = self.shared.pipeline.lock();
+        pipeline.arriving = None;
+        if pipeline.has_tasks() {
+            self.shared.send_requested.notify_one();
+        }
         Ok(hasher)
     }
 

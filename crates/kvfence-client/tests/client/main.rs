@@ -5,3 +5,4 @@ mod congestion;
 mod discovery;
 mod mock;
 mod replies;
+mod scheduling;
