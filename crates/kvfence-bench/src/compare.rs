@@ -113,6 +113,8 @@ pub struct CompareOptions {
     #[arg(long, value_name = "N")]
     client_threads: Option<usize>,
     /// Give each kvfence client its own connections; the peers' clients always share one pool
+    // Off, so that all systems have equally many connections. It costs throughput; turn it on to model
+    // many inference servers. See `journal/data-path.md`.
     #[arg(long)]
     separate_clients: bool,
     /// Connections from each kvfence client to each node [default: the client's]
@@ -124,9 +126,6 @@ pub struct CompareOptions {
     /// Upper limit of tcp_wmem while a peer runs; kvfence runs with the kernel's default
     #[arg(long, value_name = "SIZE", default_value = "512KiB")]
     peer_send_buffer: ByteSize,
-    /// Mooncake client processes
-    #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..=256))]
-    mooncake_clients: u16,
 }
 
 impl CompareOptions {

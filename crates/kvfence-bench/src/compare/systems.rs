@@ -20,6 +20,8 @@ use crate::peers::{MooncakeBackend, Protocol, ShardedBackend, create_mooncake_co
 use crate::worker::{WorkerProcess, create_bound_command, read_output};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
+/// The Python processes that drive Mooncake.
+const MOONCAKE_CLIENT_COUNT: usize = 6;
 
 /// A running system. Dropping it stops the clients and then the servers.
 pub struct Deployment {
@@ -115,8 +117,7 @@ pub fn start_system(system: System, options: &CompareOptions) -> anyhow::Result<
             let mut nodes: Vec<WorkerProcess> =
                 (0..options.servers).map(spawn_node).collect::<Result<_, _>>()?;
             nodes.iter_mut().try_for_each(|node| node.receive::<String>().map(drop))?;
-            let backend =
-                MooncakeBackend::start(&options.python, &address, &pool, options.mooncake_clients.into())?;
+            let backend = MooncakeBackend::start(&options.python, &address, &pool, MOONCAKE_CLIENT_COUNT)?;
             let client_pids = backend.pids.clone();
             let server_pids = nodes.iter().map(WorkerProcess::pid).chain([master.pid()]).collect();
             let mut replay = create_replay(Arc::new(backend), server_pids)?;
