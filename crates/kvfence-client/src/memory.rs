@@ -6,11 +6,10 @@ use std::ops::Range;
 
 use kvfence_core::checksum::BlockHasher;
 use kvfence_net::copy::copy_and_hash;
+use kvfence_net::pages::{HUGE_PAGE_BYTES, is_resident, prepare_huge_page};
 use rustix::mm::{Advice, madvise};
 
 use crate::sync::RwLock;
-
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// A contiguous piece of the caller's memory.
 #[derive(Clone, Copy, Debug)]
@@ -123,7 +122,7 @@ impl CallerMemory {
     }
 
     /// Faults in the huge pages under `range` of a restore's memory. Such a fault can take longer than
-    /// the deadline's tolerance, so it must not happen in [`Self::write`], which `revoke` waits for.
+    /// the deadline's tolerance, so its slow part runs first on other memory, outside the lock.
     pub(crate) fn prefault(&self, range: Range<usize>) {
         let mut addresses = Vec::new();
         for piece in self.segments.read().iter().flat_map(|segments| find_pieces(segments, range.clone())) {
@@ -134,10 +133,17 @@ impl CallerMemory {
         }
         addresses.dedup_by_key(|address| *address / HUGE_PAGE_BYTES);
         for address in addresses {
-            let page = std::ptr::without_provenance_mut(address - address % rustix::param::page_size());
-            // SAFETY: this advice reads and changes no byte, so it is harmless even if the call has
-            // ended and the memory is reused or unmapped. Kernels before 5.14 refuse it.
-            _ = unsafe { madvise(page, 1, Advice::LinuxPopulateWrite) };
+            let page_address = address - address % rustix::param::page_size();
+            if is_resident(page_address) {
+                continue;
+            }
+            prepare_huge_page();
+            let Some(_segments) = &*self.segments.read() else { return };
+            // SAFETY: the read lock excludes `revoke`, so the page is mapped, and this advice changes no
+            // byte. Kernels before 5.14 refuse it.
+            _ = unsafe {
+                madvise(std::ptr::without_provenance_mut(page_address), 1, Advice::LinuxPopulateWrite)
+            };
         }
     }
 
@@ -198,6 +204,8 @@ mod tests {
         memory.prefault(offset..offset + 1);
         assert!(is_resident(address));
         memory.revoke();
+        memory.prefault(offset / 2..offset / 2 + 1);
+        assert!(!is_resident(address - offset / 2));
         assert_eq!((buffer[0], buffer[offset]), (9, 0));
     }
 

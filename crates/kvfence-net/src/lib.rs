@@ -4,6 +4,7 @@ pub mod clock;
 pub mod copy;
 mod error;
 mod handshake;
+pub mod pages;
 mod receiver;
 mod sender;
 mod socket;
