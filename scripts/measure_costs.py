@@ -104,7 +104,7 @@ def measure_quotas(round_count: int) -> None:
             log_ratios.append(math.log(sum(with_quota) / sum(without_quota)))
         mean, margin = statistics.mean(log_ratios), 2 * statistics.stdev(log_ratios) / math.sqrt(round_count)
         print(
-            f"blocks of {block_bytes} bytes: node CPU per GB with a quota and scrapes is {math.exp(mean):.3f}x"
+            f"blocks of {block_bytes} bytes: node CPU per GB with quota and scrapes is {math.exp(mean):.3f}x"
             f" ({math.exp(mean - margin):.3f} to {math.exp(mean + margin):.3f}, two standard errors)",
             flush=True,
         )

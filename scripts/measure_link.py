@@ -102,7 +102,11 @@ def main() -> None:
         coordinator = read_json_line(start_on_node(KVFENCE, "coordinator", "--listen=127.0.0.1:0"))
         flags = ["--name=node", "--memory=3GiB", f"--membership=embedded://{coordinator['address']}"]
         node = read_json_line(start_on_node(KVFENCE, "node", f"--listen={NODE_ADDRESS}:0", *flags))
-        flags = [f"--seeds={node['address']}", "--sweep=block-count", f"--block-count={arguments.block_count}"]
+        flags = [
+            f"--seeds={node['address']}",
+            "--sweep=block-count",
+            f"--block-count={arguments.block_count}",
+        ]
         for _ in range(arguments.rounds):
             raw_rate = measure_raw_stream(["--reverse", "--parallel=8"])
             print(f"raw TCP from the node, 8 streams: {raw_rate:.2f} GB/s", flush=True)
