@@ -115,12 +115,13 @@ impl Reservation {
     /// Appends the next piece of the block.
     pub fn write(&mut self, bytes: &[u8]) {
         self.hasher.take_if(|hasher| hasher.byte_count() + bytes.len() > self.byte_count);
-        if let Some(hasher) = &mut self.hasher
-            && let Some(put) = &mut *self.slot.lock()
-        {
-            put.memory.write_with(hasher.byte_count(), bytes, |destination, source| {
+        let Some(hasher) = &mut self.hasher else { return };
+        match &mut *self.slot.lock() {
+            Some(put) => put.memory.write_with(hasher.byte_count(), bytes, |destination, source| {
                 copy_and_hash(destination, source, hasher)
-            });
+            }),
+            // Discarded bytes count too, so that `count_missing_bytes` reaches 0 after an abort.
+            None => hasher.update(bytes),
         }
     }
 

@@ -214,6 +214,22 @@ fn a_reservation_lasts_while_its_writer_keeps_the_minimum_rate() {
 }
 
 #[test]
+fn an_aborted_put_counts_toward_the_minimum_rate_only_up_to_its_size() {
+    let (store, mut table) = (create_store(8 * MIB), ReservationTable::default());
+    let [aborted_id, _] = ["purged", "acme"].map(|tenant| {
+        table.insert(store.reserve(&create_namespace(tenant, 2 * MIB), create_reference(1), START).unwrap())
+    });
+    store.purge("purged", None);
+    let expiry_second = (1..=60).find(|&second| {
+        let now = get_time(second * 1000);
+        table.begin_write(aborted_id, MIB, now).unwrap().write(&vec![0; MIB]);
+        table.expire(now) > 0
+    });
+    assert_eq!(expiry_second, Some(7));
+    assert_empty(&store);
+}
+
+#[test]
 fn a_pinned_block_keeps_its_bytes_after_eviction() {
     let (store, namespace) = (create_store(4 * MIB), create_namespace("acme", 2 * MIB));
     put_block(&store, &namespace, 0);
