@@ -61,7 +61,7 @@ restores that brought back the key of a removed epoch 82,324 times, and no viola
 served on promises after a wipe or restore, which needs `--outage-limit`. With the history id ignored
 (`IgnoreStoreRestart`), seed 2 accepts a response under a removed epoch and seed 93 a purged block.
 
-The model of restores has 58,651 states and no violation. Each of its five flawed variants has a counterexample.
+The model of restores has 58,651 states and no violation. Each of its five defective variants has a counterexample.
 
 ## What remains
 

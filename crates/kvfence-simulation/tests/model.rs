@@ -19,7 +19,7 @@ const PURGE: &str = "no grant for a purged block runs after the purge returned";
 
 /// A departure from the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Flaw {
+enum Defect {
     CountLeaseFromAcknowledgement,
     DeleteUnconditionally,
     VoteDuringPromise,
@@ -29,7 +29,7 @@ enum Flaw {
     PurgeWithoutConfirmation,
     PurgeWithoutFinalWait,
     SkipHandover,
-    /// Not a flaw of the protocol but its limit: no old member reaches the wiped store in time.
+    /// Not a defect of the protocol but its limit: no old member reaches the wiped store in time.
     OpenWithoutOldMember,
 }
 
@@ -45,7 +45,7 @@ struct Protocol {
     remover_count: usize,
     has_promises: bool,
     event: Event,
-    flaw: Option<Flaw>,
+    defect: Option<Defect>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -123,8 +123,8 @@ enum Action {
 }
 
 impl Protocol {
-    fn has_flaw(&self, flaw: Flaw) -> bool {
-        self.flaw == Some(flaw)
+    fn has_defect(&self, defect: Defect) -> bool {
+        self.defect == Some(defect)
     }
 
     /// Returns the ticks for which a quorum has promised, given each remover's promise.
@@ -162,8 +162,11 @@ impl Protocol {
                     .heartbeat
                     .take()
                     .filter(|heartbeat| heartbeat.is_applied && !state.has_ended_epoch)?;
-                let age_ticks =
-                    if self.has_flaw(Flaw::CountLeaseFromAcknowledgement) { 0 } else { heartbeat.age_ticks };
+                let age_ticks = if self.has_defect(Defect::CountLeaseFromAcknowledgement) {
+                    0
+                } else {
+                    heartbeat.age_ticks
+                };
                 state.lease_ticks = state.lease_ticks.max(TIMEOUT.saturating_sub(age_ticks));
                 state.ticks_since_renewal = if self.event == Event::OutageLimit { age_ticks } else { 0 };
             }
@@ -175,20 +178,20 @@ impl Protocol {
             Action::Promise(index) => self.grant_promise(state, index)?,
             Action::SendRemoval(index) => {
                 let remover = &mut state.removers[index];
-                let is_free = remover.promise_ticks == 0 || self.has_flaw(Flaw::VoteDuringPromise);
+                let is_free = remover.promise_ticks == 0 || self.has_defect(Defect::VoteDuringPromise);
                 require(
                     remover.silent_ticks >= OUTAGE_LIMIT || (remover.silent_ticks >= TIMEOUT && is_free),
                 )?;
                 remover.has_voted = true;
                 remover.has_pending_write =
-                    remover.has_current_record || self.has_flaw(Flaw::DeleteUnconditionally);
+                    remover.has_current_record || self.has_defect(Defect::DeleteUnconditionally);
             }
             Action::ApplyRemoval(index) => {
                 let remover = &mut state.removers[index];
                 require(has_record && std::mem::take(&mut remover.has_pending_write))?;
                 remover.is_vote_stored = true;
                 let needs_no_votes = !self.has_promises || remover.silent_ticks >= OUTAGE_LIMIT;
-                let quorum = if self.has_flaw(Flaw::RemoveWithOneVote) {
+                let quorum = if self.has_defect(Defect::RemoveWithOneVote) {
                     1
                 } else {
                     get_vote_quorum(self.remover_count)
@@ -205,9 +208,9 @@ impl Protocol {
             Action::ConfirmPurge => {
                 let is_confirmed = state.purge_stage == PurgeStage::Reported || state.is_removed;
                 require(state.purge_stage != PurgeStage::NotStarted && state.purge_ticks.is_none())?;
-                require(is_confirmed || self.has_flaw(Flaw::PurgeWithoutConfirmation))?;
+                require(is_confirmed || self.has_defect(Defect::PurgeWithoutConfirmation))?;
                 state.purge_ticks =
-                    Some(if self.has_flaw(Flaw::PurgeWithoutFinalWait) { 0 } else { TIMEOUT });
+                    Some(if self.has_defect(Defect::PurgeWithoutFinalWait) { 0 } else { TIMEOUT });
             }
             Action::Wipe => require(self.event == Event::Wipe && has_record)
                 .map(|()| state.quarantine_ticks = Some(TIMEOUT))?,
@@ -215,7 +218,7 @@ impl Protocol {
                 require(is_wiped)?;
                 end_epoch(state, index);
                 (state.quarantine_ticks, state.has_old_member_arrived) = (Some(TIMEOUT), true);
-                state.is_handover_running = !self.has_flaw(Flaw::SkipHandover);
+                state.is_handover_running = !self.has_defect(Defect::SkipHandover);
             }
             Action::ReceiveNotice(index) => {
                 require(state.is_handover_running).map(|()| end_epoch(state, index))?
@@ -228,7 +231,7 @@ impl Protocol {
             }
             Action::EndQuarantine => {
                 require(state.quarantine_ticks == Some(0) && !state.is_handover_running)?;
-                require(state.has_old_member_arrived || self.has_flaw(Flaw::OpenWithoutOldMember))?;
+                require(state.has_old_member_arrived || self.has_defect(Defect::OpenWithoutOldMember))?;
                 state.is_removed = true;
             }
         }
@@ -257,8 +260,8 @@ impl Protocol {
     fn replace_record(&self, state: &mut State) {
         for remover in &mut state.removers {
             (remover.has_current_record, remover.is_vote_stored) = (false, false);
-            remover.has_pending_write &= self.has_flaw(Flaw::DeleteUnconditionally);
-            if !self.has_flaw(Flaw::DeleteUnconditionally) {
+            remover.has_pending_write &= self.has_defect(Defect::DeleteUnconditionally);
+            if !self.has_defect(Defect::DeleteUnconditionally) {
                 // The timer of a stale record has no effect, and resetting it merges equivalent states.
                 remover.silent_ticks = 0;
             }
@@ -267,11 +270,11 @@ impl Protocol {
 
     fn grant_promise(&self, state: &mut State, index: usize) -> Option<()> {
         let remover = &mut state.removers[index];
-        let is_willing = !remover.has_voted || self.has_flaw(Flaw::PromiseAfterVote);
-        (self.has_promises && is_willing && !remover.has_ended_epoch && !state.has_ended_epoch)
+        let can_promise = !remover.has_voted || self.has_defect(Defect::PromiseAfterVote);
+        (self.has_promises && can_promise && !remover.has_ended_epoch && !state.has_ended_epoch)
             .then_some(())?;
         remover.promise_ticks = TIMEOUT;
-        let limit = if self.has_flaw(Flaw::ServePastOutageLimit) {
+        let limit = if self.has_defect(Defect::ServePastOutageLimit) {
             TIMEOUT
         } else {
             OUTAGE_LIMIT - state.ticks_since_renewal
@@ -356,7 +359,7 @@ fn assert_properties(protocol: Protocol) {
 
 fn check_remover_counts(event: Event) {
     (1..=3).for_each(|remover_count| {
-        assert_properties(Protocol { remover_count, has_promises: true, event, flaw: None })
+        assert_properties(Protocol { remover_count, has_promises: true, event, defect: None })
     });
 }
 
@@ -377,30 +380,30 @@ fn fencing_holds_through_a_wipe_that_an_old_member_sees() {
 
 #[test]
 fn fencing_without_promises_holds_through_any_wipe() {
-    let flaw = Some(Flaw::OpenWithoutOldMember);
-    assert_properties(Protocol { remover_count: 2, has_promises: false, event: Event::Wipe, flaw });
+    let defect = Some(Defect::OpenWithoutOldMember);
+    assert_properties(Protocol { remover_count: 2, has_promises: false, event: Event::Wipe, defect });
 }
 
 #[test]
-fn each_flaw_has_a_counterexample() {
-    for (flaw, event, remover_count, property) in [
-        (Flaw::CountLeaseFromAcknowledgement, Event::Purge, 1, FENCING),
-        (Flaw::DeleteUnconditionally, Event::Purge, 1, FENCING),
-        (Flaw::VoteDuringPromise, Event::Purge, 1, FENCING),
-        (Flaw::PromiseAfterVote, Event::Purge, 1, FENCING),
-        (Flaw::RemoveWithOneVote, Event::Purge, 3, FENCING),
-        (Flaw::ServePastOutageLimit, Event::OutageLimit, 1, FENCING),
-        (Flaw::PurgeWithoutConfirmation, Event::Purge, 1, PURGE),
-        (Flaw::PurgeWithoutFinalWait, Event::Purge, 1, PURGE),
-        (Flaw::SkipHandover, Event::Wipe, 3, FENCING),
-        (Flaw::OpenWithoutOldMember, Event::Wipe, 1, FENCING),
+fn each_defect_has_a_counterexample() {
+    for (defect, event, remover_count, property) in [
+        (Defect::CountLeaseFromAcknowledgement, Event::Purge, 1, FENCING),
+        (Defect::DeleteUnconditionally, Event::Purge, 1, FENCING),
+        (Defect::VoteDuringPromise, Event::Purge, 1, FENCING),
+        (Defect::PromiseAfterVote, Event::Purge, 1, FENCING),
+        (Defect::RemoveWithOneVote, Event::Purge, 3, FENCING),
+        (Defect::ServePastOutageLimit, Event::OutageLimit, 1, FENCING),
+        (Defect::PurgeWithoutConfirmation, Event::Purge, 1, PURGE),
+        (Defect::PurgeWithoutFinalWait, Event::Purge, 1, PURGE),
+        (Defect::SkipHandover, Event::Wipe, 3, FENCING),
+        (Defect::OpenWithoutOldMember, Event::Wipe, 1, FENCING),
     ] {
-        let protocol = Protocol { remover_count, has_promises: true, event, flaw: Some(flaw) };
+        let protocol = Protocol { remover_count, has_promises: true, event, defect: Some(defect) };
         let finish = stateright::HasDiscoveries::AnyFailures;
         let counterexample = protocol.checker().finish_when(finish).spawn_bfs().join().discovery(property);
         println!(
-            "{flaw:?}: {:?}",
-            counterexample.unwrap_or_else(|| panic!("{flaw:?} has no counterexample")).into_actions()
+            "{defect:?}: {:?}",
+            counterexample.unwrap_or_else(|| panic!("{defect:?} has no counterexample")).into_actions()
         );
     }
 }

@@ -14,7 +14,7 @@ const PURGE: &str = "no grant for a purged block runs after the purge returned";
 
 /// A departure from the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Flaw {
+enum Defect {
     /// The node resumes whenever its key is intact.
     IgnoreHistoryId,
     /// The node resumes if no peer that it knows has removed it.
@@ -25,7 +25,7 @@ enum Flaw {
 }
 
 struct Protocol {
-    flaw: Option<Flaw>,
+    defect: Option<Defect>,
 }
 
 /// The index of a purge. The log holds one purge, so both purges have the sequence number 1.
@@ -97,12 +97,12 @@ enum Action {
 }
 
 impl Protocol {
-    fn has_flaw(&self, flaw: Flaw) -> bool {
-        self.flaw == Some(flaw)
+    fn has_defect(&self, defect: Defect) -> bool {
+        self.defect == Some(defect)
     }
 
     fn is_same_purge(&self, first: Option<PurgeIndex>, second: Option<PurgeIndex>) -> bool {
-        first == second || (self.has_flaw(Flaw::IgnorePurgeNonce) && first.is_some() && second.is_some())
+        first == second || (self.has_defect(Defect::IgnorePurgeNonce) && first.is_some() && second.is_some())
     }
 
     /// Returns `None` if `action` is not enabled.
@@ -151,8 +151,8 @@ impl Protocol {
     }
 
     fn handle_result(&self, state: &mut State, result: HeartbeatResult, reads_log: bool) {
-        let is_trusted = self.has_flaw(Flaw::IgnoreHistoryId)
-            || (self.has_flaw(Flaw::TrustKnownPeers) && !state.is_removed_by_known_peer);
+        let is_trusted = self.has_defect(Defect::IgnoreHistoryId)
+            || (self.has_defect(Defect::TrustKnownPeers) && !state.is_removed_by_known_peer);
         let may_be_removed = result.has_new_history_id && state.lease_ticks == 0 && !is_trusted;
         let has_other_log = reads_log
             && state.applied_purge.is_some()
@@ -177,9 +177,9 @@ impl Protocol {
             result.has_store_restarted = true;
         }
         // A timer that spans the restart may have run since before a heartbeat that the snapshot lacks.
-        state.silent_ticks = if self.has_flaw(Flaw::KeepRemovalTimer) { TIMEOUT } else { 0 };
+        state.silent_ticks = if self.has_defect(Defect::KeepRemovalTimer) { TIMEOUT } else { 0 };
         for stage in &mut state.purges {
-            if matches!(stage, PurgeStage::Waiting(_)) && !self.has_flaw(Flaw::KeepPurgeWait) {
+            if matches!(stage, PurgeStage::Waiting(_)) && !self.has_defect(Defect::KeepPurgeWait) {
                 *stage = PurgeStage::Recorded;
             }
         }
@@ -260,26 +260,26 @@ impl Model for Protocol {
 
 #[test]
 fn fencing_and_purges_hold_through_restores() {
-    let checker = Protocol { flaw: None }.checker().spawn_bfs().join();
+    let checker = Protocol { defect: None }.checker().spawn_bfs().join();
     checker.assert_properties();
     println!("{} states", checker.unique_state_count());
 }
 
 #[test]
-fn each_flaw_has_a_counterexample() {
-    for (flaw, property) in [
-        (Flaw::IgnoreHistoryId, FENCING),
-        (Flaw::IgnoreHistoryId, PURGE),
-        (Flaw::TrustKnownPeers, FENCING),
-        (Flaw::TrustKnownPeers, PURGE),
-        (Flaw::KeepRemovalTimer, FENCING),
-        (Flaw::IgnorePurgeNonce, PURGE),
-        (Flaw::KeepPurgeWait, PURGE),
+fn each_defect_has_a_counterexample() {
+    for (defect, property) in [
+        (Defect::IgnoreHistoryId, FENCING),
+        (Defect::IgnoreHistoryId, PURGE),
+        (Defect::TrustKnownPeers, FENCING),
+        (Defect::TrustKnownPeers, PURGE),
+        (Defect::KeepRemovalTimer, FENCING),
+        (Defect::IgnorePurgeNonce, PURGE),
+        (Defect::KeepPurgeWait, PURGE),
     ] {
         let finish = HasDiscoveries::AnyOf([property].into());
-        let checker = Protocol { flaw: Some(flaw) }.checker().finish_when(finish).spawn_bfs().join();
+        let checker = Protocol { defect: Some(defect) }.checker().finish_when(finish).spawn_bfs().join();
         let path =
-            checker.discovery(property).unwrap_or_else(|| panic!("{flaw:?} does not break {property:?}"));
-        println!("{flaw:?}: {:?}", path.into_actions());
+            checker.discovery(property).unwrap_or_else(|| panic!("{defect:?} does not break {property:?}"));
+        println!("{defect:?}: {:?}", path.into_actions());
     }
 }

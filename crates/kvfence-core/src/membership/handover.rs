@@ -33,11 +33,15 @@ impl Handover {
     pub fn new(ring: &Ring, monitor: &Monitor, name: &str, timing: &Timing, now: Timestamp) -> Self {
         let others = list_other_members(ring, name);
         let own = ring.members.iter().find(|member| *member.name == *name);
-        let circle: Vec<_> =
+        let sorted_members: Vec<_> =
             others.iter().copied().chain(own).map(|member| member.epoch.incarnation).collect();
         let mut remover_lists = Vec::new();
         for (index, member) in others.iter().enumerate().take(CHECKED_COUNT) {
-            let successors = circle.iter().cycle().skip(index + 1).take(REMOVER_COUNT.min(circle.len() - 1));
+            let successors = sorted_members
+                .iter()
+                .cycle()
+                .skip(index + 1)
+                .take(REMOVER_COUNT.min(sorted_members.len() - 1));
             remover_lists.push((member.epoch.incarnation, successors.copied().collect()));
             // The member may not have sent a heartbeat since the last ring change.
             remover_lists.extend(
