@@ -204,11 +204,13 @@ fn restarted_nodes_wait_for_their_predecessors_and_get_new_epochs() {
 
 #[test]
 fn second_process_with_a_live_name_never_joins() {
-    let mut cluster = Cluster::start(0, Settings::new(3));
-    cluster.world.inject_fault(Fault::AddNode("cache-0".into()));
-    cluster.assert_no_node_is_fenced(SECOND * 60);
-    let duplicate = cluster.world.list_node_hosts()[3];
-    assert_eq!(cluster.world.get_statistics(duplicate).phase, Phase::WaitingForPredecessor);
+    for settings in [Settings::new(3), create_outage_settings(3)] {
+        let mut cluster = Cluster::start(0, settings);
+        cluster.world.inject_fault(Fault::AddNode("cache-0".into()));
+        cluster.assert_no_node_is_fenced(SECOND * 60);
+        let duplicate = cluster.world.list_node_hosts()[3];
+        assert_eq!(cluster.world.get_statistics(duplicate).phase, Phase::WaitingForPredecessor);
+    }
 }
 
 #[test]
@@ -236,17 +238,19 @@ fn purge_does_not_return_while_nodes_serve_on_promises() {
 
 #[test]
 fn node_that_misses_more_purges_than_the_log_holds_drops_its_epoch() {
-    let mut cluster = Cluster::start(0, Settings::new(4));
-    let epochs = cluster.list_serving_epochs();
-    cluster.world.inject_fault(Fault::Pause(cluster.hosts[0], SECOND * 3));
-    for index in 0..40 {
-        cluster.purge_tenant(1 + index % 3);
-        cluster.world.run_for(SECOND / 20);
+    for settings in [Settings::new(4), create_outage_settings(4)] {
+        let mut cluster = Cluster::start(0, settings);
+        let epochs = cluster.list_serving_epochs();
+        cluster.world.inject_fault(Fault::Pause(cluster.hosts[0], SECOND * 3));
+        for index in 0..40 {
+            cluster.purge_tenant(1 + index % 3);
+            cluster.world.run_for(SECOND / 20);
+        }
+        cluster.world.run_for(SECOND * 25);
+        assert_eq!((cluster.world.get_counters().purge_count, cluster.count_serving()), (40, 4));
+        assert_ne!(cluster.list_serving_epochs()[0], epochs[0]);
+        assert_eq!(cluster.list_serving_epochs()[1..], epochs[1..]);
     }
-    cluster.world.run_for(SECOND * 25);
-    assert_eq!((cluster.world.get_counters().purge_count, cluster.count_serving()), (40, 4));
-    assert_ne!(cluster.list_serving_epochs()[0], epochs[0]);
-    assert_eq!(cluster.list_serving_epochs()[1..], epochs[1..]);
 }
 
 #[test]
