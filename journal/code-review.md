@@ -67,10 +67,31 @@ No checker was changed.
 
 ## Not fixed
 
-- A send by reference holds two pipe descriptors, which the node's connection limit does not count. Near the
-  descriptor limit they could starve the membership connection.
 - Many connections of one tenant can still fill the reservation limit, at 1 MiB/s each. A quota prevents it.
 - A connection's setup counts as silence. If name resolution and handshake together exceed the stall timeout, a busy
   client gives up on the node again after each readmission.
 - Keepalive does not apply while data is unacknowledged, so a node can keep a vanished client's connection until
   TCP's retransmissions end.
+
+## Second review: 88dd7b6 to 722019f
+
+| Change | Strictness |
+|---|---|
+| The fault harness no longer waits for a hold after a trickle | Stricter. This undoes the weaker check above. |
+| `health.rs`: verdicts replace hold times | Same for stalls and for several slow nodes. The assertions on doubling holds went with that feature; renewal and busy nodes have new tests. |
+| `load_monitor.rs`: overload outlasts a punctual probe | A changed requirement. Its start and its end are both still asserted. No test covers the threshold of waiting connections directly. |
+| `connection/tests.rs` expects the `Overloaded` notice | Stricter |
+| Three pinned seeds replaced | Stricter. Each seed was confirmed to fail when its rule alone is removed; the old three covered one rule. |
+| `Settings::new` has the product's defaults | Stricter where scenarios run with both settings. Two had lost their `--outage-limit` run and have it again. Half of the random runs set the limit instead of three quarters. |
+| The simulation's checker keeps an epoch removed, and checks purges, across a restore | Stricter, with one new exemption: a purge that misses an epoch which serves on promises after a wipe or restore. That is the documented limit of `--outage-limit`. |
+| etcd tests and `store-wipe --etcd` | Only additions. Warm resume is tested after a pause and a lost quorum; the loss of blocks after a full restart is asserted and documented. |
+| Eviction, client and adapter tests follow new signatures | Same |
+
+| Fault found | Evidence |
+|---|---|
+| Data for an aborted put counted toward the minimum rate without limit, and kept the connection's other reservations open | `an_aborted_put_counts_toward_the_minimum_rate_only_up_to_its_size`; fixed |
+| After the fused checksum copy, a shadow restore hashed nothing and ended at its first block | Every shadow restore of the mock ring ended with `LengthMismatch` |
+| Latency alone started pacing, and paced restores renewed it | Idle mock ring, 55 ms for each get, 200 ms timeout: 100 blocks in 59 ms, then 25 to 52 blocks in each of 39 restores |
+
+On a three-member etcd with TLS and a password, the history id survived a pause and a revoked token, and changed after a
+full restart. Token expiry by time and TCP keepalive were reasoned about, not run.
