@@ -12,8 +12,10 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
 /// The size and alignment of a transparent huge page.
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// Contains an aligned huge page wherever the kernel puts it.
-const MAPPING_BYTES: usize = 2 * HUGE_PAGE_BYTES;
+/// Two huge pages. With one, about one fault in 200 still got another page.
+const SPARE_BYTES: usize = 2 * HUGE_PAGE_BYTES;
+/// Contains the aligned spare pages wherever the kernel puts it.
+const MAPPING_BYTES: usize = SPARE_BYTES + HUGE_PAGE_BYTES;
 
 /// Address space that holds memory only during [`prepare_huge_page`].
 struct SpareMapping(*mut c_void);
@@ -42,15 +44,17 @@ impl Drop for SpareMapping {
     }
 }
 
-/// Allocates and frees a huge page, which this thread's next huge page fault then most likely gets.
+/// Allocates and frees huge pages, one of which this thread's next huge page fault then most likely gets.
 pub fn prepare_huge_page() {
     SPARE_MAPPING.with(|mapping| {
         let Some(SpareMapping(address)) = mapping else { return };
-        let page = address.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
-        // SAFETY: the page lies in the mapping, which only this function uses, on this thread.
+        let pages = address.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
+        // SAFETY: the pages lie in the mapping, which only this function uses, on this thread.
         unsafe {
-            page.cast::<u8>().write_volatile(1);
-            _ = madvise(page, HUGE_PAGE_BYTES, Advice::LinuxDontNeed);
+            for offset in (0..SPARE_BYTES).step_by(HUGE_PAGE_BYTES) {
+                pages.cast::<u8>().add(offset).write_volatile(1);
+            }
+            _ = madvise(pages, SPARE_BYTES, Advice::LinuxDontNeed);
         }
     });
 }
