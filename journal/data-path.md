@@ -103,15 +103,147 @@ scheduling, so it was dropped.
 A flattened iterator kept the SSE2 copy from being unrolled. Nested loops took it from 6.2-9.5 to 10.2-12.0 GB/s on one
 core, three alternating runs; AVX-512 gave 10.6-15.1.
 
-## Not tried
+## Second pass
 
-io_uring: system call entry was not visible in the profile, and its zero-copy send also copies on loopback. One loop that
-both hashes and copies: it could save at most the checksum's 6%, and needs a CRC of our own. Splitting one large block
-over several connections.
+### Method
 
-## Open: small blocks on 48 nodes
+Single runs could not resolve 5%. So the options became switches in a file that the nodes and the client map, and one
+`compare` process took them in random order, 250 ms each, for 10 to 12 rounds. A figure is the median of the rounds' ratios,
+with the quartiles in brackets where they matter. Scaled down to a 4 GiB working set; 32 virtual Zen 5 cores. The commit "Add
+the io_uring prototype and the data path switches" has the switches, the harness and the raw-TCP program.
 
-With 64 KiB blocks at the peak rate, p99 was 2.7 ms at the baseline, 2.8 to 3.9 ms after zero-copy sends, and 4.5 to 6.9 ms at
-`38f7088`; client CPU went from 0.95 to 1.5 s/GB. These are single runs, hours apart on a noisy host. The first suspect, the
-`madvise` that faults in the caller's pages, is not among the profile's top entries; context switches and wakeups are, with
-about 30%. Reno, the new placement and the host are the remaining candidates, and none was isolated.
+### What was kept
+
+| Change | Relative to | Result |
+|---|---|---|
+| One loop hashes and copies | The first pass | Reads 1.09 (1.06-1.10), client CPU 0.93. Writes 1.02, node CPU 0.93. |
+| `MSG_MORE` on the header and between pipe refills | The first pass | Reads 1.05 (1.02-1.11), node CPU 0.96 |
+| Both | The first pass | Idle p50 0.90; p99 at 38 GB/s 0.72 (0.65-0.84) |
+| A node's connections take blocks from one list | Both of the above | Reads 1.11, writes 1.08, idle p50 0.94 |
+| The same with a window of 2 MiB instead of 4 | Both of the above | Reads 1.14, writes 1.14, idle p50 0.93 |
+| All of these | The first pass | p50 at 38 GB/s 0.71, p99 0.71 (0.58-0.78) |
+| All of these, and stores wait up to 30 ms for restores | The first pass | p50 0.71, p99 0.60 (0.49-0.64) |
+
+A build on the same machine disturbed the read rounds of the first two rows.
+
+The first pass had dismissed the fused loop as worth 6% at most and as needing a CRC of our own. It needs only the folding
+step: the loop reduces a piece to 256 bytes with the same remainder, and the library finishes those. Alternating the library's
+CRC and the copy every 16 KiB gained nothing (1.02). The fused loop also changed a contract that was missed at first: bytes
+that are not copied are not hashed, which made every shadow restore fail its length check. A review found that.
+
+With a fixed split, a call ended when its most delayed thread did. memcached's client in `compare` had had a shared queue all
+along. In the first version of ours, the first connection to wake could take a long link's whole window, so a connection now
+exceeds its even share only when its window is empty. A call on one connection keeps the 4 MiB window, because there a second
+reservation hides the round trip between uploads.
+
+Three alternations of memcached, the new build and `84ebb64`, with 8 GiB and steps of 0.7 s. The new build's first run hit
+the script's 25 s limit and gave no figures.
+
+| Measure | memcached | `84ebb64` | New | New over memcached |
+|---|---|---|---|---|
+| p99 at 38 GB/s, ms (prefix hit rate 0.85-0.86) | 29-40 | 27-32 | 17, 21 | 0.52, 0.72 |
+| Closed-loop reads, GB/s | 58-64 | 67-74 | 79, 74 | 1.36, 1.16 |
+| Idle p50, ms | 5.4-5.8 | 4.7-5.2 | 4.2, 4.4 | 0.73, 0.80 |
+| Node CPU-s/GB | 0.24-0.27 | 0.14-0.15 | 0.13 | 0.48, 0.55 |
+| Client CPU-s/GB | 0.24-0.26 | 0.27-0.30 | 0.26 | 1.04, 1.11 |
+| Writes, GB/s | 54-58 | 50-52 | 55, 58 | 0.95, 1.00 |
+
+### What lost
+
+| Option | Result |
+|---|---|
+| Receive into the caller's memory and hash there | Reads 0.92, client CPU 1.11 |
+| Receive into the arena and hash there | Writes 0.89, node CPU 1.11 |
+| No `prefault` at all | Reads 1.02 (0.93-1.05); no change with 64 KiB blocks |
+| Scratch buffer aligned like the source; 64 KiB; 512 KiB | Reads 1.00; 0.90; no change |
+| Fewer wakeups through `SO_RCVLOWAT` of 256 KiB | No gain in reads, writes or idle latency |
+| 4 MiB receive buffer and unsent limit | Reads 1.11 (0.99-1.13) alone, nothing on top of the shared list |
+| 1 MiB pipe; 512 KiB upload chunks; a 256 KiB receive buffer on the node | No gain on top of the kept changes |
+| 4 connections per node instead of 8 | Reads 0.75 |
+| 16 connections per node, two on each thread | Idle p50 0.98, but writes 0.80 and p99 at 60 GB/s 1.29 |
+| 12 or 32 connections per node | p99 at 60 GB/s 1.77 and 1.30 |
+
+Receiving in place saves a copy and still loses: the kernel's ordinary stores first read each line from DRAM.
+
+### io_uring and zero-copy receive
+
+Raw TCP in C, 32 streams, with the fused loop's arithmetic. Medians of four alternating runs; one run for the last two rows.
+
+| Sender | Receiver | GB/s | Sender + receiver CPU-s/GB |
+|---|---|---|---|
+| `send` | `recv` | 61 | 0.24 + 0.22 |
+| **`vmsplice`, `splice`** | **`recv`** | 75 | 0.14 + 0.26 |
+| The same | `recv` in place | 67 | 0.13 + 0.31 |
+| The same | io_uring | 73 | 0.14 + 0.26 |
+| The same | io_uring, multishot with a buffer ring | 74 | 0.17 + 0.22 |
+| io_uring splice | io_uring | 69 | 0.18 + 0.23 |
+| io_uring send | io_uring | 53 | 0.28 + 0.23 |
+| io_uring zero-copy send | io_uring | 47 | 0.33 + 0.26 |
+| `MSG_ZEROCOPY` | `recv` | 55 | 0.27 + 0.25 |
+| `vmsplice`, `splice` | `TCP_ZEROCOPY_RECEIVE`, which mapped no byte | 14 | 0.20 + 2.0 |
+| `MSG_ZEROCOPY` | `TCP_ZEROCOPY_RECEIVE`, which mapped 93% | 8 | 0.22 + 3.5 |
+
+No row beats the product's design, and the product reads as fast as that row. Multishot receive only moves CPU time from the
+receiver to the sender on the same host. It was not tried between hosts.
+
+### Why the remaining goals are missed
+
+| Goal | Cause |
+|---|---|
+| Twice memcached's highest load | One run gave 62 GB/s for both, and 67 for raw TCP with copying sends. The best raw transfer reaches 75, so twice 62 is out of reach. At saturation 13% of the CPU time is idle, presumably because a node's eight client threads serve only that node and the mix is uneven. More connections cost more than they recover. |
+| Half of memcached's p99 at 70% load | Most of the latency is queueing for the same cores, and the capacities are equal. The gain so far comes from cheaper reads and from scheduling. |
+| Half of memcached's idle latency | At 75 GB/s, 80 blocks take 2.2 ms and their keys 0.27 ms, which leaves 0.3 ms for waking 64 threads and for the busiest node's larger share. |
+| Node CPU at 0.33 of memcached's | The raw `splice` sender alone costs 0.14 s/GB, half of memcached's total. On loopback it also runs the receiver's TCP input, for 64 KiB packets of 4 KiB fragments. |
+| Client CPU below memcached's | The raw receiver alone costs 0.26 s/GB. With zero-copy sends it is the first to read the bytes from DRAM; memcached's server pays for that read. Node and client together use 0.39 s/GB against 0.50. |
+| 1.5 times memcached's writes | Both copy twice in the kernel, because the caller's memory may not be sent by reference. kvfence also hashes twice. |
+
+Splitting one block over connections was not built. It needs ranges in the protocol and a combined checksum. Its gain is at
+most the gap between 4 blocks of 32 MiB and 64 of 2 MiB in `docs/performance.md`, and shrinks as a prefix gets longer.
+
+## Small blocks on 48 nodes
+
+With 64 KiB blocks at the peak rate, p99 had risen from 2.7 to about 6 ms and client CPU from 0.95 to 1.5 s/GB, in single
+runs hours apart. Back to back (300 prompts, 4 s), most of the rise in CPU time is not there, but that in latency is.
+
+| Commit | p50, p99 (ms) | Client CPU-s/GB |
+|---|---|---|
+| `6953775`, twice | 1.5, 2.4 and 1.6, 2.5 | 0.95, 0.96 |
+| `7863a1c`, zero-copy sends | 1.6, 2.5 | 0.98 |
+| `ccb6bb6`, Reno within one host | 2.2, 4.0 | 1.01 |
+| `84ebb64`, twice | 2.2, 3.7 and 2.1, 3.8 | 1.06, 1.00 |
+
+| Switch on `84ebb64`, one run each on a slower host | p50, p99 (ms) | Client CPU-s/GB |
+|---|---|---|
+| None | 2.3, 4.0 | 1.15 |
+| BBR, the machine's default | 1.8, 3.4 | 1.15 |
+| CUBIC | 2.2, 4.0 | 1.11 |
+| No `prefault` | 2.2, 4.0 | 1.12 |
+| **A 2 MiB receive window from the start** | 2.0, 3.7 | 1.03 |
+| The same with BBR | 1.6, 2.7 | 1.05 |
+
+The cause is the change from BBR to Reno. Why BBR is half a millisecond faster here was not found. Reno stays: with 2 MiB
+blocks BBR costs 24% of the write throughput, the choice applies only within one host, and CUBIC, the usual default, behaves
+like Reno. The first guess, two packets for each block, was wrong: `MSG_MORE` between blocks changed little (p99 3.6 to 3.5).
+
+In a run this short, each of the 19,200 connections is used about once, and the kernel counted 11,500 zero windows. Setting
+`SO_RCVLOWAT` and resetting it grows the receive buffer without ending its autotuning. In two later alternations the final
+build had p50 2.1 and 2.3 ms against the baseline's 1.9 and 2.0, p99 4.0 and 5.2 against 3.2 and 3.8, and the same client CPU.
+
+## Page faults in the caller's buffer
+
+A first write to a huge page can take over 50 ms when 32 threads fault at once and the host has to back the memory. Under the
+lock that `revoke` waits for, that broke I4. The first fix faulted the page in outside the lock, and an independent check then
+saw pages faulted in after `cancel` had returned, which breaks I5. No check before an unlocked system call can close that race.
+
+Now the thread faults in and frees spare pages of its own, outside the lock. The fault under the lock gets one of them back
+from the CPU's free list. `mincore` skips all this for resident memory. 32 threads, 1,536 faults of unbacked memory a run:
+
+| Before the timed fault | p50 (ms) | Longest in each run (ms) |
+|---|---|---|
+| Nothing | 24 | 73, 70 |
+| One spare page | 0.08 | 9.6, 1.0, 3.3, 43 |
+| **Two spare pages** | 0.08 | 0.7, 0.5, 0.4, 50 |
+
+The reuse is likely, not certain: in the last run of each, about 25 faults were slow, for a reason that was not found. A limit
+of four concurrent faults also shortened the longest, but took three times as long in total. With one spare page, a restore
+into untouched huge pages took 7.0 ms against 5.0 ms into resident ones; before, 5.1 against 4.5. Two were not timed this way.

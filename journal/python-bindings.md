@@ -23,6 +23,18 @@ Everything shared with I/O threads is tagged with the process id, and a child le
 process-wide table of waiting threads would reach the child's new runtime with the parent's entries and locks in it; it
 now uses the standard locks. That hazard was found by reading and was not reproduced.
 
+## Idle restores against Rust
+
+Python's idle p50 had been 1.12 to 1.33 times Rust's. The suspect was the benchmark, which spent 6 ms generating expected
+bytes between Python's restores, so that the cores fell idle. Alternating in one process, that pause cost only 1% to 3%. It
+is removed all the same. With the second pass of [data-path.md](data-path.md), two runs of `compare` gave 1.05 and 1.04 at p50
+and 1.03 and 1.06 at p99. The bindings' restore path did not change, and the rest of the earlier gap was not explained.
+
+## A copy that the deadline cuts short
+
+`submit_background_store` used to submit the caller's own buffer with a timeout of zero when its copy ran out of time. Only
+the node's refusal of that timeout kept it from committing memory that the caller was reusing. It now submits nothing.
+
 ## Adapter speed
 
 The target is within 20% of the plain Python client. `python/tests/adapters/measure_adapters.py` alternates the subjects
