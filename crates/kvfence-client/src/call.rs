@@ -274,6 +274,13 @@ impl CallState {
         transfers.into_values().collect()
     }
 
+    /// Whether the deadline or a stalled node ended the call's prefix.
+    pub(crate) fn has_timed_out(&self) -> bool {
+        let progress = self.progress.lock();
+        let block = progress.outcome.as_ref().and_then(|outcome| outcome.blocks.get(outcome.prefix_blocks));
+        block.is_some_and(|block| matches!(block.reason, Reason::Deadline | Reason::NodeStalled))
+    }
+
     pub(crate) fn is_done(&self) -> bool {
         self.progress.lock().outcome.is_some()
     }

@@ -3,7 +3,7 @@
 //! A restore that meets its deadline unfinished keeps only the blocks before its first gap. If all
 //! its nodes were sending, most of their work is lost, and an overloaded cluster loses it on every
 //! call. A paced restore requests its blocks in chain order, about as fast as they arrive.
-//! While nodes report overload it also stops early, because waiting only takes their time from others.
+//! If one of its nodes reports overload it also stops early, because waiting only takes time from others.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,30 +15,43 @@ use crate::call::{CallState, Operation};
 use crate::outcome::Reason;
 use crate::router::{Router, View};
 
-/// A restore that takes this share of its timeout starts the pacing. Under overload, a restore
-/// requests no further block after it.
-const RISK_SHARE: f64 = 0.25;
+/// Under overload, a restore requests no further block after this share of its timeout.
+const OVERLOAD_SHARE: f64 = 0.25;
 /// A paced restore requests the blocks that it can expect within this share of its remaining time.
 const LOOKAHEAD_SHARE: f64 = 0.25;
 /// How long a sign of congestion lasts. It spans several requests of a client that makes one a second.
-const CONGESTION_PERIOD: Duration = Duration::from_secs(3);
+pub(crate) const CONGESTION_PERIOD: Duration = Duration::from_secs(3);
 
-/// The client's recent signs of congestion.
+/// Whether timeouts make the client pace its restores. Pacing adds round trips and so can itself cause
+/// a timeout. Only an unpaced restore therefore starts it, or renews it as a trial.
 #[derive(Default)]
-pub(crate) struct Congestion {
-    paced_until: Option<Instant>,
-    overloaded_until: Option<Instant>,
+pub(crate) struct Pacing {
+    /// The first restore after this time is the next trial; `None` without congestion.
+    end: Option<Instant>,
 }
 
-impl Congestion {
-    fn start_pacing(&mut self, now: Instant) {
-        self.paced_until = Some(now + CONGESTION_PERIOD);
+impl Pacing {
+    /// Returns whether `call` is paced. Other restores stay paced while a trial runs.
+    fn begin_restore(&mut self, call: &CallState) -> bool {
+        let is_paced = Some(call.started_at) < self.end;
+        if !is_paced && self.end.is_some() {
+            self.end = Some(call.deadline.min(call.started_at + CONGESTION_PERIOD));
+        }
+        is_paced
     }
 
-    pub(crate) fn record_overload(&mut self, now: Instant) {
-        self.start_pacing(now);
-        self.overloaded_until = self.paced_until;
+    /// Records the end of an unpaced restore, which was the trial if `end` has not changed since it began.
+    fn end_restore(&mut self, has_timed_out: bool, end_at_start: Option<Instant>) {
+        if has_timed_out {
+            self.end = Some(Instant::now() + CONGESTION_PERIOD);
+        } else if self.end == end_at_start {
+            self.end = None;
+        }
     }
+}
+
+fn has_overloaded_owner(view: &View, call: &CallState, owners: &[usize]) -> bool {
+    owners.chunk_by(usize::eq).any(|run| view.peers[run[0]].has_reported_overload(call.started_at))
 }
 
 /// Submits the blocks of `call`, whose owners are the peers of `view` at the indexes `owners`.
@@ -46,7 +59,11 @@ pub(crate) fn dispatch_call(router: &Arc<Router>, view: &Arc<View>, call: &Arc<C
     if call.operation != Operation::Restore || !call.stops_at_hole || call.is_shadow {
         return submit_blocks(router, view, call, owners, 0..owners.len());
     }
-    if Some(call.started_at) < router.congestion.lock().paced_until {
+    let is_overloaded = has_overloaded_owner(view, call, owners);
+    let mut pacing = router.pacing.lock();
+    let (is_paced, end_at_start) = (is_overloaded || pacing.begin_restore(call), pacing.end);
+    drop(pacing);
+    if is_paced {
         let pacer = Arc::new(Pacer {
             router: router.clone(),
             view: view.clone(),
@@ -59,14 +76,12 @@ pub(crate) fn dispatch_call(router: &Arc<Router>, view: &Arc<View>, call: &Arc<C
         pacer.advance(0);
     } else {
         submit_blocks(router, view, call, owners, 0..owners.len());
+        let (router, ended_call) = (router.clone(), call.clone());
+        call.add_callback(move || {
+            let has_timed_out = ended_call.has_timed_out();
+            router.pacing.lock().end_restore(has_timed_out, end_at_start);
+        });
     }
-    let (router, risk_time) = (router.clone(), call.started_at + call.get_timeout().mul_f64(RISK_SHARE));
-    call.add_callback(move || {
-        let now = Instant::now();
-        if now >= risk_time {
-            router.congestion.lock().start_pacing(now);
-        }
-    });
 }
 
 fn submit_blocks(
@@ -103,13 +118,13 @@ struct Pacer {
 impl Pacer {
     /// Submits the blocks that are due once the leading `settled_count` have arrived.
     fn advance(&self, settled_count: usize) {
-        let is_overloaded = Some(self.call.started_at) < self.router.congestion.lock().overloaded_until;
-        let time_limit = self.call.get_timeout().mul_f64(if is_overloaded { RISK_SHARE } else { 1.0 });
+        let is_overloaded = has_overloaded_owner(&self.view, &self.call, &self.owners);
+        let time_limit = self.call.get_timeout().mul_f64(if is_overloaded { OVERLOAD_SHARE } else { 1.0 });
         let elapsed = self.call.started_at.elapsed();
         if is_overloaded && settled_count > 0 && elapsed >= time_limit {
             let start = self.submitted_count.swap(self.owners.len(), Ordering::Relaxed);
             // Writes are shed before reads, and the caller would next store the blocks that it lacks.
-            self.owners[start..].iter().for_each(|&owner| self.view.peers[owner].mark_overloaded());
+            self.owners[start..].iter().for_each(|&owner| self.view.peers[owner].shed_stores());
             return self.call.fail(start..self.owners.len(), Reason::Overloaded);
         }
         let horizon = time_limit.saturating_sub(elapsed).mul_f64(LOOKAHEAD_SHARE);

@@ -36,6 +36,7 @@ mod metrics;
 mod outcome;
 mod peer;
 mod pending;
+mod recovery;
 mod router;
 mod sync;
 

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use kvfence_core::health::{HealthSample, SLOW_NODE_HOLD};
 use kvfence_core::ring::Member;
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
 
 use crate::call::{CallState, Operation};
-use crate::connection::{ConnectionHandle, Task};
-use crate::discovery::refresh_ring;
+use crate::connection::{ConnectionHandle, PongReceiver, Task};
+use crate::dispatch::CONGESTION_PERIOD;
 use crate::outcome::Reason;
+use crate::recovery::recover_peer;
 use crate::router::Router;
 use crate::sync::Mutex;
 
@@ -24,14 +24,6 @@ const LONG_BACKLOG_BYTES: usize = 4 << 20;
 /// How long stores avoid a node after it reported overload, or a restore gave up on its blocks.
 const OVERLOAD_HOLD: Duration = Duration::from_millis(500);
 
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// A large ring raises the longest interval, so that a client's probes of all nodes have a bounded rate.
-const PROBE_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a readmission waits for another node's ring.
-const READMISSION_REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
-
 enum State {
     /// The connections, opened on demand.
     Available(Vec<ConnectionHandle>),
@@ -39,12 +31,14 @@ enum State {
     Unavailable(Reason, Option<AbortHandle>),
 }
 
-/// Until when new calls fail at once although the connections stay open.
+/// Until when new calls are restricted although the connections stay open.
 #[derive(Default)]
 struct Holds {
     /// Applies to all calls but shadow restores.
     slow_until: Option<Instant>,
     /// Applies to stores. Even a refused store takes the node's time from its reads.
+    shed_stores_until: Option<Instant>,
+    /// Until then, restores that use the node are paced and stop early.
     overloaded_until: Option<Instant>,
 }
 
@@ -52,7 +46,7 @@ pub(crate) struct Peer {
     pub(crate) member: Arc<Member>,
     /// Increases whenever any connection to the node makes progress.
     pub(crate) progress_count: AtomicU64,
-    first_thread_index: usize,
+    pub(crate) first_thread_index: usize,
     state: Mutex<State>,
     holds: Mutex<Holds>,
 }
@@ -84,8 +78,18 @@ impl Peer {
     }
 
     /// Makes stores avoid the node for [`OVERLOAD_HOLD`].
+    pub(crate) fn shed_stores(&self) {
+        self.holds.lock().shed_stores_until = Some(Instant::now() + OVERLOAD_HOLD);
+    }
+
+    /// Records the node's report of overload.
     pub(crate) fn mark_overloaded(&self) {
-        self.holds.lock().overloaded_until = Some(Instant::now() + OVERLOAD_HOLD);
+        self.shed_stores();
+        self.holds.lock().overloaded_until = Some(Instant::now() + CONGESTION_PERIOD);
+    }
+
+    pub(crate) fn has_reported_overload(&self, time: Instant) -> bool {
+        Some(time) < self.holds.lock().overloaded_until
     }
 
     /// Returns why `call` must not use the node, if a hold applies to it.
@@ -94,7 +98,7 @@ impl Peer {
             return Some(Reason::NodeSuspected);
         }
         let is_shed =
-            call.operation == Operation::Store && Some(call.started_at) < self.holds.lock().overloaded_until;
+            call.operation == Operation::Store && Some(call.started_at) < self.holds.lock().shed_stores_until;
         is_shed.then_some(Reason::Overloaded)
     }
 
@@ -152,14 +156,26 @@ impl Peer {
         }
     }
 
-    /// Closes the connections, failing their calls with `reason`, until a new one completes its handshake.
+    /// Pings the node, unless it is unavailable.
+    pub(crate) fn send_ping(&self) -> Option<PongReceiver> {
+        let State::Available(connections) = &*self.state.lock() else { return None };
+        Some(connections[0].send_ping())
+    }
+
+    /// Closes the connections, failing their calls with `reason`, until the node answers a probe.
+    ///
+    /// If only other clients saw the failure, an idle connection stays open for the probe. Otherwise
+    /// all clients would reconnect at once, and their handshakes would stall the node again.
     pub(crate) fn open_circuit(self: &Arc<Self>, router: &Arc<Router>, reason: Reason) {
         let mut state = self.state.lock();
         let State::Available(connections) = &mut *state else { return };
+        let is_kept = reason == Reason::NodeSuspected && connections[0].is_idle();
+        let kept_connection = is_kept.then(|| connections.swap_remove(0));
         connections.drain(..).for_each(|connection| connection.close(reason));
         tracing::warn!(node = ?self.member.name, address = ?self.member.address, %reason, "node is unavailable");
         router.metrics.count_connection_error(reason);
-        let recovery = router.runtime.control().spawn(self.clone().recover(router.clone()));
+        let recovery =
+            router.runtime.control().spawn(recover_peer(router.clone(), self.clone(), kept_connection));
         let reason = if reason == Reason::NodeStalled { Reason::NodeSuspected } else { reason };
         *state = State::Unavailable(reason, Some(recovery.abort_handle()));
     }
@@ -174,40 +190,24 @@ impl Peer {
         }
     }
 
-    /// Probes the node with connections, and keeps the first that works for the calls.
-    async fn recover(self: Arc<Self>, router: Arc<Router>) {
-        let member_count = router.get_ring().members.len() as u32;
-        let max_interval = MAX_PROBE_INTERVAL.max(PROBE_INTERVAL_PER_MEMBER * member_count);
-        let mut interval = MIN_PROBE_INTERVAL;
-        loop {
-            sleep(interval.mul_f64(rand::random_range(0.5..1.0))).await;
-            interval = (interval * 2).min(max_interval);
-            let (connection, handshake) = ConnectionHandle::spawn(&router, &self, self.first_thread_index);
-            let Ok(Ok(result)) = timeout(PROBE_TIMEOUT, handshake).await else { continue };
-            if result.is_ok() {
-                self.refresh_for_readmission(&router, max_interval / 5).await;
-            }
-            let mut state = self.state.lock();
-            let State::Unavailable(reason, Some(_)) = &mut *state else { return };
-            match result {
-                Err(failure) => *reason = failure,
-                // A connection that fails after this check finds the peer available and opens the circuit.
-                Ok(()) if connection.has_failed() => {}
-                Ok(()) => {
-                    tracing::info!(node = ?self.member.name, "node is available again");
-                    return *state = State::Available(vec![connection]);
-                }
-            }
+    /// Makes the node available on `connection`. Returns `false` if that has failed, and the probing must go on.
+    pub(crate) fn readmit(&self, connection: ConnectionHandle) -> bool {
+        let mut state = self.state.lock();
+        // A connection that fails after this check finds the peer available and opens the circuit.
+        if connection.has_failed() {
+            return false;
         }
+        if matches!(*state, State::Unavailable(_, Some(_))) {
+            tracing::info!(node = ?self.member.name, "node is available again");
+            *state = State::Available(vec![connection]);
+        }
+        true
     }
 
-    /// Fetches the ring from another node, unless a readmission did so within `max_age`. A node whose
-    /// clock stood still believes in its lease; the other nodes know better.
-    async fn refresh_for_readmission(&self, router: &Arc<Router>, max_age: Duration) {
-        let mut refreshed_at = router.readmission_refresh.lock().await;
-        if refreshed_at.is_none_or(|time| time.elapsed() > max_age) {
-            _ = timeout(READMISSION_REFRESH_TIMEOUT, refresh_ring(router, Some(&self.member.address))).await;
-            *refreshed_at = Some(Instant::now());
+    /// Records why the latest probe failed, which calls then give as their reason.
+    pub(crate) fn record_probe_failure(&self, failure: Reason) {
+        if let State::Unavailable(reason, Some(_)) = &mut *self.state.lock() {
+            *reason = failure;
         }
     }
 }

@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 
 use crate::call::CallState;
 use crate::config::{ClientConfig, Runtime};
-use crate::dispatch::{Congestion, dispatch_call};
+use crate::dispatch::{Pacing, dispatch_call};
 use crate::health_reports::measure_restore;
 use crate::metrics::Metrics;
 use crate::outcome::Reason;
@@ -58,7 +58,7 @@ pub(crate) struct Router {
     ring_installed: Condvar,
     /// The earliest start of the next restore that is reported to the monitors.
     pub(crate) next_report_at: Mutex<Instant>,
-    pub(crate) congestion: Mutex<Congestion>,
+    pub(crate) pacing: Mutex<Pacing>,
 }
 
 impl Router {
@@ -75,7 +75,7 @@ impl Router {
             control: Mutex::default(),
             ring_installed: Condvar::new(),
             next_report_at: Mutex::new(Instant::now()),
-            congestion: Mutex::default(),
+            pacing: Mutex::default(),
         }
     }
 
@@ -127,10 +127,7 @@ impl Router {
     pub(crate) fn handle_notice(self: &Arc<Self>, sender: &Peer, notice: &Reply) {
         match *notice {
             Reply::Suspect(suspicion) => self.apply_suspicion(suspicion),
-            Reply::Overloaded => {
-                sender.mark_overloaded();
-                self.congestion.lock().record_overload(Instant::now());
-            }
+            Reply::Overloaded => sender.mark_overloaded(),
             _ => {}
         }
     }

@@ -153,6 +153,19 @@ mod tests {
     }
 
     #[test]
+    fn waiting_connections_are_a_backlog_although_the_probes_are_on_time() {
+        for (waiting_count, expected) in [(7, false), (8, true)] {
+            let (mut history, mut now) = (ProbeHistory::default(), Timestamp::ZERO);
+            for _ in 0..BACKLOG_PROBE_LIMIT {
+                assert!(history.begin_probe(now));
+                now += PROBE_INTERVAL;
+                history.finish_probe(now, waiting_count);
+            }
+            assert_eq!(history.is_overloaded(now), expected);
+        }
+    }
+
+    #[test]
     fn an_unfinished_probe_marks_the_thread_as_stuck_and_an_idle_thread_is_not() {
         let mut history = ProbeHistory::default();
         let now = Timestamp::ZERO + 10 * STUCK_TIMEOUT;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use kvfence_core::health::{HealthSample, MAX_REPORT_SAMPLES, Service};
+use kvfence_core::ring::RingVersion;
 use kvfence_net::{Connection, NetError, connect};
 use tokio::sync::{Notify, oneshot};
 
@@ -32,6 +33,9 @@ struct Shared {
     has_failed: AtomicBool,
 }
 
+/// Gets the ring version of a node that answers a ping, or `None` if that node has no lease.
+pub(crate) type PongReceiver = oneshot::Receiver<Option<RingVersion>>;
+type PongSender = oneshot::Sender<Option<RingVersion>>;
 type HandshakeSender = oneshot::Sender<Result<(), Reason>>;
 
 /// The peer's handle of a connection.
@@ -67,6 +71,19 @@ impl ConnectionHandle {
     /// The payload bytes that this connection still has to move.
     pub(crate) fn get_backlog_bytes(&self) -> usize {
         self.shared.pipeline.lock().get_backlog_bytes()
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.shared.pipeline.lock().is_idle()
+    }
+
+    pub(crate) fn send_ping(&self) -> PongReceiver {
+        let (sender, receiver) = oneshot::channel();
+        self.shared.pipeline.lock().pings.push(sender);
+        self.shared.send_requested.notify_one();
+        // The watchdog closes a connection that never answers, which bounds the pings that wait on it.
+        self.shared.work_submitted.notify_one();
+        receiver
     }
 
     /// Queues `task`. `false` if the queue is full.

@@ -13,6 +13,7 @@ use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::message::{Request, ReservationId};
 use kvfence_core::time::Timestamp;
 
+use super::PongSender;
 use super::task::Task;
 use crate::call::{CallState, Operation};
 use crate::outcome::Reason;
@@ -57,6 +58,7 @@ pub(super) enum Expected {
     Commit(Blocks),
     /// A pong that renews the lease of an answer.
     Renewal(Box<Answer>),
+    Pong(PongSender),
 }
 
 pub(super) struct SentRequest {
@@ -98,6 +100,8 @@ pub(super) struct Pipeline {
     pub(super) uploads: VecDeque<Upload>,
     /// Answers that outlasted their lease and need a ping.
     pub(super) expired_answers: Vec<Answer>,
+    /// Unsent pings that belong to no call.
+    pub(super) pings: Vec<PongSender>,
     /// The next report to this node, if it is a monitor.
     pub(super) health_samples: Vec<HealthSample>,
     /// Unsent reports of blocks that failed their checksum.
@@ -205,6 +209,7 @@ impl Pipeline {
             && self.uploads.is_empty()
             && self.arriving.is_none()
             && self.expired_answers.is_empty()
+            && self.pings.is_empty()
     }
 
     /// Whether a restore or lookup is waiting for this connection.
@@ -212,7 +217,7 @@ impl Pipeline {
         let requested = self.requests.iter().filter_map(|request| match &request.expected {
             Expected::Batch(blocks) => Some(&blocks.call),
             Expected::Renewal(answer) => Some(&answer.call),
-            Expected::Commit(_) => None,
+            Expected::Commit(_) | Expected::Pong(_) => None,
         });
         let others =
             self.tasks.iter().map(|task| &task.call).chain(self.arriving.iter().map(|blocks| &blocks.call));
@@ -228,6 +233,7 @@ impl Pipeline {
             match request.expected {
                 Expected::Batch(blocks) | Expected::Commit(blocks) => blocks.fail(reason),
                 Expected::Renewal(answer) => answer.fail(reason),
+                Expected::Pong(_) => {}
             }
         }
     }

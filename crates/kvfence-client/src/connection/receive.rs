@@ -35,7 +35,7 @@ fn count_answered_blocks(expected: &Expected, reply: &Reply) -> Option<usize> {
             _ => None,
         },
         (Expected::Commit(_), Reply::Committed { .. } | Reply::Rejected(_)) => Some(1),
-        (Expected::Renewal(_), Reply::Pong { .. }) => Some(0),
+        (Expected::Renewal(_) | Expected::Pong(_), Reply::Pong { .. }) => Some(0),
         _ => None,
     }
 }
@@ -65,6 +65,9 @@ impl NodeConnection {
                 }
                 (Expected::Batch(blocks) | Expected::Commit(blocks), reply) => {
                     self.handle_reply(blocks, sent_at, reply)
+                }
+                (Expected::Pong(sender), reply) => {
+                    _ = sender.send(matches!(reply, Reply::Pong { grant: Some(_) }).then_some(ring_version));
                 }
                 (Expected::Renewal(mut answer), reply) => {
                     if let Reply::Pong { grant: Some(grant) } = reply {
@@ -127,8 +130,11 @@ impl NodeConnection {
         let received = receiver.receive_payload(|piece| {
             self.record_progress();
             if payload_bytes == call.block_bytes() && call.is_needed(index) {
-                let offset = index * payload_bytes + hasher.byte_count();
-                call.memory.write(offset, piece, &mut hasher);
+                if call.is_shadow {
+                    hasher.update(piece);
+                } else {
+                    call.memory.write(index * payload_bytes + hasher.byte_count(), piece, &mut hasher);
+                }
             }
         });
         received.await?;

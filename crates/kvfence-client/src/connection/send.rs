@@ -48,6 +48,9 @@ impl NodeConnection {
         while let Some(answer) = pipeline.expired_answers.pop() {
             queue_request(&mut pipeline, sender, &Request::Ping, Expected::Renewal(Box::new(answer)));
         }
+        while let Some(ping) = pipeline.pings.pop() {
+            queue_request(&mut pipeline, sender, &Request::Ping, Expected::Pong(ping));
+        }
         while let Some(blocks) = pipeline.pop_batch() {
             queue_request(&mut pipeline, sender, &self.create_request(&blocks), Expected::Batch(blocks));
         }

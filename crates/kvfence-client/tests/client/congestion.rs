@@ -53,6 +53,41 @@ fn restore_after_a_missed_deadline_requests_nothing_behind_its_first_run() {
 }
 
 #[test]
+fn pacing_ends_although_paced_restores_time_out() {
+    // The node lets a get expire if it has only leading blocks, as the first get of a paced restore does.
+    let is_serving = Arc::new(AtomicBool::new(false));
+    let flag = is_serving.clone();
+    let (_node, client) = start_ring(Reply::Overloaded, move |request| match request {
+        Request::Get(batch)
+            if !flag.load(Ordering::SeqCst) || batch.blocks.iter().all(|block| block.position < Some(20)) =>
+        {
+            vec![Reply::Rejected(Rejection::Expired)]
+        }
+        request => serve_hits(request),
+    });
+    assert_eq!(list_results(&restore_within(&client, LONG_TIMEOUT))[0], (Status::Timeout, Reason::Deadline));
+    is_serving.store(true, Ordering::SeqCst);
+    assert_eq!(restore_within(&client, LONG_TIMEOUT).prefix_blocks, 0);
+    wait_until(|| restore_within(&client, LONG_TIMEOUT).prefix_blocks == BLOCK_COUNT as usize);
+    assert_eq!(restore_within(&client, LONG_TIMEOUT).prefix_blocks, BLOCK_COUNT as usize);
+}
+
+#[test]
+fn stall_verdict_is_checked_with_a_ping_on_the_idle_connection() {
+    let notice = Reply::Suspect(Suspicion { epoch: EPOCH, verdict: Verdict::Stalled });
+    let (node, client) = start_ring(notice, serve_hits);
+    // The verdict applies to the first member, so it must arrive on another member's connection.
+    let (keys, ring) = (create_keys(BLOCK_COUNT), client.get_ring());
+    let blocks = restore_within(&client, LONG_TIMEOUT).blocks;
+    let index = blocks.iter().position(|block| block.member.as_deref() != Some(&ring.members[0])).unwrap();
+    client.lookup(&keys.slice(index..=index), LONG_TIMEOUT);
+    wait_until(|| node.count_requests(|request| *request == Request::Ping) > 0);
+    wait_until(|| restore_within(&client, LONG_TIMEOUT).prefix_blocks == BLOCK_COUNT as usize);
+    let ring_request_count = node.count_requests(|request| *request == Request::GetRing);
+    assert_eq!(node.count_accepted_connections(), ring.members.len() + ring_request_count);
+}
+
+#[test]
 fn paced_restore_returns_every_block() {
     let (node, client) = start_ring(Reply::Overloaded, serve_hits);
     receive_notice(&client);
@@ -113,4 +148,27 @@ fn slow_node_is_avoided_and_measured_until_its_verdict_expires() {
     });
     wait_until(|| restore_within(&client, LONG_TIMEOUT).prefix_blocks == BLOCK_COUNT as usize);
     wait_until(|| node.count_connections() == 4);
+}
+
+#[test]
+fn shadow_restore_verifies_its_blocks() {
+    // Each restore ends at the slow member, so only a shadow restore can find the corrupt last block.
+    let last_key = *create_keys(BLOCK_COUNT).keys().last().unwrap();
+    let notice = Reply::Suspect(Suspicion { epoch: EPOCH, verdict: Verdict::Slow });
+    let (node, client) = start_ring(notice, move |request| {
+        let mut replies = serve_hits(request);
+        for reply in &mut replies {
+            if let Reply::Block { key, checksum, .. } = reply
+                && *key == last_key
+            {
+                checksum.0 ^= 1;
+            }
+        }
+        replies
+    });
+    wait_until(|| {
+        receive_notice(&client);
+        restore_within(&client, LONG_TIMEOUT);
+        node.count_requests(|request| matches!(request, Request::ReportCorruption { .. })) > 0
+    });
 }

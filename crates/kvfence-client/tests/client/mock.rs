@@ -30,6 +30,7 @@ struct State {
     offer: Mutex<(Arc<Ring>, Option<LeaseGrant>)>,
     requests: Mutex<Vec<Request>>,
     connection_count: AtomicUsize,
+    accepted_count: AtomicUsize,
 }
 
 pub struct MockNode {
@@ -48,6 +49,7 @@ impl MockNode {
             offer: Mutex::new((create_ring(&address, EPOCH), Some(GRANT))),
             requests: Mutex::default(),
             connection_count: AtomicUsize::new(0),
+            accepted_count: AtomicUsize::new(0),
         });
         let (workers, server_state) = (WorkerPool::new("mock", 1).unwrap(), state.clone());
         workers.spawn(async move {
@@ -55,6 +57,7 @@ impl MockNode {
             while let Ok((stream, _)) = listener.accept().await {
                 let state = server_state.clone();
                 tokio::spawn(async move {
+                    state.accepted_count.fetch_add(1, Ordering::SeqCst);
                     state.connection_count.fetch_add(1, Ordering::SeqCst);
                     _ = serve_connection(stream, &state).await;
                     state.connection_count.fetch_sub(1, Ordering::SeqCst);
@@ -80,6 +83,10 @@ impl MockNode {
 
     pub fn count_connections(&self) -> usize {
         self.state.connection_count.load(Ordering::SeqCst)
+    }
+
+    pub fn count_accepted_connections(&self) -> usize {
+        self.state.accepted_count.load(Ordering::SeqCst)
     }
 
     pub fn count_requests(&self, is_match: impl Fn(&Request) -> bool) -> usize {
