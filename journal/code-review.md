@@ -79,7 +79,7 @@ No checker was changed.
 |---|---|
 | The fault harness no longer waits for a hold after a trickle | Stricter. This undoes the weaker check above. |
 | `health.rs`: verdicts replace hold times | Same for stalls and for several slow nodes. The assertions on doubling holds went with that feature; renewal and busy nodes have new tests. |
-| `load_monitor.rs`: overload outlasts a punctual probe | A changed requirement. Its start and its end are both still asserted. No test covers the threshold of waiting connections directly. |
+| `load_monitor.rs`: overload outlasts a punctual probe | A changed requirement. Its start and its end are both still asserted. The threshold of waiting connections got its test afterwards. |
 | `connection/tests.rs` expects the `Overloaded` notice | Stricter |
 | Three pinned seeds replaced | Stricter. Each seed was confirmed to fail when its rule alone is removed; the old three covered one rule. |
 | `Settings::new` has the product's defaults | Stricter where scenarios run with both settings. Two had lost their `--outage-limit` run and have it again. Half of the random runs set the limit instead of three quarters. |
@@ -90,8 +90,8 @@ No checker was changed.
 | Fault found | Evidence |
 |---|---|
 | Data for an aborted put counted toward the minimum rate without limit, and kept the connection's other reservations open | `an_aborted_put_counts_toward_the_minimum_rate_only_up_to_its_size`; fixed |
-| After the fused checksum copy, a shadow restore hashed nothing and ended at its first block | Every shadow restore of the mock ring ended with `LengthMismatch` |
-| Latency alone started pacing, and paced restores renewed it | Idle mock ring, 55 ms for each get, 200 ms timeout: 100 blocks in 59 ms, then 25 to 52 blocks in each of 39 restores |
+| After the fused checksum copy, a shadow restore hashed nothing and ended at its first block | Every shadow restore of the mock ring ended with `LengthMismatch`; fixed |
+| Latency alone started pacing, and paced restores renewed it | Idle mock ring, 55 ms for each get, 200 ms timeout: 100 blocks in 59 ms, then 25 to 52 blocks in each of 39 restores; fixed |
 
 On a three-member etcd with TLS and a password, the history id survived a pause and a revoked token, and changed after a
 full restart. Token expiry by time and TCP keepalive were reasoned about, not run.

@@ -93,3 +93,10 @@ overload, so this is pacing alone:
 | J | 0.148 | 0.174 | 0.203 | 0.207 |
 
 Writes are not shed there; they use the other direction of the link. Queues in the capped link still cause false stalls.
+
+### Pacing that renewed itself
+
+In J, any restore that took a quarter of its timeout started the pacing. A review showed that latency alone then kept it on:
+with 55 ms for each get and a 200 ms timeout, restores fell from 100 blocks to 25 to 52 for good, because each instalment costs
+a round trip. Now only an unpaced restore that times out starts it, and one unpaced trial every 3 s renews it. A report of
+overload applies only to restores that use the reporting node.

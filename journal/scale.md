@@ -96,4 +96,22 @@ connection, let the probe interval grow with the ring, and limit each client's c
 
 Three changes followed from reading the code after that run. Deadline timers had shared their thread with every probe and
 ring refresh, which can explain the late calls; they now have their own. Nodes that return together share one ring
-refresh, and probes have jitter. The run was not repeated, so their effect at this size is unmeasured.
+refresh, and probes have jitter.
+
+### Three more attempts
+
+The same machines, 4 KiB blocks, the peak request rate, no prefill, and one machine's clients started every 2 or 3 s. One run each.
+
+| Change, cumulative | Machines whose clients got a ring | Prefix hit rate before the collapse | Collapse after | Late calls |
+|---|---|---|---|---|
+| A readmission keeps the probe's connection; the probe interval grows with the ring | 17 of 20 | Only 2 machines' statistics were kept | 12 s | Not kept |
+| A stall verdict is checked by a ping on the idle connection, and the ring by another | 20 | 0.50 to 0.62 | 15 s | 112 of about 13,000 requests |
+| About 16 nodes announce a ring change to a client, not all 480 | 20 | 0.54 to 0.79 | 31 s | 359 of about 20,000 |
+
+All 1.92 million connections now open, and no hit was wrong, but **the cluster still collapses and does not recover while the
+clients run**. In the second run the logs show the order of events: the machine with one of the two monitors lost its leases,
+and the collapse came a second later. A verdict is 4,000 packets from one node, and there ten nodes and the software tunnel share
+a core; the tunnel took twice the CPU of all ten. In the third run the same machine stopped answering. The client machines had
+load averages of up to 26 on 4 cores, which may explain the late calls; `replay` does not record that.
+
+Next to try: more monitors in a large ring, each for a part of the clients, and keeping the connection after a client's own stall.

@@ -20,6 +20,9 @@ use crate::store::{BlockStore, CommittedBlock};
 
 /// Answers share a write until they have this size or no job is waiting.
 const FLUSH_THRESHOLD_BYTES: usize = 16 << 10;
+/// About this many nodes announce a ring change to each client. If all did, one change would cost a
+/// packet on every connection of the cluster. Every response carries the ring version as well.
+const RING_NOTICE_COUNT: usize = 16;
 
 pub(super) struct Responder<'a> {
     sender: Sender,
@@ -64,7 +67,7 @@ impl<'a> Responder<'a> {
             tokio::select! {
                 biased;
                 // A connection that missed notices tells its client to fetch the ring.
-                notice = notices.recv() => self.queue(0, notice.unwrap_or(Reply::RingChanged), 0),
+                notice = notices.recv() => self.queue_notice(notice.unwrap_or(Reply::RingChanged)),
                 job = jobs.recv() => match job {
                     Some(job) => self.answer(job.request_id, job.work).await?,
                     None => return self.flush().await,
@@ -73,6 +76,14 @@ impl<'a> Responder<'a> {
             if jobs.is_empty() || self.sender.queued_bytes() >= FLUSH_THRESHOLD_BYTES {
                 self.flush().await?;
             }
+        }
+    }
+
+    fn queue_notice(&mut self, notice: Reply) {
+        if notice != Reply::RingChanged
+            || rand::random_range(0..self.node.get_ring().members.len().max(1)) < RING_NOTICE_COUNT
+        {
+            self.queue(0, notice, 0);
         }
     }
 
