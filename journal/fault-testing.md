@@ -62,6 +62,18 @@ It then failed again in CI, with 72%; that run's history was not kept, and the l
 the harness had looked. The fault was the product's: it kept a recovered node unused. The hold is now 500 ms
 ([failure-detection.md](failure-detection.md)), and the harness does not wait at all. The floor never changed.
 
+## The first 30-minute soaks
+
+All four runs reported one to three violations of I2: a hit on one of a process's first three puts, whose commit no proxy had
+seen. The fault was the checker's. It ordered a file by the time of its previous record, so the first call of a writer that
+started minutes into the run was checked at the very start, and expired every attempt that was open. Runs under two minutes
+expire nothing, which hid it. A unit test now reproduces it. The same four histories have no violation of any invariant under
+the corrected checker.
+
+One of the four still fails the trend check: p99 went from 1.5 to 7.2 ms. It switched between those two levels five times,
+starting at 18 s, while descriptors stayed at 242. That virtual machine lost 444 s of CPU time to its host, and the flattest
+run lost 41 s. The losses were not recorded over time, so that is the likely cause and not a proven one.
+
 ## Not covered
 
 - Frozen and drifting clocks, which only the simulation has.

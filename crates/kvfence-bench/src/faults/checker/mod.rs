@@ -23,7 +23,7 @@ pub use report::Report;
 
 use self::calls::CallChecker;
 use self::facts::Facts;
-use super::history::{FILE_EXTENSION, HistoryReader, Record, to_micros};
+use super::history::{Call, FILE_EXTENSION, HistoryReader, Micros, Record, Span, to_micros};
 
 /// Checks the history files at or below `paths`. `max_clock_skew` bounds the difference between the
 /// clocks of the processes that wrote them.
@@ -34,23 +34,36 @@ pub fn check_history(paths: &[PathBuf], max_clock_skew: Duration) -> Result<Repo
     let facts = Facts::collect(&files, to_micros(max_clock_skew), &mut report)?;
     let mut checker = CallChecker::new(&facts, report);
     let mut readers: Vec<_> = files.iter().map(|path| HistoryReader::open(path)).collect::<Result<_>>()?;
+    let mut next_records: Vec<Option<Record>> = files.iter().map(|_| None).collect();
     let mut queue: BinaryHeap<_> = (0..files.len()).map(|file_index| Reverse((0, file_index))).collect();
-    while let Some(Reverse((mut time, file_index))) = queue.pop() {
-        match readers[file_index].read_record()? {
-            None => continue,
-            Some(Record::Call(call)) => {
-                time = call.span.end;
-                checker.check_call(&facts.processes[file_index], call)?;
+    while let Some(Reverse((_, file_index))) = queue.pop() {
+        match next_records[file_index].take() {
+            Some(Record::Call(call)) => checker.check_call(&facts.processes[file_index], call)?,
+            Some(Record::CommitSent { time, attempt, position }) => {
+                checker.attempts.add_commit(time, attempt, position)
             }
-            Some(Record::CommitSent { time: commit_time, attempt, position }) => {
-                time = commit_time;
-                checker.attempts.add_commit(time, attempt, position);
-            }
-            Some(_) => {}
+            _ => {}
         }
-        queue.push(Reverse((time, file_index)));
+        // A record waits for its own time. Checked earlier, it would expire attempts that are still in use.
+        if let Some((time, record)) = read_timed_record(&mut readers[file_index])? {
+            next_records[file_index] = Some(record);
+            queue.push(Reverse((time, file_index)));
+        }
     }
     Ok(checker.finish())
+}
+
+/// Returns the next call or commit, with its time.
+fn read_timed_record(reader: &mut HistoryReader) -> Result<Option<(Micros, Record)>> {
+    while let Some(record) = reader.read_record()? {
+        match record {
+            Record::Call(Call { span: Span { end: time, .. }, .. }) | Record::CommitSent { time, .. } => {
+                return Ok(Some((time, record)));
+            }
+            _ => {}
+        }
+    }
+    Ok(None)
 }
 
 fn find_history_files(paths: &[PathBuf]) -> Result<Vec<PathBuf>> {

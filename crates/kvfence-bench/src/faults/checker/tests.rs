@@ -19,6 +19,8 @@ struct History {
     restore: Call,
     committed_positions: Vec<u8>,
     records: Vec<Record>,
+    /// The only call of a second process, and so the first record of its file that has a time.
+    other_call: Option<Call>,
 }
 
 fn create_span(start: Micros, length: Micros) -> Span {
@@ -52,6 +54,7 @@ fn check_variant(change: impl FnOnce(&mut History)) -> Report {
         restore: create_call(Operation::Restore, 2 * SECOND, Status::Hit),
         committed_positions: vec![3, 4],
         records: vec![create_ring(0, "a", 5, "old-epoch"), create_ring(10 * SECOND, "a", 6, "new-epoch")],
+        other_call: None,
     };
     change(&mut history);
     let directory = tempfile::tempdir().unwrap();
@@ -64,6 +67,12 @@ fn check_variant(change: impl FnOnce(&mut History)) -> Report {
     let calls = [history.store, history.restore].map(Record::Call);
     calls.iter().chain(&history.records).for_each(|record| writer.append(record));
     writer.finish().unwrap();
+    if let Some(call) = history.other_call {
+        let writer = HistoryWriter::create(directory.path(), "writer", ATTEMPT.process_id + 1).unwrap();
+        TEXTS.iter().for_each(|text| _ = writer.intern_text(text));
+        writer.append(&Record::Call(call));
+        writer.finish().unwrap();
+    }
     check_history(&[directory.path().to_owned()], Duration::ZERO).unwrap()
 }
 
@@ -78,6 +87,18 @@ fn correct_history_passes() {
     assert_violations(&[], |_| ());
     assert_violations(&[], |history| history.store.runs[0].status = Status::Unknown);
     assert_eq!(check_variant(|_| ()).compared_hit_count, 2);
+}
+
+#[test]
+fn process_that_starts_late_does_not_expire_earlier_attempts() {
+    let add_late_call = |history: &mut History| {
+        history.other_call = Some(create_call(Operation::Lookup, 1000 * SECOND, Status::Miss))
+    };
+    assert_violations(&[], add_late_call);
+    assert_violations(&[Check::I2], |history| {
+        add_late_call(history);
+        history.committed_positions = vec![3];
+    });
 }
 
 #[test]
