@@ -9,11 +9,11 @@ use std::{io, thread};
 use anyhow::{Context, Result};
 use clap::builder::RangedU64ValueParser;
 use kvfence_client::ClientConfig;
-use kvfence_core::message::{Reply, Response};
+use kvfence_core::message::{Request, Response};
 use kvfence_local::{
     ClusterConfig, EtcdCluster, EtcdConfig, LocalCluster, fetch_metric, find_kvfence_executable,
 };
-use kvfence_net::{Connection, connect, raise_descriptor_limit};
+use kvfence_net::{connect, raise_descriptor_limit};
 use kvfence_replay::cpu::read_cpu_seconds;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
@@ -24,6 +24,8 @@ use crate::faults::procfs::read_usage;
 use crate::worker::write_message;
 
 const NODE_MEMORY_BYTES: u64 = 4 << 20;
+/// A node of a large ring announces a change to few of its connections, so each is polled.
+const RING_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The flags of `scale`.
@@ -125,12 +127,12 @@ pub fn run_scale(options: ScaleOptions) -> Result<ExitCode> {
     meter.measure_phase("idle", || Ok(json!({})))?;
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     for _ in 0..options.joins {
-        let notices = runtime.block_on(subscribe_to_ring_changes(&cluster.get_seeds()))?;
+        let pollers = runtime.block_on(poll_ring_versions(&cluster.get_seeds()))?;
         meter.measure_phase("join", || {
             let member_count = cluster.nodes.len() + 1;
             let (start, client_times) =
                 clients.time_ring_arrivals(member_count, || cluster.add_node().map(|_| read_time()))?;
-            let node_times = runtime.block_on(notices.join_all()).into_iter().collect::<Result<_>>()?;
+            let node_times = runtime.block_on(pollers.join_all()).into_iter().collect::<Result<_>>()?;
             Ok(json!({
                 "node_delay_ms": summarize_delays(start, node_times),
                 "client_delay_ms": summarize_delays(start, client_times),
@@ -141,17 +143,19 @@ pub fn run_scale(options: ScaleOptions) -> Result<ExitCode> {
 }
 
 /// Returns a task for each node that yields the time of its next ring change.
-async fn subscribe_to_ring_changes(addresses: &[String]) -> Result<JoinSet<Result<Micros>>> {
+async fn poll_ring_versions(addresses: &[String]) -> Result<JoinSet<Result<Micros>>> {
     let (security, mut tasks) = (ClientConfig::new(addresses).to_security(), JoinSet::new());
     for address in addresses {
-        let Connection { mut receiver, sender } = connect(address, &security).await?;
-        let receive_notice = async move {
-            while receiver.receive::<Response>().await?.message.reply != Reply::RingChanged {}
-            drop(sender);
+        let mut connection = connect(address, &security).await?;
+        let initial_version = connection.call::<Response>(&Request::Ping).await?.ring_version;
+        let wait_for_change = async move {
+            while connection.call::<Response>(&Request::Ping).await?.ring_version == initial_version {
+                tokio::time::sleep(RING_POLL_INTERVAL).await;
+            }
             Ok(read_time())
         };
         tasks.spawn(async {
-            tokio::time::timeout(PROPAGATION_TIMEOUT, receive_notice)
+            tokio::time::timeout(PROPAGATION_TIMEOUT, wait_for_change)
                 .await
                 .context("a node saw no ring change")?
         });
