@@ -2,7 +2,8 @@
 
 `kvfence-bench faults` shares its types and assumptions with the product. This check used a separate recorder and
 checker, written in Python over the `kvfence` package and command by a model that wrote none of the product. They
-are not in the repository. The findings hold for the commits named here.
+are not in the repository. The findings hold for the commits named here. The sections up to "Errors of the check" record
+the first check; the [second check](#second-check) ends with the release candidate.
 
 ## Method
 
@@ -100,6 +101,18 @@ address, and the scenario passed on both stores at 06864ac. Findings 2 and 3 wer
 7. `kvfence purge` reported an error in 6 of 33 attempts of the first run, when the node that it asked was not or no longer a member, or did
    not answer. Blocks stored while a purge runs can be hits after it returns.
 
+The second check has a scenario for each finding. On the release candidate, ba4810b:
+
+| | State | Evidence |
+|---|---|---|
+| 1 | Fixed | No violation on either store, with or without `--outage-limit` |
+| 2 | Fixed for default flags | With `--outage-limit 15m`, 2,729 restore hits under a removed epoch and 618 after a purge, which `docs/guarantees.md` excludes |
+| 3 | Fixed | Four variants fail on edd8707 and pass since 5e2fb6b. |
+| 4 | Fixed | The copy meets the deadline. |
+| 5 | Fixed in practice | No late call. The fix depends on the kernel reusing a freed page; [data-path.md](data-path.md) has a 50 ms fault with it. |
+| 6 | Fixed | The third writer is refused up to 5e2fb6b and commits since 2f6d205. |
+| 7 | Partly fixed | A purge passes over a paused or removed seed. It still fails if the node that it asked stops, and must be repeated. |
+
 ## Errors of the check
 
 The rule that every client uses every node again first failed 14 times, always for a client without an effective stall
@@ -108,3 +121,72 @@ now covers only clients with the default stall timeout.
 
 The rule on cancellation flagged nine blocks of such a client, 5 s after a cutoff. The node had logged that it closed the
 connection during the cutoff (`stalled_reader`). After a fault, this rule too now leaves those clients out.
+
+## Second check
+
+One model wrote a new recorder and checker. Another ran it once, in full and with a fresh seed, on the release candidate.
+Neither wrote product code. The method is the first check's, with these differences:
+
+- There are 57 scenarios and 21 identities. New are corruption in transit, TLS, fork, overload and the end of the outage limit.
+- An observer polls each node's ring ten times a second, so a breach of I3 under about 100 ms can go unseen.
+- When a call ends, `mremap` moves its buffer's pages away. `mincore` then shows any later access, also by the kernel.
+- Clients run at real-time priority. A late call is excused only by measured time in which the client did not run.
+- Eight protections were disabled one at a time in a copy of edd8707, and seven gave violations. Disabling the node's lease
+  check gave none, probably because the client's check remains. Adding 60 ms to each deadline violated I1, I2 and I5 but
+  not I4; the only scenario run for it has no stalled node.
+
+### Totals on the release candidate
+
+Commit ba4810b, seed 118712714. Every scenario finished and **every checked promise held**, with no late page fault.
+
+| | Count |
+|---|---|
+| Faults | 192 |
+| Calls | 365,536 |
+| Calls cancelled in flight | 29,865 |
+| Calls without permission | 30,242 |
+| Hits compared byte for byte | 682,444 |
+| Of these, 2 MiB blocks | 26,512 |
+| Blocks committed; aborted | 236,538; 305,748 |
+| Epochs removed | 149 |
+| Blocks requested under a removed epoch; accepted only in finding 2 with `--outage-limit` | 260,026 |
+| Purges confirmed | 77 of 88 |
+| Corruptions in transit | 886 |
+| Buffers checked for a later access | 329,670 |
+| Late calls explained by measured time in which the client did not run; not explained | 10; 0 |
+| Largest resident memory of a node beyond `--memory`, MiB | 27 |
+| Planted violations detected | 60 of 60 |
+
+Three of the late calls were in a scenario that pauses clients. The other seven ended 55 to 81 ms after their deadline.
+
+### New findings
+
+8. A page of a restore's buffer could be faulted in after the call had ended, which changed no byte but broke I5: 2 of
+   239,586 buffers under load on 84ebb64, and 4 to 6 in each directed run. Fixed by 9ef3f9e.
+9. Since 722885e a restart of all etcd members drops all blocks, but the README and the runbook said that they are kept.
+   Both are corrected.
+
+### Changes to its rules
+
+All four followed a failure and preceded the run on the release candidate.
+
+- On 84ebb64, at a load average of about 100, nine calls were later than the measured stalls explain. Clients got real-time
+  priority and fewer scenarios run at once; the rule is unchanged.
+- The client's constructor once took 71 ms. It has no deadline, so its limit is now 1 s.
+- Late page faults do not affect the exit code. The verdict above counts them as violations.
+- Blocks must survive a lost quorum and a rolling restart of etcd, but no longer a restart of all members (finding 9).
+
+### Not covered
+
+Frozen or drifting clocks; etcd users, TLS and compaction; client memory; delay other than by cutoffs and rate limits; the Rust
+API except through Python; asyncio; the engine adapters; eviction quality; speed; the stated durations of membership events;
+deployment files; more than five nodes or one machine. The list of promises also omits slow-node verdicts, the order in which
+overload sheds work, metrics and runs of more than a few minutes. With five nodes, the sampling of ring notices is never active.
+
+### Review of the change to the soak's checker
+
+"Merge history files by the time of each record" is correct, and the checker is at least as strict as before. The old merge
+checked each file's first call at time zero. A late call then expired the attempts that were open, so a later hit on one found
+no commit and no writer. It also postponed every further expiry until its own time, which is why only the first puts were affected.
+No rule or limit changed, every record is still checked once, and every attempt is still judged at the end. The new
+test also requires I2 to fail for a missing commit. The four complete soak histories were not checked again in this review.
