@@ -99,7 +99,9 @@ impl Proxy {
             history,
         });
         let _guard = runtime.enter();
-        let task = runtime.spawn(accept_connections(TcpListener::from_std(listener)?, shared.clone()));
+        let accepting = accept_connections(TcpListener::from_std(listener)?, shared.clone());
+        let task = runtime
+            .spawn(async { accepting.await.inspect_err(|error| eprintln!("a proxy stopped: {error:#}")) });
         Ok(Self { address, shared, task: task.abort_handle() })
     }
 
@@ -150,6 +152,8 @@ async fn accept_connections(mut listener: TcpListener, shared: Arc<Shared>) -> R
             _ = target.wait_for(|target| *target == Target::Down) => None,
         };
         let Some((client, _)) = accepted else {
+            // A child process that is being spawned holds a copy of the socket, so a close alone may not free the port.
+            rustix::net::shutdown(&listener, rustix::net::Shutdown::Read)?;
             drop(listener);
             target.wait_for(|target| *target != Target::Down).await?;
             listener = TcpListener::from_std(bind_listener(&address, &Default::default())?)?;
