@@ -10,9 +10,11 @@ use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 use parking_lot::Mutex;
 
-/// After this much payload in one pass, each connection sends only one block. Otherwise a thread with
+/// After this much payload in one pass, each connection sends only [`MIN_TURN_BYTES`]. Otherwise a thread with
 /// hundreds of busy connections leaves each silent for longer than the clients' stall timeout.
 const PASS_BYTES: usize = 4 << 20;
+/// A connection sends at least this much before it yields, because a turn for each small block costs throughput.
+const MIN_TURN_BYTES: usize = 1 << 20;
 /// This many connections that wait for the next pass show a backlog.
 const WAITING_CONNECTION_THRESHOLD: usize = 8;
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -85,15 +87,18 @@ pub(crate) struct LoadMonitor {
 
 impl LoadMonitor {
     /// Counts a sent block, and waits for the next pass if this one has sent [`PASS_BYTES`].
-    pub(crate) async fn charge_payload(&self, byte_count: usize) {
+    /// `turn_bytes` is the payload that the connection has sent since it last waited.
+    pub(crate) async fn charge_payload(&self, byte_count: usize, turn_bytes: &mut usize) {
+        *turn_bytes += byte_count;
         let pass_index = {
             let mut pass = self.pass.lock();
             pass.sent_bytes += byte_count;
-            if pass.sent_bytes < PASS_BYTES {
+            if pass.sent_bytes < PASS_BYTES || *turn_bytes < MIN_TURN_BYTES {
                 return;
             }
             pass.index
         };
+        *turn_bytes = 0;
         let _waiter = self.waiters.clone();
         // The runtime resumes a yielded task only after it has polled the sockets and timers.
         tokio::task::yield_now().await;

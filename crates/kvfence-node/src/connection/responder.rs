@@ -29,6 +29,8 @@ pub(super) struct Responder<'a> {
     node: &'a Node,
     claims: &'a Claims,
     load_monitor: &'a LoadMonitor,
+    /// The payload sent since the connection last yielded.
+    turn_bytes: usize,
 }
 
 /// Sends the queued frames and then the bytes of `block`: its whole pages by reference, if the
@@ -54,7 +56,7 @@ impl<'a> Responder<'a> {
         claims: &'a Claims,
         load_monitor: &'a LoadMonitor,
     ) -> Self {
-        Self { sender, node, claims, load_monitor }
+        Self { sender, node, claims, load_monitor, turn_bytes: 0 }
     }
 
     /// Runs until the reader has ended and all its jobs are done.
@@ -176,7 +178,7 @@ impl<'a> Responder<'a> {
             drop(block);
             self.node.metrics.get_hits.inc();
             self.node.metrics.sent_bytes.inc_by(byte_count as u64);
-            self.load_monitor.charge_payload(byte_count).await;
+            self.load_monitor.charge_payload(byte_count, &mut self.turn_bytes).await;
         }
         self.queue_missing(request_id, missing_count);
         Ok(())
