@@ -66,6 +66,9 @@ a node that nobody uses.
 The hold is now 500 ms, a slow shadow restore renews it, and the connections stay open. With a node that runs a tenth of the
 time for 8 s, the longest restore after the first second took 18 ms, and the hit rate was normal after the fault (one run).
 
+The median p99 during such a fault is 1.65 times the normal one, in two runs. The likely cause, not isolated, is that each renewal is
+400 packets from a monitor that also serves blocks.
+
 The wrong guess was that this also suits a node that is slow only from its load, by switching its traffic on and off. Four
 nodes just above their capacity then lost 0.2 to 0.3 of the prefix hit rate, with 210 to 550 restores of about 1,400 ended by
 `node_suspected`. Such a node recovers as soon as it is avoided, and a faulty one does not. So a recovery within 1.5 s now

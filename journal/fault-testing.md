@@ -27,7 +27,7 @@ process had no core. [docs/guarantees.md](../docs/guarantees.md) describes the r
 | 7,605,877 | 103,556,995 | 400,169 | 50 | 0 | 0 |
 
 Those runs are mostly reads: 239,906 blocks were committed and 13,140 ended `unknown`. A hit costs about 25 µs of CPU
-across client, proxy and node. The longest soak so far lasted 77 s.
+across client, proxy and node.
 
 The five fuzz targets ran for 60 s each under AddressSanitizer, without a finding: `membership_records` 1,394,507
 inputs, `messages` 743,955, `credentials` 651,709, `traces` 515,902 and `frame_stream` 115,534.
@@ -73,6 +73,16 @@ the corrected checker.
 One of the four still fails the trend check: p99 went from 1.5 to 7.2 ms. It switched between those two levels five times,
 starting at 18 s, while descriptors stayed at 242. That virtual machine lost 444 s of CPU time to its host, and the flattest
 run lost 41 s. The losses were not recorded over time, so that is the likely cause and not a proven one.
+
+Four more, at 3212a17, recorded the losses. Under the corrected checker none violates an invariant, and three are flat. In the
+fourth, p99 was 1.1 to 1.6 ms in three quarters that each lost at most 5 s, and 4.2 ms in the last, which lost 126 s.
+
+## A proxy that stayed down
+
+Running each short scenario 24 times on virtual machines gave one failure in 624 runs: after a rolling restart, no client reached
+two of the nodes. It looked like a fault in the readmission. Logging the harness's system calls showed that its proxy could not
+bind its port again, because the node that it was spawning still held a copy of the closed listener. With two scenarios at a
+time, 18 of 288 runs failed, exactly those with that error. The proxy now stops the listener first, and 240 of 240 passed.
 
 ## Not covered
 

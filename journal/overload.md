@@ -100,3 +100,25 @@ In J, any restore that took a quarter of its timeout started the pacing. A revie
 with 55 ms for each get and a 200 ms timeout, restores fell from 100 blocks to 25 to 52 for good, because each instalment costs
 a round trip. Now only an unpaced restore that times out starts it, and one unpaced trial every 3 s renews it. A report of
 overload applies only to restores that use the reporting node.
+
+With the links as the limit, that costs goodput: 0.165 and 0.179 GB/s at 9,000 lookups/s, against 0.205 at 5,000. Most cut restores
+there end at a false stall, and any trial that does not time out ends the pacing.
+
+### One block for each turn was too little
+
+Alternating with `84ebb64` on an idle machine, three runs each, J was slower just above capacity: 1.04 against 1.25 GB/s at
+24,000 lookups/s, and 1.17 against 1.33 at 36,000. A turn of one 64 KiB block wakes the client for each block. Means of eight runs
+on four virtual machines, one of them three times slower than the others:
+
+| Least payload of a turn | GB/s at 26,000 lookups/s | At 66,000 |
+|---|---|---|
+| `88dd7b6`: 4 MiB, no pacing | 0.77 | 0.75 |
+| One block | 0.81 | 0.70 |
+| 256 KiB | 0.94 | 0.84 |
+| **1 MiB** | 0.93 | 1.05 |
+
+The slowest machine had late calls in three of its 16 runs, in each of the first three rows. `replay` does not record whether
+the process had a core. The comparison with `84ebb64` was not repeated after this change.
+
+On 48 one-core virtual machines, with one block for each turn, goodput rose with the load: 1.66, 2.84, 3.08 and 3.66 GB/s at 30,000,
+60,000, 90,000 and 150,000 lookups/s (one run each).

@@ -48,6 +48,7 @@ pub struct SimulateOptions {
     #[arg(long, value_name = "N", default_value_t = 16)]
     read_ahead: usize,
     /// Look up each chain before restoring it, as engine adapters do
+    // Off by default, because a plain client does not. It changed no hit rate; see journal/eviction.md.
     #[arg(long)]
     lookup_first: bool,
     /// Lengths of up to four leading runs, then of the later runs [default: those of a cluster]
