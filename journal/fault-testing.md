@@ -81,8 +81,8 @@ fourth, p99 was 1.1 to 1.6 ms in three quarters that each lost at most 5 s, and 
 
 Running each short scenario 24 times on virtual machines gave one failure in 624 runs: after a rolling restart, no client reached
 two of the nodes. It looked like a fault in the readmission. Logging the harness's system calls showed that its proxy could not
-bind its port again, because the node that it was spawning still held a copy of the closed listener. With two scenarios at a
-time, 18 of 288 runs failed, exactly those with that error. The proxy now stops the listener first, and 240 of 240 passed.
+bind its port again, because the node that it was spawning still held a copy of the closed listener. With several runs at a
+time, 19 of 288 runs failed, exactly those with that error. The proxy now stops the listener first, and 240 of 240 passed.
 
 ## Not covered
 

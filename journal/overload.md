@@ -117,7 +117,7 @@ on four virtual machines, one of them three times slower than the others:
 | 256 KiB | 0.94 | 0.84 |
 | **1 MiB** | 0.93 | 1.05 |
 
-The slowest machine had late calls in three of its 16 runs, in each of the first three rows. `replay` does not record whether
+The slowest machine had late calls in three of its 16 steps, in each of the first three rows. `replay` does not record whether
 the process had a core. The comparison with `84ebb64` was not repeated after this change.
 
 On 48 one-core virtual machines, with one block for each turn, goodput rose with the load: 1.66, 2.84, 3.08 and 3.66 GB/s at 30,000,
