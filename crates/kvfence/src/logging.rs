@@ -56,14 +56,16 @@ impl LogOptions {
 impl LogFormat {
     /// Prints the error that ends the process, whatever the filter is.
     pub fn report_fatal_error(self, error: &anyhow::Error) {
-        match self {
-            Self::Text => eprintln!("error: {error:#}"),
+        let line = match self {
+            Self::Text => format!("error: {error:#}\n"),
             Self::Json => {
                 let timestamp = humantime::format_rfc3339_micros(std::time::SystemTime::now()).to_string();
                 let message = format!("{error:#}");
                 let event = serde_json::json!({"timestamp": timestamp, "level": "ERROR", "message": message});
-                eprintln!("{event}");
+                format!("{event}\n")
             }
-        }
+        };
+        // One write, so that the errors of nodes that share a standard error do not interleave.
+        eprint!("{line}");
     }
 }
