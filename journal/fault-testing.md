@@ -84,6 +84,14 @@ two of the nodes. It looked like a fault in the readmission. Logging the harness
 bind its port again, because the node that it was spawning still held a copy of the closed listener. With several runs at a
 time, 19 of 288 runs failed, exactly those with that error. The proxy now stops the listener first, and 240 of 240 passed.
 
+## Failures without a known cause
+
+- At 4a1f164, 285 of 286 short scenarios passed on 2-core virtual machines. One `trickle` run violated no invariant but did not
+  reach its situation: no transfer of the slow reader was under way at the sampled time.
+- In one of about 12 rounds of the etcd tests on virtual machines, `leader_pause_fences_no_node_even_without_promises` and
+  `nodes_resume_their_epochs_after_a_loss_of_quorum_but_not_after_a_full_restart` failed together, because nodes lost their leases
+  or epochs. That is the safe direction. Both ran at once on separate etcd clusters, which suggests a stall of that machine.
+
 ## Not covered
 
 - Frozen and drifting clocks, which only the simulation has.

@@ -66,9 +66,13 @@ fn pacing_ends_although_paced_restores_time_out() {
         request => serve_hits(request),
     });
     assert_eq!(list_results(&restore_within(&client, LONG_TIMEOUT))[0], (Status::Timeout, Reason::Deadline));
+    // A restore updates the pacing just after it returns, on the only I/O thread, which a store must pass.
+    let wait_for_callbacks = || client.store(&create_keys(1), &[0; BLOCK_BYTES], LONG_TIMEOUT).unwrap();
+    wait_for_callbacks();
     is_serving.store(true, Ordering::SeqCst);
     assert_eq!(restore_within(&client, LONG_TIMEOUT).prefix_blocks, 0);
     wait_until(|| restore_within(&client, LONG_TIMEOUT).prefix_blocks == BLOCK_COUNT as usize);
+    wait_for_callbacks();
     assert_eq!(restore_within(&client, LONG_TIMEOUT).prefix_blocks, BLOCK_COUNT as usize);
 }
 
