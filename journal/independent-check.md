@@ -190,3 +190,17 @@ checked each file's first call at time zero. A late call then expired the attemp
 no commit and no writer. It also postponed every further expiry until its own time, which is why only the first puts were affected.
 No rule or limit changed, every record is still checked once, and every attempt is still judged at the end. The new
 test also requires I2 to fail for a missing commit. The four complete soak histories were not checked again in this review.
+
+### Run on the final commit
+
+A third model ran the check once on 4e132ca with seed 281001163 (57 scenarios, 195 faults, 364,427 calls, 630,989 hits compared,
+60 of 60 planted violations detected): I1 to I7 and purge held, with no late page fault and 148 late calls explained by client
+stalls, but **the run failed two other rules** and was not repeated.
+The rule on a silent node's statuses flagged 16 blocks as `refused` (`overloaded`) within 0.25 s of a pause or cutoff, which is an
+error of the check: it omits the documented 500 ms in which a client itself refuses stores for an overloaded node.
+The rule on cancellation flagged 26 blocks of 11 calls that reached a 1 s timeout within about 2 s, with no broken connection; the
+probable cause is CPU starvation, because real-time clients of all 16 concurrent scenarios stalled then, but the record has no
+scheduling data of the nodes to prove it.
+"Stop a proxy's listener before closing it" is correct and leaves the rolling-restart scenario as strict: no limit, timing or
+workload changed, and in a socket test with a duplicated descriptor the port refused connections and could be bound again only
+with the added `shutdown`.
