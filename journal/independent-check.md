@@ -204,3 +204,16 @@ scheduling data of the nodes to prove it.
 "Stop a proxy's listener before closing it" is correct and leaves the rolling-restart scenario as strict: no limit, timing or
 workload changed, and in a socket test with a duplicated descriptor the port refused connections and could be bound again only
 with the added `shutdown`.
+
+### Second run on the final commit
+
+A fourth model read that record and replaced the rule on a silent node's statuses. It now permits `refused` (`overloaded`) only
+for a store that starts within 500 ms after the node went silent. Three new planted violations test it: a refusal after 501 ms,
+another reason, and a refused restore. Under the new rule the old record has no status violation, but **it still fails the rule on
+cancellation**, which is unchanged. The check now logs the machine's steal time and CPU pressure each second.
+
+It then ran once more on the same product code, with seed 457563894: 57 scenarios, 188 faults, 369,104 calls, 692,077 hits compared,
+and 66 of 66 planted violations detected. **Every checked promise held**, with no late page fault and 17 late calls explained by client
+stalls. No block needed the new exception. During the cancellation scenario, steal time was at most 2.9% and CPU pressure at most 51%
+in any second. The stalls of all clients summed to at most 0.6 s in a second, against 19 s in the failed run. The condition therefore
+did not recur, and the cause of the 11 timeouts remains unproven.
