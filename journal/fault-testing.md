@@ -77,6 +77,10 @@ run lost 41 s. The losses were not recorded over time, so that is the likely cau
 Four more, at 3212a17, recorded the losses. Under the corrected checker none violates an invariant, and three are flat. In the
 fourth, p99 was 1.1 to 1.6 ms in three quarters that each lost at most 5 s, and 4.2 ms in the last, which lost 126 s.
 
+Four soaks at 4e132ca, two on each store, passed: 3.6 million calls, 56.7 million hits compared and 308 epochs removed. From
+the second quarter to the last, resident memory grew by at most 2 MiB and descriptors did not grow. The quarters' median p99
+ranged from 1.4 to 4.5 ms, and each value above 2 ms fell in a quarter that lost 36 s or more to the host.
+
 ## A proxy that stayed down
 
 Running each short scenario 24 times on virtual machines gave one failure in 624 runs: after a rolling restart, no client reached
