@@ -1,8 +1,9 @@
 //! The client's final checks. Every hit, commit and lookup result passes through this module.
 
-use crate::checksum::{BlockHasher, Checksum};
+use crate::checksum::BlockHasher;
 use crate::keys::BlockKey;
 use crate::lease::LeaseGrant;
+use crate::message::Commit;
 use crate::ring::{Epoch, Ring};
 use crate::time::Timestamp;
 
@@ -19,8 +20,10 @@ pub enum Violation {
     EpochMismatch,
     /// The client's ring no longer has the epoch.
     EpochRemoved,
-    /// The lease may have ended. [`LeaseEvidence::renew`] can repair this.
+    /// The lease may have ended. A later probe that finds the same commit can repair this.
     LeaseExpired,
+    /// The block may have reached its tenant's maximum age.
+    MaxAgeReached,
 }
 
 /// What a response proves about its node's lease.
@@ -48,20 +51,22 @@ impl LeaseEvidence {
         }
     }
 
-    /// Takes over the lease time of a later ping, unless the epoch changed or a purge intervened.
-    pub fn renew(&mut self, ping_sent_at: Timestamp, grant: LeaseGrant) {
-        if (grant.epoch, grant.purge_revision) == (self.grant.epoch, self.grant.purge_revision) {
-            (self.sent_at, self.grant) = (ping_sent_at, grant);
+    /// Checks that `commit`, which came with this evidence, is still readable at `now`.
+    pub fn accept_commit(&self, commit: &Commit, ring: &Ring, now: Timestamp) -> Result<(), Violation> {
+        if commit.remaining_age.is_some_and(|age| now >= self.sent_at + age) {
+            Err(Violation::MaxAgeReached)
+        } else {
+            self.accept(ring, now)
         }
     }
 }
 
-/// A block as the reader received it.
+/// A block as the reader received it, from its node or from the host cache.
 pub struct ReceivedBlock {
-    /// The key that the node echoed.
+    /// The key that the node echoed, or under which the host cache held the bytes.
     pub echoed_key: BlockKey,
-    /// The writer's checksum.
-    pub checksum: Checksum,
+    /// What the node said about the block during this call.
+    pub commit: Commit,
     /// The received bytes, hashed under the key that the reader derived for the request's id and index.
     pub hasher: BlockHasher,
 }
@@ -78,9 +83,9 @@ pub fn accept_hit(
         Err(Violation::KeyMismatch)
     } else if block.hasher.byte_count() != block_bytes {
         Err(Violation::LengthMismatch)
-    } else if block.hasher.finish() != block.checksum {
+    } else if block.hasher.finish() != block.commit.checksum {
         Err(Violation::ChecksumMismatch)
     } else {
-        evidence.accept(ring, now)
+        evidence.accept_commit(&block.commit, ring, now)
     }
 }

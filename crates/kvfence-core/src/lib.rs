@@ -6,7 +6,6 @@ pub mod checksum;
 pub mod credential;
 pub mod eviction;
 pub mod frame;
-pub mod health;
 pub mod identity;
 pub mod keys;
 pub mod lease;

@@ -8,6 +8,8 @@ pub const MAX_BLOCK_TOKENS: usize = 1 << 20;
 pub const MAX_CHAIN_BLOCKS: usize = 1 << 20;
 /// Largest number of blocks that one request frame names.
 pub const MAX_REQUEST_BLOCKS: usize = 512;
+/// Largest payload that a ping may ask for.
+pub const MAX_PING_BYTES: usize = 4 << 20;
 /// Longest tenant, model version, cluster name or node name.
 pub const MAX_NAME_BYTES: usize = 256;
 /// Longest layout, and longest name or value of an extra identity field.

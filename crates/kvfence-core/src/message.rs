@@ -1,7 +1,7 @@
 //! The messages between a client and a node, after the handshake.
 //!
-//! A node answers the requests of one connection in order. The encoding depends on the order of
-//! variants and fields, so new variants go at the end.
+//! Replies to different requests come in any order: a reply without payload overtakes queued payload.
+//! The encoding depends on the order of variants and fields, so new variants go at the end.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,32 +9,29 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::Checksum;
-use crate::health::{HealthSample, Suspicion};
 use crate::identity::Namespace;
 use crate::keys::BlockKey;
 use crate::lease::LeaseGrant;
 use crate::membership::{PeerReply, PeerRequest};
 use crate::ring::{Epoch, Ring, RingVersion};
 
-/// A block in a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BlockReference {
-    /// The block's key.
-    pub key: BlockKey,
-    /// The block's position in its chain, if known. Eviction uses it.
-    pub position: Option<u32>,
-}
+/// One use adds this much to [`Commit::popularity`].
+pub const POPULARITY_PER_USE: u32 = 256;
+/// [`Commit::popularity`] halves in this time.
+pub const POPULARITY_HALF_LIFE: Duration = Duration::from_secs(30);
 
 /// The blocks that a data request is about.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// The epoch that the client expects the node to have.
     pub epoch: Epoch,
-    /// The namespace of all `blocks`.
+    /// The namespace of all `keys`.
     pub namespace: Namespace,
-    /// At most [`MAX_REQUEST_BLOCKS`](crate::limits::MAX_REQUEST_BLOCKS) blocks.
-    pub blocks: Vec<BlockReference>,
-    /// The time until the caller's deadline. The node drops work that it cannot start by then.
+    /// At most [`MAX_REQUEST_BLOCKS`](crate::limits::MAX_REQUEST_BLOCKS) keys, in chain order.
+    pub keys: Vec<BlockKey>,
+    /// The number of leading `keys` that only locate the others. They count as no use and reserve nothing.
+    pub context_count: u32,
+    /// The time until the caller's deadline. The node drops work that it cannot finish by then.
     pub timeout: Duration,
 }
 
@@ -42,23 +39,87 @@ pub struct Batch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReservationId(pub u64);
 
+/// Identifies one commit within its epoch. A key that is removed and stored again gets another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommitId(pub u64);
+
+/// What a node says about a committed block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The commit that made the block readable.
+    pub id: CommitId,
+    /// The writer's checksum.
+    pub checksum: Checksum,
+    /// The block's recent restores by all clients; see [`POPULARITY_PER_USE`]. Host caches admit by it.
+    pub popularity: u32,
+    /// The time until the block reaches its tenant's maximum age, less a margin for clock drift.
+    pub remaining_age: Option<Duration>,
+}
+
+/// Why a client probes, which decides whether that counts as a use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Purpose {
+    /// A read for eviction, and a use for [`Commit::popularity`].
+    Restore,
+    /// A lookup for eviction.
+    Lookup,
+    /// No use: a host cache's background check, or the renewal of lease evidence.
+    Recheck,
+}
+
+/// What a client observed of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Symptom {
+    /// It answers late or not at all.
+    Delay,
+    /// It sends payload slowly.
+    Bandwidth,
+}
+
+/// A reason for other clients to check a node themselves. No client avoids a node on advice alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Advice {
+    /// The node's epoch.
+    pub epoch: Epoch,
+    /// What to check.
+    pub symptom: Symptom,
+}
+
+/// Totals of a client's ended restores or lookups. Only a client knows where a prefix ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefixCounts {
+    /// The blocks that the calls named.
+    pub requested_blocks: u64,
+    /// The leading hits among them.
+    pub prefix_blocks: u64,
+    /// The leading hits that came from the host cache.
+    pub host_cache_blocks: u64,
+}
+
 /// A message from a client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Request {
-    /// Answered by [`Reply::Pong`], also by a fenced node.
-    Ping,
+    /// Answered by [`Reply::Pong`], also by a fenced node. Its payload is `payload_bytes` zeros, at most
+    /// [`MAX_PING_BYTES`](crate::limits::MAX_PING_BYTES), which wait for no queued get.
+    Ping { payload_bytes: u32 },
     /// Answered by [`Reply::Ring`], also by a fenced node.
     GetRing,
     /// Answered by [`Reply::Status`], also by a fenced node.
     GetStatus,
-    /// Answered by [`Reply::Presence`].
-    Lookup(Batch),
-    /// Answered by one [`Reply::Block`] or [`Reply::Missing`] for each block, in order. A
-    /// [`Reply::Rejected`] stands for all blocks not yet answered.
-    Get(Batch),
-    /// Answered by [`Reply::Reserved`].
-    Reserve(Batch),
+    /// Answered by [`Reply::Probed`].
+    Probe { batch: Batch, purpose: Purpose },
+    /// Answered at once by [`Reply::Admitted`], then by one [`Reply::Block`] or [`Reply::Missing`] for each
+    /// queued block. A [`Reply::Rejected`] stands for all blocks not yet answered.
+    ///
+    /// The node queues nothing if the first block would wait longer than `max_wait`. The get is a use as for
+    /// [`Purpose::Restore`], unless `is_probed` says that a probe has counted it.
+    Get { batch: Batch, max_wait: Duration, is_probed: bool },
+    /// Drops the unsent blocks of the get with `request_id`. No answer.
+    Cancel { request_id: u64 },
+    /// Answered by [`Reply::Reserved`]. The keys are consecutive blocks of one run, from the one that selected
+    /// this node, which has `first_position` in its chain if that is known.
+    Reserve { batch: Batch, first_position: Option<u32> },
     /// The payload is the next piece of the reserved block. No answer; the piece of an unknown or
     /// expired reservation is discarded.
     Data { reservation: ReservationId },
@@ -72,11 +133,13 @@ pub enum Request {
     /// A membership message from another node, which needs `Rights::Member`. Answered by
     /// [`Reply::Peer`], also by a fenced node.
     Peer(PeerRequest),
-    /// Tells a monitor how nodes served this client. No answer.
-    ReportHealth(Vec<HealthSample>),
+    /// Asks the node to pass [`Reply::Advice`] on to its clients. No answer.
+    Advise(Advice),
     /// Reports a block that arrived with a wrong checksum. The node hashes its copy again and removes
     /// it if it is damaged, so that the key can be stored anew. No answer.
     ReportCorruption { namespace: Namespace, key: BlockKey },
+    /// Adds to the node's prefix hit rate metrics. No answer.
+    ReportPrefixes { namespace: Namespace, purpose: Purpose, counts: PrefixCounts },
 }
 
 /// A message from a node.
@@ -94,33 +157,55 @@ pub struct Response {
 pub enum Reply {
     /// The request was not carried out. With request id 0, the node closes the connection after it.
     Rejected(Rejection),
-    /// The node's lease; `None` if it is fenced.
+    /// The node's lease; `None` if it is fenced. It follows the ping's payload, which [`Reply::Chunk`]s carry.
     Pong { grant: Option<LeaseGrant> },
     /// The node's ring. It is confirmed if `grant` is present.
     Ring { ring: Arc<Ring>, grant: Option<LeaseGrant> },
     /// A JSON object that describes the node.
     Status { json: String },
-    /// Whether each block is committed.
-    Presence { grant: LeaseGrant, present: Vec<bool> },
-    /// The next block of a get. The payload is the whole block.
-    Block { grant: LeaseGrant, key: BlockKey, checksum: Checksum },
-    /// The next `block_count` blocks of a get are absent.
-    Missing { block_count: u32 },
-    /// The outcome for each block. A call that is older than `time_since_purge` may have begun before
-    /// the node's last purge, and must not commit these reservations.
-    Reserved { grant: LeaseGrant, outcomes: Vec<ReserveOutcome>, time_since_purge: Option<Duration> },
+    /// Each key's commit, if it has one. A get of this tenant would now start after `wait`.
+    Probed { grant: LeaseGrant, wait: Duration, commits: Vec<Option<Commit>> },
+    /// The decision on each block of a get. The first queued block is expected to start after `wait`.
+    Admitted { wait: Duration, admissions: Vec<Admission> },
+    /// Block `index` of a get. The payload is its start, and [`Reply::Chunk`]s with the same request id carry the
+    /// rest. Until its last byte, only frames without payload come in between.
+    Block { index: u32, grant: LeaseGrant, key: BlockKey, commit: Commit },
+    /// The payload is the next piece of a block, or of a ping's zeros.
+    Chunk,
+    /// Block `index` of a get was removed while it was queued.
+    Missing { index: u32 },
+    /// The first `accepted_count` keys belong on this node, and `outcomes` has those of them that are not
+    /// context. The next key belongs on its own owner, which decides about the later ones.
+    ///
+    /// A call that is older than `time_since_purge` may have begun before the node's last purge of the batch's
+    /// namespace, and must not commit these reservations.
+    Reserved {
+        grant: LeaseGrant,
+        accepted_count: u32,
+        outcomes: Vec<ReserveOutcome>,
+        time_since_purge: Option<Duration>,
+    },
     /// The outcome of a commit. A [`Reply::Rejected`] in its place means that nothing was committed.
     Committed { grant: LeaseGrant, outcome: CommitOutcome },
-    /// The purge is complete.
-    Purged,
+    /// The purge is complete, and removed `block_count` blocks.
+    Purged { block_count: u64 },
     /// Sent with request id 0 when the node's ring version changes.
     RingChanged,
     /// The answer to a membership message.
     Peer(PeerReply),
-    /// Sent with request id 0 by a monitor that advises to avoid a node.
-    Suspect(Suspicion),
-    /// Sent with request id 0 before the answer to a get, by a thread with a standing backlog.
-    Overloaded,
+    /// Sent with request id 0 after a client's [`Request::Advise`].
+    Advice(Advice),
+}
+
+/// The answer to a get, for one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admission {
+    /// The block will be sent.
+    Queued,
+    /// The node does not have the block.
+    Absent,
+    /// The node has the block, but cannot send it in time.
+    Refused,
 }
 
 /// Why a node did not carry out a request.

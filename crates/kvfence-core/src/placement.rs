@@ -1,5 +1,8 @@
 //! Maps blocks to members by weighted rendezvous hashing of runs of consecutive blocks.
 //!
+//! A run starts on its owner. A later block of the run lives on its parent's node if it is the parent's first
+//! child there, and otherwise on the owner of its own key. Runs therefore split where chains diverge.
+//!
 //! Every client must compute the same owners, so this module uses only integer arithmetic, IEEE 754
 //! division and the software logarithm of `libm`. `journal/placement.md` has the measurements.
 
@@ -23,11 +26,10 @@ const DEEP_RUN_DIVISOR: usize = 16;
 /// Deep runs grow to at most this multiple of [`RunLayout::run_length`].
 const MAX_RUN_GROWTH: usize = 4;
 
-/// How a chain is split into runs. All blocks of a run are placed by the run's first key.
+/// How a chain is split into runs. Registrations in the membership store contain it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RunLayout {
-    /// The lengths of the first runs; zeros are ignored. They are short because many prompts share
-    /// their leading blocks.
+    /// The lengths of the first runs; zeros are ignored. Only registrations of release 0.1.0 have any.
     pub leading_run_lengths: [u8; 4],
     /// The length of the later runs. Deep runs are longer, so that a long chain spans few members.
     pub run_length: u8,
@@ -35,7 +37,7 @@ pub struct RunLayout {
 
 impl Default for RunLayout {
     fn default() -> Self {
-        Self { leading_run_lengths: [2, 5, 0, 0], run_length: 9 }
+        Self { leading_run_lengths: [0; 4], run_length: 8 }
     }
 }
 
@@ -52,6 +54,15 @@ impl RunLayout {
             start..end
         })
     }
+}
+
+/// Consecutive blocks that start on one member.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    /// The positions in the whole chain. They may begin before a slice, and end with it at the latest.
+    pub positions: Range<usize>,
+    /// The index in `Ring::members` of the member that holds the first block.
+    pub owner: usize,
 }
 
 /// The members that have one weight. Their draws can be compared without a logarithm.
@@ -102,27 +113,40 @@ impl Placement {
         self.find_best_member(hash, |_, _| true)
     }
 
-    /// Returns the owner's index for each block of `chain`, or `None` for an empty ring. The owner of
-    /// a block depends only on the keys up to that block.
-    pub fn find_owners(&self, chain: &KeyChain) -> Option<Vec<usize>> {
+    /// Returns the runs that overlap `chain`, or `None` for an empty ring. The owner of a run depends only on
+    /// the keys up to its first block.
+    pub fn find_runs(&self, chain: &KeyChain) -> Option<Vec<Run>> {
         let (whole, range, order) = chain.to_parts();
         if order == HashOrder::Unknown {
-            return chain.keys().iter().map(|key| self.find_owner(key.to_short_hash())).collect();
+            let create_run = |position: usize| {
+                let owner = self.find_owner(whole[position].to_short_hash())?;
+                Some(Run { positions: position..position + 1, owner })
+            };
+            return range.map(create_run).collect();
         }
-        let mut owners = Vec::with_capacity(range.len());
+        let mut runs = Vec::new();
         let mut used_members = Vec::with_capacity(DISTINCT_RUN_COUNT);
         for run in self.run_layout.iterate_runs().take_while(|run| run.start < range.end) {
             let hash = whole[run.start].to_short_hash();
-            let block_count = run.end.min(range.end).saturating_sub(run.start.max(range.start));
+            let positions = run.start..run.end.min(range.end);
+            let is_overlapping = positions.end > range.start;
             if used_members.len() < DISTINCT_RUN_COUNT {
                 let owner = self.find_unused_owner(hash, &used_members)?;
                 used_members.push(owner);
-                owners.extend(iter::repeat_n(owner, block_count));
-            } else if block_count > 0 {
-                owners.extend(iter::repeat_n(self.find_owner(hash)?, block_count));
+                runs.extend(is_overlapping.then_some(Run { positions, owner }));
+            } else if is_overlapping {
+                runs.push(Run { positions, owner: self.find_owner(hash)? });
             }
         }
-        Some(owners)
+        Some(runs)
+    }
+
+    /// Returns the owner of each block's run, which holds the block unless the run has split before it.
+    pub fn find_owners(&self, chain: &KeyChain) -> Option<Vec<usize>> {
+        let start = chain.to_parts().1.start;
+        let repeat_owner =
+            |run: Run| iter::repeat_n(run.owner, run.positions.end - run.positions.start.max(start));
+        Some(self.find_runs(chain)?.into_iter().flat_map(repeat_owner).collect())
     }
 
     /// Prefers a member outside `used_members`, so that a popular chain does not load one member twice.
