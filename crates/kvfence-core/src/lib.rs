@@ -5,6 +5,7 @@ pub mod acceptance;
 pub mod checksum;
 pub mod credential;
 pub mod eviction;
+pub mod first_child;
 pub mod frame;
 pub mod identity;
 pub mod keys;

@@ -128,6 +128,15 @@ impl Allocation {
         self.byte_count
     }
 
+    /// Extends this allocation, which has only whole pages, by `other`.
+    pub fn append(&mut self, mut other: Self) {
+        assert!(Arc::ptr_eq(&self.arena, &other.arena), "the allocation belongs to another arena");
+        assert!(self.byte_count.is_multiple_of(PAGE_BYTES), "the allocation has a tail");
+        assert!(!*self.is_shared.get_mut() && !*other.is_shared.get_mut(), "the pages are shared");
+        self.extents.append(&mut other.extents);
+        self.byte_count += std::mem::take(&mut other.byte_count);
+    }
+
     /// Whether `extent` is one of this allocation's extents.
     pub fn contains_extent(&self, extent: Extent) -> bool {
         self.extents.contains(&extent)

@@ -11,7 +11,7 @@ use kvfence_core::limits::MAX_NAME_BYTES;
 use kvfence_membership::MembershipOptions;
 use kvfence_net::{ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, ServerSecurity, ServerTls};
 
-use crate::store::Quotas;
+use crate::store::TenantLimits;
 
 /// The settings of one node.
 #[derive(Clone, Debug, clap::Args)]
@@ -74,11 +74,11 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
-    pub(crate) fn collect_quotas(&self) -> anyhow::Result<Quotas> {
+    pub(crate) fn collect_quotas(&self) -> anyhow::Result<TenantLimits<u64>> {
         let mut quotas =
-            Quotas { default_bytes: self.default_tenant_quota.map(|size| size.0), ..Quotas::default() };
+            TenantLimits { default: self.default_tenant_quota.map(|size| size.0), ..Default::default() };
         for (tenant, size) in &self.tenant_quota {
-            let is_first = quotas.tenant_bytes.insert(tenant.clone(), size.0).is_none();
+            let is_first = quotas.tenants.insert(tenant.clone(), size.0).is_none();
             ensure!(is_first, "--tenant-quota names tenant {tenant:?} twice");
         }
         Ok(quotas)

@@ -3,29 +3,27 @@
 use bytesize::ByteSize;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::BlockReference;
 use kvfence_core::ring::{Epoch, Generation};
 
 use crate::arena::Arena;
-use crate::store::{Quotas, StoreContext, StoreCounters};
+use crate::store::{Policies, StoreContext};
 
 pub(crate) const MIB: usize = 1 << 20;
 pub(crate) const EPOCH: Epoch = Epoch { generation: Generation([1; 16]), revision: 1, incarnation: 1 };
 
-pub(crate) fn create_context(memory_bytes: usize, quotas: Quotas) -> StoreContext {
+pub(crate) fn create_context(memory_bytes: usize, policies: Policies) -> StoreContext {
     let arena = Arena::new(ByteSize(memory_bytes as u64)).unwrap();
-    StoreContext { arena, quotas, counters: StoreCounters::default(), hash_seed: 1 }
+    StoreContext::new(arena, policies, 1)
 }
 
 pub(crate) fn create_namespace(tenant: &str, block_bytes: usize) -> Namespace {
     Namespace { tenant: tenant.into(), model_version: "v1".into(), block_bytes }
 }
 
-/// The keys differ only in their last bytes.
-pub(crate) fn create_reference(number: u64) -> BlockReference {
+pub(crate) fn create_key(number: u64) -> BlockKey {
     let mut key = [0; 32];
-    key[24..].copy_from_slice(&number.to_le_bytes());
-    BlockReference { key: BlockKey(key), position: None }
+    key[..8].copy_from_slice(&number.rotate_left(1).to_le_bytes());
+    BlockKey(key)
 }
 
 /// Returns bytes that depend on `number` and whose period divides no extent size.

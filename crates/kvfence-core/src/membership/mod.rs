@@ -18,4 +18,4 @@ mod timing;
 pub use machine::{Config, Machine, Output, Phase, Statistics};
 pub use promise::{PeerCall, PeerReply, PeerRequest, find_quorum_time, get_vote_quorum};
 pub use purge::{PurgeError, PurgePosition, PurgeScope};
-pub use timing::Timing;
+pub use timing::{Timing, subtract_drift_margin};

@@ -37,6 +37,6 @@ impl Timing {
 
 /// Returns the part of `duration` that a lease may use. The rest covers clocks that each run up to 4%
 /// fast or slow.
-pub(super) fn subtract_drift_margin(duration: Duration) -> Duration {
+pub fn subtract_drift_margin(duration: Duration) -> Duration {
     duration - duration / 12
 }

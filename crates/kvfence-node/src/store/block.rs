@@ -1,36 +1,105 @@
 //! The two states of a block. Only [`Reservation::commit`] turns the first into the second.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::eviction::{BlockId, PutContext};
-use kvfence_core::message::{CommitOutcome, Refusal};
+use kvfence_core::first_child::FirstChild;
+use kvfence_core::keys::BlockKey;
+use kvfence_core::membership::subtract_drift_margin;
+use kvfence_core::message::{
+    Commit, CommitId, CommitOutcome, POPULARITY_HALF_LIFE, POPULARITY_PER_USE, Refusal,
+};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use kvfence_net::copy::copy_and_hash;
 use parking_lot::Mutex;
 
+use super::BlockStore;
 use super::claims::Progress;
 use super::index::PolicyClocks;
-use super::{BlockName, BlockStore};
+use super::partition::Partition;
 use crate::arena::Allocation;
 
 /// A complete, verified block. Its memory stays in place and unchanged while an `Arc` pins it.
 pub struct CommittedBlock {
-    pub(super) name: BlockName,
+    pub(super) partition: Arc<Partition>,
+    pub(super) key: BlockKey,
     pub(super) memory: Allocation,
+    pub(super) commit_id: CommitId,
     checksum: Checksum,
+    /// Nanoseconds since [`Timestamp::ZERO`], which take half the size of a `Timestamp`.
+    committed_at_nanoseconds: u64,
+    /// Locked only under the store's lock.
+    pub(super) mutable: Mutex<MutableFields>,
+}
+
+pub(super) struct MutableFields {
+    pub(super) first_child: FirstChild,
+    /// `log2(restore count) + time / half-life`, which stays constant while the count decays.
+    log_popularity: f64,
+}
+
+fn convert_to_half_lives(time: Timestamp) -> f64 {
+    time.duration_since(Timestamp::ZERO).div_duration_f64(POPULARITY_HALF_LIFE)
 }
 
 impl CommittedBlock {
+    pub(super) fn new(
+        claim: &ClaimGuard,
+        memory: Allocation,
+        checksum: Checksum,
+        commit_id: CommitId,
+        first_child: FirstChild,
+        now: Timestamp,
+    ) -> Self {
+        Self {
+            partition: claim.partition.clone(),
+            key: claim.key,
+            memory,
+            commit_id,
+            checksum,
+            committed_at_nanoseconds: now.duration_since(Timestamp::ZERO).as_nanos() as u64,
+            mutable: Mutex::new(MutableFields { first_child, log_popularity: f64::NEG_INFINITY }),
+        }
+    }
+
     /// The writer's checksum.
     pub fn checksum(&self) -> Checksum {
         self.checksum
     }
 
+    fn compute_age(&self, now: Timestamp) -> Duration {
+        now.duration_since(Timestamp::from_origin(Duration::from_nanos(self.committed_at_nanoseconds)))
+    }
+
+    pub(super) fn is_expired(&self, max_age: Option<Duration>, now: Timestamp) -> bool {
+        max_age.is_some_and(|max_age| self.compute_age(now) >= max_age)
+    }
+
+    fn compute_restore_count(&self, now: Timestamp) -> f64 {
+        (self.mutable.lock().log_popularity - convert_to_half_lives(now)).exp2()
+    }
+
+    pub(super) fn record_restore(&self, now: Timestamp) {
+        let restore_count = self.compute_restore_count(now) + 1.0;
+        self.mutable.lock().log_popularity = restore_count.log2() + convert_to_half_lives(now);
+    }
+
+    pub(super) fn describe_commit(&self, max_age: Option<Duration>, now: Timestamp) -> Commit {
+        let remaining_age = max_age.map(|max_age| max_age.saturating_sub(self.compute_age(now)));
+        Commit {
+            id: self.commit_id,
+            checksum: self.checksum,
+            popularity: (self.compute_restore_count(now) * f64::from(POPULARITY_PER_USE)).round() as u32,
+            remaining_age: remaining_age.map(subtract_drift_margin),
+        }
+    }
+
     /// Whether the bytes still match the writer's checksum.
     pub(super) fn is_intact(&self) -> bool {
-        let mut hasher = BlockHasher::new(&self.name.key);
+        let mut hasher = BlockHasher::new(&self.key);
         self.memory.iter_slices().for_each(|slice| hasher.update(slice));
         hasher.finish() == self.checksum
     }
@@ -44,7 +113,9 @@ impl CommittedBlock {
 /// A writer's entry in the store's claim table, which is removed on drop.
 pub(super) struct ClaimGuard {
     pub(super) store: Arc<BlockStore>,
-    pub(super) name: BlockName,
+    pub(super) id: BlockId,
+    pub(super) key: BlockKey,
+    pub(super) partition: Arc<Partition>,
     pub(super) progress: Arc<Progress>,
     pub(super) reserved_at: PolicyClocks,
     pub(super) is_committed: bool,
@@ -78,23 +149,20 @@ pub(super) fn abort_put(slot: Weak<PutSlot>) {
 /// later writes are discarded and the commit is refused.
 pub struct Reservation {
     slot: Arc<PutSlot>,
-    pub(super) id: BlockId,
-    pub(super) progress: Arc<Progress>,
+    progress: Arc<Progress>,
     epoch: Epoch,
     byte_count: usize,
-    pub(super) context: PutContext,
+    context: PutContext,
     /// `None` after more bytes arrived than the block has.
     hasher: Option<BlockHasher>,
 }
 
 impl Reservation {
-    pub(super) fn new(slot: Arc<PutSlot>, put: OpenPut, position: Option<u32>) -> Self {
+    pub(super) fn new(slot: Arc<PutSlot>, put: OpenPut, context: PutContext) -> Self {
         let (progress, epoch) = (put.claim.progress.clone(), put.claim.store.epoch());
-        let (byte_count, hasher) = (put.memory.byte_count(), Some(BlockHasher::new(&put.claim.name.key)));
-        let (id, context) =
-            (put.claim.name.id, PutContext { position: position.unwrap_or(0), ..PutContext::default() });
+        let (byte_count, hasher) = (put.memory.byte_count(), Some(BlockHasher::new(&put.claim.key)));
         *slot.lock() = Some(put);
-        Self { slot, id, progress, epoch, byte_count, context, hasher }
+        Self { slot, progress, epoch, byte_count, context, hasher }
     }
 
     /// The epoch that granted this reservation.
@@ -137,17 +205,14 @@ impl Reservation {
 
     /// Makes the block readable if it is complete, matches `checksum` and is the key's first commit.
     /// The caller checks the lease first.
-    pub fn commit(self, checksum: Checksum) -> CommitOutcome {
+    pub fn commit(self, checksum: Checksum, now: Timestamp) -> CommitOutcome {
         let Some(OpenPut { memory, mut claim }) = self.slot.lock().take() else {
             return CommitOutcome::Refused(Refusal::UnknownReservation);
         };
         match self.hasher.filter(|hasher| hasher.byte_count() == self.byte_count) {
             None => CommitOutcome::Refused(Refusal::LengthMismatch),
             Some(hasher) if hasher.finish() != checksum => CommitOutcome::Refused(Refusal::ChecksumMismatch),
-            Some(_) => {
-                let block = CommittedBlock { name: claim.name.clone(), memory, checksum };
-                claim.store.clone().publish(&mut claim, block, self.context)
-            }
+            Some(_) => claim.store.clone().publish(&mut claim, (memory, checksum), self.context, now),
         }
     }
 }

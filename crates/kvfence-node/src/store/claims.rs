@@ -1,15 +1,16 @@
 //! Which writers may commit each key that is being written.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kvfence_core::eviction::BlockId;
-use kvfence_core::identity::Namespace;
+use kvfence_core::first_child::FirstChild;
 use kvfence_core::time::Timestamp;
 
 use super::block::PutSlot;
+use super::partition::Partition;
 
 /// The most concurrent reservations of one key.
 const MAX_CLAIMS_PER_KEY: usize = 2;
@@ -29,34 +30,52 @@ impl Progress {
     pub(super) fn get_time(&self) -> Timestamp {
         Timestamp::from_origin(Duration::from_nanos(self.0.load(Ordering::Relaxed)))
     }
-
-    pub(super) fn is_stalled(&self, now: Timestamp) -> bool {
-        now >= self.get_time() + STALL_TIMEOUT
-    }
 }
 
 struct Claim {
-    namespace: Namespace,
+    partition: Arc<Partition>,
     created_at: Timestamp,
     progress: Arc<Progress>,
     slot: Weak<PutSlot>,
 }
 
+impl Claim {
+    /// Whether another writer may take the claim.
+    fn is_stalled(&self, now: Timestamp) -> bool {
+        now >= self.progress.get_time() + STALL_TIMEOUT || self.partition.is_purged()
+    }
+}
+
+#[derive(Default)]
+struct KeyClaims {
+    claims: Vec<Claim>,
+    first_child: FirstChild,
+}
+
 /// The claims by block id. A reservation whose claim is gone cannot commit. Methods that take a claim
 /// from its writer return its slot, so that the caller can abort the put outside its lock.
 #[derive(Default)]
-pub(super) struct ClaimTable(HashMap<BlockId, Vec<Claim>>);
+pub(super) struct ClaimTable(BTreeMap<BlockId, KeyClaims>);
 
 impl ClaimTable {
+    fn get_claims(&self, id: BlockId) -> &[Claim] {
+        self.0.get(&id).map_or(&[], |entry| &entry.claims)
+    }
+
     /// Whether a writer in its exclusive period keeps a new one out.
     pub(super) fn is_exclusive(&self, id: BlockId, now: Timestamp) -> bool {
-        let mut claims = self.0.get(&id).into_iter().flatten();
-        claims.any(|claim| !claim.progress.is_stalled(now) && now < claim.created_at + EXCLUSIVE_PERIOD)
+        let mut claims = self.get_claims(id).iter();
+        claims.any(|claim| !claim.is_stalled(now) && now < claim.created_at + EXCLUSIVE_PERIOD)
+    }
+
+    /// Returns the first child of a key that has a claim.
+    pub(super) fn get_first_child(&mut self, id: BlockId) -> Option<&mut FirstChild> {
+        self.0.get_mut(&id).map(|entry| &mut entry.first_child)
     }
 
     /// Removes the claim that has been inactive for longest, if it is stalled.
     pub(super) fn revoke_stalled(&mut self, id: BlockId, now: Timestamp) -> Option<Weak<PutSlot>> {
-        let stalled_claims = self.0.get(&id)?.iter().filter(|claim| claim.progress.is_stalled(now));
+        let stalled_claims = self.get_claims(id).iter().filter(|claim| claim.is_stalled(now));
         let claim = stalled_claims.min_by_key(|claim| claim.progress.get_time())?;
         let (progress, slot) = (claim.progress.clone(), claim.slot.clone());
         self.remove(id, &progress);
@@ -65,43 +84,40 @@ impl ClaimTable {
 
     /// Whether the key takes no further claim.
     pub(super) fn is_full(&self, id: BlockId) -> bool {
-        self.0.get(&id).is_some_and(|claims| claims.len() >= MAX_CLAIMS_PER_KEY)
+        self.get_claims(id).len() >= MAX_CLAIMS_PER_KEY
     }
 
     /// Adds a claim to a key that is not full.
     pub(super) fn insert(
         &mut self,
         id: BlockId,
-        namespace: Namespace,
+        partition: Arc<Partition>,
         slot: Weak<PutSlot>,
         now: Timestamp,
     ) -> Arc<Progress> {
         let progress = Arc::new(Progress(AtomicU64::new(0)));
         progress.record(now);
-        self.0.entry(id).or_default().push(Claim {
-            namespace,
-            created_at: now,
-            progress: progress.clone(),
-            slot,
-        });
+        let claim = Claim { partition, created_at: now, progress: progress.clone(), slot };
+        self.0.entry(id).or_default().claims.push(claim);
         progress
     }
 
-    /// Removes a claim and returns whether it was still there.
-    pub(super) fn remove(&mut self, id: BlockId, progress: &Arc<Progress>) -> bool {
-        let Some(claims) = self.0.get_mut(&id) else { return false };
-        let was_present = claims.extract_if(.., |claim| Arc::ptr_eq(&claim.progress, progress)).count() > 0;
+    /// Removes a claim. Returns the key's first child if the claim was still there.
+    pub(super) fn remove(&mut self, id: BlockId, progress: &Arc<Progress>) -> Option<FirstChild> {
+        let KeyClaims { claims, first_child } = self.0.get_mut(&id)?;
+        claims.remove(claims.iter().position(|claim| Arc::ptr_eq(&claim.progress, progress))?);
+        let first_child = *first_child;
         if claims.is_empty() {
             self.0.remove(&id);
         }
-        was_present
+        Some(first_child)
     }
 
-    /// Removes the claims whose namespace satisfies `is_match`.
-    pub(super) fn revoke(&mut self, is_match: impl Fn(&Namespace) -> bool) -> Vec<Weak<PutSlot>> {
+    /// Removes the claims of purged partitions.
+    pub(super) fn revoke_purged(&mut self) -> Vec<Weak<PutSlot>> {
         let mut slots = Vec::new();
-        self.0.retain(|_, claims| {
-            slots.extend(claims.extract_if(.., |claim| is_match(&claim.namespace)).map(|claim| claim.slot));
+        self.0.retain(|_, KeyClaims { claims, .. }| {
+            slots.extend(claims.extract_if(.., |claim| claim.partition.is_purged()).map(|claim| claim.slot));
             !claims.is_empty()
         });
         slots

@@ -1,28 +1,34 @@
 //! The committed blocks, their eviction order and each tenant's share of the memory.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Bound;
 use std::sync::Arc;
 
 use kvfence_core::eviction::{BlockId, EvictionPolicy, PutContext, UseKind, create_default_policy};
 use kvfence_core::identity::Namespace;
-use kvfence_core::keys::BlockKey;
 use serde::Serialize;
 
-use super::{BlockName, CommittedBlock};
-use crate::arena::{Arena, Evacuation, SharedPage, compute_footprint};
-
-/// Compaction gives up after this many pages that hold reserved or pinned extents.
-const MAX_COMPACTION_CANDIDATES: usize = 16;
+use super::CommittedBlock;
+use super::partition::{Partition, PartitionBlocks, PartitionId};
+use crate::arena::{Arena, Evacuation, SharedPage};
 
 /// The memory of one tenant, or of all, in arena bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Usage {
-    /// The number of committed blocks.
+    /// The number of committed blocks, without purged ones.
     pub block_count: usize,
-    /// The memory of the committed blocks.
+    /// The memory of those blocks.
     pub committed_bytes: usize,
     /// The memory of the open reservations.
     pub reserved_bytes: usize,
+    /// The memory of purged blocks that is not yet released.
+    pub purged_bytes: usize,
+}
+
+impl Usage {
+    pub(super) fn count_held_bytes(&self) -> usize {
+        self.committed_bytes + self.reserved_bytes + self.purged_bytes
+    }
 }
 
 /// The clocks of the node's policy and of one tenant's policy.
@@ -32,25 +38,48 @@ pub(super) struct PolicyClocks {
     tenant: Option<u64>,
 }
 
+#[derive(Default)]
 struct Tenant {
     usage: Usage,
     /// The eviction order among this tenant's blocks. Only a tenant with a quota has one.
     policy: Option<Box<dyn EvictionPolicy>>,
+    /// The partitions that are not purged, by model version and block size.
+    partitions: BTreeMap<(Arc<str>, usize), PartitionId>,
+    purged_partitions: BTreeSet<PartitionId>,
 }
 
 /// Removal returns the blocks, so that the caller can release their memory outside its lock.
 pub(super) struct Index {
+    /// Includes purged and expired blocks until they are removed.
     blocks: HashMap<BlockId, Arc<CommittedBlock>>,
     policy: Box<dyn EvictionPolicy>,
+    /// The partitions that hold memory.
+    partitions: BTreeMap<PartitionId, PartitionBlocks>,
+    /// The purged partitions that have committed blocks.
+    purged_partitions: BTreeSet<PartitionId>,
     /// The tenants that hold memory.
     tenants: BTreeMap<Arc<str>, Tenant>,
     total: Usage,
+    last_serial: u64,
 }
 
 impl Index {
     pub(super) fn new() -> Self {
-        let policy = create_default_policy();
-        Self { blocks: HashMap::new(), policy, tenants: BTreeMap::new(), total: Usage::default() }
+        Self {
+            blocks: HashMap::new(),
+            policy: create_default_policy(),
+            partitions: BTreeMap::new(),
+            purged_partitions: BTreeSet::new(),
+            tenants: BTreeMap::new(),
+            total: Usage::default(),
+            last_serial: 0,
+        }
+    }
+
+    /// Returns a number that is greater than all earlier ones, for commit ids and partition ids.
+    pub(super) fn issue_serial(&mut self) -> u64 {
+        self.last_serial += 1;
+        self.last_serial
     }
 
     pub(super) fn get_total_usage(&self) -> Usage {
@@ -73,83 +102,177 @@ impl Index {
         self.tenants.iter().map(|(name, tenant)| (name.clone(), tenant.usage)).collect()
     }
 
-    /// Returns the block with `id`, without recording a use.
+    /// Returns the block with `id`, which may be purged, expired or another key's.
     pub(super) fn get(&self, id: BlockId) -> Option<&Arc<CommittedBlock>> {
         self.blocks.get(&id)
     }
 
-    /// Returns the block and records the use. Ids are hashes, so this compares the full name.
-    pub(super) fn find(
-        &mut self,
-        id: BlockId,
-        namespace: &Namespace,
-        key: &BlockKey,
-        kind: UseKind,
-    ) -> Option<&Arc<CommittedBlock>> {
-        let block = self.blocks.get(&id).filter(|block| block.name.matches(namespace, key))?;
+    pub(super) fn record_use(&mut self, id: BlockId, tenant: &str, kind: UseKind) {
         self.policy.record_use(id, kind);
-        if let Some(Tenant { policy: Some(policy), .. }) = self.tenants.get_mut(&namespace.tenant) {
+        if let Some(Tenant { policy: Some(policy), .. }) = self.tenants.get_mut(tenant) {
             policy.record_use(id, kind);
         }
-        Some(block)
     }
 
-    pub(super) fn add_reserved_bytes(&mut self, name: &BlockName, has_quota: bool) {
-        self.tenants.entry(name.namespace.tenant.clone()).or_insert_with(|| Tenant {
-            usage: Usage::default(),
-            policy: has_quota.then(create_default_policy),
-        });
-        self.update_usage(name, |usage, footprint| usage.reserved_bytes += footprint);
+    /// Counts one reserved block, and returns its partition.
+    pub(super) fn add_reservation(&mut self, namespace: &Namespace) -> Arc<Partition> {
+        let new_id = self.issue_serial();
+        let tenant = self.tenants.entry(namespace.tenant.clone()).or_default();
+        let name = (namespace.model_version.clone(), namespace.block_bytes);
+        let id = *tenant.partitions.entry(name).or_insert(new_id);
+        let blocks = self.partitions.entry(id).or_insert_with(|| PartitionBlocks::new(id, namespace.clone()));
+        blocks.reservation_count += 1;
+        let partition = blocks.partition.clone();
+        self.update_usage(&partition, |usage| usage.reserved_bytes += partition.footprint);
+        partition
     }
 
-    pub(super) fn subtract_reserved_bytes(&mut self, name: &BlockName) {
-        self.update_usage(name, |usage, footprint| usage.reserved_bytes -= footprint);
+    pub(super) fn remove_reservation(&mut self, partition: &Partition) {
+        self.get_partition_blocks(partition.id).reservation_count -= 1;
+        self.update_usage(partition, |usage| usage.reserved_bytes -= partition.footprint);
+        self.remove_partition_if_empty(partition);
     }
 
-    /// Turns the block's reserved bytes into committed bytes. Returns a block with a colliding id.
+    /// Turns a reservation of an unpurged partition into `block`. Returns the previous block with `id`.
     pub(super) fn insert(
         &mut self,
+        id: BlockId,
         block: CommittedBlock,
         context: PutContext,
         reserved_at: PolicyClocks,
     ) -> Option<Arc<CommittedBlock>> {
-        let name = &block.name;
-        let displaced = self.remove(name.id);
-        let size_bytes = compute_footprint(name.namespace.block_bytes) as u64;
-        self.policy.insert(name.id, size_bytes, PutContext { reserved_at: reserved_at.node, ..context });
-        let tenant_policy = self.update_usage(name, |usage, footprint| {
+        let displaced = self.remove(id);
+        let (partition, footprint) = (&block.partition, block.partition.footprint);
+        self.policy.insert(id, footprint as u64, PutContext { reserved_at: reserved_at.node, ..context });
+        let tenant = self.update_usage(partition, |usage| {
             usage.block_count += 1;
             usage.committed_bytes += footprint;
-            usage.reserved_bytes -= footprint;
         });
-        if let Some(policy) = tenant_policy {
-            policy.insert(name.id, size_bytes, PutContext { reserved_at: reserved_at.tenant, ..context });
+        if let Some(policy) = &mut tenant.policy {
+            policy.insert(id, footprint as u64, PutContext { reserved_at: reserved_at.tenant, ..context });
         }
-        self.blocks.insert(name.id, Arc::new(block));
+        self.get_partition_blocks(partition.id).ids_by_commit.insert(block.commit_id.0, id);
+        self.remove_reservation(partition);
+        self.blocks.insert(id, Arc::new(block));
         displaced
     }
 
-    /// Removes the policy's next victim among all blocks.
+    pub(super) fn remove(&mut self, id: BlockId) -> Option<Arc<CommittedBlock>> {
+        let block = self.blocks.remove(&id)?;
+        let partition = &block.partition;
+        self.policy.remove(id);
+        let ids_by_commit = &mut self.get_partition_blocks(partition.id).ids_by_commit;
+        ids_by_commit.remove(&block.commit_id.0);
+        let is_last = ids_by_commit.is_empty();
+        let tenant = self.update_usage(partition, |usage| {
+            if partition.is_purged() {
+                usage.purged_bytes -= partition.footprint;
+            } else {
+                usage.block_count -= 1;
+                usage.committed_bytes -= partition.footprint;
+            }
+        });
+        if let Some(policy) = &mut tenant.policy {
+            policy.remove(id);
+        }
+        if is_last {
+            tenant.purged_partitions.remove(&partition.id);
+            self.purged_partitions.remove(&partition.id);
+            self.remove_partition_if_empty(partition);
+        }
+        Some(block)
+    }
+
+    /// Marks the matching partitions as purged and returns their number of blocks. It visits no block.
+    pub(super) fn purge(&mut self, tenant_name: &str, model_version: Option<&str>) -> usize {
+        let Some(tenant) = self.tenants.get_mut(tenant_name) else { return 0 };
+        let range = match model_version.map(Arc::<str>::from) {
+            Some(name) => (Bound::Included((name.clone(), 0)), Bound::Included((name, usize::MAX))),
+            None => (Bound::Unbounded, Bound::Unbounded),
+        };
+        let matches: Vec<_> = tenant.partitions.range(range).map(|(name, &id)| (name.clone(), id)).collect();
+        let (mut block_count, mut byte_count) = (0, 0);
+        for (name, id) in matches {
+            let PartitionBlocks { partition, ids_by_commit, .. } = &self.partitions[&id];
+            partition.mark_purged();
+            tenant.partitions.remove(&name);
+            if !ids_by_commit.is_empty() {
+                tenant.purged_partitions.insert(id);
+                self.purged_partitions.insert(id);
+            }
+            block_count += ids_by_commit.len();
+            byte_count += ids_by_commit.len() * partition.footprint;
+        }
+        for usage in [&mut tenant.usage, &mut self.total] {
+            usage.block_count -= block_count;
+            usage.committed_bytes -= byte_count;
+            usage.purged_bytes += byte_count;
+        }
+        block_count
+    }
+
+    /// Removes one purged block.
+    pub(super) fn remove_purged(&mut self) -> Option<Arc<CommittedBlock>> {
+        self.remove(self.find_oldest(*self.purged_partitions.first()?)?)
+    }
+
+    /// Removes a purged block, or else the policy's next victim among all blocks.
     pub(super) fn evict(&mut self) -> Option<Arc<CommittedBlock>> {
-        let id = self.policy.pop_victim()?;
+        self.remove_purged().or_else(|| self.policy.pop_victim().and_then(|id| self.remove(id)))
+    }
+
+    /// Like [`Self::evict`], among the blocks of one tenant. Blocks that the tenant's policy does not have
+    /// yet go last, in commit order.
+    pub(super) fn evict_from_tenant(&mut self, tenant_name: &str) -> Option<Arc<CommittedBlock>> {
+        let tenant = self.tenants.get_mut(tenant_name)?;
+        let victim = match (&mut tenant.policy, tenant.purged_partitions.is_empty()) {
+            (Some(policy), true) => policy.pop_victim(),
+            _ => None,
+        };
+        let tenant = &self.tenants[tenant_name];
+        let mut partition_ids = tenant.purged_partitions.iter().chain(tenant.partitions.values());
+        let id = victim.or_else(|| partition_ids.find_map(|&id| self.find_oldest(id)))?;
         self.remove(id)
     }
 
-    /// Removes the next victim among the blocks of `tenant`, which has a quota.
-    pub(super) fn evict_from_tenant(&mut self, tenant: &str) -> Option<Arc<CommittedBlock>> {
-        let id = self.tenants.get_mut(tenant)?.policy.as_mut()?.pop_victim()?;
-        self.remove(id)
+    /// Returns the earliest committed block of a partition.
+    pub(super) fn find_oldest(&self, partition_id: PartitionId) -> Option<BlockId> {
+        self.partitions.get(&partition_id)?.ids_by_commit.values().next().copied()
     }
 
-    pub(super) fn list_matching(&self, is_match: impl Fn(&Namespace) -> bool) -> Vec<BlockId> {
-        self.blocks.iter().filter(|(_, block)| is_match(&block.name.namespace)).map(|(&id, _)| id).collect()
+    /// Returns the partition with the lowest id above `partition_id`.
+    pub(super) fn find_next_partition(&self, partition_id: PartitionId) -> Option<Arc<Partition>> {
+        self.partitions.range(partition_id + 1..).next().map(|(_, blocks)| blocks.partition.clone())
+    }
+
+    /// Creates or removes the eviction order of a tenant that holds memory. Returns the removed one.
+    pub(super) fn set_has_quota(&mut self, tenant: &str, has_quota: bool) -> Option<Box<dyn EvictionPolicy>> {
+        let tenant = self.tenants.get_mut(tenant).filter(|tenant| tenant.policy.is_some() != has_quota)?;
+        for id in tenant.partitions.values() {
+            let blocks = self.partitions.get_mut(id).expect("a tenant's partition has an entry");
+            blocks.commits_without_policy = 0..self.last_serial + 1;
+        }
+        std::mem::replace(&mut tenant.policy, has_quota.then(create_default_policy))
+    }
+
+    /// Enters into the tenant's policy one block that was committed before the tenant had a quota. Returns
+    /// whether the partition had such a block.
+    pub(super) fn backfill_policy(&mut self, partition: &Partition) -> bool {
+        let tenant = self.tenants.get_mut(&partition.namespace.tenant);
+        if let Some(Tenant { policy: Some(policy), .. }) = tenant
+            && let Some(blocks) = self.partitions.get_mut(&partition.id)
+            && let Some(id) = blocks.pop_block_without_policy()
+        {
+            policy.insert(id, partition.footprint as u64, PutContext::default());
+            return true;
+        }
+        false
     }
 
     /// Moves the extents of one sparsely used page into the others' free ranges. The page becomes
     /// free when the result is dropped.
     pub(super) fn compact_page(&mut self, arena: &Arc<Arena>) -> Option<Evacuation> {
-        let mut candidates = (0..MAX_COMPACTION_CANDIDATES).map_while(|rank| arena.find_sparse_page(rank));
-        let page = candidates.find(|page| self.is_movable(page))?;
+        let page = (0..).map_while(|rank| arena.find_sparse_page(rank)).find(|page| self.is_movable(page))?;
         let mut evacuation = arena.begin_evacuation(page.index);
         for (extent, id) in page.extents {
             if let Some(block) = self.blocks.get_mut(&id).and_then(Arc::get_mut) {
@@ -167,34 +290,30 @@ impl Index {
         })
     }
 
-    pub(super) fn remove(&mut self, id: BlockId) -> Option<Arc<CommittedBlock>> {
-        let block = self.blocks.remove(&id)?;
-        self.policy.remove(id);
-        let tenant_policy = self.update_usage(&block.name, |usage, footprint| {
-            usage.block_count -= 1;
-            usage.committed_bytes -= footprint;
-        });
-        if let Some(policy) = tenant_policy {
-            policy.remove(id);
-        }
-        Some(block)
+    fn get_partition_blocks(&mut self, id: PartitionId) -> &mut PartitionBlocks {
+        self.partitions.get_mut(&id).expect("a partition that holds memory has an entry")
     }
 
-    /// Applies `update`, with the block's footprint, to the total and to the block's tenant. Returns
-    /// the tenant's policy, unless it has none or no longer holds memory.
-    fn update_usage(
-        &mut self,
-        name: &BlockName,
-        update: impl Fn(&mut Usage, usize),
-    ) -> Option<&mut Box<dyn EvictionPolicy>> {
-        let (tenant_name, footprint) =
-            (&name.namespace.tenant, compute_footprint(name.namespace.block_bytes));
-        let tenant = self.tenants.get_mut(tenant_name).expect("a tenant that holds memory has an entry");
-        update(&mut self.total, footprint);
-        update(&mut tenant.usage, footprint);
+    /// Applies `update` to the total and to the tenant of `partition`, and returns that tenant.
+    fn update_usage(&mut self, partition: &Partition, update: impl Fn(&mut Usage)) -> &mut Tenant {
+        let tenant = self.tenants.get_mut(&partition.namespace.tenant);
+        let tenant = tenant.expect("a tenant that holds memory has an entry");
+        update(&mut self.total);
+        update(&mut tenant.usage);
+        tenant
+    }
+
+    fn remove_partition_if_empty(&mut self, partition: &Partition) {
+        if !self.get_partition_blocks(partition.id).is_empty() {
+            return;
+        }
+        self.partitions.remove(&partition.id);
+        let Namespace { tenant: tenant_name, model_version, block_bytes } = &partition.namespace;
+        let tenant = self.tenants.get_mut(tenant_name).expect("a partition's tenant has an entry");
         if tenant.usage == Usage::default() {
             self.tenants.remove(tenant_name);
+        } else if !partition.is_purged() {
+            tenant.partitions.remove(&(model_version.clone(), *block_bytes));
         }
-        self.tenants.get_mut(tenant_name)?.policy.as_mut()
     }
 }

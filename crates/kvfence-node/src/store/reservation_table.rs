@@ -1,15 +1,12 @@
 //! The open reservations of one connection.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::eviction::BlockId;
 use kvfence_core::message::ReservationId;
 use kvfence_core::time::Timestamp;
 
 use super::Reservation;
-use super::claims::Progress;
 
 /// A reservation without activity for this long is released.
 pub const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,8 +18,6 @@ const MAX_RESERVATION_COUNT: usize = 8192;
 const MAX_RESERVED_BYTES: usize = 128 << 20;
 /// The least time between two updates of all queued reservations.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
-/// Within one store, a reserve follows the previous block's last byte at once. A later one starts a chain.
-const MAX_CHAIN_GAP: Duration = Duration::from_millis(20);
 
 /// Expiry needs `&mut self`, so it cannot release memory that a write is using.
 #[derive(Default)]
@@ -33,8 +28,6 @@ pub struct ReservationTable {
     /// The time by which a writer at the minimum rate would have sent the data so far; at most the present.
     minimum_rate_time: Timestamp,
     last_id: u64,
-    /// The block of the last reservation, which may have ended.
-    last_block: Option<(BlockId, Arc<Progress>)>,
     refreshed_at: Timestamp,
 }
 
@@ -44,22 +37,17 @@ impl ReservationTable {
         self.reservations.is_empty()
     }
 
-    /// Whether the connection is at its limit.
-    pub fn is_full(&self) -> bool {
-        self.reservations.len() >= MAX_RESERVATION_COUNT || self.reserved_bytes >= MAX_RESERVED_BYTES
+    /// Whether the connection may get another reservation after `pending_count` that are not yet inserted.
+    pub fn has_room(&self, pending_count: usize, block_bytes: usize) -> bool {
+        self.reservations.len() + pending_count < MAX_RESERVATION_COUNT
+            && self.reserved_bytes + pending_count * block_bytes < MAX_RESERVED_BYTES
     }
 
-    /// Adds `reservation` under an id that this table has not used before. A client reserves a chain's
-    /// blocks in order, so the previous block is this one's predecessor unless its writer has been idle.
-    pub fn insert(&mut self, mut reservation: Reservation) -> ReservationId {
+    /// Adds `reservation` under an id that this table has not used before.
+    pub fn insert(&mut self, reservation: Reservation) -> ReservationId {
         self.last_id += 1;
         self.reserved_bytes += reservation.byte_count();
         let granted_at = reservation.get_progress_time();
-        let is_previous_open = self.reservations.contains_key(&(self.last_id - 1));
-        let previous_block = self.last_block.replace((reservation.id, reservation.progress.clone()));
-        reservation.context.predecessor = previous_block
-            .filter(|(_, progress)| is_previous_open || granted_at <= progress.get_time() + MAX_CHAIN_GAP)
-            .map(|(id, _)| id);
         self.reservations.insert(self.last_id, (reservation, granted_at));
         ReservationId(self.last_id)
     }

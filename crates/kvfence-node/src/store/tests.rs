@@ -1,8 +1,12 @@
 mod chains;
+mod policies;
+mod runs;
 
 use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
+use kvfence_core::eviction::PutContext;
+use kvfence_core::message::{Batch, CommitOutcome, Refusal};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -13,7 +17,17 @@ const START: Timestamp = Timestamp::ZERO;
 const REVOKED: CommitOutcome = CommitOutcome::Refused(Refusal::UnknownReservation);
 
 fn create_store(memory_bytes: usize) -> Arc<BlockStore> {
-    BlockStore::new(EPOCH, create_context(memory_bytes, Quotas::default()))
+    BlockStore::new(EPOCH, create_context(memory_bytes, Policies::default()))
+}
+
+fn create_quota_policies(default: Option<u64>, tenant_mebibytes: &[(&str, u64)]) -> Policies {
+    let tenants = tenant_mebibytes.iter().map(|&(tenant, size)| (tenant.into(), size << 20)).collect();
+    Policies { quotas: TenantLimits { default, tenants }, ..Policies::default() }
+}
+
+fn create_batch(namespace: &Namespace, numbers: impl Iterator<Item = u64>, context_count: u32) -> Batch {
+    let (namespace, keys) = (namespace.clone(), numbers.map(create_key).collect());
+    Batch { epoch: EPOCH, namespace, keys, context_count, timeout: Duration::from_secs(1) }
 }
 
 fn get_time(milliseconds: u64) -> Timestamp {
@@ -23,11 +37,12 @@ fn get_time(milliseconds: u64) -> Timestamp {
 fn write_and_commit(mut reservation: Reservation, namespace: &Namespace, number: u64) -> CommitOutcome {
     let bytes = generate_content(number, namespace.block_bytes);
     reservation.write(&bytes);
-    reservation.commit(Checksum::compute(&create_reference(number).key, &bytes))
+    let now = reservation.get_progress_time();
+    reservation.commit(Checksum::compute(&create_key(number), &bytes), now)
 }
 
 fn put_block(store: &Arc<BlockStore>, namespace: &Namespace, number: u64) {
-    let reservation = store.reserve(namespace, create_reference(number), START).unwrap();
+    let reservation = store.reserve(namespace, &create_key(number), START).unwrap();
     assert_eq!(write_and_commit(reservation, namespace, number), CommitOutcome::Committed);
 }
 
@@ -38,9 +53,10 @@ fn assert_content(block: &CommittedBlock, number: u64) {
 
 /// Returns whether the block is a hit, and checks its bytes if so.
 fn read_block(store: &BlockStore, namespace: &Namespace, number: u64) -> bool {
+    store.probe(namespace, &create_key(number), Purpose::Restore, START);
     store
-        .get(namespace, &create_reference(number).key)
-        .inspect(|block| assert_content(block, number))
+        .get(namespace, &create_key(number), START)
+        .inspect(|(block, _)| assert_content(block, number))
         .is_some()
 }
 
@@ -48,11 +64,12 @@ impl BlockStore {
     /// Changes one byte of a committed block that no reader has pinned, as a memory fault would.
     pub(crate) fn corrupt_block(&self, namespace: &Namespace, key: &BlockKey) {
         let index = &mut self.state.lock().index;
-        let mut block = Arc::into_inner(index.remove(self.compute_id(namespace, key)).unwrap()).unwrap();
+        let id = self.create_name(namespace, key).id;
+        index.add_reservation(namespace);
+        let mut block = Arc::into_inner(index.remove(id).unwrap()).unwrap();
         let first_byte = block.memory.iter_slices().next().unwrap()[0];
         block.memory.write(0, &[!first_byte]);
-        index.add_reserved_bytes(&block.name, false);
-        index.insert(block, PutContext::default(), Default::default());
+        index.insert(id, block, PutContext::default(), Default::default());
     }
 }
 
@@ -77,8 +94,7 @@ fn blocks_of_every_size_read_back_only_under_their_tenant_size_and_key() {
 
 #[test]
 fn an_incomplete_oversized_corrupt_or_aborted_put_is_never_readable() {
-    let (store, namespace, block) =
-        (create_store(2 * MIB), create_namespace("acme", 100), create_reference(1));
+    let (store, namespace, key) = (create_store(2 * MIB), create_namespace("acme", 100), create_key(1));
     let bytes = generate_content(1, 101);
     for (written, summed, refusal) in [
         (&bytes[..0], &bytes[..0], Refusal::LengthMismatch),
@@ -86,23 +102,23 @@ fn an_incomplete_oversized_corrupt_or_aborted_put_is_never_readable() {
         (&bytes[..], &bytes[..100], Refusal::LengthMismatch),
         (&bytes[1..], &bytes[..100], Refusal::ChecksumMismatch),
     ] {
-        let mut reservation = store.reserve(&namespace, block, START).unwrap();
+        let mut reservation = store.reserve(&namespace, &key, START).unwrap();
         written.chunks(50).for_each(|piece| reservation.write(piece));
-        assert!(!store.contains(&namespace, &block.key));
+        assert!(!read_block(&store, &namespace, 1));
         assert_eq!(
-            reservation.commit(Checksum::compute(&block.key, summed)),
+            reservation.commit(Checksum::compute(&key, summed), START),
             CommitOutcome::Refused(refusal)
         );
     }
-    store.reserve(&namespace, block, START).unwrap().write(&bytes[..100]);
-    assert!(!store.contains(&namespace, &block.key));
+    store.reserve(&namespace, &key, START).unwrap().write(&bytes[..100]);
+    assert!(!read_block(&store, &namespace, 1));
     assert_empty(&store);
 }
 
 #[test]
 fn stalled_writers_block_a_key_for_less_than_a_second_and_the_first_commit_wins() {
     let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 100));
-    let reserve = |milliseconds| store.reserve(&namespace, create_reference(1), get_time(milliseconds));
+    let reserve = |milliseconds| store.reserve(&namespace, &create_key(1), get_time(milliseconds));
     let first = reserve(0).unwrap();
     assert_eq!(reserve(400).err(), Some(NotReserved::InProgress));
     let second = reserve(600).unwrap();
@@ -112,7 +128,7 @@ fn stalled_writers_block_a_key_for_less_than_a_second_and_the_first_commit_wins(
     assert_eq!(write_and_commit(second, &namespace, 1), CommitOutcome::Committed);
     assert_eq!(write_and_commit(third, &namespace, 1), CommitOutcome::AlreadyPresent);
     assert_eq!(reserve(1300).err(), Some(NotReserved::AlreadyPresent));
-    assert_eq!(store.get_usage(), Usage { block_count: 1, committed_bytes: 4096, reserved_bytes: 0 });
+    assert_eq!(store.get_usage(), Usage { block_count: 1, committed_bytes: 4096, ..Usage::default() });
 }
 
 #[test]
@@ -121,10 +137,10 @@ fn stalled_writers_at_a_memory_limit_block_their_key_for_less_than_a_second() {
     for (memory_bytes, block_bytes, default_bytes) in
         [(256 * MIB, 64 * MIB, None), (4 * MIB, 4 * MIB, None), (8 * MIB, MIB, Some(MIB as u64))]
     {
-        let quotas = Quotas { default_bytes, ..Quotas::default() };
+        let quotas = create_quota_policies(default_bytes, &[]);
         let store = BlockStore::new(EPOCH, create_context(memory_bytes, quotas));
         let namespace = create_namespace("acme", block_bytes);
-        let reserve = |milliseconds| store.reserve(&namespace, create_reference(1), get_time(milliseconds));
+        let reserve = |milliseconds| store.reserve(&namespace, &create_key(1), get_time(milliseconds));
         let mut stalled_puts = [reserve(0).unwrap(), reserve(600).unwrap()];
         assert_eq!(write_and_commit(reserve(1200).unwrap(), &namespace, 1), CommitOutcome::Committed);
         // The first writer's memory now belongs to the committed block.
@@ -142,9 +158,9 @@ fn stalled_writers_at_a_memory_limit_block_their_key_for_less_than_a_second() {
 fn an_active_writer_and_a_stalled_writer_of_another_key_keep_their_memory() {
     let (store, namespace) = (create_store(4 * MIB), create_namespace("acme", 2 * MIB));
     let [active, stalled] =
-        [1, 2].map(|number| store.reserve(&namespace, create_reference(number), START).unwrap());
+        [1, 2].map(|number| store.reserve(&namespace, &create_key(number), START).unwrap());
     active.record_progress(get_time(900));
-    let outcome = store.reserve(&namespace, create_reference(1), get_time(1000));
+    let outcome = store.reserve(&namespace, &create_key(1), get_time(1000));
     assert_eq!(outcome.err(), Some(NotReserved::Refused(Refusal::OutOfMemory)));
     assert_eq!(write_and_commit(active, &namespace, 1), CommitOutcome::Committed);
     assert_eq!(write_and_commit(stalled, &namespace, 2), CommitOutcome::Committed);
@@ -153,8 +169,8 @@ fn an_active_writer_and_a_stalled_writer_of_another_key_keep_their_memory() {
 #[test]
 fn a_purge_releases_the_memory_of_a_stalled_writer() {
     let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 2 * MIB));
-    let _stalled = store.reserve(&namespace, create_reference(1), START).unwrap();
-    store.purge("acme", None);
+    let _stalled = store.reserve(&namespace, &create_key(1), START).unwrap();
+    store.purge("acme", None, START);
     put_block(&store, &namespace, 1);
 }
 
@@ -162,10 +178,10 @@ fn a_purge_releases_the_memory_of_a_stalled_writer() {
 fn a_takeover_during_a_write_never_changes_the_new_block() {
     let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 2 * MIB));
     for number in 0..100 {
-        let mut replaced = store.reserve(&namespace, create_reference(number), START).unwrap();
+        let mut replaced = store.reserve(&namespace, &create_key(number), START).unwrap();
         std::thread::scope(|scope| {
             scope.spawn(|| (0..8).for_each(|_| replaced.write(&[0xff; 256 << 10])));
-            let reservation = store.reserve(&namespace, create_reference(number), get_time(600)).unwrap();
+            let reservation = store.reserve(&namespace, &create_key(number), get_time(600)).unwrap();
             assert_eq!(write_and_commit(reservation, &namespace, number), CommitOutcome::Committed);
         });
         assert!(read_block(&store, &namespace, number));
@@ -175,7 +191,7 @@ fn a_takeover_during_a_write_never_changes_the_new_block() {
 #[test]
 fn a_slow_writer_admits_one_more_and_two_active_writers_admit_none() {
     let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 100));
-    let reserve = |milliseconds| store.reserve(&namespace, create_reference(1), get_time(milliseconds));
+    let reserve = |milliseconds| store.reserve(&namespace, &create_key(1), get_time(milliseconds));
     let first = reserve(0).unwrap();
     first.record_progress(get_time(700));
     assert_eq!(reserve(800).err(), Some(NotReserved::InProgress));
@@ -188,8 +204,8 @@ fn a_slow_writer_admits_one_more_and_two_active_writers_admit_none() {
 fn a_reservation_expires_unless_it_or_an_earlier_one_receives_data() {
     let (store, namespace) = (create_store(4 * MIB), create_namespace("acme", MIB));
     let mut table = ReservationTable::default();
-    let ids = [1, 2, 3]
-        .map(|number| table.insert(store.reserve(&namespace, create_reference(number), START).unwrap()));
+    let ids =
+        [1, 2, 3].map(|number| table.insert(store.reserve(&namespace, &create_key(number), START).unwrap()));
     table.begin_write(ids[1], MIB, get_time(1000)).unwrap();
     assert_eq!(table.expire(START + RESERVATION_TIMEOUT), 1);
     assert!(table.begin_write(ids[0], MIB, get_time(5000)).is_none());
@@ -203,7 +219,7 @@ fn a_reservation_lasts_while_its_writer_keeps_the_minimum_rate() {
     for (piece_bytes, expected_second) in [(MIB, None), (MIB / 2, Some(10)), (20 * MIB, Some(6))] {
         let (store, namespace) = (create_store(16 * MIB), create_namespace("acme", 16 * MIB));
         let mut table = ReservationTable::default();
-        let id = table.insert(store.reserve(&namespace, create_reference(1), START).unwrap());
+        let id = table.insert(store.reserve(&namespace, &create_key(1), START).unwrap());
         let expiry_second = (1..=16).find(|&second| {
             let now = get_time(second * 1000);
             table.begin_write(id, piece_bytes, now).unwrap().write(&vec![0; piece_bytes]);
@@ -217,9 +233,10 @@ fn a_reservation_lasts_while_its_writer_keeps_the_minimum_rate() {
 fn an_aborted_put_counts_toward_the_minimum_rate_only_up_to_its_size() {
     let (store, mut table) = (create_store(8 * MIB), ReservationTable::default());
     let [aborted_id, _] = ["purged", "acme"].map(|tenant| {
-        table.insert(store.reserve(&create_namespace(tenant, 2 * MIB), create_reference(1), START).unwrap())
+        table.insert(store.reserve(&create_namespace(tenant, 2 * MIB), &create_key(1), START).unwrap())
     });
-    store.purge("purged", None);
+    store.purge("purged", None, START);
+    store.run_maintenance(START);
     let expiry_second = (1..=60).find(|&second| {
         let now = get_time(second * 1000);
         table.begin_write(aborted_id, MIB, now).unwrap().write(&vec![0; MIB]);
@@ -233,11 +250,11 @@ fn an_aborted_put_counts_toward_the_minimum_rate_only_up_to_its_size() {
 fn a_pinned_block_keeps_its_bytes_after_eviction() {
     let (store, namespace) = (create_store(4 * MIB), create_namespace("acme", 2 * MIB));
     put_block(&store, &namespace, 0);
-    let pinned = store.get(&namespace, &create_reference(0).key).unwrap();
-    store.purge("acme", None);
+    let pinned = store.get(&namespace, &create_key(0), START).unwrap().0;
+    store.purge("acme", None, START);
     (1..10).for_each(|number| put_block(&store, &namespace, number));
-    let _also_pinned = store.get(&namespace, &create_reference(9).key).unwrap();
-    let outcome = store.reserve(&namespace, create_reference(10), START);
+    let _also_pinned = store.get(&namespace, &create_key(9), START).unwrap();
+    let outcome = store.reserve(&namespace, &create_key(10), START);
     assert_eq!(outcome.err(), Some(NotReserved::Refused(Refusal::OutOfMemory)));
     assert_content(&pinned, 0);
     drop(pinned);
@@ -249,14 +266,13 @@ fn reserved_memory_is_bounded_and_a_refusal_evicts_nothing() {
     let store = create_store(300 * MIB);
     let (small, large) = (create_namespace("acme", 100), create_namespace("acme", 50 * MIB));
     put_block(&store, &small, 0);
-    let outcomes: Vec<_> =
-        (0..6).map(|number| store.reserve(&large, create_reference(number), START)).collect();
+    let outcomes: Vec<_> = (0..6).map(|number| store.reserve(&large, &create_key(number), START)).collect();
     assert_eq!(outcomes.iter().flatten().count(), 3);
     assert!(read_block(&store, &small, 0));
 
     let store = create_store(4 * MIB);
     put_block(&store, &small, 0);
-    let outcome = store.reserve(&large, create_reference(1), START);
+    let outcome = store.reserve(&large, &create_key(1), START);
     assert_eq!(outcome.err(), Some(NotReserved::Refused(Refusal::OutOfMemory)));
     assert!(read_block(&store, &small, 0));
 }
@@ -270,7 +286,7 @@ fn a_change_of_the_block_size_evicts_only_the_bytes_that_it_needs() {
     let mut random = StdRng::seed_from_u64(1);
     (0..4096).for_each(|_| assert!(read_block(&store, &small, random.random_range(0..1024))));
     let reservations: Vec<_> =
-        (0..8).map(|number| store.reserve(&large, create_reference(number), START).unwrap()).collect();
+        (0..8).map(|number| store.reserve(&large, &create_key(number), START).unwrap()).collect();
     for (number, reservation) in (0..).zip(reservations) {
         assert_eq!(write_and_commit(reservation, &large, number), CommitOutcome::Committed);
     }
@@ -280,10 +296,7 @@ fn a_change_of_the_block_size_evicts_only_the_bytes_that_it_needs() {
 
 #[test]
 fn a_tenant_at_its_quota_evicts_only_its_own_blocks() {
-    let quotas = Quotas {
-        default_bytes: Some(2 * MIB as u64),
-        tenant_bytes: [("large".into(), 4 * MIB as u64)].into(),
-    };
+    let quotas = create_quota_policies(Some(2 * MIB as u64), &[("large", 4)]);
     let store = BlockStore::new(EPOCH, create_context(8 * MIB, quotas));
     for (tenant, block_count) in [("quiet", 2), ("large", 20), ("small", 20)] {
         (0..block_count).for_each(|number| put_block(&store, &create_namespace(tenant, MIB), number));
@@ -292,7 +305,7 @@ fn a_tenant_at_its_quota_evicts_only_its_own_blocks() {
         let namespace = create_namespace(tenant, MIB);
         assert_eq!((0..20).filter(|&number| read_block(&store, &namespace, number)).count(), expected_count);
     }
-    let outcome = store.reserve(&create_namespace("quiet", 3 * MIB), create_reference(0), START);
+    let outcome = store.reserve(&create_namespace("quiet", 3 * MIB), &create_key(0), START);
     assert_eq!(outcome.err(), Some(NotReserved::Refused(Refusal::QuotaExceeded)));
     assert_eq!(store.get_usage().block_count, 8);
 }
@@ -305,32 +318,32 @@ fn a_purge_removes_matching_blocks_and_open_puts() {
     let cases = [(&purged, 0, false), (&other_version, 10, true), (&other_tenant, 20, true)];
     let reservations = cases.map(|(namespace, number, _)| {
         put_block(&store, namespace, number);
-        store.reserve(namespace, create_reference(number + 1), START).unwrap()
+        store.reserve(namespace, &create_key(number + 1), START).unwrap()
     });
-    assert_eq!(store.purge("acme", Some("v1")), 1);
+    assert_eq!(store.purge("acme", Some("v1"), START), 1);
     for ((namespace, number, is_kept), reservation) in cases.into_iter().zip(reservations) {
         let expected = if is_kept { CommitOutcome::Committed } else { REVOKED };
         assert_eq!(write_and_commit(reservation, namespace, number + 1), expected);
         assert_eq!([number, number + 1].map(|number| read_block(&store, namespace, number)), [is_kept; 2]);
     }
     put_block(&store, &purged, 1);
-    assert_eq!(store.purge("acme", None), 3);
+    assert_eq!(store.purge("acme", None, START), 3);
 }
 
 #[test]
 fn a_closed_store_releases_its_memory_and_takes_nothing() {
     let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 100));
     put_block(&store, &namespace, 0);
-    let reservation = store.reserve(&namespace, create_reference(1), START).unwrap();
+    let reservation = store.reserve(&namespace, &create_key(1), START).unwrap();
     store.close();
     assert_eq!(write_and_commit(reservation, &namespace, 1), REVOKED);
-    assert!(store.reserve(&namespace, create_reference(2), START).is_err());
+    assert!(store.reserve(&namespace, &create_key(2), START).is_err());
     assert_empty(&store);
 }
 
 #[test]
 fn concurrent_puts_gets_and_purges_of_mixed_sizes_keep_bytes_and_accounts_exact() {
-    let quotas = Quotas { default_bytes: None, tenant_bytes: [("limited".into(), 8 * MIB as u64)].into() };
+    let quotas = create_quota_policies(None, &[("limited", 8)]);
     let store = BlockStore::new(EPOCH, create_context(48 * MIB, quotas));
     let run_operations = |seed| {
         let mut random = StdRng::seed_from_u64(seed);
@@ -342,11 +355,13 @@ fn concurrent_puts_gets_and_purges_of_mixed_sizes_keep_bytes_and_accounts_exact(
             let number = random.random_range(0..60);
             if read_block(&store, &namespace, number) {
                 hit_count += 1;
-            } else if let Ok(reservation) = store.reserve(&namespace, create_reference(number), START) {
+            } else if let Ok(reservation) = store.reserve(&namespace, &create_key(number), START) {
                 write_and_commit(reservation, &namespace, number);
             }
             if step % 1500 == 700 {
-                store.purge(&namespace.tenant, None);
+                store.purge(&namespace.tenant, None, START);
+            } else if step % 100 == 0 {
+                store.run_maintenance(START);
             }
         }
         assert!(hit_count > 0);

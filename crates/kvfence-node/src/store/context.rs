@@ -1,0 +1,84 @@
+//! What the stores of successive epochs share.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::identity::Namespace;
+use kvfence_core::time::Timestamp;
+use parking_lot::RwLock;
+use prometheus_client::metrics::counter::Counter;
+
+use super::Policies;
+use super::purge_log::PurgeLog;
+use crate::arena::Arena;
+
+/// Counts what the stores of all epochs removed or moved.
+#[derive(Clone, Debug, Default)]
+pub struct StoreCounters {
+    /// Blocks evicted because the arena was full.
+    pub capacity_evictions: Counter,
+    /// Blocks evicted because their tenant was at its quota.
+    pub quota_evictions: Counter,
+    /// Blocks removed because they reached their tenant's maximum age.
+    pub expired_blocks: Counter,
+    /// Blocks removed by a purge.
+    pub purged_blocks: Counter,
+    /// Blocks removed because they changed in memory.
+    pub corrupt_blocks: Counter,
+    /// Shared pages that compaction emptied.
+    pub compacted_pages: Counter,
+}
+
+/// The state of a node that outlives its epochs. Clones share it.
+#[derive(Clone)]
+pub struct StoreContext {
+    /// The block memory.
+    pub arena: Arc<Arena>,
+    /// The counters.
+    pub counters: StoreCounters,
+    policies: Arc<RwLock<Policies>>,
+    purge_log: Arc<RwLock<PurgeLog>>,
+    hash_seed: u64,
+}
+
+impl StoreContext {
+    /// `hash_seed` is a secret random number, so that a client cannot choose keys with colliding block ids.
+    pub fn new(arena: Arc<Arena>, policies: Policies, hash_seed: u64) -> Self {
+        let (counters, policies) = (StoreCounters::default(), Arc::new(RwLock::new(policies)));
+        Self { arena, counters, policies, purge_log: Arc::default(), hash_seed }
+    }
+
+    /// Replaces the tenants' limits, also for committed blocks. Returns whether they changed.
+    pub fn set_policies(&self, policies: Policies) -> bool {
+        let mut current = self.policies.write();
+        std::mem::replace(&mut *current, policies) != *current
+    }
+
+    /// Returns the most arena bytes that `tenant` may hold, if it has a quota.
+    pub fn get_quota(&self, tenant: &str) -> Option<u64> {
+        self.policies.read().quotas.get_limit(tenant)
+    }
+
+    /// Returns the maximum age of the blocks of `tenant`, if it has one.
+    pub fn get_max_age(&self, tenant: &str) -> Option<Duration> {
+        self.policies.read().max_ages.get_limit(tenant)
+    }
+
+    /// Records a purge. [`BlockStore::purge`](super::BlockStore::purge) calls this; a node without a store
+    /// calls it directly, because a call that began before the purge can reach the next epoch.
+    pub fn record_purge(&self, tenant: &str, model_version: Option<&str>, now: Timestamp) {
+        self.purge_log.write().record_purge(self.compute_hash((tenant, model_version)), now);
+    }
+
+    pub(super) fn get_purge_time(&self, namespace: &Namespace) -> Option<Timestamp> {
+        let scopes = [None, Some(&*namespace.model_version)]
+            .map(|model_version| self.compute_hash((&*namespace.tenant, model_version)));
+        let purge_log = self.purge_log.read();
+        scopes.into_iter().filter_map(|scope| purge_log.get_purge_time(scope)).max()
+    }
+
+    pub(super) fn compute_hash(&self, value: impl Hash) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::default().hash_one((self.hash_seed, value))
+    }
+}

@@ -1,0 +1,87 @@
+//! The store's background work. Each step holds the lock for a bounded number of blocks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
+use parking_lot::MutexGuard;
+
+use super::block::abort_put;
+use super::index::Index;
+use super::partition::Partition;
+use super::{BlockStore, MAX_REMOVALS_PER_LOCK};
+
+/// How often a node calls [`BlockStore::run_maintenance`].
+pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+
+impl BlockStore {
+    /// Releases purged and expired blocks and purged reservations, and applies changed quotas.
+    pub fn run_maintenance(&self, now: Timestamp) {
+        self.release_purged();
+        let mut last_id = 0;
+        while let Some(partition) = { self.state.lock().index.find_next_partition(last_id) } {
+            last_id = partition.id;
+            self.release_expired(&partition, now);
+            self.apply_quota(&partition);
+        }
+    }
+
+    /// Ends the epoch: removes all blocks and refuses every later reservation and commit.
+    pub fn close(&self) {
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        for (tenant, _) in state.index.list_tenants() {
+            state.index.purge(&tenant, None);
+        }
+        state.has_purged_claims = true;
+        drop(state);
+        self.release_purged();
+    }
+
+    fn release_purged(&self) {
+        let mut state = self.state.lock();
+        let has_purged_claims = std::mem::take(&mut state.has_purged_claims);
+        let slots = if has_purged_claims { state.claims.revoke_purged() } else { Vec::new() };
+        drop(state);
+        slots.into_iter().for_each(abort_put);
+        self.run_in_batches(Index::remove_purged);
+    }
+
+    fn release_expired(&self, partition: &Partition, now: Timestamp) {
+        let Some(max_age) = self.context.get_max_age(&partition.namespace.tenant) else { return };
+        let block_count = self.run_in_batches(|index| {
+            let id = index.find_oldest(partition.id).filter(|_| !partition.is_purged())?;
+            index.get(id)?.is_expired(Some(max_age), now).then(|| index.remove(id))
+        });
+        self.context.counters.expired_blocks.inc_by(block_count);
+    }
+
+    fn apply_quota(&self, partition: &Arc<Partition>) {
+        let tenant = &partition.namespace.tenant;
+        let quota = self.context.get_quota(tenant);
+        let removed_policy = self.state.lock().index.set_has_quota(tenant, quota.is_some());
+        drop(removed_policy);
+        let Some(quota) = quota else { return };
+        self.run_in_batches(|index| index.backfill_policy(partition).then_some(()));
+        let block_count = self.run_in_batches(|index| {
+            let usage = index.get_tenant_usage(tenant);
+            let is_exceeded = usage.count_held_bytes() as u64 > quota && usage.purged_bytes == 0;
+            is_exceeded.then(|| index.evict_from_tenant(tenant))?
+        });
+        self.context.counters.quota_evictions.inc_by(block_count);
+    }
+
+    /// Calls `step` until it returns `None`, drops its results outside the lock, and returns their number.
+    fn run_in_batches<T>(&self, mut step: impl FnMut(&mut Index) -> Option<T>) -> u64 {
+        let mut step_count = 0;
+        loop {
+            let mut state = self.state.lock();
+            let results: Vec<_> = (0..MAX_REMOVALS_PER_LOCK).map_while(|_| step(&mut state.index)).collect();
+            MutexGuard::unlock_fair(state);
+            step_count += results.len() as u64;
+            if results.len() < MAX_REMOVALS_PER_LOCK {
+                return step_count;
+            }
+        }
+    }
+}

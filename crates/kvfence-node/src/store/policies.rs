@@ -1,0 +1,29 @@
+//! What the operator sets for each tenant.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A limit with a default and exceptions for named tenants.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TenantLimits<T> {
+    /// The limit of a tenant that `tenants` does not name.
+    pub default: Option<T>,
+    /// The limits of named tenants.
+    pub tenants: BTreeMap<String, T>,
+}
+
+impl<T: Copy> TenantLimits<T> {
+    /// Returns the limit of `tenant`, if it has one.
+    pub fn get_limit(&self, tenant: &str) -> Option<T> {
+        self.tenants.get(tenant).copied().or(self.default)
+    }
+}
+
+/// The tenants' limits. They can change while the node runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Policies {
+    /// The most arena bytes that a tenant holds.
+    pub quotas: TenantLimits<u64>,
+    /// The time after its commit at which a block is no longer readable.
+    pub max_ages: TenantLimits<Duration>,
+}

@@ -1,0 +1,222 @@
+//! Reserves the blocks of a run, and enters committed blocks into the index.
+
+use std::sync::{Arc, Weak};
+
+use kvfence_core::checksum::Checksum;
+use kvfence_core::eviction::{PutContext, UseKind};
+use kvfence_core::first_child::LaterKey;
+use kvfence_core::identity::Namespace;
+use kvfence_core::keys::BlockKey;
+use kvfence_core::message::{Batch, CommitId, CommitOutcome, Refusal};
+use kvfence_core::time::Timestamp;
+
+use super::block::{ClaimGuard, OpenPut, PutSlot, abort_put};
+use super::{BlockName, BlockStore, CommittedBlock, Reservation, State};
+use crate::arena::{Allocation, compute_footprint};
+
+/// Reservations may hold half of the arena, or this much if that is more.
+const MIN_RESERVED_LIMIT_BYTES: usize = 128 << 20;
+
+/// Why a key got no reservation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NotReserved {
+    /// The key is committed.
+    AlreadyPresent,
+    /// Another writer is making progress on the key.
+    InProgress,
+    /// The store does not take the block.
+    Refused(Refusal),
+}
+
+/// The result of [`BlockStore::reserve_run`].
+#[derive(Default)]
+pub struct ReservedRun {
+    /// The number of leading keys that belong on this node, including context keys.
+    pub accepted_count: u32,
+    /// One result for each accepted key that is not context.
+    pub results: Vec<Result<Reservation, NotReserved>>,
+}
+
+impl BlockStore {
+    /// Reserves the leading keys of the validated `batch` that belong on this node by the rule of
+    /// [`LaterKey`]. `may_reserve` is called before each attempt to reserve an absent key, and `false`
+    /// refuses it as overloaded. After a refusal, all later keys are accepted, and refused unless present.
+    pub fn reserve_run(
+        self: &Arc<Self>,
+        batch: &Batch,
+        first_position: Option<u32>,
+        now: Timestamp,
+        mut may_reserve: impl FnMut() -> bool,
+    ) -> ReservedRun {
+        let mut run = ReservedRun::default();
+        let (mut parent, mut refusal) = (None::<BlockName>, None);
+        for (index, key) in (0..).zip(&batch.keys) {
+            let (name, is_context) = (self.create_name(&batch.namespace, key), index < batch.context_count);
+            let mut state = self.state.lock();
+            let is_present = state.find_block(&name, now).is_some();
+            if let Some(parent) = parent.as_ref().filter(|_| refusal.is_none()) {
+                let is_held = is_present || state.claims.get_first_child(name.id).is_some();
+                if !state.try_accept(parent, LaterKey { key, is_held, is_context }, now) {
+                    break;
+                }
+            }
+            if is_present && !is_context {
+                state.index.record_use(name.id, &batch.namespace.tenant, UseKind::DuplicatePut);
+            }
+            drop(state);
+            run.accepted_count += 1;
+            if !is_context {
+                let context = PutContext {
+                    position: first_position.map_or(0, |position| position.saturating_add(index)),
+                    predecessor: parent.map(|parent| parent.id),
+                    reserved_at: None,
+                };
+                let result = match refusal {
+                    _ if is_present => Err(NotReserved::AlreadyPresent),
+                    Some(refusal) => Err(NotReserved::Refused(refusal)),
+                    None if may_reserve() => self.reserve_block(&name, context, now),
+                    None => Err(NotReserved::Refused(Refusal::Overloaded)),
+                };
+                if let Err(NotReserved::Refused(cause)) = result {
+                    refusal = Some(cause);
+                }
+                run.results.push(result);
+            }
+            parent = Some(name);
+        }
+        run
+    }
+
+    /// Reserves one block of the validated `namespace`, as a run of its own with an unknown position.
+    pub fn reserve(
+        self: &Arc<Self>,
+        namespace: &Namespace,
+        key: &BlockKey,
+        now: Timestamp,
+    ) -> Result<Reservation, NotReserved> {
+        self.reserve_block(&self.create_name(namespace, key), PutContext::default(), now)
+    }
+
+    /// If a stalled or purged writer of the same key holds the claim or the memory that this needs, its
+    /// put is aborted.
+    fn reserve_block(
+        self: &Arc<Self>,
+        name: &BlockName,
+        context: PutContext,
+        now: Timestamp,
+    ) -> Result<Reservation, NotReserved> {
+        // Each further attempt follows the removal of a claim.
+        loop {
+            let slot = Arc::default();
+            let result = self.claim_key(name, Arc::downgrade(&slot), now).and_then(|claim| {
+                let memory = self.allocate(name.namespace.block_bytes, name.id);
+                let memory = memory.ok_or(NotReserved::Refused(Refusal::OutOfMemory))?;
+                Ok(Reservation::new(slot, OpenPut { memory, claim }, context))
+            });
+            if matches!(result, Ok(_) | Err(NotReserved::AlreadyPresent)) {
+                return result;
+            }
+            let mut state = self.state.lock();
+            if state.claims.is_exclusive(name.id, now) {
+                return result;
+            }
+            let Some(slot) = state.claims.revoke_stalled(name.id, now) else { return result };
+            drop(state);
+            abort_put(slot);
+        }
+    }
+
+    /// Checks the limits, enforces the tenant's quota and counts the block as reserved.
+    fn claim_key(
+        self: &Arc<Self>,
+        name: &BlockName,
+        slot: Weak<PutSlot>,
+        now: Timestamp,
+    ) -> Result<ClaimGuard, NotReserved> {
+        let tenant = &name.namespace.tenant;
+        let footprint = compute_footprint(name.namespace.block_bytes);
+        let capacity_bytes = self.context.arena.capacity_bytes();
+        let reserved_limit_bytes = (capacity_bytes / 2).max(MIN_RESERVED_LIMIT_BYTES).min(capacity_bytes);
+        let quota = self.context.get_quota(tenant);
+        let exceeds_quota = |byte_count: usize| quota.is_some_and(|quota| byte_count as u64 > quota);
+
+        // Declared before the lock guard, so dropped after it.
+        let mut victims = Vec::new();
+        let mut state = self.state.lock();
+        if state.find_block(name, now).is_some() {
+            state.index.record_use(name.id, tenant, UseKind::DuplicatePut);
+            return Err(NotReserved::AlreadyPresent);
+        }
+        let State { index, claims, is_closed, .. } = &mut *state;
+        if claims.is_exclusive(name.id, now) || claims.is_full(name.id) {
+            return Err(NotReserved::InProgress);
+        } else if *is_closed || index.get_total_usage().reserved_bytes + footprint > reserved_limit_bytes {
+            return Err(NotReserved::Refused(Refusal::OutOfMemory));
+        } else if exceeds_quota(index.get_tenant_usage(tenant).reserved_bytes + footprint) {
+            return Err(NotReserved::Refused(Refusal::QuotaExceeded));
+        }
+        let partition = index.add_reservation(name.namespace);
+        index.set_has_quota(tenant, quota.is_some());
+        // The excess over a lowered quota is left to the maintenance.
+        let mut evicted_bytes = 0;
+        while evicted_bytes < footprint
+            && exceeds_quota(index.get_tenant_usage(tenant).count_held_bytes())
+            && let Some(victim) = index.evict_from_tenant(tenant)
+        {
+            self.context.counters.quota_evictions.inc_by((!victim.partition.is_purged()).into());
+            evicted_bytes += victim.partition.footprint;
+            victims.push(victim);
+        }
+        Ok(ClaimGuard {
+            store: self.clone(),
+            id: name.id,
+            key: *name.key,
+            progress: claims.insert(name.id, partition.clone(), slot, now),
+            partition,
+            reserved_at: index.get_clocks(tenant),
+            is_committed: false,
+        })
+    }
+
+    /// Enters a verified block into the index, if its writer still holds a claim and is the first.
+    pub(super) fn publish(
+        &self,
+        claim: &mut ClaimGuard,
+        (memory, checksum): (Allocation, Checksum),
+        context: PutContext,
+        now: Timestamp,
+    ) -> CommitOutcome {
+        let name = self.create_name(&claim.partition.namespace, &claim.key);
+        let mut state = self.state.lock();
+        let first_child = state.claims.remove(name.id, &claim.progress);
+        if state.find_block(&name, now).is_some() {
+            state.index.record_use(name.id, &name.namespace.tenant, UseKind::DuplicatePut);
+            return CommitOutcome::AlreadyPresent;
+        }
+        let Some(first_child) = first_child.filter(|_| !claim.partition.is_purged()) else {
+            return CommitOutcome::Refused(Refusal::UnknownReservation);
+        };
+        let commit_id = CommitId(state.index.issue_serial());
+        let block = CommittedBlock::new(claim, memory, checksum, commit_id, first_child, now);
+        let displaced = state.index.insert(claim.id, block, context, claim.reserved_at);
+        claim.is_committed = true;
+        drop((state, displaced));
+        CommitOutcome::Committed
+    }
+
+    pub(super) fn release_claim(&self, claim: &ClaimGuard) {
+        let mut state = self.state.lock();
+        state.claims.remove(claim.id, &claim.progress);
+        state.index.remove_reservation(&claim.partition);
+    }
+}
+
+impl State {
+    /// Applies the first-child rule. A committed parent's record has precedence over that of its claims.
+    fn try_accept(&mut self, parent: &BlockName, key: LaterKey, now: Timestamp) -> bool {
+        match self.find_block(parent, now) {
+            Some(block) => key.try_accept(Some(&mut block.mutable.lock().first_child)),
+            None => key.try_accept(self.claims.get_first_child(parent.id)),
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Purges, the maximum age and changes of the policies.
+
+use super::super::purge_log::MAX_SCOPE_COUNT;
+use super::*;
+
+fn create_age_policies(milliseconds: u64) -> Policies {
+    let tenants = [("acme".into(), Duration::from_millis(milliseconds))].into();
+    Policies { max_ages: TenantLimits { default: None, tenants }, ..Policies::default() }
+}
+
+#[test]
+fn a_purge_visits_no_block_and_the_maintenance_releases_them() {
+    let (store, namespace) = (create_store(8 * MIB), create_namespace("acme", 4096));
+    (0..2048).for_each(|number| put_block(&store, &namespace, number));
+    assert_eq!(store.purge("acme", None, START), 2048);
+    assert_eq!(store.purge("acme", None, START), 0);
+    assert_eq!(store.get_usage(), Usage { purged_bytes: 8 * MIB, ..Usage::default() });
+    assert!((0..2048).all(|number| !read_block(&store, &namespace, number)));
+    put_block(&store, &namespace, 2047);
+    store.run_maintenance(START);
+    assert!(read_block(&store, &namespace, 2047));
+    assert_eq!(store.get_usage(), Usage { block_count: 1, committed_bytes: 4096, ..Usage::default() });
+}
+
+#[test]
+fn purged_blocks_are_evicted_before_any_other() {
+    for quota in [None, Some(MIB as u64)] {
+        let store = BlockStore::new(EPOCH, create_context(2 * MIB, create_quota_policies(quota, &[])));
+        let (other, purged) = (create_namespace("other", 4096), create_namespace("acme", 4096));
+        let kept = Namespace { model_version: "v2".into(), ..purged.clone() };
+        (0..256).for_each(|number| put_block(&store, &other, number));
+        (0..128).for_each(|number| put_block(&store, &kept, number));
+        (0..128).for_each(|number| put_block(&store, &purged, number));
+        store.purge("acme", Some("v1"), START);
+        (128..256).for_each(|number| put_block(&store, &kept, number));
+        assert!(
+            (0..256).all(|number| read_block(&store, &other, number) && read_block(&store, &kept, number))
+        );
+    }
+}
+
+#[test]
+fn the_time_since_a_purge_covers_only_its_scope_and_outlives_the_epoch() {
+    let first_store = create_store(2 * MIB);
+    first_store.purge("acme", Some("v1"), get_time(100));
+    first_store.purge("whole", None, get_time(300));
+    (0..2 * MAX_SCOPE_COUNT).for_each(|_| _ = first_store.purge("repeated", None, get_time(400)));
+    let store = BlockStore::new(EPOCH, first_store.context.clone());
+    let get_milliseconds = |tenant, model_version: &str| {
+        let namespace = Namespace { model_version: model_version.into(), ..create_namespace(tenant, 1) };
+        store.get_time_since_purge(&namespace, get_time(1000)).map(|duration| duration.as_millis())
+    };
+    let scopes = [("acme", "v1"), ("acme", "v2"), ("whole", "v2"), ("other", "v1")];
+    assert_eq!(
+        scopes.map(|(tenant, version)| get_milliseconds(tenant, version)),
+        [Some(900), None, Some(700), None]
+    );
+
+    // The log forgets only the oldest purge, which then stands for every scope.
+    (2..MAX_SCOPE_COUNT).for_each(|index| _ = store.purge(&index.to_string(), None, get_time(500)));
+    assert_eq!(
+        scopes.map(|(tenant, version)| get_milliseconds(tenant, version).unwrap()),
+        [900, 900, 700, 900]
+    );
+}
+
+#[test]
+fn a_block_expires_at_its_maximum_age_despite_reads_and_duplicate_puts() {
+    let store = BlockStore::new(EPOCH, create_context(2 * MIB, create_age_policies(2000)));
+    let (namespace, other, key) =
+        (create_namespace("acme", 100), create_namespace("other", 100), create_key(1));
+    [&namespace, &other].iter().for_each(|namespace| put_block(&store, namespace, 1));
+    let probe =
+        |namespace, milliseconds| store.probe(namespace, &key, Purpose::Restore, get_time(milliseconds));
+    // The margin for clock drift is a twelfth.
+    assert_eq!(probe(&namespace, 800).unwrap().remaining_age, Some(Duration::from_millis(1100)));
+    assert_eq!(store.reserve(&namespace, &key, get_time(1900)).err(), Some(NotReserved::AlreadyPresent));
+    store.run_maintenance(get_time(1999));
+    assert!(probe(&namespace, 1999).is_some());
+    assert!(probe(&namespace, 2000).is_none() && store.get(&namespace, &key, get_time(2000)).is_none());
+    assert!(store.reserve(&namespace, &key, get_time(2000)).is_ok());
+    store.run_maintenance(get_time(2000));
+    assert_eq!((store.get_usage().block_count, store.context.counters.expired_blocks.get()), (1, 1));
+    assert_eq!(probe(&other, 1 << 40).unwrap().remaining_age, None);
+}
+
+#[test]
+fn a_new_maximum_age_applies_to_committed_blocks() {
+    let (store, namespace) = (create_store(8 * MIB), create_namespace("acme", 100));
+    (0..2000).for_each(|number| put_block(&store, &namespace, number));
+    assert!(store.context.set_policies(create_age_policies(50)));
+    assert!(store.get(&namespace, &create_key(1), get_time(50)).is_none());
+    store.run_maintenance(get_time(50));
+    assert_empty(&store);
+}
+
+#[test]
+fn a_quota_can_be_added_lowered_and_removed() {
+    let (store, namespace) = (create_store(16 * MIB), create_namespace("acme", 4096));
+    put_block(&store, &create_namespace("other", 4096), 0);
+    (0..2048).for_each(|number| put_block(&store, &namespace, number));
+    let set_quota =
+        |mebibytes| store.context.set_policies(create_quota_policies(None, &[("acme", mebibytes)]));
+    let count_blocks = || store.get_usage().block_count - 1;
+    set_quota(6);
+    put_block(&store, &namespace, 2048);
+    assert_eq!(count_blocks(), 2048);
+    store.run_maintenance(START);
+    assert_eq!(count_blocks(), 1536);
+    let kept_numbers: Vec<_> =
+        (0..2048).filter(|&number| read_block(&store, &namespace, number)).take(10).collect();
+    for _ in 0..8 {
+        assert!(kept_numbers.iter().all(|&number| read_block(&store, &namespace, number)));
+    }
+    set_quota(1);
+    store.run_maintenance(START);
+    assert_eq!(count_blocks(), 256);
+    assert!(kept_numbers.iter().all(|&number| read_block(&store, &namespace, number)));
+    store.context.set_policies(Policies::default());
+    (3000..4000).for_each(|number| put_block(&store, &namespace, number));
+    assert_eq!(count_blocks(), 1256);
+    assert!(read_block(&store, &create_namespace("other", 4096), 0));
+}
