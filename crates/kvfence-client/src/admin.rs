@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::message::{Rejection, Reply, Request, Response};
-use kvfence_core::ring::{Epoch, Ring};
+use kvfence_core::ring::Ring;
 use kvfence_net::clock::read_clock;
 use kvfence_net::{ClientSecurity, NetError, connect};
 use tokio::task::JoinSet;
 
 use crate::config::ClientConfig;
+use crate::state::RingOffer;
 
 const UNEXPECTED_REPLY: NetError = NetError::Protocol("the reply does not fit the request");
 /// How long [`fetch_ring`] waits for further seeds once one has answered.
@@ -18,6 +19,7 @@ const SEED_GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
+#[non_exhaustive]
 pub enum AdminError {
     #[error("no seed address was given")]
     NoSeeds,
@@ -27,13 +29,6 @@ pub enum AdminError {
     Rejected { address: String, rejection: Rejection },
     #[error("{address}: no answer within {timeout:?}")]
     Timeout { address: String, timeout: Duration },
-}
-
-/// A node's answer to a ring request.
-pub(crate) struct RingOffer {
-    pub(crate) ring: Arc<Ring>,
-    /// The node's epoch, if its lease was valid when the answer arrived.
-    pub(crate) confirming_epoch: Option<Epoch>,
 }
 
 pub(crate) async fn send_request(
@@ -49,8 +44,7 @@ pub(crate) async fn request_ring(address: &str, security: &ClientSecurity) -> Re
     let Reply::Ring { ring, grant } = send_request(address, security, &Request::GetRing).await? else {
         return Err(UNEXPECTED_REPLY);
     };
-    let grant = grant.filter(|grant| read_clock() < sent_at + grant.remaining);
-    Ok(RingOffer { ring, confirming_epoch: grant.map(|grant| grant.epoch) })
+    Ok(RingOffer::new(ring, grant, sent_at, read_clock()))
 }
 
 async fn limit_time<T>(
@@ -136,7 +130,7 @@ pub async fn purge(
         )
         .await
         {
-            Ok(Reply::Purged) => return Ok(()),
+            Ok(Reply::Purged { .. }) => return Ok(()),
             Ok(reply) => describe_reply(&address, reply),
             Err(error) => error,
         };

@@ -8,19 +8,17 @@ use std::time::Duration;
 
 use kvfence_core::keys::KeyChain;
 use kvfence_core::ring::Ring;
-use tokio::task::AbortHandle;
 
-use crate::call::{CallState, Operation};
 use crate::config::{CallOptions, ClientConfig, Runtime};
-use crate::discovery::run_discovery;
+use crate::io::Driver;
 use crate::memory::{CallerMemory, Destination, Segment, Source};
-use crate::outcome::Outcome;
+use crate::outcome::{Operation, Outcome};
 use crate::pending::{Call, CancelOnDrop, Pending};
-use crate::router::Router;
 
 /// A programming error in a call's arguments. Cluster failures are statuses, never errors.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
+#[non_exhaustive]
 pub enum UsageError {
     #[error("the buffer has {actual} bytes; restoring {block_count} blocks needs at least {expected}")]
     BufferTooSmall { actual: usize, block_count: usize, expected: usize },
@@ -33,8 +31,7 @@ pub enum UsageError {
 /// Block `i` of a call's keys is at offset `i * block_bytes` of its buffer, or of its concatenated
 /// segments. The memory of a restored block that is not a hit is unspecified.
 pub struct Client {
-    router: Arc<Router>,
-    discovery: AbortHandle,
+    driver: Driver,
 }
 
 impl Client {
@@ -45,8 +42,7 @@ impl Client {
 
     /// Starts a client, with its own connections and ring, on `runtime`.
     pub fn with_runtime(config: ClientConfig, runtime: &Runtime) -> Self {
-        let router = Arc::new(Router::new(config, runtime.clone()));
-        Self { discovery: runtime.control().spawn(run_discovery(router.clone())).abort_handle(), router }
+        Self { driver: Driver::start(config, runtime.clone()) }
     }
 
     /// Restores the longest committed prefix of `keys` into `buffer`.
@@ -108,7 +104,7 @@ impl Client {
     ) -> Result<Pending<B>, UsageError> {
         // SAFETY: `Pending` releases `buffer` only after the call has ended.
         let memory = unsafe { CallerMemory::new(buffer.get_segments_mut()) };
-        Ok(self.create_pending(self.start_call(Operation::Restore, keys, memory, options.into())?, buffer))
+        Ok(Pending { guard: self.start_call(Operation::Restore, keys, memory, options.into())?, buffer })
     }
 
     /// Starts a [`Self::store`] in the background.
@@ -120,36 +116,33 @@ impl Client {
     ) -> Result<Pending<B>, UsageError> {
         // SAFETY: `Pending` releases `buffer` only after the call has ended.
         let memory = unsafe { CallerMemory::new(buffer.get_segments()) };
-        Ok(self.create_pending(self.start_call(Operation::Store, keys, memory, options.into())?, buffer))
+        Ok(Pending { guard: self.start_call(Operation::Store, keys, memory, options.into())?, buffer })
     }
 
     /// Starts a [`Self::lookup`] in the background.
     pub fn submit_lookup(&self, keys: &KeyChain, options: impl Into<CallOptions>) -> Pending<()> {
-        self.create_pending(
-            self.route_call(Operation::Lookup, keys, CallerMemory::create_empty(), options.into()),
-            (),
-        )
+        let guard = self.route_call(Operation::Lookup, keys, CallerMemory::create_empty(), options.into());
+        Pending { guard, buffer: () }
     }
 
     /// Returns the client's current ring, which is empty until a seed has answered.
     pub fn get_ring(&self) -> Arc<Ring> {
-        self.router.get_ring()
+        self.driver.get_ring()
     }
 
     /// Blocks until the ring has a member, and returns whether that happened within `timeout`.
     pub fn wait_until_ready(&self, timeout: Duration) -> bool {
-        self.router.wait_for_ring(timeout)
+        self.driver.wait_for_ring(timeout)
     }
 
     /// Returns each nonzero counter under its Prometheus series name.
     pub fn get_metrics(&self) -> BTreeMap<String, u64> {
-        self.router.metrics.get_series()
+        self.driver.get_metrics()
     }
 
     /// Closes the connections. Running and later calls end with the reason `client_closed`.
     pub fn close(&self) {
-        self.discovery.abort();
-        self.router.close();
+        self.driver.close();
     }
 
     fn start_call(
@@ -177,16 +170,8 @@ impl Client {
         memory: CallerMemory,
         options: CallOptions,
     ) -> CancelOnDrop {
-        let call = Arc::new(CallState::new(operation, keys, memory, options, self.router.metrics.clone()));
-        let guard = CancelOnDrop(Call(call.clone()));
-        self.router.route(call);
-        guard
-    }
-
-    /// Gives the call a timer, because no thread may be waiting for it at its deadline.
-    fn create_pending<B>(&self, guard: CancelOnDrop, buffer: B) -> Pending<B> {
-        guard.0.start_deadline_timer(&self.router.runtime);
-        Pending { guard, buffer }
+        let (id, loan) = self.driver.start_call(operation, keys, memory, options);
+        CancelOnDrop(Call { driver: self.driver.clone(), id, loan })
     }
 }
 

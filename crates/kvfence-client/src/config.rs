@@ -1,6 +1,7 @@
 //! Settings of a client and of a call, and the threads that clients run on.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,8 +23,15 @@ pub struct ClientConfig {
     /// The most connections that one call uses for one node. By default a client has about one
     /// connection for each I/O thread, and at least one for each node.
     pub connections_per_node: Option<usize>,
-    /// How long a read waits for a node that sends nothing, before the client gives up on the node.
+    /// The longest that a read waits for a node that sends nothing, before the client gives up on the node.
+    /// While the nodes have been answering quickly, the client gives up after about a third of it.
     pub stall_timeout: Duration,
+    /// The size of the host cache; 0 turns it off. `None` selects `KVFENCE_HOST_CACHE`, or else a 32nd of the
+    /// memory, at most 16 GiB.
+    pub host_cache_bytes: Option<u64>,
+    /// Clients share a host cache only if they use the same directory. `None` selects
+    /// `KVFENCE_HOST_CACHE_DIRECTORY`, or else one in shared memory.
+    pub host_cache_directory: Option<PathBuf>,
 }
 
 impl ClientConfig {
@@ -36,6 +44,8 @@ impl ClientConfig {
             tls: None,
             connections_per_node: None,
             stall_timeout: Duration::from_millis(200),
+            host_cache_bytes: None,
+            host_cache_directory: None,
         }
     }
 
@@ -68,7 +78,7 @@ impl From<Duration> for CallOptions {
 #[derive(Clone)]
 pub struct Runtime {
     pub(crate) workers: Arc<WorkerPool>,
-    /// One thread for discovery and probes, and one for deadlines, which nothing else may delay.
+    /// One thread for seeds and background work, and one for timers, which nothing else may delay.
     control: Arc<WorkerPool>,
 }
 

@@ -18,26 +18,21 @@
 //! # }
 //! ```
 //!
-//! A call (`call`) is split by owner (`dispatch`), then over that node's connections (`peer`). Each
-//! connection (`connection`) runs on one I/O thread and settles the call's blocks as replies arrive.
+//! `state` makes every decision, and `io` carries them out with sockets, timers and the caller's memory.
 
 pub mod admin;
-mod call;
 mod client;
 #[cfg(feature = "clap")]
 mod cluster_options;
 mod config;
-mod connection;
-mod discovery;
-mod dispatch;
-mod health_reports;
+mod io;
 mod memory;
 mod metrics;
 mod outcome;
-mod peer;
 mod pending;
-mod recovery;
-mod router;
+// Public for the simulation, without any promise of stability.
+#[doc(hidden)]
+pub mod state;
 mod sync;
 
 pub use client::{Client, UsageError};
@@ -50,5 +45,5 @@ pub use kvfence_core::keys::{HashOrder, KeyChain};
 pub use kvfence_core::ring::{Member, Ring};
 pub use kvfence_net::ClientTls;
 pub use memory::{Destination, Segment, Source};
-pub use outcome::{BlockOutcome, Outcome, Reason, Status};
+pub use outcome::{BlockOutcome, BlockSource, Operation, Outcome, Reason, Status};
 pub use pending::{Call, Pending};

@@ -147,16 +147,18 @@ impl CallerMemory {
         }
     }
 
-    /// Copies `bytes` to `offset` of a restore's memory and adds them to `hasher`, unless access is revoked.
-    pub(crate) fn write(&self, offset: usize, mut bytes: &[u8], hasher: &mut BlockHasher) {
-        let Some(segments) = &*self.segments.read() else { return };
+    /// Copies `bytes` to `offset` of a restore's memory and adds them to `hasher`. `false` if access is revoked.
+    pub(crate) fn write(&self, offset: usize, mut bytes: &[u8], hasher: &mut BlockHasher) -> bool {
+        let Some(segments) = &*self.segments.read() else { return false };
         for piece in find_pieces(segments, offset..offset + bytes.len()) {
             let source = bytes.split_off(..piece.length).expect("the pieces cover at most `bytes`");
-            // SAFETY: the read lock excludes `revoke`, so the contract of `new` holds. Each block is
-            // requested once, on one connection, so no other thread writes this range.
+            // SAFETY: the read lock excludes `revoke`, so the contract of `new` holds. A block has one
+            // source at a time, and gets another only after that one has stopped, so no other thread writes
+            // this range.
             let destination = unsafe { std::slice::from_raw_parts_mut(piece.address, piece.length) };
             copy_and_hash(destination, source, hasher);
         }
+        true
     }
 
     /// Passes `range` of a store's memory to `read`, which must not block. `None` if access is revoked.
@@ -233,7 +235,7 @@ mod tests {
         let memory = unsafe { CallerMemory::new(buffer.get_segments_mut()) };
         std::thread::scope(|scope| {
             scope.spawn(|| {
-                (1..=20).for_each(|value| memory.write(0, &[value; 64], &mut BlockHasher::new(&KEY)))
+                (1..=20).for_each(|value| _ = memory.write(0, &[value; 64], &mut BlockHasher::new(&KEY)))
             });
             let moved = std::hint::black_box(buffer);
             std::thread::yield_now();

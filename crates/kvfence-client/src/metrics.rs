@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::call::Operation;
-use crate::outcome::{Outcome, Reason, Status};
+use crate::outcome::{Operation, Outcome, Reason, Status};
 use crate::sync::Mutex;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

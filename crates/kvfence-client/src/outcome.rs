@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kvfence_core::acceptance::Violation;
 use kvfence_core::frame::FrameError;
-use kvfence_core::message::{Refusal, Rejection};
+use kvfence_core::message::{Purpose, Refusal, Rejection};
 use kvfence_core::ring::Member;
 use kvfence_net::{HandshakeRefusal, NetError};
 
@@ -14,6 +14,7 @@ macro_rules! define_named_enum {
     ($(#[$meta:meta])* $type:ident { $($(#[$variant_meta:meta])* $variant:ident = $name:literal,)* }) => {
         $(#[$meta])*
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[non_exhaustive]
         pub enum $type { $($(#[$variant_meta])* $variant,)* }
 
         impl $type {
@@ -29,6 +30,39 @@ macro_rules! define_named_enum {
             }
         }
     };
+}
+
+define_named_enum! {
+    /// The kind of a call.
+    Operation {
+        /// Copies committed blocks to the caller.
+        Restore = "restore",
+        /// Finds committed blocks.
+        Lookup = "lookup",
+        /// Commits the caller's blocks.
+        Store = "store",
+    }
+}
+
+impl Operation {
+    /// Returns the purpose of a read's probes, or `None` for a store.
+    pub(crate) fn to_purpose(self) -> Option<Purpose> {
+        match self {
+            Self::Restore => Some(Purpose::Restore),
+            Self::Lookup => Some(Purpose::Lookup),
+            Self::Store => None,
+        }
+    }
+}
+
+define_named_enum! {
+    /// Where the bytes of a restored block came from.
+    BlockSource {
+        /// The owner sent them.
+        Node = "node",
+        /// The host cache had them, and the owner confirmed them during the call.
+        HostCache = "host_cache",
+    }
 }
 
 define_named_enum! {
@@ -84,7 +118,7 @@ define_named_enum! {
         Cancelled = "cancelled",
         /// The node sent nothing for the stall timeout.
         NodeStalled = "node_stalled",
-        /// The client avoids the node, which it or other clients found stalled or slow.
+        /// The client avoids the node, which it found stalled or slow.
         NodeSuspected = "node_suspected",
         /// No seed offered a ring with a member.
         NoRing = "no_ring",
@@ -102,7 +136,7 @@ define_named_enum! {
         ClientClosed = "client_closed",
         /// The client's queue for the node is full.
         QueueFull = "queue_full",
-        /// The node sheds load.
+        /// The node cannot serve the block in time, or sheds writes.
         Overloaded = "overloaded",
         /// The node reported that it could not carry out the request.
         NodeError = "node_error",
@@ -130,6 +164,8 @@ define_named_enum! {
         QuotaExceeded = "quota_exceeded",
         /// The reservation expired or was purged before the commit.
         ReservationExpired = "reservation_expired",
+        /// The block reached its tenant's maximum age during the call.
+        MaxAgeReached = "max_age_reached",
     }
 }
 
@@ -138,7 +174,7 @@ impl Reason {
     pub(crate) fn to_read_status(self) -> Status {
         match self {
             Self::Ok => Status::Hit,
-            Self::NotFound => Status::Miss,
+            Self::NotFound | Self::MaxAgeReached => Status::Miss,
             Self::BehindHole => Status::Skipped,
             Self::Deadline | Self::Cancelled | Self::NodeStalled => Status::Timeout,
             Self::NoLease | Self::EpochMismatch | Self::EpochRemoved | Self::LeaseExpired => Status::Fenced,
@@ -176,6 +212,7 @@ impl From<Violation> for Reason {
             Violation::EpochMismatch => Self::EpochMismatch,
             Violation::EpochRemoved => Self::EpochRemoved,
             Violation::LeaseExpired => Self::LeaseExpired,
+            Violation::MaxAgeReached => Self::MaxAgeReached,
         }
     }
 }
@@ -229,6 +266,8 @@ pub struct BlockOutcome {
     pub reason: Reason,
     /// The block's owner in the ring that the call used; `None` if there was no ring.
     pub member: Option<Arc<Member>>,
+    /// Where a restored hit came from; `None` for any other block.
+    pub source: Option<BlockSource>,
 }
 
 /// The result of a call.
@@ -238,4 +277,11 @@ pub struct Outcome {
     pub prefix_blocks: usize,
     /// One result for each key.
     pub blocks: Vec<BlockOutcome>,
+}
+
+impl Outcome {
+    pub(crate) fn from_blocks(blocks: Vec<BlockOutcome>) -> Self {
+        let is_usable = |block: &&BlockOutcome| matches!(block.reason, Reason::Ok | Reason::AlreadyPresent);
+        Self { prefix_blocks: blocks.iter().take_while(is_usable).count(), blocks }
+    }
 }

@@ -5,59 +5,73 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::oneshot;
-
-use crate::call::CallState;
-use crate::config::Runtime;
+use crate::io::{Driver, Loan};
 use crate::outcome::{Outcome, Reason};
+use crate::state::CallId;
 
 /// Observes and cancels a call, from any thread.
 #[derive(Clone)]
-pub struct Call(pub(crate) Arc<CallState>);
+pub struct Call {
+    pub(crate) driver: Driver,
+    pub(crate) id: CallId,
+    pub(crate) loan: Arc<Loan>,
+}
 
 impl Call {
     /// Whether the call has ended. Then the client no longer touches its memory.
     pub fn is_done(&self) -> bool {
-        self.0.is_done()
+        self.loan.get_outcome().is_some()
     }
 
     /// Ends the call. When this returns, the client no longer touches its memory.
     pub fn cancel(&self) {
-        self.0.finish(Reason::Cancelled);
+        self.end(Reason::Cancelled);
     }
 
     /// Blocks until the call ends, which is at its deadline at the latest.
     pub fn wait(&self) -> Outcome {
-        self.0.wait_until(self.0.deadline).expect("a call has an outcome at its deadline")
+        self.wait_until(self.loan.deadline).expect("a call has an outcome at its deadline")
     }
 
     /// Like [`Self::wait`], but returns `None` if the call is still running after `timeout`.
     pub fn wait_timeout(&self, timeout: Duration) -> Option<Outcome> {
-        self.0.wait_until(Instant::now().checked_add(timeout).unwrap_or(self.0.deadline))
+        self.wait_until(Instant::now().checked_add(timeout).unwrap_or(self.loan.deadline))
     }
 
-    /// Runs `callback` when the call ends, on the thread that ends it, or at once if it has ended.
-    /// The callback must not block.
+    /// Runs `callback` when the call ends, on a thread where it delays no call, or at once if the call has ended.
     pub fn on_done(&self, callback: impl FnOnce() + Send + 'static) {
-        self.0.add_callback(callback);
+        let runtime = self.driver.get_runtime().clone();
+        let mut callback = Some(callback);
+        let is_registered = self.loan.add_listener(|| {
+            let callback = callback.take().expect("the listener is created once");
+            let handle = runtime.control().clone();
+            // The callback keeps its thread pool alive even if the client is dropped first.
+            Box::new(move || _ = handle.spawn_blocking(move || (callback(), drop(runtime))))
+        });
+        callback.into_iter().filter(|_| !is_registered).for_each(|callback| callback());
     }
 
-    /// Ends the call at its deadline, even if no thread waits for it.
-    pub(crate) fn start_deadline_timer(&self, runtime: &Runtime) {
-        let (call, timer_runtime) = (self.clone(), runtime.clone());
-        runtime.timers().spawn(async move {
-            if tokio::time::timeout_at(call.0.deadline.into(), call.wait_async()).await.is_err() {
-                call.0.finish(Reason::Deadline);
-            }
-            // The timer keeps its thread alive even if the client is dropped first.
-            drop(timer_runtime);
-        });
+    /// The waiting thread enforces the deadline itself, so that it does not depend on a timer being scheduled.
+    fn wait_until(&self, limit: Instant) -> Option<Outcome> {
+        self.loan.wait_until(limit.min(self.loan.deadline));
+        if limit >= self.loan.deadline {
+            self.end(Reason::Deadline);
+        }
+        self.loan.get_outcome().cloned()
+    }
+
+    fn end(&self, reason: Reason) {
+        if !self.is_done() {
+            self.driver.end_call(self.id, reason);
+            // Another thread may have ended the call first, and not have revoked the access yet.
+            self.loan.memory.revoke();
+        }
     }
 
     /// Completes when the call ends.
-    fn wait_async(&self) -> impl Future<Output = ()> + use<> {
-        let (sender, receiver) = oneshot::channel::<()>();
-        self.on_done(move || drop(sender));
+    pub(crate) fn wait_async(&self) -> impl Future<Output = ()> + use<> {
+        let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+        self.loan.add_listener(move || Box::new(move || drop(sender)));
         async { _ = receiver.await }
     }
 }

@@ -71,6 +71,21 @@ pub struct ReceivedBlock {
     pub hasher: BlockHasher,
 }
 
+impl ReceivedBlock {
+    /// Checks that the bytes are the committed ones. That alone does not make a hit.
+    pub fn verify(&self, block_bytes: usize) -> Result<(), Violation> {
+        if self.echoed_key != *self.hasher.key() {
+            Err(Violation::KeyMismatch)
+        } else if self.hasher.byte_count() != block_bytes {
+            Err(Violation::LengthMismatch)
+        } else if self.hasher.finish() != self.commit.checksum {
+            Err(Violation::ChecksumMismatch)
+        } else {
+            Ok(())
+        }
+    }
+}
+
 /// Decides whether a received block is a hit. `now` must be read after the last byte was hashed.
 pub fn accept_hit(
     block: &ReceivedBlock,
@@ -79,13 +94,6 @@ pub fn accept_hit(
     ring: &Ring,
     now: Timestamp,
 ) -> Result<(), Violation> {
-    if block.echoed_key != *block.hasher.key() {
-        Err(Violation::KeyMismatch)
-    } else if block.hasher.byte_count() != block_bytes {
-        Err(Violation::LengthMismatch)
-    } else if block.hasher.finish() != block.commit.checksum {
-        Err(Violation::ChecksumMismatch)
-    } else {
-        evidence.accept_commit(&block.commit, ring, now)
-    }
+    block.verify(block_bytes)?;
+    evidence.accept_commit(&block.commit, ring, now)
 }

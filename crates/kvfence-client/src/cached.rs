@@ -1,0 +1,88 @@
+//! Copies blocks from the host cache, and has the cached blocks rechecked.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
+use kvfence_core::message::Commit;
+use kvfence_host_cache::{HostCache, Name};
+use kvfence_net::WorkerPool;
+
+use super::events::EventSink;
+use super::loan::Loan;
+use crate::state::CallId;
+
+/// One task copies about this much, so that a large restore uses several threads and delays no socket for long.
+const TASK_BYTES: usize = 2 << 20;
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The most blocks that a client rechecks in one interval.
+const MAX_RECHECK_COUNT: usize = 16_384;
+
+/// The blocks of one call that one probe has found.
+pub(super) struct CachedRead {
+    pub(super) cache: Arc<HostCache>,
+    pub(super) call: CallId,
+    pub(super) loan: Arc<Loan>,
+    pub(super) evidence: LeaseEvidence,
+}
+
+impl CachedRead {
+    fn get_name(&self, index: usize) -> Name<'_> {
+        let keys = &self.loan.keys;
+        Name { namespace: keys.identity().namespace(), key: &keys.keys()[index], epoch: self.evidence.grant.epoch }
+    }
+
+    /// Reports which of `blocks` are cached, and starts copying those.
+    pub(super) fn start(self, sink: &impl EventSink, workers: &WorkerPool, mut blocks: Vec<(usize, Commit)>) {
+        let mut results = Vec::with_capacity(blocks.len());
+        blocks.retain(|(index, commit)| {
+            let is_cached = self.cache.confirm(self.get_name(*index), Some(commit));
+            results.push((*index, is_cached));
+            is_cached
+        });
+        sink.apply(|state, now| state.handle_cache_search(now, self.call, &results));
+        let read = Arc::new(self);
+        for blocks in blocks.chunks(TASK_BYTES.div_ceil(read.loan.block_bytes())) {
+            let (read, sink, blocks) = (read.clone(), sink.clone(), blocks.to_vec());
+            workers.spawn(async move {
+                let copied: Vec<_> = blocks.into_iter().map(|(index, commit)| (index, read.copy_block(index, commit))).collect();
+                sink.apply(|state, now| {
+                    for (index, block) in copied {
+                        state.handle_cached_block(now, read.call, index, block, &read.evidence);
+                    }
+                });
+            });
+        }
+    }
+
+    fn copy_block(&self, index: usize, commit: Commit) -> Option<ReceivedBlock> {
+        let (name, mut hasher) = (self.get_name(index), self.loan.begin_block(index));
+        let echoed_key = *name.key;
+        let is_complete = self.cache.read(name, commit.id, |piece| self.loan.write_piece(index, piece, &mut hasher));
+        let block = is_complete.then_some(ReceivedBlock { echoed_key, commit, hasher })?;
+        if block.verify(self.loan.block_bytes()).is_err() {
+            self.cache.discard(self.get_name(index));
+        }
+        Some(block)
+    }
+}
+
+/// Asks the owners about the cached blocks that are due, until the client is closed.
+pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>) {
+    loop {
+        tokio::time::sleep(RECHECK_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+        let (sink, cache) = (sink.clone(), cache.clone());
+        let recheck = tokio::task::spawn_blocking(move || {
+            let ring = sink.apply(|state, _| state.get_ring().clone());
+            let mut groups = HashMap::<_, Vec<_>>::new();
+            for (namespace, epoch, key) in cache.claim_rechecks(|epoch| ring.contains_epoch(epoch), MAX_RECHECK_COUNT) {
+                groups.entry((namespace, epoch)).or_default().push(key);
+            }
+            for ((namespace, epoch), keys) in groups {
+                sink.apply(|state, now| state.handle_recheck(now, &namespace, epoch, &keys));
+            }
+        });
+        _ = recheck.await;
+    }
+}

@@ -1,0 +1,96 @@
+//! One connection's task. Its loops share one I/O thread, so a tick always sees what has arrived.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use kvfence_host_cache::HostCache;
+use kvfence_net::{ClientSecurity, Connection, NetError, connect};
+use tokio::sync::{Notify, mpsc};
+
+use super::events::{Command, EventSink};
+use super::receive::{BlockReceiver, Targets};
+use super::send::Outbox;
+use crate::outcome::Reason;
+use crate::state::{ConnectionId, TICK};
+
+pub(super) struct ConnectionTask<S> {
+    sink: S,
+    id: ConnectionId,
+    outbox: Outbox,
+    targets: Targets,
+    watch_requested: Notify,
+    /// Whether payload has moved since the last tick.
+    has_progress: AtomicBool,
+}
+
+impl<S: EventSink> ConnectionTask<S> {
+    pub(super) fn new(sink: S, id: ConnectionId) -> Self {
+        let (outbox, targets, watch_requested, has_progress) = Default::default();
+        Self { sink, id, outbox, targets, watch_requested, has_progress }
+    }
+
+    pub(super) async fn run(
+        self,
+        address: Arc<str>,
+        security: Arc<ClientSecurity>,
+        cache: Option<Arc<HostCache>>,
+        commands: mpsc::UnboundedReceiver<Command>,
+    ) {
+        let reason = tokio::select! {
+            biased;
+            () = self.dispatch_commands(commands) => Reason::ClientClosed,
+            Err(error) = self.exchange_frames(&address, &security, cache) => Reason::from(&error),
+            never = self.report_ticks() => match never {},
+        };
+        // The loops are dropped, so nothing here touches a caller's memory any more.
+        self.sink.apply(|state, now| state.handle_closed(now, self.id, reason));
+    }
+
+    /// Returns when the connection is to be closed.
+    async fn dispatch_commands(&self, mut commands: mpsc::UnboundedReceiver<Command>) {
+        loop {
+            match commands.recv().await {
+                Some(Command::Send { request_id, request }) => {
+                    self.targets.remove_if_cancelled(&request);
+                    self.outbox.push_frame(request_id, request);
+                }
+                Some(Command::Fetch { request_id, request, loan, indexes }) => {
+                    self.targets.insert(request_id, loan, indexes);
+                    self.outbox.push_frame(request_id, request);
+                }
+                Some(Command::Upload { loan, index, reservation }) => self.outbox.push_upload(loan, index, reservation),
+                Some(Command::Watch) => self.watch_requested.notify_one(),
+                Some(Command::Close) | None => return,
+            }
+        }
+    }
+
+    async fn exchange_frames(
+        &self,
+        address: &str,
+        security: &ClientSecurity,
+        cache: Option<Arc<HostCache>>,
+    ) -> Result<Infallible, NetError> {
+        let Connection { receiver, mut sender } = connect(address, security).await?;
+        self.sink.apply(|state, now| state.handle_connected(now, self.id));
+        let report_upload = |reservation, checksum| {
+            self.sink.apply(|state, now| state.handle_uploaded(now, self.id, reservation, checksum));
+        };
+        let blocks = BlockReceiver::new(&self.sink, self.id, &self.targets, &self.has_progress, cache);
+        tokio::select! {
+            biased;
+            result = self.outbox.send_all(&mut sender, &self.has_progress, report_upload) => result,
+            result = blocks.receive_all(receiver) => result,
+        }
+    }
+
+    async fn report_ticks(&self) -> Infallible {
+        loop {
+            self.watch_requested.notified().await;
+            tokio::time::sleep(TICK).await;
+            let has_progress = self.has_progress.swap(false, Ordering::Relaxed);
+            self.sink.apply(|state, now| state.handle_tick(now, self.id, has_progress));
+        }
+    }
+}

@@ -1,0 +1,264 @@
+//! Owns the state machine, and turns its actions into tasks, commands and results.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Condvar};
+use std::time::{Duration, Instant};
+
+use kvfence_core::keys::KeyChain;
+use kvfence_core::ring::Ring;
+use kvfence_core::time::Timestamp;
+use kvfence_host_cache::{HostCache, Name};
+use kvfence_net::ClientSecurity;
+use kvfence_net::clock::read_clock;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::AbortHandle;
+
+use super::cached::{CachedRead, run_rechecks};
+use super::connection::ConnectionTask;
+use super::events::{Command, EventSink};
+use super::loan::Loan;
+use crate::admin::request_ring;
+use crate::config::{CallOptions, ClientConfig, Runtime};
+use crate::memory::CallerMemory;
+use crate::metrics::Metrics;
+use crate::outcome::{Operation, Reason};
+use crate::state::{Action, CallId, CallRequest, ConnectionId, Notice, Settings, State};
+use crate::sync::Mutex;
+
+/// Longer timeouts are cut to this, so that deadline arithmetic cannot overflow.
+const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+struct Tables {
+    state: State,
+    loans: HashMap<CallId, Arc<Loan>>,
+    connections: HashMap<ConnectionId, mpsc::UnboundedSender<Command>>,
+    /// When the timer task wakes next.
+    wakes_at: Option<Timestamp>,
+    background_tasks: Vec<AbortHandle>,
+}
+
+/// An action with the handles that it needs outside the lock.
+enum Effect {
+    Command(mpsc::UnboundedSender<Command>, Command),
+    Connect { id: ConnectionId, address: Arc<str>, thread_index: usize, commands: mpsc::UnboundedReceiver<Command> },
+    Release(Arc<Loan>),
+    Other(Action, Option<Arc<Loan>>),
+}
+
+struct Shared {
+    tables: Mutex<Tables>,
+    seeds: Vec<String>,
+    security: Arc<ClientSecurity>,
+    runtime: Runtime,
+    cache: Option<Arc<HostCache>>,
+    metrics: Metrics,
+    timer_changed: Notify,
+    ring_changed: Condvar,
+}
+
+#[derive(Clone)]
+pub(crate) struct Driver(Arc<Shared>);
+
+impl Driver {
+    pub(crate) fn start(config: ClientConfig, runtime: Runtime) -> Self {
+        let cache = config.open_host_cache().unwrap_or_else(|error| {
+            runtime.logger.log(move || tracing::error!(%error, "the host cache is off"));
+            None
+        });
+        let settings = Settings {
+            seed_count: config.seeds.len(),
+            thread_count: runtime.workers.thread_count(),
+            connections_per_node: config.connections_per_node,
+            stall_timeout: config.stall_timeout.min(MAX_TIMEOUT),
+            has_host_cache: cache.is_some(),
+            random_seed: rand::random(),
+        };
+        let (loans, connections, wakes_at, background_tasks) = Default::default();
+        let tables = Tables { state: State::new(settings, read_clock()), loans, connections, wakes_at, background_tasks };
+        let driver = Self(Arc::new(Shared {
+            tables: Mutex::new(tables),
+            security: Arc::new(config.to_security()),
+            seeds: config.seeds,
+            runtime: runtime.clone(),
+            cache: cache.clone(),
+            metrics: Metrics::default(),
+            timer_changed: Notify::new(),
+            ring_changed: Condvar::new(),
+        }));
+        let timer = runtime.timers().spawn(driver.clone().run_timer());
+        let rechecks = cache.map(|cache| runtime.control().spawn(run_rechecks(driver.clone(), cache)));
+        let tasks = [Some(timer), rechecks].into_iter().flatten().map(|task| task.abort_handle());
+        driver.0.tables.lock().background_tasks.extend(tasks);
+        driver
+    }
+
+    pub(crate) fn start_call(
+        &self,
+        operation: Operation,
+        keys: &KeyChain,
+        memory: CallerMemory,
+        options: CallOptions,
+    ) -> (CallId, Arc<Loan>) {
+        let (started_at, instant, timeout) = (read_clock(), Instant::now(), options.timeout.min(MAX_TIMEOUT));
+        let loan = Arc::new(Loan::new(operation, keys.clone(), memory, instant..instant + timeout));
+        let request = CallRequest { operation, keys: keys.clone(), started_at, timeout, allow_holes: options.allow_holes };
+        let id = self.update_tables(|tables, now| {
+            let id = tables.state.handle_call(now, request);
+            tables.loans.insert(id, loan.clone());
+            id
+        });
+        (id, loan)
+    }
+
+    pub(crate) fn end_call(&self, id: CallId, reason: Reason) {
+        self.apply(|state, now| state.handle_call_end(now, id, reason));
+    }
+
+    pub(crate) fn close(&self) {
+        self.apply(State::handle_close);
+        let tasks = std::mem::take(&mut self.0.tables.lock().background_tasks);
+        tasks.iter().for_each(AbortHandle::abort);
+        self.0.ring_changed.notify_all();
+    }
+
+    pub(crate) fn get_ring(&self) -> Arc<Ring> {
+        self.0.tables.lock().state.get_ring().clone()
+    }
+
+    pub(crate) fn wait_for_ring(&self, timeout: Duration) -> bool {
+        let is_waiting = |tables: &mut Tables| !tables.state.is_closed() && tables.state.get_ring().members.is_empty();
+        !self.0.tables.wait_while(&self.0.ring_changed, timeout, is_waiting).state.get_ring().members.is_empty()
+    }
+
+    pub(crate) fn get_metrics(&self) -> BTreeMap<String, u64> {
+        self.0.metrics.get_series()
+    }
+
+    pub(crate) fn get_runtime(&self) -> &Runtime {
+        &self.0.runtime
+    }
+
+    async fn run_timer(self) {
+        loop {
+            let delay = self.update_tables(|tables, now| {
+                tables.state.handle_timeout(now);
+                tables.wakes_at = tables.state.poll_timeout();
+                tables.wakes_at.map_or(MAX_TIMEOUT, |time| time.duration_since(now))
+            });
+            _ = tokio::time::timeout(delay, self.0.timer_changed.notified()).await;
+        }
+    }
+
+    fn update_tables<T>(&self, update: impl FnOnce(&mut Tables, Timestamp) -> T) -> T {
+        let mut tables = self.0.tables.lock();
+        // The final check needs a time after the last byte was hashed, which is before this call.
+        let result = update(&mut tables, read_clock());
+        let mut effects = Vec::new();
+        while let Some(action) = tables.state.poll_action() {
+            effects.extend(self.prepare_effect(&mut tables, action));
+        }
+        let timeout_at = tables.state.poll_timeout();
+        let is_timer_late = timeout_at.is_some_and(|time| tables.wakes_at.is_none_or(|wakes_at| time < wakes_at));
+        if is_timer_late {
+            tables.wakes_at = timeout_at;
+        }
+        drop(tables);
+        effects.into_iter().for_each(|effect| self.run_effect(effect));
+        if is_timer_late {
+            self.0.timer_changed.notify_one();
+        }
+        result
+    }
+
+    /// Runs under the lock, so it neither blocks nor wakes a thread.
+    fn prepare_effect(&self, tables: &mut Tables, action: Action) -> Option<Effect> {
+        let (id, command) = match action {
+            Action::Connect { connection: id, address, thread_index } => {
+                let (sender, commands) = mpsc::unbounded_channel();
+                tables.connections.retain(|_, sender| !sender.is_closed());
+                tables.connections.insert(id, sender);
+                return Some(Effect::Connect { id, address, thread_index, commands });
+            }
+            Action::Finish { call, outcome } => {
+                let loan = tables.loans.remove(&call)?;
+                self.0.metrics.count_call(loan.operation, &outcome, loan.started_at.elapsed());
+                _ = loan.outcome.set(outcome);
+                return Some(Effect::Release(loan));
+            }
+            Action::Close { connection } => (connection, Command::Close),
+            Action::Watch { connection } => (connection, Command::Watch),
+            Action::Send { connection, request_id, request } => (connection, Command::Send { request_id, request }),
+            Action::Fetch { connection, request_id, request, call, indexes } => {
+                (connection, Command::Fetch { request_id, request, loan: tables.loans.get(&call)?.clone(), indexes })
+            }
+            Action::Upload { connection, call, index, reservation } => {
+                (connection, Command::Upload { loan: tables.loans.get(&call)?.clone(), index, reservation })
+            }
+            Action::ReadCached { call, .. } => return Some(Effect::Other(action, tables.loans.get(&call).cloned())),
+            action => return Some(Effect::Other(action, None)),
+        };
+        Some(Effect::Command(tables.connections.get(&id)?.clone(), command))
+    }
+
+    fn run_effect(&self, effect: Effect) {
+        let Shared { runtime, cache, security, .. } = &*self.0;
+        match effect {
+            Effect::Command(sender, command) => _ = sender.send(command),
+            Effect::Connect { id, address, thread_index, commands } => {
+                let task = ConnectionTask::new(self.clone(), id).run(address, security.clone(), cache.clone(), commands);
+                runtime.workers.get_handle(thread_index).spawn(task);
+            }
+            Effect::Release(loan) => loan.release(),
+            Effect::Other(Action::ReadCached { call, evidence, blocks }, Some(loan)) => {
+                let cache = cache.clone().expect("only a client with a host cache reads it");
+                CachedRead { cache, call, loan, evidence }.start(self, &runtime.workers, blocks);
+            }
+            Effect::Other(Action::ConfirmCached { namespace, epoch, answers }, _) => {
+                let cache = cache.clone().expect("only a client with a host cache rechecks it");
+                runtime.control().spawn_blocking(move || {
+                    for (key, commit) in &answers {
+                        cache.confirm(Name { namespace: &namespace, key, epoch }, commit.as_ref());
+                    }
+                });
+            }
+            Effect::Other(Action::FetchRing { attempt_id, seed_index, timeout }, _) => {
+                runtime.control().spawn(self.clone().fetch_ring(attempt_id, seed_index, timeout));
+            }
+            Effect::Other(Action::Notify(notice), _) => self.report_notice(notice),
+            Effect::Other(..) => {}
+        }
+    }
+
+    async fn fetch_ring(self, attempt_id: u64, seed_index: usize, timeout: Duration) {
+        let seed = &self.0.seeds[seed_index];
+        if let Ok(answer) = tokio::time::timeout(timeout, request_ring(seed, &self.0.security)).await {
+            let answer = answer.map_err(|error| (Reason::from(&error), format!("{seed}: {error}")));
+            self.apply(|state, now| state.handle_seed_answer(now, attempt_id, answer));
+        }
+    }
+
+    fn report_notice(&self, notice: Notice) {
+        self.0.metrics.count_notice(&notice);
+        let logger = &self.0.runtime.logger;
+        match notice {
+            Notice::RingChanged => self.0.ring_changed.notify_all(),
+            Notice::RingUnconfirmed { reason, detail } => {
+                let (seeds, detail) = (self.0.seeds.clone(), detail.unwrap_or_else(|| "no node with a lease answered".into()));
+                logger.log(move || tracing::warn!(?seeds, %reason, ?detail, "cannot reach the cluster; calls miss until a node answers"));
+            }
+            Notice::NodeAvoided { member, reason } => logger.log(move || {
+                tracing::warn!(node = ?member.name, address = ?member.address, %reason, "node is unavailable");
+            }),
+            Notice::NodeReadmitted(member) => {
+                logger.log(move || tracing::info!(node = ?member.name, "node is available again"));
+            }
+            Notice::ConnectionFailed(_) | Notice::NodeSuspected(_) => {}
+        }
+    }
+}
+
+impl EventSink for Driver {
+    fn apply<T>(&self, handle: impl FnOnce(&mut State, Timestamp) -> T) -> T {
+        self.update_tables(|tables, now| handle(&mut tables.state, now))
+    }
+}

@@ -1,0 +1,195 @@
+//! Reads a connection's frames, and copies each block to its caller while hashing it.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use kvfence_core::acceptance::ReceivedBlock;
+use kvfence_core::lease::LeaseGrant;
+use kvfence_core::message::{Admission, Reply, Request, Response};
+use kvfence_host_cache::{HostCache, Insertion, Name};
+use kvfence_net::{Frame, NetError, Receiver};
+
+use super::events::EventSink;
+use super::loan::Loan;
+use crate::state::ConnectionId;
+use crate::sync::Mutex;
+
+/// Events share one hold of the state machine's lock until the socket is empty, or up to these limits.
+const MAX_BATCH_EVENTS: usize = 64;
+const MAX_BATCH_BYTES: usize = 256 << 10;
+
+struct Target {
+    loan: Arc<Loan>,
+    /// The call's block for each key of the get; `None` once no payload may come for it.
+    indexes: Vec<Option<usize>>,
+    remaining_count: usize,
+}
+
+/// Where the blocks of each get go. A block is handed out once, so no reply can overwrite a hit.
+#[derive(Default)]
+pub(super) struct Targets(Mutex<HashMap<u64, Target>>);
+
+impl Targets {
+    pub(super) fn insert(&self, request_id: u64, loan: Arc<Loan>, indexes: Vec<usize>) {
+        let target = Target { loan, remaining_count: indexes.len(), indexes: indexes.into_iter().map(Some).collect() };
+        self.0.lock().insert(request_id, target);
+    }
+
+    pub(super) fn remove_if_cancelled(&self, request: &Request) {
+        if let Request::Cancel { request_id } = request {
+            self.0.lock().remove(request_id);
+        }
+    }
+
+    fn take_block(&self, request_id: u64, position: usize) -> Option<(Arc<Loan>, usize)> {
+        let mut targets = self.0.lock();
+        let target = targets.get_mut(&request_id)?;
+        let block = (target.loan.clone(), target.indexes.get_mut(position)?.take()?);
+        target.remaining_count -= 1;
+        if target.remaining_count == 0 {
+            targets.remove(&request_id);
+        }
+        Some(block)
+    }
+
+    /// Forgets the blocks that `reply` says will not come.
+    fn apply_reply(&self, request_id: u64, reply: &Reply) {
+        match reply {
+            Reply::Admitted { admissions, .. } => {
+                let declined = admissions.iter().enumerate().filter(|(_, admission)| **admission != Admission::Queued);
+                declined.for_each(|(position, _)| _ = self.take_block(request_id, position));
+            }
+            &Reply::Missing { index } => _ = self.take_block(request_id, index as usize),
+            Reply::Rejected(_) => _ = self.0.lock().remove(&request_id),
+            _ => {}
+        }
+    }
+}
+
+/// A block whose payload is arriving, or has arrived.
+struct Arrival {
+    request_id: u64,
+    position: usize,
+    grant: LeaseGrant,
+    loan: Arc<Loan>,
+    index: usize,
+    block: ReceivedBlock,
+    received_bytes: usize,
+    /// The host cache's copy, which is published only if the block is accepted.
+    insertion: Option<Insertion>,
+}
+
+impl Arrival {
+    fn write_piece(&mut self, piece: &[u8]) {
+        let is_in_order = self.received_bytes == self.block.hasher.byte_count();
+        self.received_bytes += piece.len();
+        if is_in_order && self.loan.write_piece(self.index, piece, &mut self.block.hasher) {
+            self.insertion.iter_mut().for_each(|insertion| insertion.write(piece));
+        }
+    }
+}
+
+#[allow(clippy::large_enum_variant, reason = "most events are blocks")]
+enum Event {
+    Block(Arrival),
+    Response(u64, Response),
+}
+
+pub(super) struct BlockReceiver<'a, S> {
+    sink: &'a S,
+    id: ConnectionId,
+    targets: &'a Targets,
+    has_progress: &'a AtomicBool,
+    cache: Option<Arc<HostCache>>,
+    events: Mutex<Vec<Event>>,
+}
+
+impl<'a, S: EventSink> BlockReceiver<'a, S> {
+    pub(super) fn new(
+        sink: &'a S,
+        id: ConnectionId,
+        targets: &'a Targets,
+        has_progress: &'a AtomicBool,
+        cache: Option<Arc<HostCache>>,
+    ) -> Self {
+        Self { sink, id, targets, has_progress, cache, events: Mutex::default() }
+    }
+
+    pub(super) async fn receive_all(&self, receiver: Receiver) -> Result<Infallible, NetError> {
+        let mut receiving = std::pin::pin!(self.receive_frames(receiver));
+        poll_fn(|context| {
+            let result = receiving.as_mut().poll(context);
+            self.report_events();
+            result
+        })
+        .await
+    }
+
+    async fn receive_frames(&self, mut receiver: Receiver) -> Result<Infallible, NetError> {
+        let (mut arrival, mut batch_bytes) = (None::<Arrival>, 0);
+        loop {
+            let Frame { request_id, message, payload_bytes } = receiver.receive::<Response>().await?;
+            let is_payload = matches!(message.reply, Reply::Block { .. } | Reply::Chunk);
+            if matches!(message.reply, Reply::Block { .. }) {
+                // An unfinished block fails its length check.
+                self.events.lock().extend(arrival.take().map(Event::Block));
+                arrival = self.begin_block(request_id, &message.reply);
+            }
+            let mut current = arrival.as_mut().filter(|arrival| is_payload && arrival.request_id == request_id);
+            if current.is_none() && message.reply != Reply::Chunk {
+                self.targets.apply_reply(request_id, &message.reply);
+                self.events.lock().push(Event::Response(request_id, message));
+            }
+            // A payload that is longer than its block must not pass for the block's exact length.
+            if let Some(arrival) = current.take_if(|arrival| arrival.received_bytes + payload_bytes > arrival.loan.block_bytes()) {
+                arrival.received_bytes += payload_bytes;
+            }
+            let receiving = receiver.receive_payload(|piece| {
+                self.has_progress.store(true, Ordering::Relaxed);
+                current.iter_mut().for_each(|arrival| arrival.write_piece(piece));
+            });
+            receiving.await?;
+            let complete = arrival.take_if(|arrival| arrival.received_bytes >= arrival.loan.block_bytes());
+            let mut events = self.events.lock();
+            events.extend(complete.map(Event::Block));
+            batch_bytes += payload_bytes;
+            if events.len() >= MAX_BATCH_EVENTS || batch_bytes >= MAX_BATCH_BYTES {
+                drop(events);
+                batch_bytes = 0;
+                self.report_events();
+            }
+        }
+    }
+
+    fn begin_block(&self, request_id: u64, reply: &Reply) -> Option<Arrival> {
+        let &Reply::Block { index: position, grant, key, commit } = reply else { return None };
+        let (loan, index) = self.targets.take_block(request_id, position as usize)?;
+        let name = Name { namespace: loan.keys.identity().namespace(), key: &loan.keys.keys()[index], epoch: grant.epoch };
+        let insertion = self.cache.as_ref().and_then(|cache| cache.begin_insert(name, &commit));
+        let block = ReceivedBlock { echoed_key: key, commit, hasher: loan.begin_block(index) };
+        Some(Arrival { request_id, position: position as usize, grant, loan, index, block, received_bytes: 0, insertion })
+    }
+
+    fn report_events(&self) {
+        let events = std::mem::take(&mut *self.events.lock());
+        if events.is_empty() {
+            return;
+        }
+        let mut insertions = Vec::new();
+        self.sink.apply(|state, now| {
+            for event in events {
+                match event {
+                    Event::Response(request_id, response) => state.handle_response(now, self.id, request_id, response),
+                    Event::Block(Arrival { request_id, position, grant, block, insertion, .. }) => {
+                        let is_hit = state.handle_block(now, (self.id, request_id), position, grant, block);
+                        insertions.extend(insertion.map(|insertion| (insertion, is_hit)));
+                    }
+                }
+            }
+        });
+        insertions.into_iter().filter(|(_, is_hit)| *is_hit).for_each(|(insertion, _)| insertion.publish());
+    }
+}

@@ -1,0 +1,112 @@
+//! Writes a connection's frames and uploads. Frames go out between the chunks of an upload.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use kvfence_core::checksum::{BlockHasher, Checksum};
+use kvfence_core::message::{Request, ReservationId};
+use kvfence_net::{NetError, Sender};
+use tokio::sync::Notify;
+
+use super::loan::Loan;
+use crate::sync::Mutex;
+
+/// The payload of one data frame. It is still in the CPU's cache from hashing when the kernel copies it.
+const CHUNK_BYTES: usize = 256 << 10;
+/// Completes a data frame whose call ended. The put is then aborted, so these bytes are never readable.
+static PADDING: [u8; 16 << 10] = [0; 16 << 10];
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    frames: Mutex<Vec<(u64, Request)>>,
+    uploads: Mutex<VecDeque<(Arc<Loan>, usize, ReservationId)>>,
+    filled: Notify,
+}
+
+impl Outbox {
+    pub(super) fn push_frame(&self, request_id: u64, request: Request) {
+        self.frames.lock().push((request_id, request));
+        self.filled.notify_one();
+    }
+
+    pub(super) fn push_upload(&self, loan: Arc<Loan>, index: usize, reservation: ReservationId) {
+        self.uploads.lock().push_back((loan, index, reservation));
+        self.filled.notify_one();
+    }
+
+    pub(super) async fn send_all(
+        &self,
+        sender: &mut Sender,
+        has_progress: &AtomicBool,
+        report_upload: impl Fn(ReservationId, Option<Checksum>),
+    ) -> Result<Infallible, NetError> {
+        let mut unyielded_bytes = 0;
+        loop {
+            self.queue_frames(sender);
+            let upload = self.uploads.lock().pop_front();
+            let Some((loan, index, reservation)) = upload else {
+                sender.flush().await?;
+                self.filled.notified().await;
+                continue;
+            };
+            report_upload(reservation, self.send_block(sender, &loan, index, reservation, has_progress).await?);
+            unyielded_bytes += loan.block_bytes();
+            if unyielded_bytes >= CHUNK_BYTES {
+                // Lets the commit and the thread's other work go first.
+                unyielded_bytes = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn queue_frames(&self, sender: &mut Sender) {
+        self.frames.lock().drain(..).for_each(|(request_id, request)| sender.queue(request_id, &request, 0));
+    }
+
+    /// Returns the block's checksum, or `None` if the call ended before it was hashed. Memory is revoked only
+    /// after the call's end, so a block that the state machine commits has no padding.
+    async fn send_block(
+        &self,
+        sender: &mut Sender,
+        loan: &Loan,
+        index: usize,
+        reservation: ReservationId,
+        has_progress: &AtomicBool,
+    ) -> Result<Option<Checksum>, NetError> {
+        let (range, mut hasher) = (loan.get_block_range(index), BlockHasher::new(&loan.keys.keys()[index]));
+        for start in range.clone().step_by(CHUNK_BYTES) {
+            let chunk = start..range.end.min(start + CHUNK_BYTES);
+            let hash = |pieces: &[&[u8]]| pieces.iter().for_each(|piece| hasher.update(piece));
+            if loan.memory.read(chunk.clone(), hash).is_none() {
+                return Ok(None);
+            }
+            self.queue_frames(sender);
+            sender.queue(0, &Request::Data { reservation }, chunk.len());
+            send_chunk(sender, loan, chunk, has_progress).await?;
+        }
+        Ok(Some(hasher.finish()))
+    }
+}
+
+async fn send_chunk(
+    sender: &mut Sender,
+    loan: &Loan,
+    mut chunk: Range<usize>,
+    has_progress: &AtomicBool,
+) -> Result<(), NetError> {
+    while !chunk.is_empty() {
+        let sent = poll_fn(|context| {
+            let sent = loan.memory.read(chunk.clone(), |pieces| sender.poll_send_payload(context, pieces.iter().copied()));
+            sent.unwrap_or_else(|| {
+                sender.poll_send_payload(context, [&PADDING[..chunk.len().min(PADDING.len())]].into_iter())
+            })
+        });
+        chunk.start += sent.await?;
+        has_progress.store(true, Ordering::Relaxed);
+    }
+    Ok(())
+}

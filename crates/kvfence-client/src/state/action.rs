@@ -1,0 +1,124 @@
+//! What goes into the state machine and what comes out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::acceptance::LeaseEvidence;
+use kvfence_core::identity::Namespace;
+use kvfence_core::keys::BlockKey;
+use kvfence_core::keys::KeyChain;
+use kvfence_core::lease::LeaseGrant;
+use kvfence_core::message::{Commit, Request, ReservationId, Symptom};
+use kvfence_core::ring::{Epoch, Member, Ring};
+use kvfence_core::time::Timestamp;
+
+use crate::outcome::{Operation, Outcome, Reason};
+
+/// The interval of [`Action::Watch`].
+pub const TICK: Duration = Duration::from_millis(10);
+
+/// Identifies a call. A later call has a larger id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// Identifies a connection. No id is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// The settings that decisions depend on.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The number of seed addresses, which [`Action::FetchRing`] refers to by index.
+    pub seed_count: usize,
+    /// The number of I/O threads.
+    pub thread_count: usize,
+    /// See `ClientConfig::connections_per_node`.
+    pub connections_per_node: Option<usize>,
+    /// See `ClientConfig::stall_timeout`.
+    pub stall_timeout: Duration,
+    /// Whether the driver has a host cache.
+    pub has_host_cache: bool,
+    /// Seeds every random choice.
+    pub random_seed: u64,
+}
+
+/// The arguments of a call.
+#[derive(Clone, Debug)]
+pub struct CallRequest {
+    /// The kind of call.
+    pub operation: Operation,
+    /// The blocks. Actions refer to them by their index in this slice.
+    pub keys: KeyChain,
+    /// The time of the call's entry.
+    pub started_at: Timestamp,
+    /// The time from `started_at` to the deadline.
+    pub timeout: Duration,
+    /// Whether a read continues behind the first block that is not a hit.
+    pub allow_holes: bool,
+}
+
+/// A node's answer to a ring request.
+#[derive(Clone, Debug)]
+pub struct RingOffer {
+    /// The node's ring.
+    pub ring: Arc<Ring>,
+    /// The node's epoch, if its lease was valid when the answer arrived.
+    pub confirming_epoch: Option<Epoch>,
+}
+
+impl RingOffer {
+    /// Describes the answer to a request that was sent at `sent_at`.
+    pub fn new(ring: Arc<Ring>, grant: Option<LeaseGrant>, sent_at: Timestamp, now: Timestamp) -> Self {
+        let grant = grant.filter(|grant| now < sent_at + grant.remaining);
+        Self { ring, confirming_epoch: grant.map(|grant| grant.epoch) }
+    }
+}
+
+/// An event for logs and metrics.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Notice {
+    /// The client took another ring.
+    RingChanged,
+    /// No node confirmed a ring, for another reason than the last time. `detail` is a seed's error.
+    RingUnconfirmed { reason: Reason, detail: Option<String> },
+    /// A connection could not be opened or was lost.
+    ConnectionFailed(Reason),
+    /// The client began to check a node.
+    NodeSuspected(Symptom),
+    /// Calls no longer use `member`.
+    NodeAvoided { member: Arc<Member>, reason: Reason },
+    /// Calls use the member again.
+    NodeReadmitted(Arc<Member>),
+}
+
+/// Work for the driver. It must keep the order of one connection's frames, but not that of the actions.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Action {
+    /// Opens a connection on I/O thread `thread_index`, modulo their number. Answered by `handle_connected`, and
+    /// in the end by `handle_closed`. Frames for it wait until it is open.
+    Connect { connection: ConnectionId, address: Arc<str>, thread_index: usize },
+    /// Closes the connection. Answered by `handle_closed`, once it can no longer touch any caller's memory.
+    Close { connection: ConnectionId },
+    /// Answered by `handle_tick` after [`TICK`], from the connection's thread.
+    Watch { connection: ConnectionId },
+    /// Sends a frame. A reply goes to `handle_response`.
+    Send { connection: ConnectionId, request_id: u64, request: Request },
+    /// Sends a get for the blocks of `call` at `indexes`. Each block is copied to the caller at most once, and then
+    /// goes to `handle_block`. Other replies go to `handle_response`.
+    Fetch { connection: ConnectionId, request_id: u64, request: Request, call: CallId, indexes: Vec<usize> },
+    /// Sends block `index` of `call` as `Data` frames. Answered by `handle_uploaded`.
+    Upload { connection: ConnectionId, call: CallId, index: usize, reservation: ReservationId },
+    /// Looks for `blocks` of `call` in the host cache. Answered by `handle_cache_search`, and for each block that is
+    /// there by `handle_cached_block` with `evidence`.
+    ReadCached { call: CallId, evidence: LeaseEvidence, blocks: Vec<(usize, Commit)> },
+    /// Tells the host cache what the node with `epoch` holds now.
+    ConfirmCached { namespace: Namespace, epoch: Epoch, answers: Vec<(BlockKey, Option<Commit>)> },
+    /// Asks a seed for its ring on a connection of its own. Answered by `handle_seed_answer`.
+    FetchRing { attempt_id: u64, seed_index: usize, timeout: Duration },
+    /// Revokes the access to the call's memory, and returns `outcome` to the caller.
+    Finish { call: CallId, outcome: Outcome },
+    /// Logs and counts an event.
+    Notify(Notice),
+}
