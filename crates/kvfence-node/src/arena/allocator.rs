@@ -2,13 +2,19 @@
 //!
 //! A page is free, owned by one block, or shared. Shared pages hold the *tails* of blocks: what
 //! remains after a block's whole pages. A tail can be split over any free ranges, so it fits
-//! whenever enough bytes are free.
+//! whenever enough bytes are free. A page is *dirty* while its free memory may hold a block's bytes.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{GRANULE_BYTES, PAGE_BYTES};
+use smallvec::SmallVec;
 
-/// A range of the arena within one page. Both fields are multiples of [`GRANULE_BYTES`].
+use super::{PAGE_BYTES, compute_footprint};
+
+/// Most allocations have one extent, which then needs no heap memory.
+pub(super) type Extents = SmallVec<[Extent; 1]>;
+
+/// A range of the arena within one page. Both fields are multiples of [`GRANULE_BYTES`](super::GRANULE_BYTES).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
     pub(super) offset: usize,
@@ -39,8 +45,9 @@ pub struct SharedPage {
 
 #[derive(Default)]
 pub(super) struct Allocator {
-    /// A stack, so that the page that was released last is reused first.
-    free_pages: Vec<usize>,
+    /// The free pages as (is dirty, index). Dirty ones are reused first, which saves their erasure.
+    free_pages: BTreeSet<(bool, Reverse<usize>)>,
+    dirty_flags: Vec<bool>,
     /// The free ranges of shared pages, as offset to length. Neighbours in one page are merged.
     free_ranges: BTreeMap<usize, usize>,
     /// The same ranges as (length, offset).
@@ -57,7 +64,8 @@ pub(super) struct Allocator {
 impl Allocator {
     pub(super) fn new(page_count: usize) -> Self {
         Self {
-            free_pages: (0..page_count).rev().collect(),
+            free_pages: (0..page_count).map(|index| (false, Reverse(index))).collect(),
+            dirty_flags: vec![false; page_count],
             page_usage: vec![0; page_count],
             ..Self::default()
         }
@@ -68,20 +76,20 @@ impl Allocator {
     }
 
     /// Allocates the whole pages of `byte_count` bytes, then the tail.
-    pub(super) fn allocate(&mut self, byte_count: usize, tag: u64) -> Option<Vec<Extent>> {
-        let page_count = byte_count / PAGE_BYTES;
-        let mut tail_bytes = (byte_count % PAGE_BYTES).next_multiple_of(GRANULE_BYTES);
-        if page_count > self.free_pages.len() || page_count * PAGE_BYTES + tail_bytes > self.free_bytes() {
+    pub(super) fn allocate(&mut self, byte_count: usize, tag: u64) -> Option<Extents> {
+        let footprint = compute_footprint(byte_count);
+        let (page_count, mut tail_bytes) = (footprint / PAGE_BYTES, footprint % PAGE_BYTES);
+        if page_count > self.free_pages.len() || footprint > self.free_bytes() {
             return None;
         }
-        let mut extents = Vec::with_capacity(byte_count.div_ceil(PAGE_BYTES));
-        extents.extend(self.free_pages.drain(self.free_pages.len() - page_count..).map(Extent::span_page));
+        let mut extents = Extents::with_capacity(footprint.div_ceil(PAGE_BYTES));
+        extents.extend((0..page_count).map(|_| self.pop_free_page()));
         while tail_bytes > 0 {
             // Best fit, else the largest range. A page becomes shared only if no range is free.
             let best_fit = self.free_ranges_by_length.range((tail_bytes, 0)..).next();
             let range = match best_fit.or(self.free_ranges_by_length.last()) {
                 Some(&(length, offset)) => self.remove_free_range(Extent { offset, length }),
-                None => Extent::span_page(self.free_pages.pop().expect("free_bytes covers the tail")),
+                None => self.pop_free_page(),
             };
             let extent = Extent { offset: range.offset, length: range.length.min(tail_bytes) };
             if extent != range {
@@ -95,10 +103,10 @@ impl Allocator {
     }
 
     /// Allocates every free range of a shared page, so that no other allocation lands in it.
-    pub(super) fn allocate_rest_of_page(&mut self, page_index: usize, tag: u64) -> Vec<Extent> {
+    pub(super) fn allocate_rest_of_page(&mut self, page_index: usize, tag: u64) -> Extents {
         let page = Extent::span_page(page_index);
         let ranges = self.free_ranges.range(page.offset..page.end());
-        let extents: Vec<_> = ranges.map(|(&offset, &length)| Extent { offset, length }).collect();
+        let extents: Extents = ranges.map(|(&offset, &length)| Extent { offset, length }).collect();
         for &extent in &extents {
             self.remove_free_range(extent);
             self.register_tail_extent(extent, tag);
@@ -106,8 +114,24 @@ impl Allocator {
         extents
     }
 
-    pub(super) fn release(&mut self, extent: Extent) {
+    pub(super) fn is_dirty(&self, page_index: usize) -> bool {
+        self.dirty_flags[page_index]
+    }
+
+    /// Allocates the free memory of the first dirty page from `first_index` on, and marks the page clean.
+    pub(super) fn allocate_dirty_memory(&mut self, first_index: usize) -> Option<(usize, Extents)> {
+        let index = first_index + self.dirty_flags[first_index..].iter().position(|&is_dirty| is_dirty)?;
+        self.dirty_flags[index] = false;
+        match self.free_pages.remove(&(true, Reverse(index))) {
+            true => Some((index, [Extent::span_page(index)].into())),
+            false => Some((index, self.allocate_rest_of_page(index, 0))),
+        }
+    }
+
+    /// `is_dirty` says whether `extent` may hold bytes other than zeros.
+    pub(super) fn release(&mut self, extent: Extent, is_dirty: bool) {
         let page_index = extent.page_index();
+        self.dirty_flags[page_index] = is_dirty || (extent.length < PAGE_BYTES && self.is_dirty(page_index));
         let mut range = extent;
         if self.tail_extents.remove(&extent.offset).is_some() {
             self.set_page_usage(page_index, self.page_usage[page_index] - extent.length);
@@ -125,7 +149,7 @@ impl Allocator {
             }
         }
         if range.length == PAGE_BYTES {
-            self.free_pages.push(page_index);
+            self.free_pages.insert((self.is_dirty(page_index), Reverse(page_index)));
         } else {
             self.insert_free_range(range);
         }
@@ -140,6 +164,11 @@ impl Allocator {
         let extents = self.tail_extents.range(page.offset..page.end());
         let extents = extents.map(|(&offset, &(length, tag))| (Extent { offset, length }, tag)).collect();
         Some(SharedPage { index, extents })
+    }
+
+    fn pop_free_page(&mut self) -> Extent {
+        let (_, Reverse(index)) = self.free_pages.pop_last().expect("the caller has counted the free pages");
+        Extent::span_page(index)
     }
 
     fn register_tail_extent(&mut self, extent: Extent, tag: u64) {

@@ -39,7 +39,7 @@ proptest! {
         for operation in operations {
             match operation {
                 Operation::Allocate(byte_count) => {
-                    let page_count = byte_count / PAGE_BYTES;
+                    let page_count = compute_footprint(byte_count) / PAGE_BYTES;
                     let is_free = |index| !allocations.iter().flatten().any(|extent| extent.page_index() == index);
                     let is_possible = (0..PAGE_COUNT).filter(|&index| is_free(index)).count() >= page_count
                         && allocator.free_bytes() >= compute_footprint(byte_count);
@@ -49,12 +49,12 @@ proptest! {
                         let total_bytes: usize = extents.iter().map(|extent| extent.length).sum();
                         prop_assert_eq!(total_bytes, compute_footprint(byte_count));
                         prop_assert!(extents[..page_count].iter().all(|extent| extent.length == PAGE_BYTES));
-                        allocations.push(extents);
+                        allocations.push(extents.into_vec());
                     }
                 }
                 Operation::Release(index) if !allocations.is_empty() => {
                     let extents = allocations.swap_remove(index.index(allocations.len()));
-                    extents.into_iter().for_each(|extent| allocator.release(extent));
+                    extents.into_iter().for_each(|extent| allocator.release(extent, true));
                 }
                 Operation::Release(_) => {}
             }
@@ -62,7 +62,7 @@ proptest! {
             let used_bytes: usize = allocations.iter().flatten().map(|extent| extent.length).sum();
             prop_assert_eq!(allocator.free_bytes() + used_bytes, PAGE_COUNT * PAGE_BYTES);
         }
-        allocations.into_iter().flatten().for_each(|extent| allocator.release(extent));
+        allocations.into_iter().flatten().for_each(|extent| allocator.release(extent, true));
         prop_assert!(allocator.allocate(PAGE_COUNT * PAGE_BYTES, 0).is_some());
     }
 }
@@ -74,7 +74,7 @@ fn create_arena(page_count: usize) -> Arc<Arena> {
 #[test]
 fn writes_in_pieces_read_back_across_aligned_pages_and_a_split_tail() {
     let arena = create_arena(4);
-    let _neighbour = arena.allocate(PAGE_BYTES - GRANULE_BYTES, 0).unwrap();
+    let _neighbours = [0, GRANULE_BYTES].map(|gap| arena.allocate(PAGE_BYTES / 2 - gap, 0).unwrap());
     let bytes: Vec<u8> = (0..2 * PAGE_BYTES + 10_001).map(|index| (index % 251) as u8).collect();
     let mut allocation = arena.allocate(bytes.len(), 1).unwrap();
     for (index, piece) in bytes.chunks(70_001).enumerate() {
@@ -106,6 +106,27 @@ fn evacuation_frees_a_page_and_keeps_the_content() {
     drop(evacuation);
     arena.allocate(PAGE_BYTES, 9).unwrap().write(0, &vec![0; PAGE_BYTES]);
     assert!(allocations[0].iter_slices().collect::<Vec<_>>().concat() == bytes);
+}
+
+#[test]
+fn a_tail_of_nearly_a_page_is_sent_by_reference() {
+    let arena = create_arena(8);
+    for (byte_count, page_count) in [(MAX_TAIL_BYTES, 0), (2_000_000, 1), (3 << 20, 1), (4_000_000, 2)] {
+        let allocation = arena.allocate(byte_count, 0).unwrap();
+        assert_eq!(allocation.share_pages(), page_count);
+        assert_eq!(allocation.iter_slices().map(<[u8]>::len).sum::<usize>(), byte_count);
+    }
+    assert_eq!(arena.free_bytes(), arena.capacity_bytes());
+}
+
+impl Arena {
+    /// Counts the bytes with `value` in allocated and free memory. No other thread may use the arena.
+    #[allow(unsafe_code, reason = "reads memory that no allocation owns")]
+    pub(crate) fn count_bytes(&self, value: u8) -> usize {
+        // SAFETY: the region is initialized, and nothing writes to it during this call.
+        let memory = unsafe { std::slice::from_raw_parts(self.region.get_address(0), self.capacity_bytes) };
+        memory.iter().filter(|&&byte| byte == value).count()
+    }
 }
 
 #[test]

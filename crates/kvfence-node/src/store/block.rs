@@ -206,13 +206,16 @@ impl Reservation {
     /// Makes the block readable if it is complete, matches `checksum` and is the key's first commit.
     /// The caller checks the lease first.
     pub fn commit(self, checksum: Checksum, now: Timestamp) -> CommitOutcome {
-        let Some(OpenPut { memory, mut claim }) = self.slot.lock().take() else {
+        let Some(OpenPut { mut memory, mut claim }) = self.slot.lock().take() else {
             return CommitOutcome::Refused(Refusal::UnknownReservation);
         };
         match self.hasher.filter(|hasher| hasher.byte_count() == self.byte_count) {
             None => CommitOutcome::Refused(Refusal::LengthMismatch),
             Some(hasher) if hasher.finish() != checksum => CommitOutcome::Refused(Refusal::ChecksumMismatch),
-            Some(_) => claim.store.clone().publish(&mut claim, (memory, checksum), self.context, now),
+            Some(_) => {
+                memory.finish_writing();
+                claim.store.clone().publish(&mut claim, (memory, checksum), self.context, now)
+            }
         }
     }
 }

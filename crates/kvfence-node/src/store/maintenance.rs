@@ -15,7 +15,8 @@ use super::{BlockStore, MAX_REMOVALS_PER_LOCK};
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 
 impl BlockStore {
-    /// Releases purged and expired blocks and purged reservations, and applies changed quotas.
+    /// Releases purged and expired blocks and purged reservations, applies changed quotas, and erases
+    /// free memory.
     pub fn run_maintenance(&self, now: Timestamp) {
         self.release_purged();
         let mut last_id = 0;
@@ -24,9 +25,10 @@ impl BlockStore {
             self.release_expired(&partition, now);
             self.apply_quota(&partition);
         }
+        self.context.arena.erase_free_memory();
     }
 
-    /// Ends the epoch: removes all blocks and refuses every later reservation and commit.
+    /// Ends the epoch: removes and erases all blocks, and refuses every later reservation and commit.
     pub fn close(&self) {
         let mut state = self.state.lock();
         state.is_closed = true;
@@ -36,6 +38,7 @@ impl BlockStore {
         state.has_purged_claims = true;
         drop(state);
         self.release_purged();
+        self.context.arena.erase_free_memory();
     }
 
     fn release_purged(&self) {

@@ -1,7 +1,9 @@
 mod chains;
+mod erasure;
 mod policies;
 mod runs;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
@@ -292,6 +294,35 @@ fn a_change_of_the_block_size_evicts_only_the_bytes_that_it_needs() {
     }
     assert_eq!((0..1024).filter(|&number| read_block(&store, &small, number)).count(), 768);
     assert!((0..8).all(|number| read_block(&store, &large, number)));
+}
+
+#[test]
+fn large_blocks_are_stored_while_small_blocks_take_all_released_memory() {
+    let (store, large) = (create_store(64 * MIB), create_namespace("large", 32 * MIB));
+    let is_done = AtomicBool::new(false);
+    let write_small_blocks = |tenant| {
+        let (namespace, mut random) = (create_namespace(tenant, 4096), StdRng::seed_from_u64(1));
+        for number in (0..).take_while(|_| !is_done.load(Ordering::Relaxed)) {
+            _ = store
+                .reserve(&namespace, &create_key(number), START)
+                .map(|put| write_and_commit(put, &namespace, number));
+            read_block(&store, &namespace, number.saturating_sub(random.random_range(0..4096)));
+        }
+    };
+    let outcomes: Vec<_> = std::thread::scope(|scope| {
+        ["a", "b", "c"].into_iter().for_each(|tenant| _ = scope.spawn(move || write_small_blocks(tenant)));
+        let reserve_large_block = |number| {
+            let eviction_count = store.context.counters.capacity_evictions.get();
+            while store.context.counters.capacity_evictions.get() < eviction_count + 8192 {
+                std::thread::yield_now();
+            }
+            store.reserve(&large, &create_key(number), START).err()
+        };
+        let outcomes = (0..8).map(reserve_large_block).collect();
+        is_done.store(true, Ordering::Relaxed);
+        outcomes
+    });
+    assert_eq!(outcomes, [None; 8]);
 }
 
 #[test]
