@@ -6,6 +6,7 @@ mod error;
 mod handshake;
 pub mod pages;
 mod receiver;
+mod send_queue;
 mod sender;
 mod socket;
 mod splice;
@@ -17,6 +18,7 @@ pub use handshake::{
     ClientSecurity, DEFAULT_CLUSTER_NAME, Handshake, HandshakeRefusal, ServerSecurity, accept, connect,
 };
 pub use receiver::{Frame, Receiver};
+pub use send_queue::SendQueue;
 pub use sender::Sender;
 pub use socket::{Connection, bind_listener, raise_descriptor_limit};
 pub use tls::{ClientTls, ServerTls};

@@ -50,6 +50,10 @@ pub struct NodeConfig {
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=256))]
     pub threads: Option<usize>,
 
+    /// Rate at which the node can send, such as 25Gbit/s or 3GB/s [default: measured while the link is full]
+    #[arg(long, env = "KVFENCE_LINK_RATE", value_name = "RATE", value_parser = parse_link_rate)]
+    pub link_rate: Option<f64>,
+
     /// Most client connections; each needs three descriptors, so the descriptor limit can lower it
     #[arg(long, env = "KVFENCE_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 65_536)]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=1 << 20))]
@@ -158,6 +162,20 @@ fn parse_address(text: &str) -> anyhow::Result<String> {
         parts.is_some_and(|(host, port)| !host.is_empty() && matches!(port.parse::<u16>(), Ok(1..)));
     ensure!(is_valid, "expected HOST:PORT with a port from 1 to 65535");
     Ok(parse_name(text)?)
+}
+
+/// Returns bytes per second. `Gb` and `GB` are often confused, so bits must be written as `bit` or `bps`.
+fn parse_link_rate(text: &str) -> anyhow::Result<f64> {
+    let text = text.trim();
+    let text = text.strip_suffix("/s").unwrap_or(text);
+    let (size, divisor) = match text.strip_suffix("bit").or_else(|| text.strip_suffix("bps")) {
+        Some(bits) => (bits, 8.0),
+        None if text.ends_with('B') => (text, 1.0),
+        None => anyhow::bail!("expected a rate in bit or B, such as 25Gbit/s or 3GB/s"),
+    };
+    let rate = size.trim().parse::<ByteSize>().map_err(anyhow::Error::msg)?.0 as f64 / divisor;
+    ensure!(rate >= 1e5, "the rate is {rate} B/s; expected at least 100 kB/s");
+    Ok(rate)
 }
 
 fn parse_tenant_quota(text: &str) -> anyhow::Result<(String, ByteSize)> {

@@ -2,21 +2,25 @@
 //!
 //! [`run_node`] starts one. A request goes from `listener` to `connection`, passes the checks of
 //! `node` and reaches the [`store`] of the current epoch, whose blocks live in the [`arena`].
+//! [`schedule`] decides when a get is sent.
 
 mod admin;
+mod advice;
 pub mod arena;
 mod config;
 mod config_file;
 mod connection;
 mod listener;
-mod load_monitor;
 mod metrics;
 mod node;
 mod run;
+pub mod schedule;
+mod shared_scheduler;
 pub mod status;
 pub mod store;
 #[cfg(test)]
 mod test_support;
+mod watchdog;
 
 pub use config::{NodeConfig, SecurityOptions, read_secrets};
 pub use config_file::apply_config_file;

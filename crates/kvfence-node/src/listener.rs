@@ -62,7 +62,7 @@ pub(crate) async fn serve_clients(
             node.metrics.connections.inc();
             let serve = async {
                 let stream = TcpStream::from_std(stream?)?;
-                serve_connection(stream, &node, &node.load_monitors[thread_index]).await
+                serve_connection(stream, &node, thread_index).await
             };
             if let Err(error) = serve.await {
                 node.metrics.record_connection_error(error.get_label(), peer, &error);

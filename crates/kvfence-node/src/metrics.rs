@@ -1,11 +1,14 @@
 //! The counters that the data path updates. `status` and `admin` report them.
 
+pub(crate) mod usage;
+
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::message::{Refusal, Rejection};
+use kvfence_core::message::{Purpose, Refusal, Rejection};
 use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 use parking_lot::Mutex;
@@ -62,6 +65,11 @@ impl LabelledCounts {
 pub(crate) struct Metrics {
     pub(crate) get_hits: Counter,
     pub(crate) get_misses: Counter,
+    pub(crate) refused_gets: Counter,
+    pub(crate) dropped_gets: Counter,
+    pub(crate) relayed_advice: Counter,
+    pub(crate) probe_hits: Counter,
+    pub(crate) probe_misses: Counter,
     pub(crate) lookup_hits: Counter,
     pub(crate) lookup_misses: Counter,
     pub(crate) committed_puts: Counter,
@@ -73,6 +81,7 @@ pub(crate) struct Metrics {
     pub(crate) received_bytes: Counter,
     pub(crate) epochs: Counter,
     pub(crate) connections: Gauge,
+    pub(crate) usage: usage::UsageTable,
     refusals: LabelledCounts,
     rejections: LabelledCounts,
     connection_errors: LabelledCounts,
@@ -80,6 +89,21 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
+    pub(crate) fn record_sent(&self, tenant: &Arc<str>, byte_count: u64) {
+        self.sent_bytes.inc_by(byte_count);
+        self.usage.record_sent(tenant, byte_count, read_clock());
+    }
+
+    pub(crate) fn record_probe(&self, purpose: Purpose, hit_count: usize, miss_count: usize) {
+        let (hits, misses) = match purpose {
+            Purpose::Restore => (&self.probe_hits, &self.probe_misses),
+            Purpose::Lookup => (&self.lookup_hits, &self.lookup_misses),
+            Purpose::Recheck => return,
+        };
+        hits.inc_by(hit_count as u64);
+        misses.inc_by(miss_count as u64);
+    }
+
     pub(crate) fn record_refusal(&self, refusal: Refusal) {
         self.refusals.increment(match refusal {
             Refusal::OutOfMemory => "out_of_memory",

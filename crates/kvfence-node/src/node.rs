@@ -1,11 +1,9 @@
 //! The state that all connections share, and the check that admits a data request.
 
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
 
-use kvfence_core::health::{HealthMonitor, HealthSample, MAX_REPORT_SAMPLES, Verdict};
 use kvfence_core::lease::{Lease, LeaseGrant};
-use kvfence_core::message::{Rejection, Reply};
+use kvfence_core::message::{Advice, Rejection, Reply};
 use kvfence_core::ring::{Epoch, Ring, RingVersion};
 use kvfence_core::time::Timestamp;
 use kvfence_membership::{Membership, NodeHooks};
@@ -14,9 +12,11 @@ use kvfence_net::clock::read_clock;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, broadcast, watch};
 
-use crate::load_monitor::LoadMonitor;
+use crate::advice::AdviceLimiter;
 use crate::metrics::Metrics;
+use crate::shared_scheduler::SharedScheduler;
 use crate::store::{BlockStore, StoreContext};
+use crate::watchdog::Watchdog;
 
 /// The most notices that wait for a slow connection.
 const NOTICE_QUEUE_LENGTH: usize = 64;
@@ -27,7 +27,6 @@ struct Registration {
     store: Option<Arc<BlockStore>>,
     lease: Option<Lease>,
     ring: Arc<Ring>,
-    last_purge_at: Option<Timestamp>,
 }
 
 pub(crate) struct Node {
@@ -35,8 +34,9 @@ pub(crate) struct Node {
     pub(crate) started_at: Timestamp,
     pub(crate) store_context: StoreContext,
     pub(crate) metrics: Metrics,
+    pub(crate) scheduler: SharedScheduler,
     /// One for each I/O thread.
-    pub(crate) load_monitors: Vec<Arc<LoadMonitor>>,
+    pub(crate) watchdogs: Vec<Arc<Watchdog>>,
     pub(crate) security: RwLock<Arc<ServerSecurity>>,
     /// A change closes all connections.
     pub(crate) revocations: watch::Sender<()>,
@@ -46,7 +46,7 @@ pub(crate) struct Node {
     /// Weak, because the membership thread holds this node and runs until its handle is dropped.
     membership: OnceLock<Weak<Membership>>,
     registration: RwLock<Registration>,
-    health_monitor: Mutex<HealthMonitor>,
+    advice_limiter: Mutex<AdviceLimiter>,
 }
 
 impl Node {
@@ -55,20 +55,22 @@ impl Node {
         store_context: StoreContext,
         security: ServerSecurity,
         thread_count: usize,
+        link_bytes_per_second: Option<f64>,
     ) -> Arc<Self> {
         Arc::new(Self {
             name,
             started_at: read_clock(),
             store_context,
             metrics: Metrics::default(),
-            load_monitors: (0..thread_count).map(|_| Arc::default()).collect(),
+            scheduler: SharedScheduler::new(thread_count, link_bytes_per_second),
+            watchdogs: (0..thread_count).map(|_| Arc::default()).collect(),
             security: RwLock::new(Arc::new(security)),
             revocations: watch::Sender::new(()),
             notices: broadcast::Sender::new(NOTICE_QUEUE_LENGTH),
             lease_granted: Notify::new(),
             membership: OnceLock::new(),
             registration: RwLock::default(),
-            health_monitor: Mutex::default(),
+            advice_limiter: Mutex::default(),
         })
     }
 
@@ -102,11 +104,6 @@ impl Node {
         self.registration.read().lease?.check(read_clock())
     }
 
-    /// Returns the time since the last purge of any tenant began on this node.
-    pub(crate) fn get_time_since_purge(&self) -> Option<Duration> {
-        self.registration.read().last_purge_at.map(|time| read_clock().duration_since(time))
-    }
-
     /// Returns the current epoch's store without a lease check, for accounting and purges.
     pub(crate) fn get_store(&self) -> Option<Arc<BlockStore>> {
         self.registration.read().store.clone()
@@ -133,16 +130,14 @@ impl Node {
         }
     }
 
-    /// Records the health report of the connection `reporter`, and announces the suspicions that follow.
-    pub(crate) fn record_health(&self, reporter: u64, samples: &[HealthSample], now: Timestamp) {
-        let (ring, mut monitor) = (self.get_ring(), self.health_monitor.lock());
-        for &sample in samples.iter().take(MAX_REPORT_SAMPLES) {
-            if let Some(suspicion) = monitor.record(&ring, reporter, sample, now) {
-                if suspicion.verdict != Verdict::StillSlow {
-                    tracing::warn!(epoch = %suspicion.epoch, verdict = ?suspicion.verdict, "clients report a stalled or slow node");
-                }
-                self.push_notice(Reply::Suspect(suspicion));
-            }
+    /// Passes `advice` on to all clients, if its epoch is in the ring and the rate limits permit.
+    pub(crate) fn relay_advice(&self, advice: Advice, now: Timestamp) {
+        if self.get_ring().members.iter().any(|member| member.epoch == advice.epoch)
+            && self.advice_limiter.lock().try_admit(advice, now)
+        {
+            tracing::debug!(epoch = %advice.epoch, symptom = ?advice.symptom, "relaying a client's advice");
+            self.metrics.relayed_advice.inc();
+            self.push_notice(Reply::Advice(advice));
         }
     }
 
@@ -175,8 +170,13 @@ impl NodeHooks for Node {
     }
 
     fn apply_purge(&self, tenant: &str, model_version: Option<&str>) {
-        self.registration.write().last_purge_at = Some(read_clock());
-        let block_count = self.get_store().map_or(0, |store| store.purge(tenant, model_version));
+        let block_count = match self.get_store() {
+            Some(store) => store.purge(tenant, model_version, read_clock()),
+            None => {
+                self.store_context.record_purge(tenant, model_version, read_clock());
+                0
+            }
+        };
         tracing::info!(?tenant, ?model_version, block_count, "applied a purge");
     }
 
@@ -201,6 +201,6 @@ impl NodeHooks for Node {
 
     fn is_making_progress(&self) -> bool {
         let now = read_clock();
-        !self.load_monitors.iter().any(|monitor| monitor.is_stuck(now))
+        !self.watchdogs.iter().any(|watchdog| watchdog.is_stuck(now))
     }
 }

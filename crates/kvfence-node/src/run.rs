@@ -16,7 +16,7 @@ use crate::arena::Arena;
 use crate::config::{NodeConfig, SecurityOptions};
 use crate::listener::{raise_descriptor_limit, serve_clients};
 use crate::node::Node;
-use crate::store::{StoreContext, StoreCounters};
+use crate::store::{Policies, StoreContext};
 
 /// Where a running node can be reached.
 #[derive(Clone, Debug, Serialize)]
@@ -57,9 +57,8 @@ pub async fn run_node(
     let arena = tokio::task::spawn_blocking(move || Arena::new(config.memory)).await??;
     let workers = WorkerPool::new("kvfence-io", thread_count).context("cannot start the I/O threads")?;
     let memory_bytes = arena.capacity_bytes();
-    let context =
-        StoreContext { arena, quotas, counters: StoreCounters::default(), hash_seed: rand::random() };
-    let node = Node::new(config.name, context, security, thread_count);
+    let context = StoreContext::new(arena, Policies { quotas, ..Policies::default() }, rand::random());
+    let node = Node::new(config.name, context, security, thread_count, config.link_rate);
     let membership = Arc::new(Membership::start(
         config.membership,
         &info.name,

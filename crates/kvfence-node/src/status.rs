@@ -154,13 +154,13 @@ impl NodeStatus {
                 name: name.to_string(),
                 block_count: usage.block_count as u64,
                 used_bytes: (usage.committed_bytes + usage.reserved_bytes) as u64,
-                quota_bytes: node.store_context.quotas.get_quota(&name),
+                quota_bytes: node.store_context.get_quota(&name),
             }
         });
         let mut tenants: Vec<_> = tenants.collect();
         tenants.sort_by_key(|tenant| Reverse(tenant.used_bytes));
         tenants.truncate(MAX_LISTED_TENANTS);
-        let overloaded_monitors = node.load_monitors.iter().filter(|monitor| monitor.is_overloaded(now));
+        let load = node.scheduler.update(|scheduler, now| scheduler.collect_load(now));
         Self {
             name: node.name.clone(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -170,8 +170,8 @@ impl NodeStatus {
             ring_revision: ring.version.revision,
             member_count: ring.members.len() as u64,
             connection_count: node.metrics.connections.get() as u64,
-            thread_count: node.load_monitors.len() as u64,
-            overloaded_thread_count: overloaded_monitors.count() as u64,
+            thread_count: node.watchdogs.len() as u64,
+            overloaded_thread_count: load.overloaded_thread_count as u64,
             membership: MembershipStatus::collect(node),
             memory: MemoryStatus {
                 capacity_bytes: arena.capacity_bytes() as u64,

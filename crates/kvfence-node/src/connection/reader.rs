@@ -1,13 +1,12 @@
 //! Reads a connection's requests. It carries out puts itself and queues everything else.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::identity::check_range;
-use kvfence_core::limits::MAX_NAME_BYTES;
+use kvfence_core::limits::{MAX_NAME_BYTES, MAX_PING_BYTES};
 use kvfence_core::message::{
     Batch, CommitOutcome, Refusal, Rejection, Reply, Request, ReservationId, ReserveOutcome,
 };
@@ -17,27 +16,24 @@ use kvfence_net::{Frame, NetError, Receiver};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Interval, MissedTickBehavior, timeout};
 
-use super::{ConnectionError, Job, MAX_QUEUE_BYTES, Work, authorize_batch, compute_transfer_timeout};
-use crate::load_monitor::LoadMonitor;
+use super::error::{ConnectionError, compute_transfer_timeout};
+use super::job::{Job, MAX_QUEUE_BYTES, Work, authorize_batch, authorize_namespace};
 use crate::node::Node;
+use crate::shared_scheduler::ScheduledConnection;
 use crate::store::{NotReserved, ReservationTable};
 
 /// How often a connection with open reservations looks for expired ones.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
-static NEXT_REPORTER_ID: AtomicU64 = AtomicU64::new(0);
-
 pub(super) struct Reader<'a> {
     receiver: Receiver,
     node: &'a Node,
     claims: &'a Claims,
-    load_monitor: &'a Arc<LoadMonitor>,
+    scheduled: &'a ScheduledConnection<'a>,
     jobs: mpsc::UnboundedSender<Job<'a>>,
     queue_bytes: &'a Semaphore,
     reservations: ReservationTable,
     expiry_timer: Interval,
-    /// Tells this connection's health reports from those of other connections.
-    reporter_id: u64,
 }
 
 impl<'a> Reader<'a> {
@@ -45,7 +41,7 @@ impl<'a> Reader<'a> {
         receiver: Receiver,
         node: &'a Node,
         claims: &'a Claims,
-        load_monitor: &'a Arc<LoadMonitor>,
+        scheduled: &'a ScheduledConnection<'a>,
         jobs: mpsc::UnboundedSender<Job<'a>>,
         queue_bytes: &'a Semaphore,
     ) -> Self {
@@ -55,12 +51,11 @@ impl<'a> Reader<'a> {
             receiver,
             node,
             claims,
-            load_monitor,
+            scheduled,
             jobs,
             queue_bytes,
             reservations: ReservationTable::default(),
             expiry_timer,
-            reporter_id: NEXT_REPORTER_ID.fetch_add(1, Ordering::Relaxed),
         }
     }
 
@@ -90,7 +85,7 @@ impl<'a> Reader<'a> {
 
     async fn handle_frame(&mut self, frame: Frame<Request>) -> Result<(), ConnectionError> {
         let now = read_clock();
-        self.load_monitor.record_request(now);
+        self.node.watchdogs[self.scheduled.thread_index()].record_request(now);
         let work = match frame.message {
             Request::Data { reservation } => {
                 return self.receive_data(reservation, frame.payload_bytes, now).await;
@@ -100,8 +95,18 @@ impl<'a> Reader<'a> {
                 self.node.metrics.aborted_puts.inc_by(self.reservations.remove(reservation).is_some().into());
                 return Ok(());
             }
-            Request::ReportHealth(samples) => {
-                self.node.record_health(self.reporter_id, &samples, now);
+            Request::Advise(advice) => {
+                self.node.relay_advice(advice, now);
+                return Ok(());
+            }
+            Request::ReportPrefixes { namespace, purpose, counts } => {
+                if authorize_namespace(&namespace, self.claims, Rights::Read).is_ok() {
+                    self.node.metrics.usage.record_prefixes(&namespace, purpose, counts, now);
+                }
+                return Ok(());
+            }
+            Request::Cancel { request_id } => {
+                self.queue(request_id, Work::Cancel).await;
                 return Ok(());
             }
             Request::ReportCorruption { namespace, key } => {
@@ -115,14 +120,20 @@ impl<'a> Reader<'a> {
                 return Ok(());
             }
             _ if frame.request_id == 0 => return Err(NetError::Protocol("a request has id 0").into()),
-            Request::Ping => Ok(Work::Ping),
+            Request::Ping { payload_bytes } => {
+                check_range("payload_bytes", payload_bytes as usize, 0, MAX_PING_BYTES)
+                    .map(|()| Work::Ping { payload_bytes: payload_bytes as usize })
+                    .map_err(|error| Rejection::Invalid(error.to_string()))
+            }
             Request::GetRing => Ok(Work::GetRing),
             Request::GetStatus => Ok(Work::GetStatus),
-            Request::Lookup(batch) => authorize_batch(&batch, self.claims, Rights::Read)
-                .map(|()| Work::Lookup { deadline: now + batch.timeout, batch }),
-            Request::Get(batch) => authorize_batch(&batch, self.claims, Rights::Read)
-                .map(|()| Work::Get { deadline: now + batch.timeout, batch }),
-            Request::Reserve(batch) => self.reserve(&batch, now).map(Work::Send),
+            Request::Probe { batch, purpose } => authorize_batch(&batch, self.claims, Rights::Read)
+                .map(|()| Work::Probe { deadline: now + batch.timeout, batch, purpose }),
+            Request::Get { batch, max_wait, is_probed } => authorize_batch(&batch, self.claims, Rights::Read)
+                .map(|()| Work::Get { deadline: now + batch.timeout, batch, max_wait, is_probed }),
+            Request::Reserve { batch, first_position } => {
+                self.reserve(&batch, first_position, now).map(Work::Send)
+            }
             Request::Commit { reservation, checksum } => {
                 self.commit(reservation, checksum, now).map(Work::Send)
             }
@@ -137,16 +148,7 @@ impl<'a> Reader<'a> {
 
     /// Waits until the queue has room for `work`.
     async fn queue(&mut self, request_id: u64, work: Work) {
-        let heap_bytes = match &work {
-            Work::Lookup { batch, .. } | Work::Get { batch, .. } => {
-                size_of_val(&*batch.blocks)
-                    + batch.namespace.tenant.len()
-                    + batch.namespace.model_version.len()
-            }
-            Work::Send(Reply::Reserved { outcomes, .. }) => size_of_val(&**outcomes),
-            _ => 0,
-        };
-        let byte_count = (size_of::<Job>() + heap_bytes).min(MAX_QUEUE_BYTES);
+        let byte_count = work.count_bytes().min(MAX_QUEUE_BYTES);
         let permit = loop {
             tokio::select! {
                 biased;
@@ -160,40 +162,42 @@ impl<'a> Reader<'a> {
         _ = self.jobs.send(Job { request_id, work, _permit: permit });
     }
 
-    fn reserve(&mut self, batch: &Batch, now: Timestamp) -> Result<Reply, Rejection> {
+    fn reserve(
+        &mut self,
+        batch: &Batch,
+        first_position: Option<u32>,
+        now: Timestamp,
+    ) -> Result<Reply, Rejection> {
         authorize_batch(batch, self.claims, Rights::ReadWrite)?;
         let (store, grant) = self.node.check_lease(batch.epoch, now)?;
         if batch.timeout.is_zero() {
             return Err(Rejection::Expired);
         }
-        let is_overloaded = self.load_monitor.is_overloaded(now);
-        let outcomes = batch.blocks.iter().map(|&block| {
-            let result = if !is_overloaded && !self.reservations.is_full() {
-                store.reserve(&batch.namespace, block, now)
-            } else if store.contains(&batch.namespace, &block.key) {
-                Err(NotReserved::AlreadyPresent)
-            } else {
-                Err(NotReserved::Refused(Refusal::Overloaded))
-            };
-            match result {
-                Ok(reservation) => ReserveOutcome::Granted(self.reservations.insert(reservation)),
-                Err(NotReserved::AlreadyPresent) => {
-                    self.node.metrics.duplicate_puts.inc();
-                    ReserveOutcome::AlreadyPresent
-                }
-                Err(NotReserved::InProgress) => {
-                    self.node.metrics.in_progress_puts.inc();
-                    ReserveOutcome::InProgress
-                }
-                Err(NotReserved::Refused(refusal)) => {
-                    self.node.metrics.record_refusal(refusal);
-                    ReserveOutcome::Refused(refusal)
-                }
+        let should_shed = self.scheduled.update(|scheduler, id, _| scheduler.should_shed_writes(id));
+        let mut granted_count = 0;
+        let run = store.reserve_run(batch, first_position, now, || {
+            granted_count += 1;
+            !should_shed && self.reservations.has_room(granted_count - 1, batch.namespace.block_bytes)
+        });
+        let outcomes = run.results.into_iter().map(|result| match result {
+            Ok(reservation) => ReserveOutcome::Granted(self.reservations.insert(reservation)),
+            Err(NotReserved::AlreadyPresent) => {
+                self.node.metrics.duplicate_puts.inc();
+                ReserveOutcome::AlreadyPresent
+            }
+            Err(NotReserved::InProgress) => {
+                self.node.metrics.in_progress_puts.inc();
+                ReserveOutcome::InProgress
+            }
+            Err(NotReserved::Refused(refusal)) => {
+                self.node.metrics.record_refusal(refusal);
+                ReserveOutcome::Refused(refusal)
             }
         });
         // The purge time is read last: a purge either shows in it or revokes these reservations.
         let outcomes = outcomes.collect();
-        Ok(Reply::Reserved { grant, outcomes, time_since_purge: self.node.get_time_since_purge() })
+        let time_since_purge = store.get_time_since_purge(&batch.namespace, read_clock());
+        Ok(Reply::Reserved { grant, accepted_count: run.accepted_count, outcomes, time_since_purge })
     }
 
     async fn receive_data(
@@ -220,7 +224,7 @@ impl<'a> Reader<'a> {
         let (grant, outcome) = match self.reservations.remove(id) {
             Some(reservation) => {
                 let (_, grant) = self.node.check_lease(reservation.epoch(), now)?;
-                (grant, reservation.commit(checksum))
+                (grant, reservation.commit(checksum, now))
             }
             None => {
                 let grant = self.node.get_grant().ok_or(Rejection::NoLease)?;

@@ -1,98 +1,190 @@
-//! Writes a connection's answers, in the order of the requests, and the node's notices.
+//! Answers a connection's requests at once, and sends their payload in the turns that the scheduler grants.
 
-use std::io;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use kvfence_core::credential::Claims;
-use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Batch, Rejection, Reply, Response};
+use kvfence_core::message::{Admission, Batch, Purpose, Rejection, Reply};
 use kvfence_core::time::Timestamp;
-use kvfence_net::Sender;
 use kvfence_net::clock::read_clock;
 use tokio::sync::{broadcast, mpsc};
-use tokio::time::timeout;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
-use super::{ConnectionError, Job, Work, compute_transfer_timeout};
-use crate::load_monitor::LoadMonitor;
+use super::error::ConnectionError;
+use super::job::{Job, Work};
+use super::transfer::{Transfer, check_read};
+use super::writer::Writer;
 use crate::node::Node;
+use crate::schedule::{Decision, Demand, Scheduler, TransferId, Turn, TurnResult};
+use crate::shared_scheduler::ScheduledConnection;
 use crate::status::NodeStatus;
-use crate::store::{BlockStore, CommittedBlock};
 
 /// Answers share a write until they have this size or no job is waiting.
 const FLUSH_THRESHOLD_BYTES: usize = 16 << 10;
+/// The memory of a connection's queued gets and pings, about 25,000 blocks. Beyond it they are refused.
+pub(super) const MAX_TRANSFER_MEMORY_BYTES: usize = 1 << 20;
+/// The most purges and membership messages of a connection in progress. Further ones are rejected.
+const MAX_MEMBERSHIP_CALL_COUNT: usize = 64;
 /// About this many nodes announce a ring change to each client. If all did, one change would cost a
 /// packet on every connection of the cluster. Every response carries the ring version as well.
 const RING_NOTICE_COUNT: usize = 16;
 
 pub(super) struct Responder<'a> {
-    sender: Sender,
+    writer: Writer<'a>,
     node: &'a Node,
     claims: &'a Claims,
-    load_monitor: &'a LoadMonitor,
-    /// The payload sent since the connection last yielded.
-    turn_bytes: usize,
-}
-
-/// Sends the queued frames and then the bytes of `block`: its whole pages by reference, if the
-/// connection can, and the rest by copy. Unless `is_last` is set, another write must follow at once.
-pub(super) async fn send_block_payload(
-    sender: &mut Sender,
-    block: &Arc<CommittedBlock>,
-    is_last: bool,
-) -> io::Result<()> {
-    let slices: Vec<_> = block.memory().iter_slices().collect();
-    let page_count = if sender.can_send_by_reference() { block.memory().share_pages() } else { 0 };
-    let (pages, tail) = slices.split_at(page_count);
-    for page in pages {
-        sender.send_by_reference(page).await?;
-    }
-    if is_last { sender.send_payload(tail).await } else { sender.send_corked(tail).await }
+    scheduled: &'a ScheduledConnection<'a>,
+    /// Each with its request id.
+    transfers: BTreeMap<TransferId, (u64, Transfer)>,
+    transfer_memory_bytes: usize,
+    /// Whether the scheduler has had a transfer since the last look for a turn.
+    may_have_turn: bool,
+    membership_calls: JoinSet<(u64, Reply)>,
 }
 
 impl<'a> Responder<'a> {
     pub(super) fn new(
-        sender: Sender,
+        writer: Writer<'a>,
         node: &'a Node,
         claims: &'a Claims,
-        load_monitor: &'a LoadMonitor,
+        scheduled: &'a ScheduledConnection<'a>,
     ) -> Self {
-        Self { sender, node, claims, load_monitor, turn_bytes: 0 }
+        Self {
+            writer,
+            node,
+            claims,
+            scheduled,
+            transfers: BTreeMap::new(),
+            transfer_memory_bytes: 0,
+            may_have_turn: false,
+            membership_calls: JoinSet::new(),
+        }
     }
 
-    /// Runs until the reader has ended and all its jobs are done.
+    /// Runs until the reader has ended and all its jobs are answered.
     pub(super) async fn run(
         mut self,
         mut jobs: mpsc::UnboundedReceiver<Job<'a>>,
         mut notices: broadcast::Receiver<Reply>,
     ) -> Result<(), ConnectionError> {
         loop {
+            self.answer_waiting_jobs(&mut jobs);
+            if let Some(turn) = self.take_turn() {
+                self.send_turn(turn, &mut jobs).await?;
+                // A connection that always has a next turn never reaches the `select` below.
+                while !notices.is_empty() {
+                    self.queue_notice(notices.try_recv().ok());
+                }
+                while let Some(Ok((request_id, reply))) = self.membership_calls.try_join_next() {
+                    self.writer.queue(request_id, reply, None);
+                }
+                continue;
+            } else if self.writer.encoded_bytes() > 0 {
+                self.flush().await?;
+                continue;
+            }
+            let report_at = self.writer.report_at();
             tokio::select! {
                 biased;
-                // A connection that missed notices tells its client to fetch the ring.
-                notice = notices.recv() => self.queue_notice(notice.unwrap_or(Reply::RingChanged)),
+                () = async { sleep_until(report_at.unwrap_or_else(Instant::now)).await }, if report_at.is_some() => {
+                    self.writer.report_delivery();
+                }
+                notice = notices.recv() => self.queue_notice(notice.ok()),
+                Some(Ok((request_id, reply))) = self.membership_calls.join_next() => {
+                    self.writer.queue(request_id, reply, None);
+                }
                 job = jobs.recv() => match job {
-                    Some(job) => self.answer(job.request_id, job.work).await?,
-                    None => return self.flush().await,
+                    Some(job) => self.answer(job),
+                    None => return Ok(()),
                 },
-            }
-            if jobs.is_empty() || self.sender.queued_bytes() >= FLUSH_THRESHOLD_BYTES {
-                self.flush().await?;
+                () = self.scheduled.wait_for_turn(), if !self.transfers.is_empty() => {}
             }
         }
     }
 
-    fn queue_notice(&mut self, notice: Reply) {
+    async fn flush(&mut self) -> Result<(), ConnectionError> {
+        if !self.transfers.values().any(|(_, transfer)| transfer.is_block_open()) {
+            self.writer.renew_timeout(0);
+        }
+        self.writer.flush(0).await
+    }
+
+    fn take_turn(&mut self) -> Option<Turn> {
+        let may_have_turn = std::mem::replace(&mut self.may_have_turn, !self.transfers.is_empty());
+        if may_have_turn { self.scheduled.update(Scheduler::take_turn) } else { None }
+    }
+
+    async fn send_turn(
+        &mut self,
+        turn: Turn,
+        jobs: &mut mpsc::UnboundedReceiver<Job<'a>>,
+    ) -> Result<(), ConnectionError> {
+        let mut result = TurnResult::default();
+        while let Some((request_id, transfer)) = self.transfers.get_mut(&turn.transfer) {
+            let max_bytes = (turn.byte_count - result.sent_bytes) as usize;
+            let byte_count =
+                transfer.queue_frames(*request_id, max_bytes, self.node, &mut self.writer) as u64;
+            if let Transfer::Get(get) = transfer {
+                self.node.metrics.record_sent(get.get_tenant(), byte_count);
+            }
+            result.sent_bytes += byte_count;
+            let later_bytes = transfer.count_sendable_bytes(turn.byte_count - result.sent_bytes);
+            self.writer.flush(later_bytes).await?;
+            if later_bytes == 0 {
+                break;
+            }
+            self.answer_waiting_jobs(jobs);
+        }
+        if let Some((_, transfer)) = self.transfers.get(&turn.transfer) {
+            result.remaining_bytes = transfer.count_remaining_bytes();
+            result.is_block_open = transfer.is_block_open();
+        }
+        if result.remaining_bytes == 0 {
+            self.remove_transfer(turn.transfer);
+        }
+        let delivery = self.writer.read_delivery(result.sent_bytes);
+        let interval = self.scheduled.update(|scheduler, id, now| {
+            scheduler.finish_turn(id, result, now);
+            scheduler.report_delivery(id, delivery, now)
+        });
+        self.writer.schedule_report(interval);
+        self.may_have_turn = !self.transfers.is_empty();
+        Ok(())
+    }
+
+    /// A connection that missed notices tells its client to fetch the ring.
+    fn queue_notice(&mut self, notice: Option<Reply>) {
+        let notice = notice.unwrap_or(Reply::RingChanged);
         if notice != Reply::RingChanged
             || rand::random_range(0..self.node.get_ring().members.len().max(1)) < RING_NOTICE_COUNT
         {
-            self.queue(0, notice, 0);
+            self.writer.queue(0, notice, None);
         }
     }
 
-    async fn answer(&mut self, request_id: u64, work: Work) -> Result<(), ConnectionError> {
-        let reply = match work {
+    fn answer_waiting_jobs(&mut self, jobs: &mut mpsc::UnboundedReceiver<Job<'a>>) {
+        while self.writer.encoded_bytes() < FLUSH_THRESHOLD_BYTES
+            && let Ok(job) = jobs.try_recv()
+        {
+            self.answer(job);
+        }
+    }
+
+    fn answer(&mut self, Job { request_id, work, .. }: Job<'a>) {
+        if let Some(reply) =
+            self.create_reply(request_id, work).unwrap_or_else(|cause| Some(Reply::Rejected(cause)))
+        {
+            self.writer.queue(request_id, reply, None);
+        }
+    }
+
+    /// Returns `None` if the answer comes later or the request has none.
+    fn create_reply(&mut self, request_id: u64, work: Work) -> Result<Option<Reply>, Rejection> {
+        Ok(Some(match work {
             Work::Send(reply) => reply,
-            Work::Ping => Reply::Pong { grant: self.node.get_grant() },
+            Work::Ping { payload_bytes: 0 } => Reply::Pong { grant: self.node.get_grant() },
+            Work::Ping { payload_bytes } => return self.admit_ping(request_id, payload_bytes).map(|()| None),
             Work::GetRing => {
                 // The lease is read first, so the ring is at least as new as the lease that confirms it.
                 let grant = self.node.get_grant();
@@ -102,113 +194,136 @@ impl<'a> Responder<'a> {
                 let status = NodeStatus::collect(self.node, self.claims);
                 Reply::Status { json: serde_json::to_string(&status).expect("the status is serializable") }
             }
-            Work::Lookup { batch, deadline } => {
-                self.look_up(&batch, deadline).unwrap_or_else(Reply::Rejected)
+            Work::Probe { batch, deadline, purpose } => self.probe(&batch, deadline, purpose)?,
+            Work::Get { batch, deadline, max_wait, is_probed } => {
+                self.admit_get(request_id, batch, deadline, max_wait, is_probed)?
             }
-            Work::Get { batch, deadline } => return self.send_blocks(request_id, &batch, deadline).await,
-            Work::Peer(request) => match self.node.get_membership() {
-                Ok(membership) => Reply::Peer(membership.handle_peer_request(request).await),
-                Err(rejection) => Reply::Rejected(rejection),
-            },
+            Work::Cancel => {
+                self.cancel(request_id);
+                return Ok(None);
+            }
+            Work::Peer(request) => {
+                let membership = self.node.get_membership()?;
+                let call = async move { Reply::Peer(membership.handle_peer_request(request).await) };
+                return self.start_membership_call(request_id, call).map(|()| None);
+            }
             Work::Purge { tenant, model_version } => {
-                self.flush().await?;
-                self.purge(tenant, model_version).await.map_or_else(Reply::Rejected, |()| Reply::Purged)
+                let membership = self.node.get_membership()?;
+                let call = async move {
+                    match membership.purge(tenant, model_version).await {
+                        Ok(block_count) => Reply::Purged { block_count },
+                        Err(error) => Reply::Rejected(Rejection::Failed(error.to_string())),
+                    }
+                };
+                return self.start_membership_call(request_id, call).map(|()| None);
             }
-        };
-        self.queue(request_id, reply, 0);
-        Ok(())
+        }))
     }
 
-    fn admit_read(
-        &self,
-        batch: &Batch,
-        deadline: Timestamp,
-    ) -> Result<(Arc<BlockStore>, LeaseGrant), Rejection> {
-        let now = read_clock();
-        let admission = self.node.check_lease(batch.epoch, now)?;
-        if now < deadline { Ok(admission) } else { Err(Rejection::Expired) }
-    }
-
-    fn look_up(&self, batch: &Batch, deadline: Timestamp) -> Result<Reply, Rejection> {
-        let (store, grant) = self.admit_read(batch, deadline)?;
-        let present: Vec<_> =
-            batch.blocks.iter().map(|block| store.contains(&batch.namespace, &block.key)).collect();
-        let hit_count = present.iter().filter(|&&is_present| is_present).count();
-        self.node.metrics.lookup_hits.inc_by(hit_count as u64);
-        self.node.metrics.lookup_misses.inc_by((present.len() - hit_count) as u64);
-        Ok(Reply::Presence { grant, present })
-    }
-
-    /// Answers a get. Each block has its own lease and deadline check, and one is pinned at a time.
-    async fn send_blocks(
+    fn start_membership_call(
         &mut self,
         request_id: u64,
-        batch: &Batch,
-        deadline: Timestamp,
-    ) -> Result<(), ConnectionError> {
-        if self.load_monitor.is_overloaded(read_clock()) {
-            self.queue(0, Reply::Overloaded, 0);
+        call: impl Future<Output = Reply> + Send + 'static,
+    ) -> Result<(), Rejection> {
+        if self.membership_calls.len() >= MAX_MEMBERSHIP_CALL_COUNT {
+            return Err(Rejection::Overloaded);
         }
-        let mut missing_count = 0;
-        for (index, reference) in batch.blocks.iter().enumerate() {
-            let (block, grant) = match self.admit_read(batch, deadline) {
-                Ok((store, grant)) => (store.get(&batch.namespace, &reference.key), grant),
-                Err(rejection) => {
-                    self.queue_missing(request_id, missing_count);
-                    self.queue(request_id, Reply::Rejected(rejection), 0);
-                    return Ok(());
-                }
-            };
-            let Some(block) = block else {
-                missing_count += 1;
-                continue;
-            };
-            self.queue_missing(request_id, std::mem::take(&mut missing_count));
-            let byte_count = block.memory().byte_count();
-            self.queue(
-                request_id,
-                Reply::Block { grant, key: reference.key, checksum: block.checksum() },
-                byte_count,
-            );
-            let transfer = timeout(
-                compute_transfer_timeout(byte_count),
-                send_block_payload(&mut self.sender, &block, index + 1 == batch.blocks.len()),
-            );
-            transfer.await.map_err(|_| ConnectionError::StalledReader)??;
-            drop(block);
-            self.node.metrics.get_hits.inc();
-            self.node.metrics.sent_bytes.inc_by(byte_count as u64);
-            self.load_monitor.charge_payload(byte_count, &mut self.turn_bytes).await;
-        }
-        self.queue_missing(request_id, missing_count);
+        self.membership_calls.spawn(async move { (request_id, call.await) });
         Ok(())
     }
 
-    async fn purge(&mut self, tenant: Arc<str>, model_version: Option<Arc<str>>) -> Result<(), Rejection> {
-        let result = self.node.get_membership()?.purge(tenant, model_version).await;
-        result.map_err(|error| Rejection::Failed(error.to_string()))
+    fn probe(&self, batch: &Batch, deadline: Timestamp, purpose: Purpose) -> Result<Reply, Rejection> {
+        let now = read_clock();
+        let (store, grant) = check_read(self.node, batch, deadline, now)?;
+        let context_count = batch.context_count as usize;
+        let commits = batch.keys.iter().enumerate().map(|(index, key)| {
+            let purpose = if index < context_count { Purpose::Recheck } else { purpose };
+            store.probe(&batch.namespace, key, purpose, now)
+        });
+        let commits: Vec<_> = commits.collect();
+        let hit_count = commits[context_count..].iter().flatten().count();
+        self.node.metrics.record_probe(purpose, hit_count, commits.len() - context_count - hit_count);
+        let tenant = Some(batch.namespace.tenant.clone());
+        let wait = self.scheduled.update(|scheduler, id, now| scheduler.estimate_wait(id, &tenant, now));
+        Ok(Reply::Probed { grant, wait, commits })
     }
 
-    fn queue_missing(&mut self, request_id: u64, block_count: u32) {
+    fn admit_get(
+        &mut self,
+        request_id: u64,
+        batch: Batch,
+        deadline: Timestamp,
+        max_wait: Duration,
+        is_probed: bool,
+    ) -> Result<Reply, Rejection> {
+        let now = read_clock();
+        let (store, _) = check_read(self.node, &batch, deadline, now)?;
+        let (mut admissions, mut indexes) = (Vec::with_capacity(batch.keys.len()), VecDeque::new());
+        for (index, key) in (0..).zip(&batch.keys) {
+            let is_context = index < batch.context_count;
+            let purpose = if is_probed || is_context { Purpose::Recheck } else { Purpose::Restore };
+            let is_present = store.probe(&batch.namespace, key, purpose, now).is_some();
+            admissions.push(if is_present { Admission::Refused } else { Admission::Absent });
+            indexes.extend((is_present && !is_context).then_some(index));
+        }
+        let demand = Demand {
+            tenant: Some(batch.namespace.tenant.clone()),
+            block_bytes: batch.namespace.block_bytes as u64,
+            block_count: indexes.len(),
+            max_wait,
+            timeout: deadline.duration_since(now),
+        };
+        let Decision { wait, block_count, transfer } = self.admit(demand);
+        let metrics = &self.node.metrics;
+        metrics.get_misses.inc_by((batch.keys.len() - batch.context_count as usize - indexes.len()) as u64);
+        metrics.refused_gets.inc_by((indexes.len() - block_count) as u64);
+        indexes.truncate(block_count);
+        indexes.iter().for_each(|&index| admissions[index as usize] = Admission::Queued);
         if block_count > 0 {
-            self.node.metrics.get_misses.inc_by(block_count.into());
-            self.queue(request_id, Reply::Missing { block_count }, 0);
+            self.insert_transfer(transfer, request_id, Transfer::from_get(batch, deadline, indexes));
         }
+        Ok(Reply::Admitted { wait, admissions })
     }
 
-    fn queue(&mut self, request_id: u64, reply: Reply, payload_bytes: usize) {
-        if let Reply::Rejected(rejection) = &reply {
-            self.node.metrics.record_rejection(rejection);
-        }
-        self.sender.queue(
-            request_id,
-            &Response { ring_version: self.node.get_ring_version(), reply },
-            payload_bytes,
-        );
+    fn admit_ping(&mut self, request_id: u64, payload_bytes: usize) -> Result<(), Rejection> {
+        let (max_wait, timeout) = (Duration::MAX, Duration::MAX);
+        let demand =
+            Demand { tenant: None, block_bytes: payload_bytes as u64, block_count: 1, max_wait, timeout };
+        let Decision { block_count: 1, transfer, .. } = self.admit(demand) else {
+            return Err(Rejection::Overloaded);
+        };
+        self.insert_transfer(transfer, request_id, Transfer::Ping { remaining_bytes: payload_bytes });
+        Ok(())
     }
 
-    async fn flush(&mut self) -> Result<(), ConnectionError> {
-        let transfer = timeout(compute_transfer_timeout(self.sender.queued_bytes()), self.sender.flush());
-        Ok(transfer.await.map_err(|_| ConnectionError::StalledReader)??)
+    fn admit(&self, mut demand: Demand) -> Decision {
+        if self.transfer_memory_bytes >= MAX_TRANSFER_MEMORY_BYTES {
+            demand.block_count = 0;
+        }
+        self.scheduled.update(|scheduler, id, now| scheduler.admit(id, &demand, now))
+    }
+
+    fn insert_transfer(&mut self, id: TransferId, request_id: u64, transfer: Transfer) {
+        self.transfer_memory_bytes += transfer.count_memory_bytes();
+        self.transfers.insert(id, (request_id, transfer));
+        self.may_have_turn = true;
+    }
+
+    fn remove_transfer(&mut self, id: TransferId) {
+        let transfer = self.transfers.remove(&id);
+        self.transfer_memory_bytes -= transfer.map_or(0, |(_, transfer)| transfer.count_memory_bytes());
+    }
+
+    fn cancel(&mut self, request_id: u64) {
+        let mut transfers = self.transfers.iter_mut();
+        let Some((&transfer_id, (_, transfer))) = transfers.find(|(_, (id, _))| *id == request_id) else {
+            return;
+        };
+        transfer.cancel(self.node);
+        let remaining_bytes = transfer.count_remaining_bytes();
+        self.scheduled.update(|scheduler, id, now| scheduler.cancel(id, transfer_id, remaining_bytes, now));
+        if remaining_bytes == 0 {
+            self.remove_transfer(transfer_id);
+        }
     }
 }

@@ -1,0 +1,341 @@
+//! Decides which connection sends payload next, and which gets are queued at all. It has no socket,
+//! clock, thread or lock. `journal/link-scheduling.md` has the reasons.
+//!
+//! A queued get is a *transfer*, which is sent in *turns*. A turn needs an idle I/O thread and room in the
+//! window of unacknowledged bytes, which keeps the backlog here and out of the kernel. It goes to the tenant
+//! that has sent the least, and there to the oldest transfer.
+//!
+//! A connection calls [`Scheduler::admit`] for a get, then [`Scheduler::take_turn`] and
+//! [`Scheduler::finish_turn`] until it is sent, and [`Scheduler::report_delivery`] until it is acknowledged.
+//! Any call may grant turns to other connections, which [`Scheduler::pop_granted`] names.
+
+mod admission;
+mod flow;
+mod path;
+mod shares;
+mod thread;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+pub use admission::{Decision, Demand, Load};
+use flow::{Flow, FlowState};
+use kvfence_core::time::Timestamp;
+use path::Path;
+use shares::Shares;
+pub use shares::Tenant;
+use thread::Thread;
+
+/// A turn has this fraction of the window, within the two limits below.
+const TURNS_PER_WINDOW: u64 = 4;
+const MIN_TURN_BYTES: u64 = 16 << 10;
+const MAX_TURN_BYTES: u64 = 2 << 20;
+/// A connection with this fraction of the window lets its tenant's later transfers pass. One TCP
+/// connection cannot be relied on to fill the link.
+const CONNECTIONS_PER_WINDOW: u64 = 3;
+/// A queue that delays fewer hosts may be at their own links.
+const MIN_LINK_HOST_COUNT: usize = 3;
+/// A connection is stalled after this long without an acknowledgement, or after four latencies if that is longer.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(50);
+const MIN_REPORT_INTERVAL: Duration = Duration::from_micros(100);
+const MAX_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Names an open connection. Ids are small and are reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConnectionId(pub usize);
+
+/// Names a queued get or ping. Ids rise in arrival order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TransferId(u64);
+
+/// The resources that a connection's payload passes.
+#[derive(Clone, Copy, Debug)]
+pub struct Route {
+    /// The I/O thread that serves it.
+    pub thread_index: usize,
+    /// The client's address.
+    pub host: IpAddr,
+    /// The size of one TCP segment.
+    pub segment_bytes: u64,
+}
+
+/// The right to send payload now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turn {
+    /// The transfer to continue. It may have been cancelled since.
+    pub transfer: TransferId,
+    /// The most bytes to send.
+    pub byte_count: u64,
+}
+
+/// What a connection did with its [`Turn`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TurnResult {
+    /// The payload that it sent.
+    pub sent_bytes: u64,
+    /// The payload that the transfer still has.
+    pub remaining_bytes: u64,
+    /// Whether it stopped within a block, so that its next turn must be for the same transfer.
+    pub is_block_open: bool,
+}
+
+/// The state of a connection's socket.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Delivery {
+    /// The bytes of all taken turns that the client has not acknowledged, whether sent or not.
+    pub unacknowledged_bytes: u64,
+    /// Whether bytes wait although none is on its way, as behind a closed receive window.
+    pub is_blocked: bool,
+}
+
+struct Host {
+    path: Path,
+    connection_count: usize,
+}
+
+#[derive(Default)]
+struct Flows {
+    slots: Vec<Option<Flow>>,
+    free_ids: Vec<ConnectionId>,
+}
+
+impl Index<ConnectionId> for Flows {
+    type Output = Flow;
+
+    fn index(&self, connection: ConnectionId) -> &Flow {
+        self.slots[connection.0].as_ref().expect("the connection is open")
+    }
+}
+
+impl IndexMut<ConnectionId> for Flows {
+    fn index_mut(&mut self, connection: ConnectionId) -> &mut Flow {
+        self.slots[connection.0].as_mut().expect("the connection is open")
+    }
+}
+
+/// The order of service of one node. Its methods panic on the id of a closed connection.
+pub struct Scheduler {
+    configured_link_rate: Option<f64>,
+    link: Path,
+    hosts: BTreeMap<IpAddr, Host>,
+    threads: Vec<Thread>,
+    shares: Shares,
+    flows: Flows,
+    /// The connections with payload that is queued or in flight.
+    backlogged: Vec<ConnectionId>,
+    granted: VecDeque<ConnectionId>,
+    last_transfer: TransferId,
+}
+
+impl Scheduler {
+    /// Without `link_bytes_per_second`, the link's rate is estimated whenever it is saturated.
+    pub fn new(thread_count: usize, link_bytes_per_second: Option<f64>) -> Self {
+        Self {
+            configured_link_rate: link_bytes_per_second,
+            link: Path::new(MIN_LINK_HOST_COUNT),
+            hosts: BTreeMap::new(),
+            threads: (0..thread_count).map(|_| Thread::default()).collect(),
+            shares: Shares::default(),
+            flows: Flows::default(),
+            backlogged: Vec::new(),
+            granted: VecDeque::new(),
+            last_transfer: TransferId(0),
+        }
+    }
+
+    /// Adds a connection.
+    pub fn open_connection(&mut self, route: Route) -> ConnectionId {
+        let host = self.hosts.entry(route.host);
+        host.or_insert_with(|| Host { path: Path::new(1), connection_count: 0 }).connection_count += 1;
+        let connection = self.flows.free_ids.pop().unwrap_or_else(|| {
+            self.flows.slots.push(None);
+            ConnectionId(self.flows.slots.len() - 1)
+        });
+        self.flows.slots[connection.0] = Some(Flow::new(route));
+        connection
+    }
+
+    /// Removes a connection with all its transfers.
+    pub fn close_connection(&mut self, connection: ConnectionId, now: Timestamp) {
+        let flow = &mut self.flows[connection];
+        for queue in std::mem::take(&mut flow.queues) {
+            queue.transfers.iter().for_each(|_| self.shares.remove_transfer(queue.share));
+        }
+        if flow.state != FlowState::Ready {
+            flow.state = FlowState::Inactive;
+        }
+        flow.acknowledge(0);
+        let address = flow.host;
+        self.update_flow(connection, now);
+        self.release_thread(connection);
+        self.granted.retain(|&other| other != connection);
+        self.flows.slots[connection.0] = None;
+        self.flows.free_ids.push(connection);
+        let host = self.hosts.get_mut(&address).expect("a connection's host exists");
+        host.connection_count -= 1;
+        if host.connection_count == 0 {
+            self.hosts.remove(&address);
+        }
+        self.dispatch(now);
+    }
+
+    /// Returns the connection's turn, if it has one. Otherwise it waits until [`Self::pop_granted`] names it.
+    pub fn take_turn(&mut self, connection: ConnectionId, now: Timestamp) -> Option<Turn> {
+        if self.flows[connection].state == FlowState::Inactive {
+            self.mark_ready(connection);
+            self.dispatch(now);
+        }
+        let flow = &mut self.flows[connection];
+        let FlowState::Granted(turn) = flow.state else { return None };
+        flow.state = FlowState::Sending(turn);
+        Some(turn)
+    }
+
+    /// Ends the turn that the connection took. The connection waits for its next one.
+    pub fn finish_turn(&mut self, connection: ConnectionId, result: TurnResult, now: Timestamp) {
+        let flow = &mut self.flows[connection];
+        let FlowState::Sending(turn) = flow.state else { panic!("the connection has not taken a turn") };
+        flow.state = FlowState::Inactive;
+        let unused_bytes = turn.byte_count - result.sent_bytes;
+        flow.shorten_last_turn(unused_bytes);
+        self.shares.refund(flow.charged_share.expect("a turn is charged"), unused_bytes);
+        flow.resize_transfer(turn.transfer, result.remaining_bytes, &mut self.shares);
+        flow.open_transfer = result.is_block_open.then_some(turn.transfer);
+        self.update_flow(connection, now);
+        self.release_thread(connection);
+        self.mark_ready(connection);
+        self.dispatch(now);
+    }
+
+    /// Tells that the connection's socket is full. Other connections get its thread, and it gets no further
+    /// turn before its next [`Self::take_turn`] or [`Self::finish_turn`].
+    pub fn block_connection(&mut self, connection: ConnectionId, now: Timestamp) {
+        self.mark_inactive(connection);
+        self.release_thread(connection);
+        self.dispatch(now);
+    }
+
+    /// Shortens a transfer to `remaining_bytes`, which is 0 unless one of its blocks is open.
+    pub fn cancel(&mut self, connection: ConnectionId, id: TransferId, remaining_bytes: u64, now: Timestamp) {
+        self.flows[connection].resize_transfer(id, remaining_bytes, &mut self.shares);
+        self.update_flow(connection, now);
+    }
+
+    /// Records the state of the connection's socket. Returns the time until the next report is due, or
+    /// `None` if no payload is in flight.
+    pub fn report_delivery(
+        &mut self,
+        connection: ConnectionId,
+        delivery: Delivery,
+        now: Timestamp,
+    ) -> Option<Duration> {
+        let flow = &mut self.flows[connection];
+        let (delivered_bytes, granted_at) = flow.acknowledge(delivery.unacknowledged_bytes);
+        if delivered_bytes > 0 {
+            flow.progress_at = now;
+        }
+        let (address, silence) = (flow.host, now.duration_since(flow.progress_at));
+        let host_latency = self.hosts[&address].path.latency();
+        let stall_timeout = MIN_STALL_TIMEOUT.max(4 * host_latency.max(self.link.latency()));
+        let is_in_flight = flow.in_flight_bytes() > 0;
+        flow.is_stalled = is_in_flight && (delivery.is_blocked || silence > stall_timeout);
+        let interval = if flow.is_stalled { silence / 4 } else { host_latency.min(self.link.latency()) / 16 };
+        self.update_flow(connection, now);
+        if delivered_bytes > 0 {
+            self.update_paths(address, |path| {
+                path.record_delivery(address, delivered_bytes, granted_at, now)
+            });
+        }
+        self.dispatch(now);
+        is_in_flight.then(|| interval.clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL))
+    }
+
+    /// Returns a connection that was granted a turn, and should call [`Self::take_turn`] unless it has done so.
+    pub fn pop_granted(&mut self) -> Option<ConnectionId> {
+        self.granted.pop_front()
+    }
+
+    fn mark_ready(&mut self, connection: ConnectionId) {
+        let flow = &mut self.flows[connection];
+        if !flow.queues.is_empty() {
+            flow.state = FlowState::Ready;
+            self.threads[flow.thread_index].ready.push(connection);
+        }
+    }
+
+    fn mark_inactive(&mut self, connection: ConnectionId) {
+        let flow = &mut self.flows[connection];
+        if flow.state == FlowState::Ready {
+            flow.state = FlowState::Inactive;
+            self.threads[flow.thread_index].ready.retain(|&other| other != connection);
+        }
+    }
+
+    fn release_thread(&mut self, connection: ConnectionId) {
+        self.threads[self.flows[connection].thread_index].running.take_if(|running| *running == connection);
+    }
+
+    fn update_paths(&mut self, host: IpAddr, update: impl Fn(&mut Path)) {
+        update(&mut self.link);
+        update(&mut self.hosts.get_mut(&host).expect("a connection's host exists").path);
+    }
+
+    /// Brings the windows and the lists up to date with a connection's flow.
+    fn update_flow(&mut self, connection: ConnectionId, now: Timestamp) {
+        let flow = &mut self.flows[connection];
+        flow.is_stalled &= flow.in_flight_bytes() > 0;
+        let byte_count = if flow.is_stalled { 0 } else { flow.in_flight_bytes() };
+        let previous_bytes = std::mem::replace(&mut flow.counted_bytes, byte_count);
+        let (host, is_empty) = (flow.host, flow.queues.is_empty());
+        let is_backlogged = !is_empty || flow.in_flight_bytes() > 0;
+        match (std::mem::replace(&mut flow.is_listed, is_backlogged), is_backlogged) {
+            (false, true) => self.backlogged.push(connection),
+            (true, false) => self.backlogged.retain(|&other| other != connection),
+            _ => {}
+        }
+        if is_empty {
+            self.mark_inactive(connection);
+        }
+        if previous_bytes != byte_count {
+            self.update_paths(host, |path| path.update_in_flight(previous_bytes, byte_count, now));
+        }
+    }
+
+    /// Returns the window of `flow`, or `None` if it is full. While the link is saturated, its queue
+    /// is all that the routes to the hosts measure, so only its window applies.
+    fn get_open_window(&self, flow: &Flow, now: Timestamp) -> Option<u64> {
+        let link_window = self.link.get_window_bytes(now);
+        let host = &self.hosts[&flow.host].path;
+        if self.link.is_saturated(now) || !host.is_saturated(now) {
+            return Some(link_window);
+        }
+        (!host.is_window_full(now)).then(|| link_window.min(host.get_window_bytes(now)))
+    }
+
+    /// Grants turns until the link's window is full or no idle thread has a connection that may send.
+    fn dispatch(&mut self, now: Timestamp) {
+        while !self.link.is_window_full(now) {
+            let idle_threads = self.threads.iter().filter(|thread| thread.running.is_none());
+            let candidates = idle_threads.flat_map(|thread| &thread.ready).filter_map(|&connection| {
+                let flow = &self.flows[connection];
+                let window_bytes = self.get_open_window(flow, now)?;
+                let (virtual_bytes, transfer, queue_index) = flow.find_first_queue(&self.shares)?;
+                let has_full_share = flow.counted_bytes >= window_bytes / CONNECTIONS_PER_WINDOW;
+                Some((virtual_bytes, has_full_share, transfer, connection, queue_index, window_bytes))
+            });
+            let Some((.., connection, queue_index, window_bytes)) = candidates.min() else { break };
+            let turn_bytes = (window_bytes / TURNS_PER_WINDOW).clamp(MIN_TURN_BYTES, MAX_TURN_BYTES);
+            let flow = &mut self.flows[connection];
+            let (share, byte_count) = flow.grant_turn(queue_index, turn_bytes, now);
+            self.shares.charge(share, byte_count, turn_bytes);
+            self.threads[flow.thread_index].begin_turn(connection, byte_count, now);
+            let host = flow.host;
+            self.update_flow(connection, now);
+            self.update_paths(host, |path| path.record_turn(now));
+            self.granted.push_back(connection);
+        }
+        self.threads.iter_mut().for_each(Thread::check_idle);
+    }
+}

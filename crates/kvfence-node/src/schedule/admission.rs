@@ -1,0 +1,234 @@
+//! The backlog, the node's only load signal: what a tenant waits, which gets are queued, when writes are shed.
+
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
+
+use super::flow::Flow;
+use super::shares::{ShareId, Tenant};
+use super::{ConnectionId, Scheduler, TransferId};
+
+/// A saturated thread sheds writes while its queued payload needs longer than this.
+const MAX_THREAD_BACKLOG: Duration = Duration::from_millis(50);
+
+/// The payload that a get or a ping asks for.
+#[derive(Clone, Debug)]
+pub struct Demand {
+    /// Whose share it uses.
+    pub tenant: Tenant,
+    /// The size of each block.
+    pub block_bytes: u64,
+    /// The number of blocks that the node has.
+    pub block_count: usize,
+    /// Nothing is queued if the first block would wait longer.
+    pub max_wait: Duration,
+    /// A block is queued only if it is expected to be sent within this time.
+    pub timeout: Duration,
+}
+
+/// The answer to a [`Demand`].
+#[derive(Clone, Copy, Debug)]
+pub struct Decision {
+    /// The expected time until the first block starts.
+    pub wait: Duration,
+    /// The number of leading blocks that were queued.
+    pub block_count: usize,
+    /// Names them in their turns.
+    pub transfer: TransferId,
+}
+
+/// The node's load, for monitoring.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Load {
+    /// The link's configured or estimated rate; `None` if it has never been saturated.
+    pub link_bytes_per_second: Option<f64>,
+    /// The longest time that the link, a thread or the route to a host needs for its backlog.
+    pub backlog: Duration,
+    /// The payload that waits for a turn.
+    pub queued_bytes: u64,
+    /// The payload that has had its turn and is not acknowledged.
+    pub in_flight_bytes: u64,
+    /// The connections whose reader holds up its payload.
+    pub stalled_connection_count: usize,
+    /// The threads that shed writes.
+    pub overloaded_thread_count: usize,
+    /// `queued_bytes` by tenant, without zeros.
+    pub tenant_queued_bytes: Vec<(Tenant, u64)>,
+}
+
+/// What stands before one tenant's next get at one bottleneck.
+#[derive(Clone, Copy, Default)]
+struct Backlog {
+    /// `None` if this is no bottleneck.
+    bytes_per_second: Option<f64>,
+    in_flight_bytes: u64,
+    own_bytes: u64,
+    other_bytes: u64,
+}
+
+impl Backlog {
+    fn new(bytes_per_second: Option<f64>) -> Self {
+        Self { bytes_per_second, ..Self::default() }
+    }
+
+    fn add_queues(&mut self, flow: &Flow, share: Option<ShareId>) {
+        for queue in &flow.queues {
+            *if Some(queue.share) == share { &mut self.own_bytes } else { &mut self.other_bytes } +=
+                queue.byte_count;
+        }
+    }
+
+    fn add_flow(&mut self, flow: &Flow, share: Option<ShareId>) {
+        self.add_queues(flow, share);
+        self.in_flight_bytes += flow.counted_bytes;
+    }
+
+    fn convert_bytes(&self, byte_count: u64) -> Duration {
+        let Some(rate) = self.bytes_per_second else { return Duration::ZERO };
+        Duration::try_from_secs_f64(byte_count as f64 / rate).unwrap_or(Duration::MAX)
+    }
+
+    /// Returns the time until `new_bytes` more of the tenant are sent. Each competitor sends as much meanwhile.
+    fn estimate_time(&self, new_bytes: u64, competitor_count: usize) -> Duration {
+        let own_bytes = self.own_bytes + new_bytes;
+        let other_bytes = self.other_bytes.min(own_bytes.saturating_mul(competitor_count as u64));
+        self.convert_bytes(self.in_flight_bytes + own_bytes + other_bytes)
+    }
+
+    fn estimate_drain_time(&self) -> Duration {
+        self.convert_bytes(self.in_flight_bytes + self.own_bytes + self.other_bytes)
+    }
+}
+
+/// The backlogs of the link, of the route to a connection's host and of its thread.
+struct Forecast {
+    backlogs: [Backlog; 3],
+    competitor_count: usize,
+}
+
+impl Forecast {
+    fn estimate_time(&self, new_bytes: u64) -> Duration {
+        let times = self.backlogs.map(|backlog| backlog.estimate_time(new_bytes, self.competitor_count));
+        times.into_iter().max().unwrap_or_default()
+    }
+}
+
+impl Scheduler {
+    /// Returns the time after which a get of `tenant` on `connection` would start.
+    pub fn estimate_wait(&self, connection: ConnectionId, tenant: &Tenant, now: Timestamp) -> Duration {
+        self.create_forecast(connection, tenant, now).estimate_time(0)
+    }
+
+    /// Queues the leading blocks of `demand` that can be sent in time. Call [`Self::take_turn`] afterwards.
+    pub fn admit(&mut self, connection: ConnectionId, demand: &Demand, now: Timestamp) -> Decision {
+        let forecast = self.create_forecast(connection, &demand.tenant, now);
+        let wait = forecast.estimate_time(0);
+        // Without a backlog one block always goes, because only traffic corrects a rate that is too low.
+        let is_in_time = |&count: &usize| {
+            wait.is_zero() && count == 1
+                || forecast.estimate_time(count as u64 * demand.block_bytes) <= demand.timeout
+        };
+        let counts = 1..=if wait <= demand.max_wait { demand.block_count } else { 0 };
+        let block_count = counts.rev().find(is_in_time).unwrap_or(0);
+        self.last_transfer.0 += 1;
+        let (transfer, byte_count) = (self.last_transfer, block_count as u64 * demand.block_bytes);
+        if byte_count > 0 {
+            let share = self.shares.add_transfer(&demand.tenant);
+            self.flows[connection].push_transfer(share, transfer, byte_count);
+            self.update_flow(connection, now);
+        }
+        Decision { wait, block_count, transfer }
+    }
+
+    /// Whether the thread of `connection` should spend its time on reads alone. A full link sheds
+    /// nothing, because writes use its other direction.
+    pub fn should_shed_writes(&self, connection: ConnectionId) -> bool {
+        self.estimate_thread_backlog(self.flows[connection].thread_index) > MAX_THREAD_BACKLOG
+    }
+
+    /// Returns the load at `now`.
+    pub fn collect_load(&self, now: Timestamp) -> Load {
+        let mut load = Load { link_bytes_per_second: self.get_link_rate(), ..Load::default() };
+        let mut link = Backlog::new(self.get_link_rate());
+        let mut hosts = std::collections::BTreeMap::new();
+        let mut tenants: Vec<_> = self.shares.iter_tenants().map(|(tenant, id)| (id, tenant, 0)).collect();
+        tenants.sort_by_key(|&(id, ..)| id);
+        for flow in self.iter_backlogged_flows() {
+            load.in_flight_bytes += flow.in_flight_bytes();
+            load.stalled_connection_count += usize::from(flow.is_stalled);
+            for queue in &flow.queues {
+                load.queued_bytes += queue.byte_count;
+                if let Ok(index) = tenants.binary_search_by_key(&queue.share, |&(id, ..)| id) {
+                    tenants[index].2 += queue.byte_count;
+                }
+            }
+            match self.get_host_rate(flow, now) {
+                _ if flow.is_stalled => {}
+                None => link.add_flow(flow, None),
+                rate => hosts.entry(flow.host).or_insert(Backlog::new(rate)).add_flow(flow, None),
+            }
+        }
+        let threads: Vec<_> =
+            (0..self.threads.len()).map(|index| self.estimate_thread_backlog(index)).collect();
+        load.overloaded_thread_count = threads.iter().filter(|&&time| time > MAX_THREAD_BACKLOG).count();
+        let paths = hosts.values().chain([&link]).map(Backlog::estimate_drain_time);
+        load.backlog = paths.chain(threads).max().unwrap_or_default();
+        tenants.retain(|&(.., byte_count)| byte_count > 0);
+        load.tenant_queued_bytes =
+            tenants.into_iter().map(|(_, name, count)| (name.clone(), count)).collect();
+        load
+    }
+
+    fn iter_backlogged_flows(&self) -> impl Iterator<Item = &Flow> {
+        self.backlogged.iter().map(|&connection| &self.flows[connection])
+    }
+
+    fn get_link_rate(&self) -> Option<f64> {
+        self.configured_link_rate.or(self.link.bytes_per_second())
+    }
+
+    /// Returns the rate of the route to the host of `flow`, if that route is its bottleneck.
+    fn get_host_rate(&self, flow: &Flow, now: Timestamp) -> Option<f64> {
+        let path = &self.hosts[&flow.host].path;
+        path.bytes_per_second().filter(|_| path.is_saturated(now) && !self.link.is_saturated(now))
+    }
+
+    fn estimate_thread_backlog(&self, thread_index: usize) -> Duration {
+        let mut backlog = Backlog::new(self.threads[thread_index].get_bytes_per_second());
+        if backlog.bytes_per_second.is_some() {
+            let flows = self.iter_backlogged_flows();
+            flows
+                .filter(|flow| flow.thread_index == thread_index && !flow.is_stalled)
+                .for_each(|flow| backlog.add_queues(flow, None));
+        }
+        backlog.estimate_drain_time()
+    }
+
+    fn create_forecast(&self, connection: ConnectionId, tenant: &Tenant, now: Timestamp) -> Forecast {
+        let (own_flow, share) = (&self.flows[connection], self.shares.find(tenant));
+        let mut link = Backlog::new(self.get_link_rate());
+        let mut host = Backlog::new(self.get_host_rate(own_flow, now));
+        let mut thread = Backlog::new(self.threads[own_flow.thread_index].get_bytes_per_second());
+        if [link, host, thread].iter().any(|backlog| backlog.bytes_per_second.is_some()) {
+            for flow in self.iter_backlogged_flows() {
+                if flow.is_stalled && !std::ptr::eq(flow, own_flow) {
+                    continue;
+                }
+                if flow.host == own_flow.host {
+                    host.add_flow(flow, share);
+                }
+                if flow.host == own_flow.host || self.get_host_rate(flow, now).is_none() {
+                    link.add_flow(flow, share);
+                }
+                if flow.thread_index == own_flow.thread_index {
+                    thread.add_queues(flow, share);
+                }
+            }
+        }
+        // An estimate from an earlier saturation refuses nothing on an idle link, which may have become faster.
+        if link.estimate_drain_time().is_zero() && !self.link.is_saturated(now) {
+            link.bytes_per_second = self.configured_link_rate;
+        }
+        Forecast { backlogs: [link, host, thread], competitor_count: self.shares.count_competitors(share) }
+    }
+}

@@ -1,0 +1,163 @@
+//! One connection's queued transfers and unacknowledged payload.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+
+use kvfence_core::time::Timestamp;
+
+use super::shares::{ShareId, Shares};
+use super::{Route, TransferId, Turn};
+
+/// The transfers of one tenant, in arrival order, each with the bytes that no turn covers yet.
+pub(super) struct Queue {
+    pub(super) share: ShareId,
+    pub(super) transfers: VecDeque<(TransferId, u64)>,
+    pub(super) byte_count: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FlowState {
+    /// It has nothing queued, or its socket is full.
+    Inactive,
+    /// It is in its thread's ready list.
+    Ready,
+    /// It has a turn that it has not taken yet.
+    Granted(Turn),
+    Sending(Turn),
+}
+
+pub(super) struct Flow {
+    pub(super) thread_index: usize,
+    pub(super) host: IpAddr,
+    pub(super) state: FlowState,
+    pub(super) queues: Vec<Queue>,
+    /// The share that was charged for the last turn.
+    pub(super) charged_share: Option<ShareId>,
+    /// The transfer with a partly sent block, which must go next.
+    pub(super) open_transfer: Option<TransferId>,
+    /// Whether the reader holds up the payload. It then counts in no window and no other reader's wait.
+    pub(super) is_stalled: bool,
+    /// The bytes that the windows count for this flow.
+    pub(super) counted_bytes: u64,
+    pub(super) progress_at: Timestamp,
+    /// Whether the scheduler's list of flows with a backlog has this one.
+    pub(super) is_listed: bool,
+    segment_bytes: u64,
+    /// The unacknowledged bytes of each turn, with its time.
+    turns: VecDeque<(u64, Timestamp)>,
+    in_flight_bytes: u64,
+}
+
+impl Flow {
+    pub(super) fn new(route: Route) -> Self {
+        Self {
+            thread_index: route.thread_index,
+            host: route.host,
+            state: FlowState::Inactive,
+            queues: Vec::new(),
+            charged_share: None,
+            open_transfer: None,
+            is_stalled: false,
+            counted_bytes: 0,
+            progress_at: Timestamp::ZERO,
+            is_listed: false,
+            segment_bytes: route.segment_bytes,
+            turns: VecDeque::new(),
+            in_flight_bytes: 0,
+        }
+    }
+
+    pub(super) fn in_flight_bytes(&self) -> u64 {
+        self.in_flight_bytes
+    }
+
+    pub(super) fn push_transfer(&mut self, share: ShareId, id: TransferId, byte_count: u64) {
+        let index = self.queues.iter().position(|queue| queue.share == share).unwrap_or_else(|| {
+            self.queues.push(Queue { share, transfers: VecDeque::new(), byte_count: 0 });
+            self.queues.len() - 1
+        });
+        self.queues[index].transfers.push_back((id, byte_count));
+        self.queues[index].byte_count += byte_count;
+    }
+
+    /// Sets the bytes left of a transfer, if it exists, and removes it at 0.
+    pub(super) fn resize_transfer(&mut self, id: TransferId, byte_count: u64, shares: &mut Shares) {
+        for queue in &mut self.queues {
+            let Ok(index) = queue.transfers.binary_search_by_key(&id, |&(id, _)| id) else { continue };
+            queue.byte_count += byte_count;
+            queue.byte_count -= std::mem::replace(&mut queue.transfers[index].1, byte_count);
+            if byte_count == 0 {
+                queue.transfers.remove(index);
+                shares.remove_transfer(queue.share);
+            }
+        }
+        self.queues.retain(|queue| !queue.transfers.is_empty());
+    }
+
+    /// Returns the lowest virtual bytes and transfer id among the queues, and that queue's index.
+    pub(super) fn find_first_queue(&self, shares: &Shares) -> Option<(u64, TransferId, usize)> {
+        let queues = self.queues.iter().enumerate();
+        queues
+            .map(|(index, queue)| (shares.get_virtual_bytes(queue.share), queue.transfers[0].0, index))
+            .min()
+    }
+
+    /// Grants at most `turn_bytes` of the open transfer, or else of the first one in the queue at `index`.
+    pub(super) fn grant_turn(&mut self, index: usize, turn_bytes: u64, now: Timestamp) -> (ShareId, u64) {
+        let is_open = |queue: &Queue| Some(queue.transfers[0].0) == self.open_transfer;
+        let index = self.queues.iter().position(is_open).unwrap_or(index);
+        let queue = &mut self.queues[index];
+        let (transfer, remaining_bytes) = &mut queue.transfers[0];
+        let byte_count = turn_bytes.min(*remaining_bytes);
+        *remaining_bytes -= byte_count;
+        queue.byte_count -= byte_count;
+        self.charged_share = Some(queue.share);
+        self.state = FlowState::Granted(Turn { transfer: *transfer, byte_count });
+        if self.in_flight_bytes == 0 {
+            self.progress_at = now;
+        }
+        self.in_flight_bytes += byte_count;
+        self.turns.push_back((byte_count, now));
+        (queue.share, byte_count)
+    }
+
+    /// Takes back the `byte_count` bytes that the last turn did not use.
+    pub(super) fn shorten_last_turn(&mut self, byte_count: u64) {
+        let Some((turn_bytes, _)) = self.turns.back_mut() else { return };
+        let byte_count = byte_count.min(*turn_bytes);
+        *turn_bytes -= byte_count;
+        self.in_flight_bytes -= byte_count;
+        if *turn_bytes == 0 {
+            self.turns.pop_back();
+        }
+    }
+
+    /// Returns the newly delivered bytes, and the time of the last turn of which some were acknowledged.
+    pub(super) fn acknowledge(&mut self, unacknowledged_bytes: u64) -> (u64, Option<Timestamp>) {
+        let previous_bytes = self.in_flight_bytes;
+        let untaken_bytes = if let FlowState::Granted(turn) = self.state { turn.byte_count } else { 0 };
+        let granted_at = self.release(unacknowledged_bytes + untaken_bytes);
+        // A receiver may delay the acknowledgement of a single segment by 40 ms.
+        if unacknowledged_bytes <= self.segment_bytes {
+            self.release(untaken_bytes);
+        }
+        (previous_bytes - self.in_flight_bytes, granted_at)
+    }
+
+    /// Releases the oldest bytes until `remaining_bytes` are in flight.
+    fn release(&mut self, remaining_bytes: u64) -> Option<Timestamp> {
+        let mut last_granted_at = None;
+        while self.in_flight_bytes > remaining_bytes
+            && let Some((turn_bytes, granted_at)) = self.turns.front_mut()
+        {
+            let byte_count = (self.in_flight_bytes - remaining_bytes).min(*turn_bytes);
+            self.in_flight_bytes -= byte_count;
+            *turn_bytes -= byte_count;
+            last_granted_at = Some(*granted_at);
+            if *turn_bytes == 0 {
+                self.turns.pop_front();
+            }
+        }
+        last_granted_at
+    }
+}

@@ -1,0 +1,228 @@
+//! Estimates a network bottleneck's rate, and sizes a window that keeps it busy with a short queue.
+//!
+//! The only input is how long payload takes from its turn to its acknowledgement. A queue at the bottleneck
+//! delays all payload, so the *lowest* latency of an interval shows it, whatever single readers do.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
+
+/// The queueing delay that the window aims for, on top of 1.5 times the base latency.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(2);
+/// The least busy time of one measurement.
+const MIN_INTERVAL: Duration = Duration::from_millis(20);
+/// This many consecutive intervals with a queue show saturation. A burst or a pause has fewer.
+const SATURATION_INTERVAL_COUNT: usize = 3;
+/// Saturation lasts this long after the last interval with a queue.
+const SATURATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The rate is the median of this many intervals with a queue.
+const RATE_SAMPLE_COUNT: usize = 5;
+/// The least busy time between two measurements of the base latency.
+const MIN_BASE_PERIOD: Duration = Duration::from_millis(500);
+/// The window is divided by this while the queue drains for a measurement of the base latency.
+const DRAIN_DIVISOR: u64 = 4;
+const MIN_WINDOW_BYTES: u64 = 64 << 10;
+
+#[derive(Default)]
+struct Interval {
+    busy_time: Duration,
+    delivered_bytes: u64,
+    min_latency: Option<Duration>,
+    /// Distinct hosts that acknowledged payload, at most [`Path::min_host_count`].
+    hosts: Vec<IpAddr>,
+    was_window_full: bool,
+}
+
+/// The node's link, or the route to one client host.
+pub(super) struct Path {
+    /// A queue counts as this path's only if it delays this many hosts.
+    min_host_count: usize,
+    in_flight_bytes: u64,
+    /// `None` until the first saturation.
+    window_bytes: Option<u64>,
+    bytes_per_second: Option<f64>,
+    rate_samples: VecDeque<f64>,
+    queued_interval_count: usize,
+    saturated_until: Timestamp,
+    latency: Duration,
+    /// The lowest latencies of the current and the previous period.
+    base_latencies: [Option<Duration>; 2],
+    base_period_time: Duration,
+    draining_until: Timestamp,
+    /// Turns before this time met a drained queue, so their latency does not steer the window.
+    refilled_at: Timestamp,
+    interval: Interval,
+    updated_at: Timestamp,
+}
+
+impl Path {
+    pub(super) fn new(min_host_count: usize) -> Self {
+        Self {
+            min_host_count,
+            in_flight_bytes: 0,
+            window_bytes: None,
+            bytes_per_second: None,
+            rate_samples: VecDeque::new(),
+            queued_interval_count: 0,
+            saturated_until: Timestamp::ZERO,
+            latency: Duration::ZERO,
+            base_latencies: [None; 2],
+            base_period_time: Duration::ZERO,
+            draining_until: Timestamp::ZERO,
+            refilled_at: Timestamp::ZERO,
+            interval: Interval::default(),
+            updated_at: Timestamp::ZERO,
+        }
+    }
+
+    pub(super) fn in_flight_bytes(&self) -> u64 {
+        self.in_flight_bytes
+    }
+
+    /// `None` until the first saturation.
+    pub(super) fn bytes_per_second(&self) -> Option<f64> {
+        self.bytes_per_second
+    }
+
+    /// The lowest latency of the last interval.
+    pub(super) fn latency(&self) -> Duration {
+        self.latency
+    }
+
+    pub(super) fn is_saturated(&self, now: Timestamp) -> bool {
+        now < self.saturated_until
+    }
+
+    pub(super) fn get_window_bytes(&self, now: Timestamp) -> u64 {
+        let divisor = if now < self.draining_until { DRAIN_DIVISOR } else { 1 };
+        self.window_bytes.map_or(u64::MAX, |window_bytes| window_bytes / divisor)
+    }
+
+    pub(super) fn is_window_full(&self, now: Timestamp) -> bool {
+        self.in_flight_bytes >= self.get_window_bytes(now)
+    }
+
+    /// Replaces one connection's `previous_bytes` in flight by `byte_count`.
+    pub(super) fn update_in_flight(&mut self, previous_bytes: u64, byte_count: u64, now: Timestamp) {
+        if self.in_flight_bytes > 0 {
+            self.interval.busy_time += now.duration_since(self.updated_at);
+        }
+        self.updated_at = self.updated_at.max(now);
+        self.in_flight_bytes = self.in_flight_bytes - previous_bytes + byte_count;
+        self.interval.was_window_full |= self.is_window_full(now);
+    }
+
+    /// The first turn after the queue has drained measures the base latency, and the window reopens behind it.
+    pub(super) fn record_turn(&mut self, now: Timestamp) {
+        if now < self.draining_until {
+            self.draining_until = now;
+            self.refilled_at = now + self.compute_target_latency();
+        }
+    }
+
+    /// Records that `host` acknowledged `byte_count` bytes, the last of them from a turn at `granted_at`.
+    pub(super) fn record_delivery(
+        &mut self,
+        host: IpAddr,
+        byte_count: u64,
+        granted_at: Option<Timestamp>,
+        now: Timestamp,
+    ) {
+        let min_busy_time = MIN_INTERVAL.max(self.compute_target_latency());
+        let interval = &mut self.interval;
+        interval.delivered_bytes += byte_count;
+        let Some(granted_at) = granted_at else { return };
+        let latency = now.duration_since(granted_at);
+        lower_to(&mut self.base_latencies[0], latency);
+        if granted_at >= self.refilled_at {
+            lower_to(&mut interval.min_latency, latency);
+        }
+        if interval.hosts.len() < self.min_host_count && !interval.hosts.contains(&host) {
+            interval.hosts.push(host);
+        }
+        if let Some(min_latency) = interval.min_latency
+            && interval.busy_time >= min_busy_time
+        {
+            let interval = std::mem::take(&mut self.interval);
+            self.latency = min_latency;
+            self.finish_interval(&interval, now);
+            self.advance_base_period(&interval, now);
+        }
+    }
+
+    fn get_base_latency(&self) -> Duration {
+        self.base_latencies.into_iter().flatten().min().unwrap_or_default()
+    }
+
+    fn compute_target_latency(&self) -> Duration {
+        self.get_base_latency() * 3 / 2 + TARGET_QUEUE_DELAY
+    }
+
+    fn finish_interval(&mut self, interval: &Interval, now: Timestamp) {
+        let sample = interval.delivered_bytes as f64 / interval.busy_time.as_secs_f64();
+        let target = self.compute_target_latency();
+        let has_queue = self.latency > (self.get_base_latency() + target) / 2;
+        if !has_queue {
+            self.queued_interval_count = 0;
+            self.bytes_per_second = self.bytes_per_second.map(|rate| rate.max(sample));
+        } else if interval.hosts.len() >= self.min_host_count {
+            self.record_queue(sample, target, now);
+        }
+        if let Some(window_bytes) = &mut self.window_bytes
+            && interval.was_window_full
+            && self.latency < target
+        {
+            let factor = target.div_duration_f64(self.latency.max(target / 2));
+            *window_bytes = (*window_bytes as f64 * factor) as u64;
+        }
+    }
+
+    /// The bottleneck was never idle, so `sample` is its rate.
+    fn record_queue(&mut self, sample: f64, target: Duration, now: Timestamp) {
+        if self.queued_interval_count == 0 && !self.is_saturated(now) {
+            self.rate_samples.clear();
+        }
+        self.queued_interval_count += 1;
+        self.rate_samples.push_front(sample);
+        self.rate_samples.truncate(RATE_SAMPLE_COUNT);
+        if self.queued_interval_count < SATURATION_INTERVAL_COUNT && !self.is_saturated(now) {
+            return;
+        }
+        self.saturated_until = now + SATURATION_TIMEOUT.max(4 * self.latency);
+        let mut samples = Vec::from(self.rate_samples.clone());
+        samples.sort_by(f64::total_cmp);
+        let rate = samples[samples.len() / 2];
+        self.bytes_per_second = Some(rate);
+        if self.latency < target {
+            return;
+        }
+        if self.window_bytes == Some(MIN_WINDOW_BYTES) && self.in_flight_bytes <= 2 * MIN_WINDOW_BYTES {
+            // No smaller window can remove this latency, so the route has become longer.
+            self.base_latencies = [Some(self.latency); 2];
+        }
+        // The window keeps what slow readers hold beside the queue.
+        let used_bytes = self.in_flight_bytes.min(self.window_bytes.unwrap_or(0)) as f64;
+        let excess_bytes = rate * (self.latency - target).as_secs_f64();
+        let window_bytes = (used_bytes - excess_bytes).max(rate * target.as_secs_f64());
+        self.window_bytes = Some((window_bytes as u64).max(MIN_WINDOW_BYTES));
+    }
+
+    /// A standing queue hides the base latency, so each period starts by draining it.
+    fn advance_base_period(&mut self, interval: &Interval, now: Timestamp) {
+        let target = self.compute_target_latency();
+        self.base_period_time += interval.busy_time;
+        if self.base_period_time >= MIN_BASE_PERIOD.max(16 * target) {
+            self.base_period_time = Duration::ZERO;
+            self.base_latencies = [None, self.base_latencies[0]];
+            if interval.was_window_full {
+                self.draining_until = now + 2 * target;
+            }
+        }
+    }
+}
+
+fn lower_to(minimum: &mut Option<Duration>, value: Duration) {
+    *minimum = Some(minimum.map_or(value, |minimum| minimum.min(value)));
+}

@@ -1,0 +1,95 @@
+//! Equal shares of bytes for the tenants that have a backlog: start-time fair queueing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// A tenant that has used less than its share may go first for this many full turns.
+const BURST_TURN_COUNT: u64 = 16;
+/// Beyond this many tenants, those without a backlog are forgotten.
+const MAX_REMEMBERED_COUNT: usize = 1024;
+
+/// Whose share a transfer uses. `None` is the share of all pings.
+pub type Tenant = Option<Arc<str>>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ShareId(usize);
+
+#[derive(Default)]
+struct Share {
+    virtual_bytes: u64,
+    transfer_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Shares {
+    ids: BTreeMap<Tenant, ShareId>,
+    shares: Vec<Share>,
+    free_ids: Vec<ShareId>,
+    /// The highest start tag of any turn.
+    virtual_bytes: u64,
+    active_count: usize,
+}
+
+impl Shares {
+    pub(super) fn find(&self, tenant: &Tenant) -> Option<ShareId> {
+        self.ids.get(tenant).copied()
+    }
+
+    /// The returned id is valid until the matching [`Self::remove_transfer`].
+    pub(super) fn add_transfer(&mut self, tenant: &Tenant) -> ShareId {
+        let id = self.find(tenant).unwrap_or_else(|| self.insert(tenant));
+        self.active_count += usize::from(self.shares[id.0].transfer_count == 0);
+        self.shares[id.0].transfer_count += 1;
+        id
+    }
+
+    pub(super) fn remove_transfer(&mut self, id: ShareId) {
+        self.shares[id.0].transfer_count -= 1;
+        self.active_count -= usize::from(self.shares[id.0].transfer_count == 0);
+    }
+
+    fn insert(&mut self, tenant: &Tenant) -> ShareId {
+        if self.ids.len() >= MAX_REMEMBERED_COUNT + self.active_count {
+            self.ids.retain(|_, id| {
+                let is_active = self.shares[id.0].transfer_count > 0;
+                self.free_ids.extend((!is_active).then_some(*id));
+                is_active
+            });
+        }
+        let id = self.free_ids.pop().unwrap_or_else(|| {
+            self.shares.push(Share::default());
+            ShareId(self.shares.len() - 1)
+        });
+        self.shares[id.0] = Share::default();
+        self.ids.insert(tenant.clone(), id);
+        id
+    }
+
+    /// Counts the tenants with a backlog, except `id`.
+    pub(super) fn count_competitors(&self, id: Option<ShareId>) -> usize {
+        self.active_count - usize::from(id.is_some_and(|id| self.shares[id.0].transfer_count > 0))
+    }
+
+    /// The share with the lowest value goes first.
+    pub(super) fn get_virtual_bytes(&self, id: ShareId) -> u64 {
+        self.shares[id.0].virtual_bytes
+    }
+
+    /// Charges a turn of `byte_count` bytes. A full turn now has `turn_bytes`.
+    pub(super) fn charge(&mut self, id: ShareId, byte_count: u64, turn_bytes: u64) {
+        let share = &mut self.shares[id.0];
+        let start = share.virtual_bytes.max(self.virtual_bytes.saturating_sub(BURST_TURN_COUNT * turn_bytes));
+        share.virtual_bytes = start + byte_count;
+        self.virtual_bytes = self.virtual_bytes.max(start);
+    }
+
+    /// Takes back the charge for `byte_count` bytes that a turn did not use.
+    pub(super) fn refund(&mut self, id: ShareId, byte_count: u64) {
+        let share = &mut self.shares[id.0];
+        share.virtual_bytes = share.virtual_bytes.saturating_sub(byte_count);
+    }
+
+    pub(super) fn iter_tenants(&self) -> impl Iterator<Item = (&Tenant, ShareId)> {
+        self.ids.iter().map(|(tenant, &id)| (tenant, id))
+    }
+}

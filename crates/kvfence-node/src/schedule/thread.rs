@@ -1,0 +1,60 @@
+//! An I/O thread serves one turn at a time. This measures its rate while it always has a next one.
+
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
+
+use super::ConnectionId;
+
+const INTERVAL: Duration = Duration::from_millis(20);
+/// The rate is the highest of this many intervals, so a pause of the process does not lower it.
+const SAMPLE_COUNT: usize = 3;
+
+/// A time in which the thread was never idle.
+struct BusyPeriod {
+    interval_start: Timestamp,
+    interval_bytes: u64,
+    /// The latest rates, or infinity.
+    samples: [f64; SAMPLE_COUNT],
+}
+
+#[derive(Default)]
+pub(super) struct Thread {
+    /// The connection whose turn is running.
+    pub(super) running: Option<ConnectionId>,
+    /// The connections that have queued payload and can take a turn.
+    pub(super) ready: Vec<ConnectionId>,
+    busy_period: Option<BusyPeriod>,
+}
+
+impl Thread {
+    pub(super) fn begin_turn(&mut self, connection: ConnectionId, byte_count: u64, now: Timestamp) {
+        self.running = Some(connection);
+        self.ready.retain(|&other| other != connection);
+        let period = self.busy_period.get_or_insert(BusyPeriod {
+            interval_start: now,
+            interval_bytes: 0,
+            samples: [f64::INFINITY; SAMPLE_COUNT],
+        });
+        let elapsed = now.duration_since(period.interval_start);
+        if elapsed >= INTERVAL {
+            period.samples.rotate_right(1);
+            period.samples[0] = std::mem::take(&mut period.interval_bytes) as f64 / elapsed.as_secs_f64();
+            period.interval_start = now;
+        }
+        period.interval_bytes += byte_count;
+    }
+
+    /// Ends the busy period if no turn is running.
+    pub(super) fn check_idle(&mut self) {
+        if self.running.is_none() {
+            self.busy_period = None;
+        }
+    }
+
+    /// Returns the rate if the thread is saturated.
+    pub(super) fn get_bytes_per_second(&self) -> Option<f64> {
+        let rate = self.busy_period.as_ref()?.samples.into_iter().fold(0.0, f64::max);
+        rate.is_finite().then_some(rate)
+    }
+}
