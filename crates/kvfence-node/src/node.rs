@@ -169,7 +169,7 @@ impl NodeHooks for Node {
         }
     }
 
-    fn apply_purge(&self, tenant: &str, model_version: Option<&str>) {
+    fn apply_purge(&self, tenant: &str, model_version: Option<&str>) -> u64 {
         let block_count = match self.get_store() {
             Some(store) => store.purge(tenant, model_version, read_clock()),
             None => {
@@ -178,6 +178,7 @@ impl NodeHooks for Node {
             }
         };
         tracing::info!(?tenant, ?model_version, block_count, "applied a purge");
+        block_count as u64
     }
 
     fn set_lease(&self, lease: Option<Lease>) {
