@@ -4,14 +4,16 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kvfence_core::keys::KeyChain;
 use kvfence_core::ring::Ring;
+use prometheus_client::registry::Registry;
 
 use crate::config::{CallOptions, ClientConfig, Runtime};
 use crate::io::Driver;
 use crate::memory::{CallerMemory, Destination, Segment, Source};
+use crate::metrics::list_series;
 use crate::outcome::{Operation, Outcome};
 use crate::pending::{Call, CancelOnDrop, Pending};
 
@@ -26,6 +28,17 @@ pub enum UsageError {
     BufferSizeMismatch { actual: usize, block_count: usize, expected: usize },
 }
 
+pub(crate) fn check_buffer_size(operation: Operation, keys: &KeyChain, actual: usize) -> Result<(), UsageError> {
+    let (block_count, expected) = (keys.len(), keys.len() * keys.identity().block_bytes());
+    if operation == Operation::Store && actual != expected {
+        Err(UsageError::BufferSizeMismatch { actual, block_count, expected })
+    } else if actual < expected {
+        Err(UsageError::BufferTooSmall { actual, block_count, expected })
+    } else {
+        Ok(())
+    }
+}
+
 /// A thread-safe client of one cluster. It starts even if the cluster is down.
 ///
 /// Block `i` of a call's keys is at offset `i * block_bytes` of its buffer, or of its concatenated
@@ -35,12 +48,14 @@ pub struct Client {
 }
 
 impl Client {
-    /// Starts a client on a runtime of its own.
+    /// Starts a client on a runtime of its own. A malformed `KVFENCE_HOST_CACHE` is an error.
     pub fn new(config: ClientConfig) -> io::Result<Self> {
+        config.resolve_host_cache()?;
         Ok(Self::with_runtime(config, &Runtime::new(None)?))
     }
 
-    /// Starts a client, with its own connections and ring, on `runtime`.
+    /// Starts a client, with its own connections and ring, on `runtime`. After a malformed
+    /// `KVFENCE_HOST_CACHE`, it logs an error and has no host cache.
     pub fn with_runtime(config: ClientConfig, runtime: &Runtime) -> Self {
         Self { driver: Driver::start(config, runtime.clone()) }
     }
@@ -92,7 +107,7 @@ impl Client {
 
     /// Finds the longest committed prefix of `keys`. Nothing is reserved, so a later restore may miss.
     pub fn lookup(&self, keys: &KeyChain, options: impl Into<CallOptions>) -> Outcome {
-        self.route_call(Operation::Lookup, keys, CallerMemory::create_empty(), options.into()).0.wait()
+        self.submit_lookup(keys, options).finish().0
     }
 
     /// Starts a [`Self::restore`] in the background.
@@ -114,14 +129,26 @@ impl Client {
         buffer: B,
         options: impl Into<CallOptions>,
     ) -> Result<Pending<B>, UsageError> {
+        self.submit_store_since(keys, buffer, options.into(), Instant::now())
+    }
+
+    /// Like [`Self::submit_store`], for a call whose entry was at `started_at`.
+    pub(crate) fn submit_store_since<B: Source>(
+        &self,
+        keys: &KeyChain,
+        buffer: B,
+        options: CallOptions,
+        started_at: Instant,
+    ) -> Result<Pending<B>, UsageError> {
         // SAFETY: `Pending` releases `buffer` only after the call has ended.
         let memory = unsafe { CallerMemory::new(buffer.get_segments()) };
-        Ok(Pending { guard: self.start_call(Operation::Store, keys, memory, options.into())?, buffer })
+        check_buffer_size(Operation::Store, keys, memory.byte_count())?;
+        Ok(Pending { guard: self.route_call(Operation::Store, keys, memory, options, started_at), buffer })
     }
 
     /// Starts a [`Self::lookup`] in the background.
     pub fn submit_lookup(&self, keys: &KeyChain, options: impl Into<CallOptions>) -> Pending<()> {
-        let guard = self.route_call(Operation::Lookup, keys, CallerMemory::create_empty(), options.into());
+        let guard = self.route_call(Operation::Lookup, keys, CallerMemory::create_empty(), options.into(), Instant::now());
         Pending { guard, buffer: () }
     }
 
@@ -135,9 +162,16 @@ impl Client {
         self.driver.wait_for_ring(timeout)
     }
 
-    /// Returns each nonzero counter under its Prometheus series name.
+    /// Returns each metric with an integer value under its Prometheus series name.
     pub fn get_metrics(&self) -> BTreeMap<String, u64> {
-        self.driver.get_metrics()
+        let mut registry = Registry::default();
+        self.register_metrics(&mut registry);
+        list_series(&registry)
+    }
+
+    /// Exports the client's metrics through `registry`. For several clients, use sub-registries with labels.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        registry.register_collector(Box::new(self.driver.get_metrics().clone()));
     }
 
     /// Closes the connections. Running and later calls end with the reason `client_closed`.
@@ -152,15 +186,8 @@ impl Client {
         memory: CallerMemory,
         options: CallOptions,
     ) -> Result<CancelOnDrop, UsageError> {
-        let (actual, block_count) = (memory.byte_count(), keys.len());
-        let expected = block_count * keys.identity().block_bytes();
-        if operation == Operation::Store && actual != expected {
-            Err(UsageError::BufferSizeMismatch { actual, block_count, expected })
-        } else if actual < expected {
-            Err(UsageError::BufferTooSmall { actual, block_count, expected })
-        } else {
-            Ok(self.route_call(operation, keys, memory, options))
-        }
+        check_buffer_size(operation, keys, memory.byte_count())?;
+        Ok(self.route_call(operation, keys, memory, options, Instant::now()))
     }
 
     fn route_call(
@@ -169,8 +196,9 @@ impl Client {
         keys: &KeyChain,
         memory: CallerMemory,
         options: CallOptions,
+        started_at: Instant,
     ) -> CancelOnDrop {
-        let (id, loan) = self.driver.start_call(operation, keys, memory, options);
+        let (id, loan) = self.driver.start_call(operation, keys, memory, options, started_at);
         CancelOnDrop(Call { driver: self.driver.clone(), id, loan })
     }
 }

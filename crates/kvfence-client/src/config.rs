@@ -9,6 +9,8 @@ use kvfence_core::credential::Token;
 use kvfence_net::{ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, WorkerPool, get_default_thread_count};
 use tokio::runtime::Handle;
 
+use crate::log::Logger;
+
 /// How a client reaches its cluster.
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
@@ -49,6 +51,11 @@ impl ClientConfig {
         }
     }
 
+    /// Applies the defaults to the host cache's settings. `None` if the cache is off.
+    pub fn resolve_host_cache(&self) -> io::Result<Option<kvfence_host_cache::Settings>> {
+        kvfence_host_cache::Settings::resolve(self.host_cache_bytes, self.host_cache_directory.clone())
+    }
+
     /// Returns the settings of the handshake.
     pub fn to_security(&self) -> ClientSecurity {
         ClientSecurity {
@@ -80,13 +87,14 @@ pub struct Runtime {
     pub(crate) workers: Arc<WorkerPool>,
     /// One thread for seeds and background work, and one for timers, which nothing else may delay.
     control: Arc<WorkerPool>,
+    pub(crate) logger: Arc<Logger>,
 }
 
 impl Runtime {
     /// Starts `thread_count` I/O threads; by default one for each core, at most 32.
     pub fn new(thread_count: Option<usize>) -> io::Result<Self> {
         let workers = WorkerPool::new("kvfence-io", thread_count.unwrap_or_else(get_default_thread_count))?;
-        Ok(Self { workers: Arc::new(workers), control: Arc::new(WorkerPool::new("kvfence-control", 2)?) })
+        Ok(Self { workers: Arc::new(workers), control: Arc::new(WorkerPool::new("kvfence-control", 2)?), logger: Arc::default() })
     }
 
     pub(crate) fn timers(&self) -> &Handle {

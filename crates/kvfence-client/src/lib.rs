@@ -21,13 +21,15 @@
 //! `state` makes every decision, and `io` carries them out with sockets, timers and the caller's memory.
 
 pub mod admin;
+mod borrowing;
 mod client;
 #[cfg(feature = "clap")]
 mod cluster_options;
 mod config;
 mod io;
+mod log;
 mod memory;
-mod metrics;
+pub mod metrics;
 mod outcome;
 mod pending;
 // Public for the simulation, without any promise of stability.

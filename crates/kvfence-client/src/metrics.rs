@@ -1,60 +1,164 @@
-//! A client's counters.
+//! A client's metrics, as a Prometheus collector.
+//!
+//! The library's own families lock with `parking_lot`, which is unsafe across a `fork`; see `sync`.
 
 use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
 
-use crate::outcome::{Operation, Outcome, Reason, Status};
+use kvfence_core::message::Symptom;
+use kvfence_host_cache::HostCache;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+
+use crate::outcome::{BlockSource, Operation, Outcome, Reason, Status};
+use crate::state::Notice;
 use crate::sync::Mutex;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Counter {
-    Calls(Operation),
-    Blocks(Operation, Status, Reason),
-    ConnectionErrors(Reason),
-    RingChanges,
+/// The upper bounds of the latency histogram, in seconds.
+const BUCKET_BOUNDS: [f64; 13] = [0.001, 0.0025, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.25, 0.5, 1.0, f64::MAX];
+
+type Labels = Vec<(&'static str, &'static str)>;
+
+#[derive(Clone, Default)]
+struct CallTotals {
+    bucket_counts: [u64; BUCKET_BOUNDS.len()],
+    seconds: f64,
+    requested_blocks: u64,
+    prefix_blocks: u64,
 }
 
-#[derive(Default)]
-pub(crate) struct Metrics(Mutex<BTreeMap<Counter, u64>>);
+#[derive(Clone, Default)]
+struct Totals {
+    calls: BTreeMap<Operation, CallTotals>,
+    blocks: BTreeMap<(Operation, Status, Reason), u64>,
+    restored_blocks: BTreeMap<BlockSource, u64>,
+    connection_errors: BTreeMap<Reason, u64>,
+    avoided_nodes: BTreeMap<Reason, u64>,
+    suspected_nodes: BTreeMap<&'static str, u64>,
+    ring_changes: u64,
+}
+
+/// Clones share their counters.
+#[derive(Clone)]
+pub(crate) struct Metrics {
+    totals: Arc<Mutex<Totals>>,
+    cache: Option<Arc<HostCache>>,
+}
 
 impl Metrics {
-    fn add(&self, counter: Counter, amount: usize) {
-        *self.0.lock().entry(counter).or_default() += amount as u64;
+    pub(crate) fn new(cache: Option<Arc<HostCache>>) -> Self {
+        Self { totals: Arc::default(), cache }
     }
 
-    pub(crate) fn count_call(&self, operation: Operation, outcome: &Outcome) {
-        self.add(Counter::Calls(operation), 1);
-        for run in
-            outcome.blocks.chunk_by(|left, right| (left.status, left.reason) == (right.status, right.reason))
-        {
-            self.add(Counter::Blocks(operation, run[0].status, run[0].reason), run.len());
+    pub(crate) fn count_call(&self, operation: Operation, outcome: &Outcome, elapsed: Duration) {
+        let mut totals = self.totals.lock();
+        let call = totals.calls.entry(operation).or_default();
+        call.bucket_counts[BUCKET_BOUNDS.partition_point(|&bound| bound < elapsed.as_secs_f64())] += 1;
+        call.seconds += elapsed.as_secs_f64();
+        call.requested_blocks += outcome.blocks.len() as u64;
+        call.prefix_blocks += outcome.prefix_blocks as u64;
+        for run in outcome.blocks.chunk_by(|a, b| (a.status, a.reason, a.source) == (b.status, b.reason, b.source)) {
+            *totals.blocks.entry((operation, run[0].status, run[0].reason)).or_default() += run.len() as u64;
+            if let Some(source) = run[0].source {
+                *totals.restored_blocks.entry(source).or_default() += run.len() as u64;
+            }
         }
     }
 
-    pub(crate) fn count_connection_error(&self, reason: Reason) {
-        self.add(Counter::ConnectionErrors(reason), 1);
-    }
-
-    pub(crate) fn count_ring_change(&self) {
-        self.add(Counter::RingChanges, 1);
-    }
-
-    /// Returns each nonzero counter under its Prometheus series name.
-    pub(crate) fn get_series(&self) -> BTreeMap<String, u64> {
-        let counters = self.0.lock().clone();
-        let format_name = |counter| match counter {
-            Counter::Calls(operation) => format!("calls_total{{operation=\"{}\"}}", operation.as_str()),
-            Counter::Blocks(operation, status, reason) => {
-                format!(
-                    "blocks_total{{operation=\"{}\",status=\"{status}\",reason=\"{reason}\"}}",
-                    operation.as_str()
-                )
-            }
-            Counter::ConnectionErrors(reason) => format!("connection_errors_total{{reason=\"{reason}\"}}"),
-            Counter::RingChanges => "ring_changes_total".to_owned(),
+    pub(crate) fn count_notice(&self, notice: &Notice) {
+        let totals = &mut *self.totals.lock();
+        let counter = match *notice {
+            Notice::RingChanged => &mut totals.ring_changes,
+            Notice::ConnectionFailed(reason) => totals.connection_errors.entry(reason).or_default(),
+            Notice::NodeAvoided { reason, .. } => totals.avoided_nodes.entry(reason).or_default(),
+            Notice::NodeSuspected(Symptom::Delay) => totals.suspected_nodes.entry("delay").or_default(),
+            Notice::NodeSuspected(Symptom::Bandwidth) => totals.suspected_nodes.entry("bandwidth").or_default(),
+            Notice::RingUnconfirmed { .. } | Notice::NodeReadmitted(_) => return,
         };
-        counters
-            .into_iter()
-            .map(|(counter, value)| (format!("kvfence_client_{}", format_name(counter)), value))
-            .collect()
+        *counter += 1;
     }
+}
+
+impl fmt::Debug for Metrics {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Metrics").finish_non_exhaustive()
+    }
+}
+
+fn list_by_label<K: Copy, V>(
+    values: &BTreeMap<K, V>,
+    label: &'static str,
+    get_name: fn(K) -> &'static str,
+    get_value: fn(&V) -> u64,
+) -> Vec<(Labels, u64)> {
+    values.iter().map(|(&key, value)| (vec![(label, get_name(key))], get_value(value))).collect()
+}
+
+impl Collector for Metrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let totals = self.totals.lock().clone();
+        let list_calls = |get_value| list_by_label(&totals.calls, "operation", Operation::as_str, get_value);
+        let list_reasons = |values| list_by_label(values, "reason", Reason::as_str, u64::clone);
+        let blocks = totals.blocks.iter().map(|(&(operation, status, reason), &count)| {
+            (vec![("operation", operation.as_str()), ("status", status.as_str()), ("reason", reason.as_str())], count)
+        });
+        let sources = list_by_label(&totals.restored_blocks, "source", BlockSource::as_str, u64::clone);
+        let symptoms = list_by_label(&totals.suspected_nodes, "symptom", |name| name, u64::clone);
+        let counters = [
+            ("calls", "Ended calls.", list_calls(|call| call.bucket_counts.iter().sum())),
+            ("requested_blocks", "Blocks that calls named.", list_calls(|call| call.requested_blocks)),
+            ("prefix_blocks", "Leading hits, or leading stored blocks.", list_calls(|call| call.prefix_blocks)),
+            ("blocks", "Blocks by their result.", blocks.collect()),
+            ("restored_blocks", "Restored hits by their source.", sources),
+            ("connection_errors", "Connections that failed or were lost.", list_reasons(&totals.connection_errors)),
+            ("node_checks", "Times that a node was suspected and checked.", symptoms),
+            ("avoided_nodes", "Times that a node was avoided.", list_reasons(&totals.avoided_nodes)),
+            ("ring_changes", "Rings that the client took.", vec![(Labels::new(), totals.ring_changes)]),
+        ];
+        for (name, help, series) in counters {
+            let name = format!("kvfence_client_{name}");
+            let mut family = encoder.encode_descriptor(&name, help, None, MetricType::Counter)?;
+            for (labels, value) in series {
+                if labels.is_empty() {
+                    family.encode_counter::<NoLabelSet, _, u64>(&value, None)?;
+                } else {
+                    family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&value, None)?;
+                }
+            }
+        }
+        let (name, help) = ("kvfence_client_call_duration_seconds", "Time from a call's entry to its end.");
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        for (operation, call) in &totals.calls {
+            let buckets: Vec<_> = BUCKET_BOUNDS.into_iter().zip(call.bucket_counts).collect();
+            let (labels, count) = ([("operation", operation.as_str())], call.bucket_counts.iter().sum());
+            family.encode_family(&labels)?.encode_histogram::<NoLabelSet>(call.seconds, count, &buckets, None)?;
+        }
+        let Some(status) = self.cache.as_ref().map(|cache| cache.get_status()) else { return Ok(()) };
+        let gauges = [
+            ("capacity_bytes", "Size of the host cache; 0 until it is attached.", status.capacity_bytes),
+            ("used_bytes", "Bytes of the blocks in the host cache.", status.used_bytes),
+        ];
+        gauges.into_iter().try_for_each(|(name, help, value)| {
+            let name = format!("kvfence_client_host_cache_{name}");
+            encoder.encode_descriptor(&name, help, None, MetricType::Gauge)?.encode_gauge(&(value as i64))
+        })
+    }
+}
+
+/// Returns the registry's metrics in the OpenMetrics text format.
+pub fn encode_registry(registry: &Registry) -> String {
+    let mut output = String::new();
+    text::encode(&mut output, registry).expect("writing to a String cannot fail");
+    output
+}
+
+/// Returns the registry's series that have an integer value, under their Prometheus names.
+pub fn list_series(registry: &Registry) -> BTreeMap<String, u64> {
+    let output = encode_registry(registry);
+    let samples = output.lines().filter(|line| !line.starts_with('#')).filter_map(|line| line.rsplit_once(' '));
+    samples.filter_map(|(name, value)| Some((name.to_owned(), value.parse().ok()?))).collect()
 }

@@ -1,6 +1,6 @@
 //! Owns the state machine, and turns its actions into tasks, commands and results.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::{Arc, Condvar};
 use std::time::{Duration, Instant};
 
@@ -61,9 +61,14 @@ pub(crate) struct Driver(Arc<Shared>);
 
 impl Driver {
     pub(crate) fn start(config: ClientConfig, runtime: Runtime) -> Self {
-        let cache = config.open_host_cache().unwrap_or_else(|error| {
+        let cache = config.resolve_host_cache().unwrap_or_else(|error| {
             runtime.logger.log(move || tracing::error!(%error, "the host cache is off"));
             None
+        });
+        let security = config.to_security();
+        let cache = cache.map(|settings| {
+            let tenants = config.token.as_ref().and_then(|token| token.claims().tenants.as_deref());
+            HostCache::open(settings, &config.cluster_name, tenants)
         });
         let settings = Settings {
             seed_count: config.seeds.len(),
@@ -77,11 +82,11 @@ impl Driver {
         let tables = Tables { state: State::new(settings, read_clock()), loans, connections, wakes_at, background_tasks };
         let driver = Self(Arc::new(Shared {
             tables: Mutex::new(tables),
-            security: Arc::new(config.to_security()),
+            security: Arc::new(security),
             seeds: config.seeds,
             runtime: runtime.clone(),
             cache: cache.clone(),
-            metrics: Metrics::default(),
+            metrics: Metrics::new(cache.clone()),
             timer_changed: Notify::new(),
             ring_changed: Condvar::new(),
         }));
@@ -98,9 +103,11 @@ impl Driver {
         keys: &KeyChain,
         memory: CallerMemory,
         options: CallOptions,
+        entered_at: Instant,
     ) -> (CallId, Arc<Loan>) {
-        let (started_at, instant, timeout) = (read_clock(), Instant::now(), options.timeout.min(MAX_TIMEOUT));
-        let loan = Arc::new(Loan::new(operation, keys.clone(), memory, instant..instant + timeout));
+        let (now, timeout) = (read_clock().duration_since(Timestamp::ZERO), options.timeout.min(MAX_TIMEOUT));
+        let started_at = Timestamp::from_origin(now.saturating_sub(entered_at.elapsed()));
+        let loan = Arc::new(Loan::new(operation, keys.clone(), memory, entered_at..entered_at + timeout));
         let request = CallRequest { operation, keys: keys.clone(), started_at, timeout, allow_holes: options.allow_holes };
         let id = self.update_tables(|tables, now| {
             let id = tables.state.handle_call(now, request);
@@ -130,8 +137,8 @@ impl Driver {
         !self.0.tables.wait_while(&self.0.ring_changed, timeout, is_waiting).state.get_ring().members.is_empty()
     }
 
-    pub(crate) fn get_metrics(&self) -> BTreeMap<String, u64> {
-        self.0.metrics.get_series()
+    pub(crate) fn get_metrics(&self) -> &Metrics {
+        &self.0.metrics
     }
 
     pub(crate) fn get_runtime(&self) -> &Runtime {
