@@ -139,8 +139,8 @@ impl Collector for Metrics {
         }
         let Some(status) = self.cache.as_ref().map(|cache| cache.get_status()) else { return Ok(()) };
         let gauges = [
-            ("capacity_bytes", "Size of the host cache; 0 until it is attached.", status.capacity_bytes),
-            ("used_bytes", "Bytes of the blocks in the host cache.", status.used_bytes),
+            ("capacity_bytes", "Configured size of the host cache.", status.capacity_bytes),
+            ("used_bytes", "Bytes of the blocks in the host cache.", status.block_bytes),
         ];
         gauges.into_iter().try_for_each(|(name, help, value)| {
             let name = format!("kvfence_client_host_cache_{name}");

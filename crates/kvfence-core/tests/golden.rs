@@ -10,7 +10,7 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::credential::{Claims, Rights, Secrets, Side};
 use kvfence_core::frame::encode_frame;
 use kvfence_core::keys::HashOrder;
-use kvfence_core::message::{Batch, BlockReference, Reply, Request, ReservationId, Response};
+use kvfence_core::message::{Batch, Commit, CommitId, Purpose, Reply, Request, ReservationId, Response};
 use kvfence_core::placement::Placement;
 
 fn format_frame(message: &impl serde::Serialize) -> String {
@@ -35,9 +35,12 @@ fn values_match_the_golden_vectors() {
     let batch = Batch {
         epoch: create_epoch(1),
         namespace: identity.namespace().clone(),
-        blocks: vec![BlockReference { key, position: Some(1) }],
+        keys: vec![key],
+        context_count: 0,
         timeout: Duration::from_millis(250),
     };
+    let commit = Commit { id: CommitId(5), checksum, popularity: 300, remaining_age: Some(batch.timeout) };
+    let (grant, wait) = (create_grant(1), Duration::from_millis(3));
     let format_reply = |reply| format_frame(&Response { ring_version: Default::default(), reply });
     let secrets: Secrets = "0123456789abcdef".parse().unwrap();
     let token = secrets.issue_token(Claims { tenants: Some(vec!["acme".into()]), rights: Rights::Read });
@@ -49,9 +52,12 @@ fn values_match_the_golden_vectors() {
         ("checksum", format!("{:016x}", checksum.0)),
         ("equal placement", format_runs(&[1; 48])),
         ("weighted placement", format_runs(&[1, 2, 3, 4, 100, 100, 50])),
-        ("get", format_frame(&Request::Get(batch))),
+        ("probe", format_frame(&Request::Probe { batch: batch.clone(), purpose: Purpose::Lookup })),
+        ("probed", format_reply(Reply::Probed { grant, wait, commits: vec![Some(commit), None] })),
+        ("get", format_frame(&Request::Get { batch: batch.clone(), max_wait: wait, is_probed: true })),
+        ("reserve", format_frame(&Request::Reserve { batch, first_position: Some(1) })),
         ("commit", format_frame(&Request::Commit { reservation: ReservationId(300), checksum })),
-        ("block", format_reply(Reply::Block { grant: create_grant(1), key, checksum })),
+        ("block", format_reply(Reply::Block { index: 2, grant, key, commit })),
         ("ring", format_reply(Reply::Ring { ring: create_ring(&[1]).into(), grant: None })),
         ("credential", hex::encode(token.encode())),
         ("proof", hex::encode(token.create_proofs(Side::Client, &[[1; 32], [2; 32]])[0])),

@@ -10,8 +10,7 @@ use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::credential::{Claims, Rights, Secrets, Side, Token};
 use kvfence_core::frame::{FrameError, HEADER_BYTES, Header, PROTOCOL_VERSION, encode_frame, seal_header};
 use kvfence_core::keys::BlockKey;
-use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Batch, BlockReference, Request};
+use kvfence_core::message::{Batch, Commit, CommitId, Request};
 use kvfence_core::time::Timestamp;
 use proptest::prelude::*;
 
@@ -38,14 +37,15 @@ proptest! {
 
     #[test]
     fn a_frame_round_trips_and_every_bit_flip_is_refused(
-        request_id: u64, payload_bytes in 0..1usize << 26, blocks: [([u8; 32], Option<u32>); 2], timeout: u64,
+        request_id: u64, payload_bytes in 0..1usize << 26, keys: [[u8; 32]; 2], first_position: Option<u32>, timeout: u64,
     ) {
-        let request = Request::Get(Batch {
+        let request = Request::Reserve { first_position, batch: Batch {
             epoch: create_epoch(request_id),
             namespace: create_builder().build().unwrap().namespace().clone(),
-            blocks: blocks.map(|(key, position)| BlockReference { key: BlockKey(key), position }).into(),
+            keys: keys.map(BlockKey).into(),
+            context_count: 1,
             timeout: Duration::from_nanos(timeout),
-        });
+        }};
         let mut frame = Vec::new();
         encode_frame(&mut frame, request_id, &request, payload_bytes);
         prop_assert_eq!(decode_frame(&frame, 1024), Ok((request_id, payload_bytes, request)));
@@ -60,7 +60,7 @@ proptest! {
 #[test]
 fn oversized_frames_and_other_versions_have_named_errors() {
     let mut frame = Vec::new();
-    encode_frame(&mut frame, 1, &Request::Ping, 0);
+    encode_frame(&mut frame, 1, &Request::GetRing, 0);
     assert!(matches!(decode_frame(&frame, 0), Err(FrameError::Oversized { .. })));
     seal_header(&mut frame, PROTOCOL_VERSION + 1);
     assert_eq!(decode_frame(&frame, 9), Err(FrameError::VersionMismatch(PROTOCOL_VERSION + 1)));
@@ -91,10 +91,12 @@ fn each_condition_of_a_hit_is_checked() {
     let get_time = |milliseconds| Timestamp::from_origin(Duration::from_millis(milliseconds));
     let valid =
         LeaseEvidence { expected_epoch: create_epoch(0), sent_at: get_time(0), grant: create_grant(0) };
+    let (checksum, remaining_age) = (Checksum::compute(&key, b"data"), Some(Duration::from_millis(1200)));
+    let commit = Commit { id: CommitId(1), checksum, popularity: 0, remaining_age };
     let check_hit = |echoed_key, bytes: &[u8], evidence: LeaseEvidence, milliseconds| {
         let mut hasher = BlockHasher::new(&key);
         hasher.update(bytes);
-        let block = ReceivedBlock { echoed_key, checksum: Checksum::compute(&key, b"data"), hasher };
+        let block = ReceivedBlock { echoed_key, commit, hasher };
         accept_hit(&block, 4, &evidence, &create_ring(&[1, 1]), get_time(milliseconds))
     };
     assert_eq!(check_hit(key, b"data", valid, 999), Ok(()));
@@ -106,10 +108,8 @@ fn each_condition_of_a_hit_is_checked() {
     assert_eq!(check_hit(key, b"data", other_epoch, 0), Err(Violation::EpochMismatch));
     let removed = LeaseEvidence { expected_epoch: create_epoch(2), grant: create_grant(2), ..valid };
     assert_eq!(check_hit(key, b"data", removed, 0), Err(Violation::EpochRemoved));
-    let purged = LeaseGrant { purge_revision: 1, ..create_grant(0) };
-    for (grant, is_renewed) in [(create_grant(0), true), (create_grant(1), false), (purged, false)] {
-        let mut evidence = valid;
-        evidence.renew(get_time(900), grant);
-        assert_eq!(check_hit(key, b"data", evidence, 1500).is_ok(), is_renewed);
-    }
+    let mut long_lease = valid;
+    long_lease.grant.remaining *= 2;
+    assert_eq!(check_hit(key, b"data", long_lease, 1199), Ok(()));
+    assert_eq!(check_hit(key, b"data", long_lease, 1200), Err(Violation::MaxAgeReached));
 }

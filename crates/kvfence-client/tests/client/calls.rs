@@ -4,7 +4,7 @@ use std::sync::{Arc, Barrier, mpsc};
 use std::time::Duration;
 
 use kvfence_client::{Reason, Status, UsageError};
-use kvfence_core::message::Request;
+use kvfence_core::message::{Reply, Request};
 
 use crate::mock::*;
 
@@ -13,7 +13,7 @@ fn start_node_with_barrier() -> (MockNode, Arc<Barrier>) {
     let barrier = Arc::new(Barrier::new(2));
     let node_barrier = barrier.clone();
     let node = MockNode::start(move |request| {
-        if matches!(request, Request::Lookup(_)) {
+        if matches!(request, Request::Probe { .. }) {
             node_barrier.wait();
         }
         serve_hits(request)
@@ -52,6 +52,71 @@ fn callback_may_submit_a_call_and_close_the_client() {
 }
 
 #[test]
+fn blocked_callback_delays_neither_another_call_nor_its_callback() {
+    let (node, barrier) = start_node_with_barrier();
+    let client = node.connect();
+    let ((release_sender, release_receiver), (sender, receiver)) = (mpsc::channel::<()>(), mpsc::channel());
+    let pending = client.submit_lookup(&create_keys(1), LONG_TIMEOUT);
+    pending.call().on_done(move || _ = release_receiver.recv());
+    barrier.wait();
+    assert_eq!(pending.finish().0.prefix_blocks, 1);
+    let pending = client.submit_lookup(&create_keys(1), LONG_TIMEOUT);
+    pending.call().on_done(move || sender.send(()).unwrap());
+    barrier.wait();
+    assert_eq!(receiver.recv_timeout(LONG_TIMEOUT), Ok(()));
+    assert_eq!(pending.finish().0.prefix_blocks, 1);
+    drop(release_sender);
+}
+
+#[tokio::test]
+async fn async_restore_fills_a_borrowed_buffer_up_to_the_first_hole() {
+    // More than one part of 16 MiB.
+    let (keys, hole_index) = (create_keys(9000), 5000);
+    let hole = keys.keys()[hole_index];
+    let node = MockNode::start(move |request| match request {
+        Request::Get { batch, .. } => {
+            let position = batch.keys.iter().position(|key| *key == hole).map(|position| position as u32);
+            let replace_hole = |reply| match reply {
+                Reply::Block { index, .. } if Some(index) == position => Reply::Missing { index },
+                reply => reply,
+            };
+            serve_hits(request).into_iter().map(replace_hole).collect()
+        }
+        request => serve_hits(request),
+    });
+    let mut buffer = vec![0; keys.len() * BLOCK_BYTES];
+    let outcome = node.connect().restore_async(&keys, &mut buffer, LONG_TIMEOUT).await.unwrap();
+    assert_eq!((outcome.prefix_blocks, outcome.blocks.len()), (hole_index, keys.len()));
+    assert_eq!((outcome.blocks[hole_index].status, outcome.blocks[8999].status), (Status::Miss, Status::Skipped));
+    assert!(buffer.starts_with(&keys.keys()[..hole_index].iter().flat_map(generate_block).collect::<Vec<_>>()));
+}
+
+#[tokio::test]
+async fn async_calls_end_at_their_deadline_with_a_result_for_each_block() {
+    let node = MockNode::start(|_| Vec::new());
+    let (client, keys, timeout) = (node.connect(), create_keys(9000), Duration::from_millis(50));
+    let mut buffer = vec![0; keys.len() * BLOCK_BYTES];
+    let outcome = client.store_async(&keys, &buffer, timeout).await.unwrap();
+    assert!(list_results(&outcome) == vec![(Status::Aborted, Reason::Deadline); keys.len()]);
+    let outcome = client.restore_async(&keys, &mut buffer, timeout).await.unwrap();
+    assert_eq!(list_results(&outcome)[..2], [(Status::Timeout, Reason::Deadline), (Status::Skipped, Reason::BehindHole)]);
+    assert_eq!(outcome.blocks.len(), keys.len());
+}
+
+#[test]
+fn metrics_have_the_latency_and_the_prefix_of_each_call() {
+    let node = MockNode::start(serve_hits);
+    let client = node.connect();
+    restore_blocks(&client, 3);
+    let metrics = client.get_metrics();
+    assert_eq!(metrics[r#"kvfence_client_call_duration_seconds_bucket{le="+Inf",operation="restore"}"#], 1);
+    assert_eq!(metrics[r#"kvfence_client_prefix_blocks_total{operation="restore"}"#], 3);
+    assert_eq!(metrics[r#"kvfence_client_restored_blocks_total{source="node"}"#], 3);
+    let is_report = |request: &Request| matches!(request, Request::ReportPrefixes { counts, .. } if counts.prefix_blocks == 3);
+    wait_until(|| node.count_requests(is_report) == 1);
+}
+
+#[test]
 fn background_call_ends_at_its_deadline_without_a_waiter() {
     let node = MockNode::start(|_| Vec::new());
     let client = node.connect();
@@ -65,7 +130,7 @@ fn dropped_client_ends_its_calls_and_closes_its_connections() {
     let node = MockNode::start(|_| Vec::new());
     let client = node.connect();
     let pending = client.submit_store(&create_keys(1), vec![0; BLOCK_BYTES], LONG_TIMEOUT).unwrap();
-    wait_until(|| node.count_requests(|request| matches!(request, Request::Reserve(_))) == 1);
+    wait_until(|| node.count_requests(|request| matches!(request, Request::Reserve { .. })) == 1);
     drop(client);
     assert_eq!(list_results(&pending.finish().0), [(Status::Aborted, Reason::ClientClosed)]);
     wait_until(|| node.count_connections() == 0);

@@ -1,6 +1,6 @@
 //! Which rings a client takes.
 
-use kvfence_client::{Client, ClientConfig, Reason, Runtime, Status};
+use kvfence_client::{Client, Reason, Runtime, Status};
 use kvfence_core::message::Request;
 use kvfence_core::ring::{Epoch, Generation};
 
@@ -18,7 +18,7 @@ fn calls_before_the_first_ring_wait_for_it_or_fail_with_the_cause() {
         (vec![&closed_address], (Status::Unavailable, Reason::ConnectionFailed)),
         (vec![], (Status::Unavailable, Reason::NoRing)),
     ] {
-        let client = Client::with_runtime(ClientConfig::new(seeds), &runtime);
+        let client = Client::with_runtime(create_config(seeds), &runtime);
         assert_eq!(list_results(&restore_blocks(&client, 1)), [expected]);
     }
 }
@@ -48,4 +48,18 @@ fn ring_changes_leave_no_connection_behind() {
         wait_until(|| client.get_ring().version.revision == revision);
     }
     wait_until(|| node.count_connections() == 1);
+}
+
+#[test]
+fn ring_of_another_cluster_at_a_members_address_is_never_taken() {
+    let (seed, member) = (MockNode::start(serve_hits), MockNode::start(serve_hits));
+    seed.offer_other_member(&member.address);
+    let client = seed.connect();
+    drop(seed);
+    member.offer_ring(Epoch { generation: Generation([2; 16]), ..EPOCH }, true);
+    wait_until(|| {
+        client.lookup(&create_keys(1), LONG_TIMEOUT);
+        member.count_requests(|request| *request == Request::GetRing) >= 20
+    });
+    assert!(client.get_ring().contains_epoch(&EPOCH));
 }

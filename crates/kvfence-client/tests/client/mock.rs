@@ -10,7 +10,7 @@ use kvfence_client::{
 use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Reply, Request, Response};
+use kvfence_core::message::{Admission, Batch, Commit, CommitId, Reply, Request, Response};
 use kvfence_core::ring::{Epoch, Generation, RingVersion};
 use kvfence_net::{Connection, Frame, NetError, ServerSecurity, WorkerPool, accept, bind_listener};
 use tokio::net::{TcpListener, TcpStream};
@@ -21,7 +21,8 @@ pub const LONG_TIMEOUT: Duration = Duration::from_secs(20);
 pub const EPOCH: Epoch = Epoch { generation: Generation([1; 16]), revision: 1, incarnation: 1 };
 pub const GRANT: LeaseGrant = LeaseGrant { epoch: EPOCH, remaining: LONG_TIMEOUT, purge_revision: 0 };
 
-/// The replies to one request. A [`Reply::Block`] gets the payload of [`generate_block`].
+/// The replies to one request. A [`Reply::Block`] gets the payload of [`generate_block`], in two frames,
+/// and [`Reply::RingChanged`] closes the connection.
 type Script = Box<dyn Fn(&Request) -> Vec<Reply> + Send + Sync>;
 
 struct State {
@@ -73,6 +74,11 @@ impl MockNode {
         *self.state.offer.lock().unwrap() = (create_ring(&self.address, epoch), grant);
     }
 
+    /// Makes the node offer a ring in which only the node at `address` is a member.
+    pub fn offer_other_member(&self, address: &str) {
+        self.state.offer.lock().unwrap().0 = create_ring(address, EPOCH);
+    }
+
     /// Makes the node offer a ring in which it is each of `member_count` members.
     pub fn offer_members(&self, member_count: usize) {
         let ring = &mut self.state.offer.lock().unwrap().0;
@@ -99,11 +105,19 @@ impl MockNode {
     }
 
     pub fn connect_with(&self, stall_timeout: Duration) -> Client {
-        let config = ClientConfig { stall_timeout, ..ClientConfig::new([&self.address]) };
+        self.connect_as(ClientConfig { stall_timeout, ..create_config([&self.address]) })
+    }
+
+    pub fn connect_as(&self, config: ClientConfig) -> Client {
         let client = Client::with_runtime(config, &Runtime::new(Some(1)).unwrap());
         assert!(client.wait_until_ready(LONG_TIMEOUT));
         client
     }
+}
+
+/// Returns the settings of a client without a host cache.
+pub fn create_config<'a>(seeds: impl IntoIterator<Item = &'a String>) -> ClientConfig {
+    ClientConfig { host_cache_bytes: Some(0), ..ClientConfig::new(seeds) }
 }
 
 fn create_ring(address: &str, epoch: Epoch) -> Arc<Ring> {
@@ -126,12 +140,20 @@ async fn serve_connection(stream: TcpStream, state: &State) -> Result<(), NetErr
         };
         state.requests.lock().unwrap().push(request);
         for reply in replies {
-            let payload =
-                if let Reply::Block { key, .. } = &reply { generate_block(key) } else { Vec::new() };
-            let request_id =
-                if matches!(reply, Reply::Suspect(_) | Reply::Overloaded) { 0 } else { request_id };
-            sender.queue(request_id, &Response { ring_version, reply }, payload.len());
-            sender.send_payload(&[&payload]).await?;
+            let payload = match &reply {
+                Reply::Block { key, .. } => generate_block(key),
+                Reply::RingChanged => return Ok(()),
+                _ => Vec::new(),
+            };
+            let request_id = if matches!(reply, Reply::Advice(_)) { 0 } else { request_id };
+            let (start, rest) = payload.split_at(payload.len() / 3);
+            sender.queue(request_id, &Response { ring_version, reply }, start.len());
+            sender.send_payload(&[start]).await?;
+            if !rest.is_empty() {
+                sender.queue(0, &Response { ring_version, reply: Reply::RingChanged }, 0);
+                sender.queue(request_id, &Response { ring_version, reply: Reply::Chunk }, rest.len());
+                sender.send_payload(&[rest]).await?;
+            }
         }
     }
 }
@@ -140,20 +162,31 @@ pub fn generate_block(key: &BlockKey) -> Vec<u8> {
     key.0.repeat(BLOCK_BYTES / key.0.len())
 }
 
-pub fn create_block_reply(key: BlockKey, grant: LeaseGrant) -> Reply {
-    Reply::Block { grant, key, checksum: Checksum::compute(&key, &generate_block(&key)) }
+pub fn create_commit(key: &BlockKey) -> Commit {
+    let checksum = Checksum::compute(key, &generate_block(key));
+    Commit { id: CommitId(1), checksum, popularity: 256, remaining_age: None }
+}
+
+pub fn create_admission(batch: &Batch) -> Reply {
+    Reply::Admitted { wait: Duration::ZERO, admissions: vec![Admission::Queued; batch.keys.len()] }
+}
+
+/// Returns the replies to a get whose blocks all have `grant` and the result of `create_commit`.
+pub fn serve_get(batch: &Batch, grant: LeaseGrant, create_commit: impl Fn(&BlockKey) -> Commit) -> Vec<Reply> {
+    let create_block = |(index, key): (u32, &BlockKey)| Reply::Block { index, grant, key: *key, commit: create_commit(key) };
+    [create_admission(batch)].into_iter().chain((0..).zip(&batch.keys).map(create_block)).collect()
+}
+
+pub fn serve_probe(batch: &Batch, wait: Duration, find_commit: impl Fn(&BlockKey) -> Option<Commit>) -> Vec<Reply> {
+    vec![Reply::Probed { grant: GRANT, wait, commits: batch.keys.iter().map(find_commit).collect() }]
 }
 
 /// The script of a node that has every block.
 pub fn serve_hits(request: &Request) -> Vec<Reply> {
     match request {
-        Request::Get(batch) => {
-            batch.blocks.iter().map(|block| create_block_reply(block.key, GRANT)).collect()
-        }
-        Request::Lookup(batch) => {
-            vec![Reply::Presence { grant: GRANT, present: vec![true; batch.blocks.len()] }]
-        }
-        Request::Ping => vec![Reply::Pong { grant: Some(GRANT) }],
+        Request::Get { batch, .. } => serve_get(batch, GRANT, create_commit),
+        Request::Probe { batch, .. } => serve_probe(batch, Duration::ZERO, |key| Some(create_commit(key))),
+        Request::Ping { .. } => vec![Reply::Pong { grant: Some(GRANT) }],
         _ => Vec::new(),
     }
 }

@@ -1,32 +1,40 @@
 //! Replies that are missing, late or do not fit their request.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use kvfence_client::{Reason, Status};
+use kvfence_client::{CallOptions, Reason, Status};
 use kvfence_core::checksum::Checksum;
-use kvfence_core::health::{Suspicion, Verdict};
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{CommitOutcome, Rejection, Reply, Request, ReservationId, ReserveOutcome};
+use kvfence_core::message::{
+    Admission, Advice, Commit, CommitId, CommitOutcome, Rejection, Reply, Request, ReservationId, ReserveOutcome, Symptom,
+};
 
 use crate::mock::*;
 
+fn create_reservation(block_count: u64) -> Reply {
+    let outcomes = (0..block_count).map(|id| ReserveOutcome::Granted(ReservationId(id))).collect();
+    Reply::Reserved { grant: GRANT, accepted_count: block_count as u32, outcomes, time_since_purge: None }
+}
+
 #[test]
 fn reply_that_does_not_fit_its_request_fails_the_call_and_the_client_recovers() {
-    let replies = [
-        Reply::Missing { block_count: 0 },
-        Reply::Missing { block_count: u32::MAX },
-        Reply::Presence { grant: GRANT, present: vec![true; 2] },
-        Reply::Committed { grant: GRANT, outcome: CommitOutcome::Committed },
-        Reply::Reserved {
-            grant: GRANT,
-            outcomes: vec![ReserveOutcome::Granted(ReservationId(1)); 2],
-            time_since_purge: None,
-        },
-        Reply::Pong { grant: Some(GRANT) },
+    let admit = |block_count| Reply::Admitted { wait: Duration::ZERO, admissions: vec![Admission::Queued; block_count] };
+    let key = create_keys(1).keys()[0];
+    let scripts = [
+        vec![admit(0)],
+        vec![admit(3)],
+        vec![admit(2), admit(2)],
+        vec![admit(2), Reply::Missing { index: u32::MAX }],
+        vec![admit(2), Reply::Block { index: 2, grant: GRANT, key, commit: create_commit(&key) }],
+        vec![Reply::Probed { grant: GRANT, wait: Duration::ZERO, commits: vec![None; 2] }],
+        vec![Reply::Committed { grant: GRANT, outcome: CommitOutcome::Committed }],
+        vec![create_reservation(2)],
+        vec![Reply::Pong { grant: Some(GRANT) }],
     ];
-    for reply in replies {
+    for replies in scripts {
         let node = MockNode::start(move |request| match request {
-            Request::Get(batch) if batch.blocks.len() == 2 => vec![reply.clone()],
+            Request::Get { batch, .. } if batch.keys.len() == 2 => replies.clone(),
             request => serve_hits(request),
         });
         let client = node.connect();
@@ -36,11 +44,26 @@ fn reply_that_does_not_fit_its_request_fails_the_call_and_the_client_recovers() 
 }
 
 #[test]
-fn presence_of_the_wrong_length_is_not_a_hit() {
+fn second_payload_for_a_block_does_not_overwrite_the_hit() {
+    let node = MockNode::start(|request| match request {
+        Request::Get { batch, .. } => {
+            let create_block = |key| Reply::Block { index: 0, grant: GRANT, key, commit: create_commit(&key) };
+            vec![create_admission(batch), create_block(batch.keys[0]), create_block(batch.keys[1])]
+        }
+        request => serve_hits(request),
+    });
+    let (keys, mut buffer) = (create_keys(2), vec![0; 2 * BLOCK_BYTES]);
+    let outcome = node.connect().restore(&keys, &mut buffer, LONG_TIMEOUT).unwrap();
+    assert_eq!(list_results(&outcome), [(Status::Hit, Reason::Ok), (Status::Unavailable, Reason::BadFrame)]);
+    assert!(buffer.starts_with(&generate_block(&keys.keys()[0])));
+}
+
+#[test]
+fn probe_reply_of_the_wrong_length_is_not_a_hit() {
     for block_count in [0, 1, 3] {
-        let node = MockNode::start(move |_| {
-            vec![Reply::Presence { grant: GRANT, present: vec![true; block_count] }]
-        });
+        let commits = vec![Some(create_commit(&create_keys(1).keys()[0])); block_count];
+        let node =
+            MockNode::start(move |_| vec![Reply::Probed { grant: GRANT, wait: Duration::ZERO, commits: commits.clone() }]);
         let outcome = node.connect().lookup(&create_keys(2), LONG_TIMEOUT);
         assert_eq!(list_results(&outcome)[0], (Status::Unavailable, Reason::BadFrame));
     }
@@ -51,15 +74,13 @@ fn commit_is_unknown_without_a_reply_and_aborted_after_a_rejection() {
     let cases = [
         (None, (Status::Unknown, Reason::Cancelled)),
         (Some(Reply::Purged { block_count: 0 }), (Status::Unknown, Reason::BadFrame)),
+        (Some(Reply::RingChanged), (Status::Unknown, Reason::ConnectionFailed)),
         (Some(Reply::Rejected(Rejection::NoLease)), (Status::Aborted, Reason::NoLease)),
     ];
     for (reply, expected) in cases {
         let is_answered = reply.is_some();
         let node = MockNode::start(move |request| match request {
-            Request::Reserve(_) => {
-                let outcomes = vec![ReserveOutcome::Granted(ReservationId(1))];
-                vec![Reply::Reserved { grant: GRANT, outcomes, time_since_purge: None }]
-            }
+            Request::Reserve { .. } => vec![create_reservation(1)],
             Request::Commit { .. } => Vec::from_iter(reply.clone()),
             _ => Vec::new(),
         });
@@ -77,7 +98,7 @@ fn commit_is_unknown_without_a_reply_and_aborted_after_a_rejection() {
 fn read_that_waits_for_a_lease_renewal_gives_up_after_the_stall_timeout() {
     let grant = LeaseGrant { remaining: Duration::ZERO, ..GRANT };
     let node = MockNode::start(move |request| match request {
-        Request::Get(batch) => vec![create_block_reply(batch.blocks[0].key, grant)],
+        Request::Get { batch, .. } => serve_get(batch, grant, create_commit),
         _ => Vec::new(),
     });
     // The deadline is shorter than the ten stall timeouts that a connection without reads gets.
@@ -88,26 +109,98 @@ fn read_that_waits_for_a_lease_renewal_gives_up_after_the_stall_timeout() {
 }
 
 #[test]
-fn suspected_node_is_avoided_and_then_readmitted() {
-    let node = MockNode::start(|request| match request {
-        Request::Lookup(_) => {
-            vec![Reply::Suspect(Suspicion { epoch: EPOCH, verdict: Verdict::Stalled })]
-        }
+fn lease_renewal_needs_the_same_commit() {
+    let fenced = (Status::Fenced, Reason::LeaseExpired);
+    for (id, expected) in [(Some(1), (Status::Hit, Reason::Ok)), (Some(2), fenced), (None, fenced)] {
+        let node = MockNode::start(move |request| match request {
+            Request::Get { batch, .. } => serve_get(batch, LeaseGrant { remaining: Duration::ZERO, ..GRANT }, create_commit),
+            Request::Probe { batch, .. } => {
+                serve_probe(batch, Duration::ZERO, |key| Some(Commit { id: CommitId(id?), ..create_commit(key) }))
+            }
+            request => serve_hits(request),
+        });
+        assert_eq!(list_results(&restore_blocks(&node.connect(), 1)), [expected]);
+    }
+}
+
+#[test]
+fn block_that_reaches_its_maximum_age_in_transit_is_no_hit() {
+    let create_old_commit = |key: &_| Commit { remaining_age: Some(Duration::from_nanos(1)), ..create_commit(key) };
+    let node = MockNode::start(move |request| match request {
+        Request::Get { batch, .. } => serve_get(batch, GRANT, create_old_commit),
+        Request::Probe { batch, .. } => serve_probe(batch, Duration::ZERO, |key| Some(create_old_commit(key))),
         request => serve_hits(request),
     });
     let client = node.connect();
-    let outcome = client.lookup(&create_keys(1), LONG_TIMEOUT);
-    assert_eq!(list_results(&outcome), [(Status::Unavailable, Reason::NodeSuspected)]);
-    wait_until(|| restore_blocks(&client, 1).prefix_blocks == 1);
-    wait_until(|| node.count_connections() == 1);
+    for outcome in [restore_blocks(&client, 1), client.lookup(&create_keys(1), LONG_TIMEOUT)] {
+        assert_eq!(list_results(&outcome), [(Status::Miss, Reason::MaxAgeReached)]);
+    }
+}
+
+#[test]
+fn advice_prompts_a_check_and_fails_no_call() {
+    let node = MockNode::start(|request| match request {
+        Request::Get { .. } => [vec![Reply::Advice(Advice { epoch: EPOCH, symptom: Symptom::Delay })], serve_hits(request)].concat(),
+        request => serve_hits(request),
+    });
+    let client = node.connect();
+    wait_until(|| {
+        assert_eq!(restore_blocks(&client, 2).prefix_blocks, 2);
+        node.count_requests(|request| matches!(request, Request::Ping { payload_bytes: 1.. })) > 0
+    });
+    assert_eq!(restore_blocks(&client, 2).prefix_blocks, 2);
+}
+
+#[test]
+fn restore_continues_on_a_new_connection_after_its_connection_is_lost() {
+    let is_first = AtomicBool::new(true);
+    let node = MockNode::start(move |request| match request {
+        Request::Get { .. } if is_first.swap(false, Ordering::SeqCst) => {
+            [&serve_hits(request)[..2], &[Reply::RingChanged]].concat()
+        }
+        request => serve_hits(request),
+    });
+    let (keys, mut buffer) = (create_keys(4), vec![0; 4 * BLOCK_BYTES]);
+    assert_eq!(node.connect().restore(&keys, &mut buffer, LONG_TIMEOUT).unwrap().prefix_blocks, 4);
+    assert!(buffer == keys.keys().iter().flat_map(generate_block).collect::<Vec<_>>());
+    // One connection fetched the ring.
+    assert_eq!(node.count_accepted_connections(), 3);
+}
+
+#[test]
+fn restore_requests_nothing_from_a_node_that_announces_a_long_wait() {
+    let node = MockNode::start(|request| match request {
+        Request::Probe { batch, .. } => serve_probe(batch, LONG_TIMEOUT / 3, |key| Some(create_commit(key))),
+        request => serve_hits(request),
+    });
+    node.offer_members(4);
+    let client = node.connect();
+    let options = CallOptions { timeout: LONG_TIMEOUT, allow_holes: true };
+    assert_eq!(client.lookup(&create_keys(100), options).prefix_blocks, 100);
+    assert_eq!(list_results(&restore_blocks(&client, 100))[0], (Status::Unavailable, Reason::Overloaded));
+    assert_eq!(node.count_requests(|request| matches!(request, Request::Get { .. })), 0);
+}
+
+#[test]
+fn restore_after_a_missed_deadline_starts_with_a_small_window() {
+    let node = MockNode::start(|request| match request {
+        Request::Get { batch, .. } => vec![create_admission(batch)],
+        request => serve_hits(request),
+    });
+    let client = node.connect();
+    let count_gets = |key_count| node.count_requests(|request| matches!(request, Request::Get { batch, .. } if batch.keys.len() == key_count));
+    for key_count in [100, 4] {
+        client.restore(&create_keys(100), &mut vec![0; 100 * BLOCK_BYTES], Duration::from_secs(1)).unwrap();
+        wait_until(|| count_gets(key_count) == 1);
+    }
+    wait_until(|| node.count_requests(|request| matches!(request, Request::Cancel { .. })) == 2);
+    assert_eq!(node.count_requests(|request| matches!(request, Request::Get { .. })), 2);
 }
 
 #[test]
 fn block_with_a_wrong_checksum_is_reported_to_its_node() {
     let node = MockNode::start(|request| match request {
-        Request::Get(batch) => {
-            vec![Reply::Block { grant: GRANT, key: batch.blocks[0].key, checksum: Checksum(0) }]
-        }
+        Request::Get { batch, .. } => serve_get(batch, GRANT, |key| Commit { checksum: Checksum(0), ..create_commit(key) }),
         _ => Vec::new(),
     });
     let (client, keys) = (node.connect(), create_keys(1));
