@@ -118,8 +118,9 @@ pub enum Request {
     /// Drops the unsent blocks of the get with `request_id`. No answer.
     Cancel { request_id: u64 },
     /// Answered by [`Reply::Reserved`]. The keys are consecutive blocks of one run, from the one that selected
-    /// this node, which has `first_position` in its chain if that is known.
-    Reserve { batch: Batch, first_position: Option<u32> },
+    /// this node, which has `first_position` in its chain if that is known. All reserves of one store call have
+    /// the same `store_id`, which lets eviction treat their blocks as one chain.
+    Reserve { batch: Batch, first_position: Option<u32>, store_id: u64 },
     /// The payload is the next piece of the reserved block. No answer; the piece of an unknown or
     /// expired reservation is discarded.
     Data { reservation: ReservationId },

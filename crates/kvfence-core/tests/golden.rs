@@ -55,7 +55,7 @@ fn values_match_the_golden_vectors() {
         ("probe", format_frame(&Request::Probe { batch: batch.clone(), purpose: Purpose::Lookup })),
         ("probed", format_reply(Reply::Probed { grant, wait, commits: vec![Some(commit), None] })),
         ("get", format_frame(&Request::Get { batch: batch.clone(), max_wait: wait, is_probed: true })),
-        ("reserve", format_frame(&Request::Reserve { batch, first_position: Some(1) })),
+        ("reserve", format_frame(&Request::Reserve { batch, first_position: Some(1), store_id: 7 })),
         ("commit", format_frame(&Request::Commit { reservation: ReservationId(300), checksum })),
         ("block", format_reply(Reply::Block { index: 2, grant, key, commit })),
         ("ring", format_reply(Reply::Ring { ring: create_ring(&[1]).into(), grant: None })),

@@ -39,7 +39,7 @@ proptest! {
     fn a_frame_round_trips_and_every_bit_flip_is_refused(
         request_id: u64, payload_bytes in 0..1usize << 26, keys: [[u8; 32]; 2], first_position: Option<u32>, timeout: u64,
     ) {
-        let request = Request::Reserve { first_position, batch: Batch {
+        let request = Request::Reserve { first_position, store_id: timeout, batch: Batch {
             epoch: create_epoch(request_id),
             namespace: create_builder().build().unwrap().namespace().clone(),
             keys: keys.map(BlockKey).into(),

@@ -88,7 +88,8 @@ impl State {
             batch.context_count = context_count as u32;
             indexes.iter().for_each(|&index| call.set_step(index, Step::Asked));
             let pending = Pending::Reserve { call: id, indexes, context_count, charge };
-            self.send_request(connection, Request::Reserve { batch, first_position }, pending);
+            let store_id = self.settings.random_seed.wrapping_add(id.0);
+            self.send_request(connection, Request::Reserve { batch, first_position, store_id }, pending);
         }
     }
 

@@ -131,7 +131,7 @@ impl<'a> Reader<'a> {
                 .map(|()| Work::Probe { deadline: now + batch.timeout, batch, purpose }),
             Request::Get { batch, max_wait, is_probed } => authorize_batch(&batch, self.claims, Rights::Read)
                 .map(|()| Work::Get { deadline: now + batch.timeout, batch, max_wait, is_probed }),
-            Request::Reserve { batch, first_position } => {
+            Request::Reserve { batch, first_position, .. } => {
                 self.reserve(&batch, first_position, now).map(Work::Send)
             }
             Request::Commit { reservation, checksum } => {
