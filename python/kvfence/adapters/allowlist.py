@@ -1,0 +1,101 @@
+"""The rules by which an adapter accepts an engine, a model and settings, and refuses all others."""
+
+import importlib.metadata
+from collections.abc import Collection, Iterator, Mapping
+from typing import Any
+
+# python/tests/adapters/test_model_types.py shows for each of these, with the implementation in transformers,
+# that the state of a prefix does not depend on the tokens behind it.
+MODEL_TYPES = frozenset(
+    {
+        *("cohere", "cohere2", "deepseek_v2", "deepseek_v3", "ernie4_5", "exaone4", "falcon_h1", "gemma"),
+        *("gemma2", "gemma3_text", "glm4", "glm4_moe", "gpt2", "gpt_neox", "gpt_oss", "granite"),
+        *("granitemoe", "granitemoehybrid", "jamba", "lfm2", "llama", "llama4_text", "mamba", "mamba2"),
+        *("minimax_m2", "ministral", "mistral", "mixtral", "nemotron_h", "olmo2", "olmo3", "olmoe", "opt"),
+        *("phi", "phi3", "qwen2", "qwen2_moe", "qwen3", "qwen3_5_moe_text", "qwen3_5_text", "qwen3_moe"),
+        *("qwen3_next", "seed_oss", "smollm3", "stablelm", "starcoder2"),
+    }
+)
+# With these, the rotation of a key depends only on its position. `dynamic` and `longrope` depend on the
+# length of the prompt or of the longest prompt in the batch.
+ROPE_TYPES = frozenset({"default", "linear", "llama3", "proportional", "yarn", "deepseek_yarn"})
+# Each of these configuration fields makes a token's state depend on later tokens or on the prompt length.
+_ACCEPTED_FIELD_VALUES: Mapping[str, Collection[object]] = {
+    "is_encoder_decoder": (None, False),
+    "add_cross_attention": (None, False),
+    "is_causal": (None, True),
+    "use_bidirectional_attention": (None, False),
+    "dual_chunk_attention_config": (None,),
+}
+
+
+class Refusals:
+    """Collects every reason to refuse a configuration, so that one start reports them all."""
+
+    def __init__(self, adapter_name: str) -> None:
+        self._adapter_name = adapter_name
+        self._reasons: list[str] = []
+
+    def refuse_if(self, condition: object, cause: str, remedy: str) -> None:
+        """Refuse if `condition` is true."""
+        if condition:
+            self._reasons.append(f"{cause} (remedy: {remedy})")
+
+    def require_one_of(self, name: str, value: object, accepted: Collection[object], remedy: str) -> None:
+        """Refuse unless `value`, which the message calls `name`, is in `accepted`."""
+        self.refuse_if(
+            value not in list(accepted),
+            f"{name} is {value!r}, expected one of [{', '.join(sorted(map(repr, accepted)))}]",
+            remedy,
+        )
+
+    def require_version(self, distribution: str, accepted: Collection[str]) -> None:
+        """Refuse unless the installed version of `distribution`, without a `+local` part, is accepted."""
+        version = importlib.metadata.version(distribution).partition("+")[0]
+        self.require_one_of(f"the version of {distribution}", version, accepted, "install a tested version")
+
+    def require_model(
+        self,
+        config: Mapping[str, Any],
+        *,
+        rope_types: Collection[str] = ROPE_TYPES,
+        verified_model_type: str | None = None,
+    ) -> None:
+        """Refuse unless a token's state depends only on the tokens up to it.
+
+        `config` is the language model's effective configuration, `hf_config.get_text_config().to_dict()`.
+        `verified_model_type` is the setting by which an operator accepts one type outside `MODEL_TYPES`.
+        """
+        model_type = config.get("model_type")
+        self.refuse_if(
+            not model_type or model_type not in {*MODEL_TYPES, verified_model_type},
+            f"model_type is {model_type!r}, which has not been tested",
+            "verify that the state of a prefix depends neither on later tokens nor on the prompt length, "
+            f"then set verified_model_type to {model_type!r}",
+        )
+        for rope_type in sorted(set(_iterate_rope_types(config))):
+            self.require_one_of(
+                "rope_type",
+                rope_type,
+                rope_types,
+                "use a RoPE scaling that does not depend on the prompt length, such as yarn",
+            )
+        for name, accepted in _ACCEPTED_FIELD_VALUES.items():
+            self.require_one_of(name, config.get(name), accepted, "use a causal, decoder-only model")
+
+    def raise_if_any(self) -> None:
+        """Raise `ValueError` with all reasons, if there are any."""
+        if self._reasons:
+            raise ValueError(
+                f"the kvfence {self._adapter_name} adapter refuses this configuration: "
+                + "; ".join(self._reasons)
+            )
+
+
+def _iterate_rope_types(config: Mapping[str, Any]) -> Iterator[str]:
+    """RoPE parameters have two field names, and may be nested by layer type."""
+    pending = [config.get("rope_parameters"), config.get("rope_scaling")]
+    while pending:
+        if isinstance(parameters := pending.pop(), Mapping):
+            yield from (str(parameters[name]) for name in ("rope_type", "type") if parameters.get(name))
+            pending += parameters.values()

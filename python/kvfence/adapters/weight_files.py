@@ -1,0 +1,132 @@
+"""The digest of a model's files, with evidence that they did not change between the load and the hash.
+
+The evidence is the status change time (ctime), which every write, rename and link sets and which no
+program can set back. It must precede the start of the load, for each file and along its path.
+"""
+
+import json
+import os
+import re
+import stat
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from kvfence.adapters.common import compute_digest
+from kvfence.adapters.weights import CHUNK_BYTES, hash_chunks
+
+_WEIGHT_SUFFIXES = (".safetensors", ".bin", ".pt", ".pth", ".gguf")
+# Engines read quantization parameters and model code from these.
+_DESCRIPTION_SUFFIXES = (".json", ".py")
+# These do not affect the state, and hosts differ in which of them they have downloaded.
+_IGNORED_NAME_PATTERN = re.compile(r"\..*|.*(token|vocab|tekken|chat_template|generation_config).*\.json")
+_HUB_SNAPSHOT_PATTERN = re.compile(r".*/models--[^/]+/snapshots/[0-9a-f]{40}")
+
+
+def get_process_start_time_ns() -> int:
+    """Return the Unix time of this process's start, for engines that load the model after it."""
+    start_ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
+    age_ns = time.clock_gettime_ns(time.CLOCK_BOOTTIME) - start_ticks * 10**9 // os.sysconf("SC_CLK_TCK")
+    return time.time_ns() - age_ns
+
+
+def compute_files_digest(
+    model: str, load_start_time_ns: int, *, revision: str | None = None, hub_directory: str | None = None
+) -> str:
+    """Return a digest of the names and all bytes of the files that an engine loaded for `model`.
+
+    `model` is a directory, a file, or a Hub repository that is in the local cache (`hub_directory`) at
+    `revision`. `load_start_time_ns` is a Unix time before the engine's first access to the weights. Raises
+    `ValueError` if a file or its path has changed since then. The digest does not depend on the location.
+    """
+    root = Path(model).absolute()
+    if not root.exists():
+        root = _find_hub_snapshot(model, revision, hub_directory, load_start_time_ns)
+    files = _list_files(root) if root.is_dir() else {"": root}
+    sizes = {name: path.stat().st_size for name, path in files.items()}
+    chunks = [(files[name], offset) for name, size in sizes.items() for offset in range(0, size, CHUNK_BYTES)]
+    content_digest = hash_chunks(chunks, _read_chunk)
+    # Checked last, so that the evidence also covers the time of hashing.
+    if _HUB_SNAPSHOT_PATTERN.fullmatch(str(root)):
+        # The engine may itself have downloaded a commit's files. The Hub client links each to an immutable
+        # blob, so only files that another program put there can have changed.
+        changeable_paths = [path for path in files.values() if not path.is_symlink()]
+    else:
+        changeable_paths = list(files.values())
+        # This also detects a file that was loaded and then removed.
+        _require_unchanged(root, root.stat().st_ctime_ns < load_start_time_ns)
+    for path in changeable_paths:
+        _check_path(path, load_start_time_ns)
+    return compute_digest(sizes, content_digest)
+
+
+def _find_hub_snapshot(name: str, revision: str | None, hub_directory: str | None, start_ns: int) -> Path:
+    from huggingface_hub import constants
+
+    repository = Path(hub_directory or constants.HF_HUB_CACHE, f"models--{name.replace('/', '--')}")
+    commit = revision or "main"
+    if (reference := repository.absolute() / "refs" / commit).is_file():
+        commit = reference.read_text().strip()
+        # With only one commit in the cache, the engine cannot have loaded another.
+        if len(list(repository.glob("snapshots/*"))) > 1:
+            _check_path(reference, start_ns)
+    if not (snapshot := repository.absolute() / "snapshots" / commit).is_dir():
+        raise ValueError(
+            f"kvfence cannot hash the weights of {name!r}: neither that path nor {snapshot} exists; "
+            "load the model from a local directory or from the Hub"
+        )
+    return snapshot
+
+
+def _list_files(directory: Path) -> dict[str, Path]:
+    names = {
+        path.name
+        for path in directory.iterdir()
+        if path.name.endswith(_WEIGHT_SUFFIXES + _DESCRIPTION_SUFFIXES)
+        and not _IGNORED_NAME_PATTERN.fullmatch(path.name)
+        and path.is_file()
+    }
+    # An index may name files in subdirectories.
+    for index_path in directory.glob("*.index.json"):
+        indexed_names = set(json.loads(index_path.read_bytes()).get("weight_map", {}).values())
+        names.update(name for name in indexed_names if (directory / name).is_file())
+    if not any(name.endswith(_WEIGHT_SUFFIXES) for name in names):
+        raise ValueError(
+            f"kvfence cannot hash the weights: {directory} has no file that ends in one of "
+            f"{_WEIGHT_SUFFIXES}; load the model from such files"
+        )
+    return {name: directory / name for name in sorted(names)}
+
+
+def _read_chunk(chunk: tuple[Path, int]) -> bytes:
+    path, offset = chunk
+    with path.open("rb") as file:
+        file.seek(offset)
+        return file.read(CHUNK_BYTES)
+
+
+def _check_path(path: Path, start_ns: int) -> None:
+    for entry in _iterate_path_entries(path):
+        status = entry.lstat()
+        # Creating a file in a directory sets both of its times. Renaming the directory sets its ctime
+        # alone, and that of its new parent.
+        is_unrelated_change = stat.S_ISDIR(status.st_mode) and (
+            status.st_ctime_ns == status.st_mtime_ns or entry.parent.stat().st_ctime_ns < start_ns
+        )
+        _require_unchanged(entry, status.st_ctime_ns < start_ns or is_unrelated_change)
+
+
+def _iterate_path_entries(path: Path) -> Iterator[Path]:
+    """Yield each directory, symbolic link and file that the resolution of the absolute `path` visits."""
+    for entry in (path, *path.parents[:-1]):
+        yield entry
+        if entry.is_symlink():
+            yield from _iterate_path_entries(entry.parent.resolve() / entry.readlink())
+
+
+def _require_unchanged(path: Path, is_unchanged: bool) -> None:
+    if not is_unchanged:
+        raise ValueError(
+            f"{path} changed after the engine started to load the model, so kvfence cannot tell which "
+            "weights were loaded: finish writing the model, then restart the engine"
+        )

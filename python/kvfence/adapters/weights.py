@@ -1,0 +1,128 @@
+"""The digest of a model's loaded weights, and the detection of updates in place.
+
+The digest sees only parameters and buffers. An engine that repacks weights into other objects, as vLLM does
+on the CPU and some quantization methods do, needs `weight_files`.
+"""
+
+import hashlib
+import logging
+import os
+import time
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import torch
+
+from kvfence.adapters.common import compute_digest, view_bytes
+
+_logger = logging.getLogger(__name__)
+_Chunk = TypeVar("_Chunk")
+
+# Part of the digest's definition. Each hashing thread holds at most one chunk in host memory.
+CHUNK_BYTES = 8 << 20
+_MAX_THREAD_COUNT = 32
+_SAMPLE_RUN_COUNT, _SAMPLE_RUN_BYTES = 16, 256
+
+
+def hash_chunks(chunks: Iterable[_Chunk], read_chunk: Callable[[_Chunk], Any]) -> str:
+    """Return the SHA-256 of the SHA-256 of each `read_chunk(chunk)`, computed on all available cores."""
+
+    def hash_chunk(chunk: _Chunk) -> tuple[bytes, int]:
+        data = read_chunk(chunk)
+        return hashlib.sha256(data).digest(), len(data)
+
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT), "kvfence-hash") as executor:
+        results = list(executor.map(hash_chunk, chunks))
+    byte_count = sum(length for _, length in results)
+    _logger.info("kvfence hashed %d bytes of weights in %.2f s", byte_count, time.monotonic() - start_time)
+    return hashlib.sha256(b"".join(digest for digest, _ in results)).hexdigest()
+
+
+def compute_weights_digest(model: Any) -> str:
+    """Return a digest of the name, dtype, shape and every byte of each parameter and buffer of `model`.
+
+    With several ranks, a rank's state depends on the other ranks' weights: combine all their digests.
+    """
+    tensors = dict(sorted([*model.named_parameters(), *model.named_buffers()], key=lambda item: item[0]))
+    for name, tensor in tensors.items():
+        if tensor.is_meta or type(tensor.data) is not torch.Tensor or tensor.layout != torch.strided:
+            raise ValueError(
+                f"kvfence cannot read the weights {name!r}, a {type(tensor.data).__name__} on "
+                f"{tensor.device}: load the model without offloading and without tensor subclasses"
+            )
+    chunks = [
+        flat[offset : offset + CHUNK_BYTES]
+        for flat in map(_flatten_bytes, tensors.values())
+        for offset in range(0, len(flat), CHUNK_BYTES)
+    ]
+    # The hashing threads copy on their own streams, which are not ordered after this thread's writes.
+    for device in {chunk.device for chunk in chunks if not chunk.is_cpu}:
+        torch.accelerator.synchronize(device)
+    return compute_digest(
+        [(name, tensor.dtype, tensor.shape, tensor.stride()) for name, tensor in tensors.items()],
+        hash_chunks(chunks, lambda chunk: view_bytes(chunk.cpu())),
+    )
+
+
+class WeightsGuard:
+    """Detects changes of a model in an engine that has no update hook. Create it before the digest.
+
+    It detects every replaced module or tensor and every write that PyTorch counts. Writes through `.data`
+    and to inference tensors are not counted: they are detected only in a sample of 4 KiB of each tensor.
+    """
+
+    def __init__(self, model: Any) -> None:
+        self._model = model
+        self._structure, tensors = self._inspect_model()
+        views_by_device: dict[torch.device, list[torch.Tensor]] = {}
+        for tensor in tensors:
+            views_by_device.setdefault(tensor.device, []).extend(_select_sample(_flatten_bytes(tensor)))
+        # The views keep the memory allocated, so that a new tensor cannot get an old one's address.
+        self._view_groups: list[Sequence[torch.Tensor]] = [each for each in views_by_device.values() if each]
+        self._samples = [torch.cat(views, dim=1) for views in self._view_groups]
+        self._has_changed = False
+
+    def has_changed(self) -> bool:
+        """Return whether the model differs now or did at an earlier call."""
+        if not self._has_changed and (
+            self._inspect_model()[0] != self._structure
+            or not all(
+                torch.equal(torch.cat(views, dim=1), sample)
+                for views, sample in zip(self._view_groups, self._samples, strict=False)
+            )
+        ):
+            self._has_changed, self._view_groups = True, []
+        return self._has_changed
+
+    def _inspect_model(self) -> tuple[list[object], list[torch.Tensor]]:
+        # `parameters()` and `buffers()` would each traverse the model again and build every name.
+        modules = [self._model]
+        for module in modules:
+            modules += [child for child in module._modules.values() if child is not None]
+        tensors = [
+            tensor
+            for module in modules
+            for tensor in (*module._parameters.values(), *module._buffers.values())
+            if tensor is not None
+        ]
+        versions = [(each.data_ptr(), each.dtype, each.is_inference() or each._version) for each in tensors]
+        return [*map(type, modules), *versions], tensors
+
+
+def _flatten_bytes(tensor: torch.Tensor) -> torch.Tensor:
+    """Return the bytes in memory order. Only a tensor with gaps between its elements is copied."""
+    order = sorted(range(tensor.dim()), key=tensor.stride, reverse=True)
+    return tensor.detach().permute(order).contiguous().view(-1).view(torch.uint8)
+
+
+def _select_sample(flat: torch.Tensor) -> list[torch.Tensor]:
+    """Return views of `flat` with `_SAMPLE_RUN_COUNT` rows, which cover a small tensor completely."""
+    row_bytes, remainder = divmod(len(flat), _SAMPLE_RUN_COUNT)
+    views = []
+    if row_bytes:
+        views.append(flat[: len(flat) - remainder].view(_SAMPLE_RUN_COUNT, -1)[:, :_SAMPLE_RUN_BYTES])
+    if remainder:
+        views.append(flat[-remainder:].expand(_SAMPLE_RUN_COUNT, -1))
+    return views

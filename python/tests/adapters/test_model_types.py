@@ -1,0 +1,117 @@
+"""The evidence for `MODEL_TYPES` and `ROPE_TYPES`, and the refusal of everything else."""
+
+from typing import Any
+
+import pytest
+
+from kvfence.adapters.allowlist import MODEL_TYPES, Refusals
+
+pytest.importorskip("transformers")
+
+import torch
+from models import create_model
+
+EXPERTS = {"num_experts": 4, "num_local_experts": 4, "n_routed_experts": 4, "num_experts_per_tok": 2}
+EXPERTS |= {"moe_intermediate_size": 32, "shared_expert_intermediate_size": 32, "n_group": 1, "topk_group": 1}
+MLA = EXPERTS | {"num_key_value_heads": 4, "kv_lora_rank": 16, "q_lora_rank": 16, "first_k_dense_replace": 1}
+MLA |= {"qk_rope_head_dim": 8, "qk_nope_head_dim": 8, "v_head_dim": 16}
+LINEAR = {"layer_types": ["linear_attention", "full_attention"], "head_dim": 16}
+LINEAR |= {"linear_key_head_dim": 16, "linear_value_head_dim": 16}
+MAMBA = {"mamba_n_heads": 4, "mamba_d_head": 32, "mamba_d_state": 8, "mamba_chunk_size": 8}
+WINDOW = {"sliding_window": 8, "head_dim": 16, "layer_types": ["sliding_attention", "full_attention"]}
+FIELDS_BY_MODEL_TYPE: dict[str, dict[str, Any]] = {
+    **dict.fromkeys(("cohere2", "exaone4", "gemma2", "gemma3_text", "ministral", "olmo3"), WINDOW),
+    **dict.fromkeys(("glm4_moe", "minimax_m2", "olmoe", "qwen2_moe", "qwen3_moe"), EXPERTS),
+    **dict.fromkeys(("deepseek_v2", "deepseek_v3"), MLA),
+    **dict.fromkeys(("qwen3_5_moe_text", "qwen3_next"), LINEAR | EXPERTS),
+    "qwen3_5_text": LINEAR,
+    "falcon_h1": MAMBA | {"mamba_d_ssm": 128},
+    "gpt_oss": WINDOW | EXPERTS,
+    "granitemoehybrid": MAMBA | {"layer_types": ["mamba", "attention"]},
+    "jamba": {"attn_layer_period": 2, "attn_layer_offset": 1, "use_mamba_kernels": False},
+    "lfm2": {"layer_types": ["conv", "full_attention"]},
+    "llama4_text": {"intermediate_size_mlp": 64, "attention_chunk_size": 8, "num_hidden_layers": 4},
+    "mamba2": {"num_heads": 8, "head_dim": 16, "n_groups": 1, "state_size": 8, "chunk_size": 8},
+    "nemotron_h": EXPERTS | {"mamba_num_heads": 8, "mamba_head_dim": 16, "n_groups": 1, "chunk_size": 8},
+}
+ORIGINAL_LENGTH = {"factor": 4.0, "original_max_position_embeddings": 32}
+ACCEPTED_ROPE = [
+    {"rope_type": "linear", "factor": 4.0},
+    {"rope_type": "proportional", "partial_rotary_factor": 0.5},
+    {"rope_type": "yarn", **ORIGINAL_LENGTH},
+    {"rope_type": "llama3", "low_freq_factor": 1.0, "high_freq_factor": 4.0, **ORIGINAL_LENGTH},
+]
+REFUSED_ROPE = [
+    {"rope_type": "dynamic", "factor": 4.0},
+    {"rope_type": "longrope", "short_factor": [1.0] * 8, "long_factor": [8.0] * 8, **ORIGINAL_LENGTH},
+]
+
+
+def is_prefix_independent(model: Any) -> bool:
+    """Compare a prefix of 24 tokens alone with the same prefix in a prompt of 72 tokens."""
+    tokens = torch.arange(1, 73)[None]
+    with torch.no_grad():
+        alone, in_prompt = (model(each, use_cache=False).logits[0, :24] for each in (tokens[:, :24], tokens))
+    return bool((alone - in_prompt).norm() < 2e-5 * alone.norm())
+
+
+def check_model(config: dict[str, Any], **options: Any) -> None:
+    refusals = Refusals("test")
+    refusals.require_model(config, **options)
+    refusals.raise_if_any()
+
+
+@pytest.mark.parametrize("model_type", sorted(MODEL_TYPES))
+def test_accepted_model_type_does_not_depend_on_later_tokens(model_type: str) -> None:
+    model = create_model(model_type, **FIELDS_BY_MODEL_TYPE.get(model_type, {}))
+    check_model(model.config.to_dict())
+    assert is_prefix_independent(model)
+
+
+@pytest.mark.parametrize("rope", ACCEPTED_ROPE, ids=lambda rope: rope["rope_type"])
+def test_accepted_rope_does_not_depend_on_the_prompt_length(rope: dict[str, Any]) -> None:
+    model = create_model(rope_parameters=dict(rope), max_position_embeddings=32)
+    check_model(model.config.to_dict())
+    assert is_prefix_independent(model)
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        *(({"rope_parameters": rope}, "rope_type") for rope in REFUSED_ROPE),
+        ({"is_causal": False}, "is_causal"),
+    ],
+)
+def test_model_that_depends_on_later_tokens_is_refused(fields: dict[str, Any], message: str) -> None:
+    model = create_model(max_position_embeddings=32, **fields)
+    assert not is_prefix_independent(model)
+    with pytest.raises(ValueError, match=f"{message}.*remedy"):
+        check_model(model.config.to_dict())
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"rope_scaling": {"type": "su"}},
+        {"rope_parameters": {"full_attention": {"rope_type": "longrope"}, "sliding_attention": None}},
+    ],
+)
+def test_every_spelling_of_the_rope_type_is_checked(fields: dict[str, Any]) -> None:
+    with pytest.raises(ValueError, match="rope_type"):
+        check_model({"model_type": "llama", **fields})
+
+
+def test_unknown_model_type_is_accepted_only_by_its_name() -> None:
+    check_model({"model_type": "new"}, verified_model_type="new")
+    for config, verified in (({"model_type": "new"}, None), ({"model_type": "new"}, "old"), ({}, None)):
+        with pytest.raises(ValueError, match="verified_model_type"):
+            check_model(config, verified_model_type=verified)
+
+
+def test_refusal_names_every_cause() -> None:
+    refusals = Refusals("test")
+    refusals.require_version("transformers", ["0.1"])
+    refusals.require_one_of("size", 2, [1], "set size to 1")
+    refusals.require_one_of("count", 1, [1], "unused")
+    with pytest.raises(ValueError, match=r"version of transformers is '5.*; size is 2.*set size to 1\)$"):
+        refusals.raise_if_any()
