@@ -117,13 +117,14 @@ pub async fn fetch_status(
     }
 }
 
-/// Removes the blocks of `tenant`, or of one of its model versions. Returns once none can be a hit.
+/// Removes the blocks of `tenant`, or of one of its model versions. Returns their number once none can be a
+/// hit. If a seed fails and another repeats the purge, the number omits what the first attempt removed.
 pub async fn purge(
     config: &ClientConfig,
     tenant: &str,
     model_version: Option<&str>,
     timeout: Duration,
-) -> Result<(), AdminError> {
+) -> Result<u64, AdminError> {
     let request = Request::Purge { tenant: tenant.into(), model_version: model_version.map(Into::into) };
     let (mut config, started_at) = (config.clone(), std::time::Instant::now());
     loop {
@@ -136,7 +137,7 @@ pub async fn purge(
         )
         .await
         {
-            Ok(Reply::Purged) => return Ok(()),
+            Ok(Reply::Purged { block_count }) => return Ok(block_count),
             Ok(reply) => describe_reply(&address, reply),
             Err(error) => error,
         };

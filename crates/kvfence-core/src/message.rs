@@ -111,8 +111,8 @@ pub enum Reply {
     Reserved { grant: LeaseGrant, outcomes: Vec<ReserveOutcome>, time_since_purge: Option<Duration> },
     /// The outcome of a commit. A [`Reply::Rejected`] in its place means that nothing was committed.
     Committed { grant: LeaseGrant, outcome: CommitOutcome },
-    /// The purge is complete.
-    Purged,
+    /// The purge is complete, and removed `block_count` blocks on all nodes together.
+    Purged { block_count: u64 },
     /// Sent with request id 0 when the node's ring version changes.
     RingChanged,
     /// The answer to a membership message.

@@ -21,7 +21,7 @@ use crate::store::StoreClient;
 
 /// A request from the node, with the channel for its result.
 pub(crate) enum Command {
-    Purge(PurgeScope, oneshot::Sender<Result<(), PurgeError>>),
+    Purge(PurgeScope, oneshot::Sender<Result<u64, PurgeError>>),
     Leave(oneshot::Sender<()>),
     AnswerPeer(PeerRequest, oneshot::Sender<PeerReply>),
 }
@@ -43,7 +43,7 @@ pub(crate) struct Driver {
     tasks: JoinSet<Completion>,
     /// Idle connections to peers, with the time of their last use.
     peer_connections: HashMap<Arc<str>, (Connection, Timestamp)>,
-    purge_replies: HashMap<u64, oneshot::Sender<Result<(), PurgeError>>>,
+    purge_replies: HashMap<u64, oneshot::Sender<Result<u64, PurgeError>>>,
     last_purge_id: u64,
     /// The callers of `leave` return when these are dropped.
     leave_replies: Vec<oneshot::Sender<()>>,
@@ -162,9 +162,9 @@ impl Driver {
                 tracing::info!("the epoch has ended; dropping all blocks");
                 self.hooks.end_epoch();
             }
-            Output::ApplyPurge(PurgeScope { tenant, model_version }) => {
-                tracing::info!(?tenant, ?model_version, "applying a purge");
-                self.hooks.apply_purge(&tenant, model_version.as_deref());
+            Output::ApplyPurge(position, PurgeScope { tenant, model_version }) => {
+                let block_count = self.hooks.apply_purge(&tenant, model_version.as_deref());
+                self.machine.record_purge_count(position, block_count);
             }
             Output::SetLease(lease) => self.hooks.set_lease(lease),
             Output::SetRing(ring) => {

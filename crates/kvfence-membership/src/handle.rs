@@ -18,14 +18,14 @@ use crate::store::StoreClient;
 const COMMAND_QUEUE_LENGTH: usize = 256;
 
 /// The node as the membership thread sees it. Calls come from that one thread and delay heartbeats,
-/// so they must not free large amounts of memory inline. Each takes effect before it returns.
+/// so their time must not depend on the number of blocks. Each takes effect before it returns.
 pub trait NodeHooks: Send + Sync {
     /// Creates an empty block store for `epoch`. The node has no lease yet.
     fn begin_epoch(&self, epoch: Epoch);
     /// Drops the block store. The lease is already `None`.
     fn end_epoch(&self);
-    /// Removes the matching blocks and reservations.
-    fn apply_purge(&self, tenant: &str, model_version: Option<&str>);
+    /// Makes the matching blocks and reservations unusable, and returns the number of those blocks.
+    fn apply_purge(&self, tenant: &str, model_version: Option<&str>) -> u64;
     /// Replaces the lease.
     fn set_lease(&self, lease: Option<Lease>);
     /// Replaces the ring.
@@ -78,8 +78,9 @@ impl Membership {
         Ok(Self { commands, security, statistics })
     }
 
-    /// Purges the whole cluster. Returns once no matching block can pass a client's final check.
-    pub async fn purge(&self, tenant: Arc<str>, model_version: Option<Arc<str>>) -> Result<(), PurgeError> {
+    /// Purges the whole cluster. Returns the number of removed blocks, once no matching block can pass a
+    /// client's final check.
+    pub async fn purge(&self, tenant: Arc<str>, model_version: Option<Arc<str>>) -> Result<u64, PurgeError> {
         let scope = PurgeScope { tenant, model_version };
         self.send_command(|reply| Command::Purge(scope, reply)).await.unwrap_or(Err(PurgeError::NotMember))
     }

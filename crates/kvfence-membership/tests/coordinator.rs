@@ -10,6 +10,7 @@ use kvfence_membership::{CoordinatorOptions, Phase, PurgeError, run_reloadable_c
 use kvfence_net::{ClientSecurity, ServerSecurity, bind_listener};
 use support::{LONG_TIMEOUT_FLAGS, TestCluster, TestCoordinator, TestNode, create_store_client, wait_until};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 #[tokio::test]
@@ -113,17 +114,39 @@ async fn purge_reaches_every_node_that_stays_a_member() {
 }
 
 #[tokio::test]
+async fn concurrent_purges_beyond_the_log_length_end_no_epoch_and_report_their_own_counts() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let cluster = TestCluster::start(&coordinator.url, &[], 4).await;
+    let (epochs, mut purges) = (cluster.list_epochs(), JoinSet::new());
+    for index in 0..90 {
+        let tenant = format!("tenant-{index}");
+        for node in &cluster.nodes {
+            node.hooks.state.lock().unwrap().block_counts.insert(tenant.clone(), index);
+        }
+        let membership = cluster.nodes[index as usize % 3].membership.clone();
+        purges.spawn(async move { (index, membership.purge(tenant.into(), None).await) });
+    }
+    for (index, result) in purges.join_all().await {
+        assert_eq!(result, Ok(4 * index));
+    }
+    assert_eq!(cluster.list_epochs(), epochs);
+    assert!(cluster.nodes.iter().all(TestNode::was_never_fenced));
+}
+
+#[tokio::test]
 async fn outage_fences_only_the_stalled_node_and_a_restart_starts_a_new_generation() {
     let mut coordinator = TestCoordinator::start_new_cluster();
     let cluster = TestCluster::start(&coordinator.url, &["--outage-limit", "15m"], 5).await;
     let old_epoch = cluster.nodes[0].get_epoch().unwrap();
     cluster.wait_until_removers_are_stored().await;
+    assert!(!cluster.nodes[1].membership.get_statistics().is_store_unreachable);
     coordinator.stop().await;
     cluster.nodes[0].set_paused(true);
     sleep(Duration::from_secs(9)).await;
     assert!(!cluster.nodes[0].is_serving());
     assert!(cluster.nodes[1..].iter().all(TestNode::was_never_fenced));
     assert_eq!(cluster.nodes[1].membership.get_statistics().phase, Phase::ServingOnPromises);
+    assert!(cluster.nodes[1].membership.get_statistics().is_store_unreachable);
 
     let _restarted = TestCoordinator::start(&coordinator.address, ServerSecurity::default(), false);
     cluster.nodes[0].set_paused(false);

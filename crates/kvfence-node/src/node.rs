@@ -174,10 +174,11 @@ impl NodeHooks for Node {
         }
     }
 
-    fn apply_purge(&self, tenant: &str, model_version: Option<&str>) {
+    fn apply_purge(&self, tenant: &str, model_version: Option<&str>) -> u64 {
         self.registration.write().last_purge_at = Some(read_clock());
         let block_count = self.get_store().map_or(0, |store| store.purge(tenant, model_version));
         tracing::info!(?tenant, ?model_version, block_count, "applied a purge");
+        block_count as u64
     }
 
     fn set_lease(&self, lease: Option<Lease>) {

@@ -110,7 +110,10 @@ async fn nodes_join_purge_rotate_their_secret_and_leave() {
     let reply = call(&mut writer, commits.remove(0)).await;
     assert!(matches!(reply, Reply::Committed { outcome: CommitOutcome::Committed, .. }), "{reply:?}");
     let purge = Request::Purge { tenant: "acme".into(), model_version: None };
-    assert_eq!(call(&mut connect(&first, OLD_SECRET).await.unwrap(), purge).await, Reply::Purged);
+    assert_eq!(
+        call(&mut connect(&first, OLD_SECRET).await.unwrap(), purge).await,
+        Reply::Purged { block_count: 1 }
+    );
     let reply = call(&mut writer, commits.remove(0)).await;
     let expected = CommitOutcome::Refused(Refusal::UnknownReservation);
     assert!(matches!(reply, Reply::Committed { outcome, .. } if outcome == expected), "{reply:?}");

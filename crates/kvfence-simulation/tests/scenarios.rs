@@ -237,7 +237,7 @@ fn purge_does_not_return_while_nodes_serve_on_promises() {
 }
 
 #[test]
-fn node_that_misses_more_purges_than_the_log_holds_drops_its_epoch() {
+fn purges_wait_for_room_in_the_log_so_a_paused_node_keeps_its_epoch() {
     for settings in [Settings::new(4), create_outage_settings(4)] {
         let mut cluster = Cluster::start(0, settings);
         let epochs = cluster.list_serving_epochs();
@@ -248,8 +248,22 @@ fn node_that_misses_more_purges_than_the_log_holds_drops_its_epoch() {
         }
         cluster.world.run_for(SECOND * 25);
         assert_eq!((cluster.world.get_counters().purge_count, cluster.count_serving()), (40, 4));
-        assert_ne!(cluster.list_serving_epochs()[0], epochs[0]);
-        assert_eq!(cluster.list_serving_epochs()[1..], epochs[1..]);
+        assert_eq!(cluster.list_serving_epochs(), epochs);
+    }
+}
+
+#[test]
+fn purge_flood_costs_no_node_its_lease_or_its_epoch() {
+    for mut cluster in start_clusters(&[1, 4, 12]).step_by(5) {
+        let (epochs, node_count) = (cluster.list_serving_epochs(), cluster.hosts.len());
+        // The last node of a larger cluster runs no purge, so it reads the log least often.
+        for index in 0..600 {
+            (0..10).for_each(|_| cluster.purge_tenant(index % node_count.saturating_sub(1).max(1)));
+            cluster.assert_no_node_is_fenced(SECOND / 20);
+        }
+        cluster.assert_no_node_is_fenced(SECOND * 40);
+        assert_eq!(cluster.list_serving_epochs(), epochs);
+        assert!((100..6000).contains(&cluster.world.get_counters().purge_count));
     }
 }
 

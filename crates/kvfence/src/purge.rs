@@ -27,9 +27,14 @@ pub async fn purge_blocks(options: PurgeOptions) -> Result<()> {
     let PurgeOptions { tenant, model_version, timeout, cluster } = options;
     let config = cluster.create_client_config()?;
     let purge = kvfence_client::admin::purge(&config, &tenant, model_version.as_deref(), timeout);
-    purge.await.context("the purge is not confirmed")?;
-    match model_version {
-        Some(version) => print_line(format_args!("Purged model version {version:?} of tenant {tenant:?}.")),
-        None => print_line(format_args!("Purged tenant {tenant:?}.")),
+    let block_count = purge.await.context("the purge is not confirmed")?;
+    let scope = match model_version {
+        Some(version) => format!("model version {version:?} of tenant {tenant:?}"),
+        None => format!("tenant {tenant:?}"),
+    };
+    match block_count {
+        0 => print_line(format_args!("No block matched {scope}. Names are compared exactly.")),
+        1 => print_line(format_args!("Purged {scope}: removed 1 block.")),
+        _ => print_line(format_args!("Purged {scope}: removed {block_count} blocks.")),
     }
 }

@@ -84,7 +84,10 @@ fn slow_read_keeps_its_block_while_the_node_is_overwritten() {
         });
         // A purge removes the block whatever the eviction policy prefers.
         let tenant = blocks.prompt.keys.identity().namespace().tenant.clone();
-        assert_eq!(writer.call(&Request::Purge { tenant, model_version: None }).unwrap(), Reply::Purged);
+        assert_eq!(
+            writer.call(&Request::Purge { tenant, model_version: None }).unwrap(),
+            Reply::Purged { block_count: 1 }
+        );
         for index in 0..4 {
             let other = Blocks::for_model(&other_model, 4 * round + index, 1);
             let commit = writer.prepare_commit(epoch, &other.prompt.keys, &other.bytes).unwrap();
@@ -117,7 +120,10 @@ fn unread_socket_never_shows_another_tenants_bytes() {
     let readers: Vec<_> = readers.collect();
     std::thread::sleep(Duration::from_millis(200));
     let tenant = Model::new(0).fields.tenant.into();
-    assert_eq!(admin.call(&Request::Purge { tenant, model_version: None }).unwrap(), Reply::Purged);
+    assert_eq!(
+        admin.call(&Request::Purge { tenant, model_version: None }).unwrap(),
+        Reply::Purged { block_count: 2 }
+    );
     (0..24).for_each(|segment_id| Blocks::for_model(&other_model, segment_id, 1).store(&client));
     for (blocks, mut reader) in readers {
         assert!(reader.receive().unwrap().1 == blocks.bytes);

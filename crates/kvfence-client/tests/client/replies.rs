@@ -50,7 +50,7 @@ fn presence_of_the_wrong_length_is_not_a_hit() {
 fn commit_is_unknown_without_a_reply_and_aborted_after_a_rejection() {
     let cases = [
         (None, (Status::Unknown, Reason::Cancelled)),
-        (Some(Reply::Purged), (Status::Unknown, Reason::BadFrame)),
+        (Some(Reply::Purged { block_count: 0 }), (Status::Unknown, Reason::BadFrame)),
         (Some(Reply::Rejected(Rejection::NoLease)), (Status::Aborted, Reason::NoLease)),
     ];
     for (reply, expected) in cases {

@@ -3,8 +3,11 @@
 //! A purge is appended to the log. It is complete once every member has reported it as applied or
 //! has been removed, and the lease grants issued before that have run out. The store must keep one history
 //! during that wait, because another history may have other members.
+//!
+//! The log drops an entry only after every member has reported it, because a member that misses a purge
+//! would have to drop the blocks of all tenants. Further purges wait for room until their timeout.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +38,8 @@ pub enum PurgeError {
     NotMember,
     #[error("the node already runs {MAX_PURGE_COUNT} purges")]
     TooManyPurges,
+    #[error("the log stayed full of {MAX_PURGE_COUNT} purges that not every member has applied")]
+    LogFull,
     #[error("the membership store did not confirm the purge before the timeout")]
     StoreUnavailable,
     #[error("the purge is recorded, but not every member confirmed it before the timeout")]
@@ -68,14 +73,21 @@ impl PurgeLog {
         }
     }
 
+    /// Whether an append keeps every entry that a member at one of `positions` may still need.
+    pub fn has_room(&self, mut positions: impl Iterator<Item = PurgePosition>) -> bool {
+        self.entries.len() < MAX_PURGE_COUNT
+            || positions.all(|position| self.count_entries_through(position).is_some_and(|count| count > 0))
+    }
+
     pub fn get_last_position(&self) -> PurgePosition {
         self.get_position(self.entries.len())
     }
 
     /// Returns the purges after `position`, or `None` if the log no longer has them all or belongs to a
     /// history without `position`.
-    pub fn list_scopes_after(&self, position: PurgePosition) -> Option<impl Iterator<Item = &PurgeScope>> {
-        Some(self.entries.range(self.count_entries_through(position)?..).map(|(_, scope)| scope))
+    pub fn list_purges_after(&self, position: PurgePosition) -> Option<Vec<(PurgePosition, PurgeScope)>> {
+        let indexes = self.count_entries_through(position)?..self.entries.len();
+        Some(indexes.map(|index| (self.get_position(index + 1), self.entries[index].1.clone())).collect())
     }
 
     fn count_entries_through(&self, position: PurgePosition) -> Option<usize> {
@@ -90,6 +102,25 @@ impl PurgeLog {
             sequence: self.base.sequence + entry_count as u64,
             nonce: self.entries[index].0,
         })
+    }
+}
+
+/// The number of blocks that each recent purge removed on one node. Purges that matched none are omitted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct PurgeCounts(Vec<(PurgePosition, u64)>);
+
+impl PurgeCounts {
+    /// The node that runs a purge sees all counts before the log has advanced by two lengths, because the
+    /// log advances by one length at most beyond the last purge that this node has read.
+    const RETAINED_PURGE_COUNT: u64 = 2 * MAX_PURGE_COUNT as u64;
+
+    pub fn add_count(&mut self, position: PurgePosition, block_count: u64) {
+        self.0.retain(|(earlier, _)| earlier.sequence + Self::RETAINED_PURGE_COUNT > position.sequence);
+        self.0.extend((block_count > 0).then_some((position, block_count)));
+    }
+
+    fn sum_counts(&self, nonces: &BTreeSet<u64>) -> u64 {
+        self.0.iter().filter(|(position, _)| nonces.contains(&position.nonce)).map(|(_, count)| count).sum()
     }
 }
 
@@ -111,6 +142,10 @@ enum Stage {
 struct Purge {
     id: u64,
     stage: Stage,
+    /// The nonce of each attempt to record the purge. An attempt without a result may have succeeded.
+    nonces: BTreeSet<u64>,
+    /// The number of blocks that the members have reported as removed.
+    block_count: u64,
     /// The time by which all members must have applied the purge.
     deadline: Timestamp,
     /// The time that the store has to confirm its history after the grants have ended.
@@ -133,6 +168,8 @@ impl Purge {
 #[derive(Clone, Debug, Default)]
 pub(super) struct RunningPurges {
     purges: Vec<Purge>,
+    /// Whether the log had no room at the last read of all members.
+    is_log_full: bool,
 }
 
 impl RunningPurges {
@@ -147,15 +184,29 @@ impl RunningPurges {
             return Err(PurgeError::TooManyPurges);
         }
         let (stage, deadline) = (Stage::Unrecorded(scope), now + member_timeout * PURGE_TIMEOUT_FACTOR);
-        self.purges.push(Purge { id, stage, deadline, confirmation_timeout: member_timeout });
+        self.purges.push(Purge {
+            id,
+            stage,
+            nonces: BTreeSet::new(),
+            block_count: 0,
+            deadline,
+            confirmation_timeout: member_timeout,
+        });
         Ok(())
     }
 
-    pub fn find_unrecorded(&self) -> Option<(u64, PurgeScope)> {
+    /// Returns the oldest unrecorded purge, if the log has room for it.
+    pub fn find_recordable(&self) -> Option<(u64, PurgeScope)> {
         self.purges.iter().find_map(|purge| match &purge.stage {
-            Stage::Unrecorded(scope) => Some((purge.id, scope.clone())),
+            Stage::Unrecorded(scope) if !self.is_log_full => Some((purge.id, scope.clone())),
             _ => None,
         })
+    }
+
+    pub fn add_attempt(&mut self, id: u64, nonce: u64) {
+        if let Some(purge) = self.purges.iter_mut().find(|purge| purge.id == id) {
+            purge.nonces.insert(nonce);
+        }
     }
 
     pub fn mark_recorded(&mut self, id: u64, sequence: u64) {
@@ -164,13 +215,16 @@ impl RunningPurges {
         }
     }
 
+    /// Whether a purge depends on the members' reports, for room in the log or for its completion.
     pub fn is_awaiting_members(&self) -> bool {
-        self.purges.iter().any(|purge| matches!(purge.stage, Stage::Recorded { .. }))
+        self.purges.iter().any(|purge| matches!(purge.stage, Stage::Unrecorded(_) | Stage::Recorded { .. }))
     }
 
-    /// Advances the purges that every member has applied. `snapshot` must contain all members.
+    /// Advances the purges that every member has applied. `snapshot` must contain all members,
+    /// and their purge counts if a purge awaits them.
     pub fn observe_members(&mut self, snapshot: &Snapshot, now: Timestamp) {
         let records = || snapshot.members.values().map(|member| &member.record);
+        self.is_log_full = !snapshot.purges.has_room(records().map(|record| record.last_purge));
         // No lease grant is longer than the member timeout of its node.
         let longest_timeout = records().map(|record| record.member_timeout).max().unwrap_or_default();
         // A position that is not in the log may belong to another history, and confirms nothing.
@@ -181,6 +235,9 @@ impl RunningPurges {
         for purge in &mut self.purges {
             match purge.stage {
                 Stage::Recorded { sequence } if applied.is_none_or(|applied| sequence <= applied) => {
+                    let counts = snapshot.purge_counts.iter().map(|counts| counts.sum_counts(&purge.nonces));
+                    // A wait that is repeated after a possible restore may no longer see all counts.
+                    purge.block_count = purge.block_count.max(counts.sum());
                     purge.stage = Stage::Applied { sequence, grants_end_at: now + longest_timeout };
                 }
                 _ => {}
@@ -219,15 +276,16 @@ impl RunningPurges {
         self.purges.iter().map(Purge::get_end_time).min()
     }
 
-    /// Removes and returns the purges that have ended at `now`.
-    pub fn take_finished(&mut self, now: Timestamp) -> Vec<(u64, Result<(), PurgeError>)> {
+    /// Removes and returns the purges that have ended at `now`, each with its block count.
+    pub fn take_finished(&mut self, now: Timestamp) -> Vec<(u64, Result<u64, PurgeError>)> {
         let finished = self.purges.extract_if(.., |purge| purge.get_end_time() <= now);
-        let to_result = |stage| match stage {
+        let to_result = |purge: &Purge| match purge.stage {
+            Stage::Unrecorded(_) if self.is_log_full => Err(PurgeError::LogFull),
             Stage::Unrecorded(_) | Stage::Applied { .. } => Err(PurgeError::StoreUnavailable),
             Stage::Recorded { .. } => Err(PurgeError::Unconfirmed),
-            Stage::Complete => Ok(()),
+            Stage::Complete => Ok(purge.block_count),
         };
-        finished.map(|purge| (purge.id, to_result(purge.stage))).collect()
+        finished.map(|purge| (purge.id, to_result(&purge))).collect()
     }
 
     /// Removes all purges and returns their ids.

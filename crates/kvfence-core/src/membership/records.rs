@@ -1,4 +1,7 @@
 //! The keys and values that the protocol keeps in the store.
+//!
+//! Conditions compare encoded values, so a node cannot change a key whose value has a field that it does not
+//! know. New data therefore goes under new keys, which nodes of earlier releases never read.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,7 +10,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::purge::{PurgeLog, PurgePosition};
+use super::purge::{PurgeCounts, PurgeLog, PurgePosition};
 use super::store::{Condition, Entry, Selector, Transaction, Write};
 use crate::placement::RunLayout;
 use crate::ring::{Epoch, Generation, Member, Ring, RingVersion};
@@ -22,6 +25,11 @@ pub const VERSION_KEY: &str = "version";
 pub const PURGES_KEY: &str = "purges";
 /// Followed by a node name, holds that node's [`MemberRecord`].
 pub const MEMBER_PREFIX: &str = "members/";
+/// Followed by a node name, holds the number of blocks that recent purges removed on that node.
+pub const PURGE_COUNTS_PREFIX: &str = "purge-counts/";
+
+/// The prefixes of all keys that belong to one member, and are deleted with it.
+pub(super) const MEMBER_KEY_PREFIXES: [&str; 2] = [MEMBER_PREFIX, PURGE_COUNTS_PREFIX];
 
 /// The first byte of every value.
 const FORMAT_VERSION: u8 = 1;
@@ -92,6 +100,8 @@ pub struct Snapshot {
     pub ring_revision: u64,
     /// The value of [`PURGES_KEY`].
     pub(super) purges: PurgeLog,
+    /// The values under [`PURGE_COUNTS_PREFIX`].
+    pub(super) purge_counts: Vec<PurgeCounts>,
     /// The members that were read, by name.
     pub members: BTreeMap<Arc<str>, StoredMember>,
 }
@@ -106,6 +116,9 @@ impl Snapshot {
                 QUARANTINE_KEY => snapshot.quarantine = Some(decode_value(entry)?),
                 VERSION_KEY => snapshot.ring_revision = entry.modify_revision,
                 PURGES_KEY => snapshot.purges = decode_value(entry)?,
+                key if key.starts_with(PURGE_COUNTS_PREFIX) => {
+                    snapshot.purge_counts.push(decode_value(entry)?)
+                }
                 key => {
                     let name = key.strip_prefix(MEMBER_PREFIX).ok_or_else(|| FormatError(key.into()))?;
                     let (record, create_revision) = (decode_value(entry)?, entry.create_revision);
@@ -158,6 +171,12 @@ pub(super) fn put_value<T: Serialize>(key: &str, value: &T) -> Write {
 
 pub(super) fn delete_key(key: &str) -> Write {
     Write::Delete(Selector::Key(key.into()))
+}
+
+/// Returns the writes that remove the member `name` from the ring.
+pub(super) fn delete_member(name: &str) -> Vec<Write> {
+    let deletes = MEMBER_KEY_PREFIXES.map(|prefix| delete_key(&format!("{prefix}{name}")));
+    deletes.into_iter().chain([bump_version()]).collect()
 }
 
 pub(super) fn bump_version() -> Write {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::promise::find_quorum_time;
-use super::purge::PurgePosition;
+use super::purge::{PurgeCounts, PurgePosition};
 use super::records::MemberRecord;
 use super::timing::subtract_drift_margin;
 use crate::lease::Lease;
@@ -17,6 +17,7 @@ pub(super) struct Registration {
     pub record: MemberRecord,
     /// The last purge applied.
     pub last_purge: PurgePosition,
+    pub purge_counts: PurgeCounts,
     /// The send time of the last heartbeat that renewed the lease.
     pub renewed_at: Option<Timestamp>,
     pub lease_end: Timestamp,
@@ -33,6 +34,7 @@ impl Registration {
         Self {
             epoch,
             last_purge: record.last_purge,
+            purge_counts: PurgeCounts::default(),
             renewed_at: None,
             lease_end: Timestamp::ZERO,
             next_promise_round_at: Timestamp::ZERO,

@@ -43,12 +43,27 @@ fn create_log(nonces: impl IntoIterator<Item = u64>) -> PurgeLog {
 #[test]
 fn purge_log_continues_only_from_its_own_positions() {
     let log = create_log(1..=40);
-    let count_after = |other: PurgeLog| log.list_scopes_after(other.get_last_position()).map(Iterator::count);
+    let count_after =
+        |other: PurgeLog| log.list_purges_after(other.get_last_position()).map(|purges| purges.len());
     assert_eq!(count_after(create_log(1..=40)), Some(0));
     assert_eq!(count_after(create_log(1..=8)), Some(32));
     assert_eq!(count_after(create_log(1..=7)), None);
     assert_eq!(count_after(create_log(1..=41)), None);
     assert_eq!(count_after(create_log(101..=140)), None);
+}
+
+#[test]
+fn full_purge_log_has_room_once_every_member_has_applied_its_oldest_entry() {
+    let has_room = |last_nonce: u64, applied: [u64; 2]| {
+        let positions = applied.map(|nonce| create_log(1..=nonce).get_last_position());
+        create_log(1..=last_nonce).has_room(positions.into_iter())
+    };
+    assert!(has_room(31, [0, 0]));
+    assert!(!has_room(32, [32, 0]));
+    assert!(has_room(32, [32, 1]));
+    assert!(!has_room(40, [40, 8]));
+    assert!(has_room(40, [9, 9]));
+    assert!(!has_room(40, [40, 7]), "a new member's stored position may be older than the applied one");
 }
 
 #[test]

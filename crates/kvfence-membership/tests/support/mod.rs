@@ -3,6 +3,7 @@
 
 #![allow(dead_code, reason = "each test executable uses a part of this module")]
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -71,6 +72,8 @@ pub struct NodeState {
     pub lease: Option<Lease>,
     pub ring: Arc<Ring>,
     pub purges: Vec<(String, Option<String>)>,
+    /// The number of blocks of each tenant, which its next purge reports.
+    pub block_counts: HashMap<String, u64>,
     /// The number of times that a lease ran out before its renewal.
     pub lapse_count: usize,
 }
@@ -117,8 +120,10 @@ impl NodeHooks for Hooks {
         assert!(self.state.lock().unwrap().epoch.take().is_some());
     }
 
-    fn apply_purge(&self, tenant: &str, model_version: Option<&str>) {
-        self.state.lock().unwrap().purges.push((tenant.into(), model_version.map(Into::into)));
+    fn apply_purge(&self, tenant: &str, model_version: Option<&str>) -> u64 {
+        let mut state = self.state.lock().unwrap();
+        state.purges.push((tenant.into(), model_version.map(Into::into)));
+        state.block_counts.remove(tenant).unwrap_or(0)
     }
 
     fn set_lease(&self, lease: Option<Lease>) {

@@ -112,7 +112,9 @@ impl<'a> Responder<'a> {
             },
             Work::Purge { tenant, model_version } => {
                 self.flush().await?;
-                self.purge(tenant, model_version).await.map_or_else(Reply::Rejected, |()| Reply::Purged)
+                self.purge(tenant, model_version)
+                    .await
+                    .map_or_else(Reply::Rejected, |block_count| Reply::Purged { block_count })
             }
         };
         self.queue(request_id, reply, 0);
@@ -184,7 +186,7 @@ impl<'a> Responder<'a> {
         Ok(())
     }
 
-    async fn purge(&mut self, tenant: Arc<str>, model_version: Option<Arc<str>>) -> Result<(), Rejection> {
+    async fn purge(&mut self, tenant: Arc<str>, model_version: Option<Arc<str>>) -> Result<u64, Rejection> {
         let result = self.node.get_membership()?.purge(tenant, model_version).await;
         result.map_err(|error| Rejection::Failed(error.to_string()))
     }

@@ -150,9 +150,11 @@ impl Node {
             }
             Output::EndEpoch if context.has_defect(Defect::KeepBlocksAcrossEpochs) => {}
             Output::EndEpoch => self.blocks.take().expect("an epoch has begun").close(),
-            Output::ApplyPurge(_) if context.has_defect(Defect::SkipPurge) => {}
-            Output::ApplyPurge(PurgeScope { tenant, model_version }) => {
-                self.blocks.as_ref().expect("an epoch has begun").purge(&tenant, model_version.as_deref());
+            Output::ApplyPurge(..) if context.has_defect(Defect::SkipPurge) => {}
+            Output::ApplyPurge(position, PurgeScope { tenant, model_version }) => {
+                let blocks = self.blocks.as_ref().expect("an epoch has begun");
+                let block_count = blocks.purge(&tenant, model_version.as_deref());
+                self.machine.record_purge_count(position, block_count as u64);
             }
             Output::SetLease(lease) => {
                 self.lease = lease;

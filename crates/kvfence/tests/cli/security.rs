@@ -61,7 +61,10 @@ fn tokens_limit_tenants_and_rights_and_purge_removes_only_matching_blocks() {
         expect_error(&mut create_purge_command(token_flags, ""), "does not permit");
     }
     assert_eq!(count_hits(), [PROMPT_BLOCKS; 3]);
-    expect_success(&mut create_purge_command("--tenant acme --admin", "--model-version v1"));
+    let output = expect_success(&mut create_purge_command("--tenant acme --admin", "--model-version V1"));
+    assert!(output.starts_with("No block matched model version \"V1\""), "{output}");
+    let output = expect_success(&mut create_purge_command("--tenant acme --admin", "--model-version v1"));
+    assert!(output.contains(&format!("removed {PROMPT_BLOCKS} blocks")), "{output}");
     assert_eq!(count_hits(), [0, PROMPT_BLOCKS, PROMPT_BLOCKS]);
     expect_success(&mut create_purge_command("--all-tenants --admin", ""));
     assert_eq!(count_hits(), [0, 0, PROMPT_BLOCKS]);

@@ -13,7 +13,7 @@ use serde::Serialize;
 use super::handover::Handover;
 use super::monitor::Monitor;
 use super::promise::{Neighbors, PeerCall};
-use super::purge::{PurgeError, PurgeLog, PurgeScope, RunningPurges};
+use super::purge::{PurgeError, PurgeLog, PurgePosition, PurgeScope, RunningPurges};
 use super::records::Quarantine;
 use super::registration::Registration;
 use super::store::{HistoryId, Transaction};
@@ -50,14 +50,15 @@ pub enum Output {
     BeginEpoch(Epoch),
     /// Drop the epoch's block store.
     EndEpoch,
-    /// Remove the matching blocks and reservations.
-    ApplyPurge(PurgeScope),
+    /// Remove the matching blocks and reservations, then call [`Machine::record_purge_count`].
+    ApplyPurge(PurgePosition, PurgeScope),
     /// Replace the lease.
     SetLease(Option<Lease>),
     /// Replace the ring.
     SetRing(Arc<Ring>),
-    /// Report the end of the purge that [`Machine::start_purge`] started with this id.
-    FinishPurge(u64, Result<(), PurgeError>),
+    /// Report the end of the purge that [`Machine::start_purge`] started with this id, and the number of
+    /// blocks that it removed on all members.
+    FinishPurge(u64, Result<u64, PurgeError>),
 }
 
 /// A summary of a [`Machine`]'s state for operators.
@@ -90,6 +91,8 @@ pub struct Statistics {
     pub phase: Phase,
     /// Heartbeats that the store acknowledged.
     pub heartbeat_count: u64,
+    /// Whether the last transaction failed or timed out.
+    pub is_store_unreachable: bool,
     /// Transactions without a usable result.
     pub store_error_count: u64,
     /// Reads of the whole member list.
@@ -199,10 +202,12 @@ impl Machine {
 
     /// Starts the work that is due at `now`.
     pub fn poll(&mut self, now: Timestamp) {
+        // The heartbeat that reports a purge carries its count, which the driver has yet to record.
+        let has_unapplied_purge = self.outputs.iter().any(|output| matches!(output, Output::ApplyPurge(..)));
         for (id, result) in self.purges.take_finished(now) {
             self.outputs.push_back(Output::FinishPurge(id, result));
         }
-        if self.pending.is_none() {
+        if self.pending.is_none() && !has_unapplied_purge {
             self.plan_transaction(now);
         }
         self.request_promises(now);
@@ -231,8 +236,15 @@ impl Machine {
             }
             _ => Err(PurgeError::NotMember),
         };
-        if result.is_err() {
-            self.outputs.push_back(Output::FinishPurge(id, result));
+        if let Err(error) = result {
+            self.outputs.push_back(Output::FinishPurge(id, Err(error)));
+        }
+    }
+
+    /// Reports the number of blocks that the [`Output::ApplyPurge`] for `position` removed.
+    pub fn record_purge_count(&mut self, position: PurgePosition, block_count: u64) {
+        if let Some(registration) = &mut self.registration {
+            registration.purge_counts.add_count(position, block_count);
         }
     }
 
@@ -267,7 +279,8 @@ impl Machine {
             }
             Some(_) => Phase::ServingOnPromises,
         };
-        Statistics { phase, ..self.statistics }
+        let is_store_unreachable = !self.is_store_reachable && self.statistics.store_error_count > 0;
+        Statistics { phase, is_store_unreachable, ..self.statistics }
     }
 
     fn publish_lease(&mut self) {

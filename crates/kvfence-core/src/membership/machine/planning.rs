@@ -6,8 +6,9 @@ use std::sync::Arc;
 use super::{Machine, Output, Pending, Purpose};
 use crate::limits::MAX_MEMBER_COUNT;
 use crate::membership::records::{
-    GENERATION_KEY, MEMBER_PREFIX, MemberRecord, PURGES_KEY, QUARANTINE_KEY, Quarantine, VERSION_KEY,
-    bump_version, delete_key, format_member_key, put_value, require_value,
+    GENERATION_KEY, MEMBER_KEY_PREFIXES, MEMBER_PREFIX, MemberRecord, PURGE_COUNTS_PREFIX, PURGES_KEY,
+    QUARANTINE_KEY, Quarantine, VERSION_KEY, bump_version, delete_key, delete_member, format_member_key,
+    put_value, require_value,
 };
 use crate::membership::store::{Condition, Selector, Transaction, Write};
 use crate::ring::Generation;
@@ -65,6 +66,9 @@ impl Machine {
             Some(names) => reads.extend(names.iter().map(|name| Selector::Key(format_member_key(name)))),
             None => reads.extend([Selector::Key(PURGES_KEY.into()), Selector::Prefix(MEMBER_PREFIX.into())]),
         }
+        if self.purges.is_awaiting_members() {
+            reads.push(Selector::Prefix(PURGE_COUNTS_PREFIX.into()));
+        }
         self.pending = Some(Pending { purpose, sent_at: now, names });
         self.outputs.push_back(Output::Transact(Transaction { conditions, writes, reads }));
     }
@@ -101,13 +105,13 @@ impl Machine {
     fn plan_new_generation(&mut self) -> Plan {
         let generation = Generation(self.generate_random());
         let nonce = u64::from_le_bytes(self.generate_random());
-        let writes = vec![
+        let mut writes = vec![
             put_value(GENERATION_KEY, &generation),
             put_value(QUARANTINE_KEY, &Quarantine { nonce, duration: self.config.timing.member_timeout }),
-            Write::Delete(Selector::Prefix(MEMBER_PREFIX.into())),
             delete_key(PURGES_KEY),
             bump_version(),
         ];
+        writes.extend(MEMBER_KEY_PREFIXES.map(|prefix| Write::Delete(Selector::Prefix(prefix.into()))));
         Plan(Purpose::Other, Vec::new(), writes)
     }
 
@@ -170,19 +174,24 @@ impl Machine {
     fn plan_heartbeat(&mut self) -> Option<Plan> {
         let (key, removers) = (format_member_key(&self.config.name), self.list_removers());
         let registration = self.registration.as_mut()?;
-        let writes = vec![put_value(&key, &registration.build_heartbeat(removers))];
+        let mut writes = vec![put_value(&key, &registration.build_heartbeat(removers))];
+        if registration.record.last_purge != registration.last_purge {
+            let counts_key = format!("{PURGE_COUNTS_PREFIX}{}", self.config.name);
+            writes.push(put_value(&counts_key, &registration.purge_counts));
+        }
         Some(Plan(Purpose::Heartbeat, vec![require_value(&key, Some(&registration.record))], writes))
     }
 
     fn plan_leave(&self) -> Option<Plan> {
         let key = format_member_key(&self.config.name);
         let conditions = vec![require_value(&key, Some(&self.registration.as_ref()?.record))];
-        Some(Plan(Purpose::Other, conditions, vec![delete_key(&key), bump_version()]))
+        Some(Plan(Purpose::Other, conditions, delete_member(&self.config.name)))
     }
 
     fn plan_purge_record(&mut self) -> Option<Plan> {
-        let (id, scope) = self.purges.find_unrecorded()?;
+        let (id, scope) = self.purges.find_recordable()?;
         let nonce = u64::from_le_bytes(self.generate_random());
+        self.purges.add_attempt(id, nonce);
         let current = &self.view.purges;
         let mut log = current.clone();
         log.append_scope(nonce, scope);
@@ -205,7 +214,7 @@ impl Machine {
         let conditions = vec![require_value(&key, Some(&removal.expected))];
         Some(match removal.replacement {
             Some(record) => Plan(Purpose::Other, conditions, vec![put_value(&key, &record)]),
-            None => Plan(Purpose::Remove, conditions, vec![delete_key(&key), bump_version()]),
+            None => Plan(Purpose::Remove, conditions, delete_member(&removal.name)),
         })
     }
 }

@@ -172,14 +172,13 @@ impl Machine {
     fn apply_purges(&mut self) {
         let Some(registration) = &mut self.registration else { return };
         let log = &self.view.purges;
-        let scopes = log.list_scopes_after(registration.last_purge).map(Iterator::cloned).map(Vec::from_iter);
-        let Some(scopes) = scopes else {
-            // The log has dropped purges that this node has not applied, or a restore has replaced it.
+        let Some(purges) = log.list_purges_after(registration.last_purge) else {
+            // A restore has replaced the log, or a node of release 0.1 has dropped unapplied purges from it.
             return self.end_epoch();
         };
         registration.last_purge = log.get_last_position();
-        self.statistics.purge_count += scopes.len() as u64;
-        self.outputs.extend(scopes.into_iter().map(Output::ApplyPurge));
+        self.statistics.purge_count += purges.len() as u64;
+        self.outputs.extend(purges.into_iter().map(|(position, scope)| Output::ApplyPurge(position, scope)));
     }
 
     fn complete_purpose(&mut self, snapshot: &Snapshot, pending: &Pending, now: Timestamp) {
