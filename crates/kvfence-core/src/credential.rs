@@ -16,17 +16,39 @@ pub const MIN_SECRET_BYTES: usize = 16;
 pub const MAX_SECRET_COUNT: usize = 2;
 
 const TOKEN_PREFIX: &str = "kvf1.";
+/// Marks the rest of a line as a secret, whatever it looks like.
+const LITERAL_PREFIX: &str = "literal:";
 
 /// A secret file or token that cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum CredentialError {
-    #[error("found {0} secrets; expected one, or two lines during a rotation")]
+    #[error("found {0} secrets; expected one, or two lines during a rotation (`#` starts a comment line)")]
     SecretCount(usize),
     #[error("a secret has {0} bytes; expected at least {MIN_SECRET_BYTES}")]
     ShortSecret(usize),
     #[error("the token is malformed; expected the output of `kvfence token`")]
     MalformedToken,
+    #[error("found {0} lines that are not comments; expected one token")]
+    TokenCount(usize),
+    #[error(
+        "line {0} may be a comment or a secret; start a comment with `#`, or a secret with `{LITERAL_PREFIX}`"
+    )]
+    AmbiguousLine(usize),
+}
+
+/// Returns the trimmed lines of a credential file with their numbers, without blank lines, comment
+/// lines and byte order marks.
+fn list_content_lines(text: &str) -> Vec<(usize, &str)> {
+    let lines = text.lines().map(|line| line.trim_start_matches('\u{feff}').trim());
+    (1..).zip(lines).filter(|(_, line)| !line.is_empty() && !line.starts_with('#')).collect()
+}
+
+/// Whether `line` may be a comment in another syntax, a separator or a label. Anyone can guess those.
+fn may_be_comment(line: &str, is_beside_generated_secret: bool) -> bool {
+    let has_marker = !line.starts_with(char::is_alphanumeric);
+    let has_words = line.contains(char::is_whitespace);
+    !line.contains(char::is_alphanumeric) || (has_words && (has_marker || is_beside_generated_secret))
 }
 
 /// What a credential may do. Each level includes the earlier ones.
@@ -69,13 +91,25 @@ pub struct Secrets(Vec<[u8; 32]>);
 impl FromStr for Secrets {
     type Err = CredentialError;
 
-    /// Parses one secret per line. Surrounding white space, blank lines and a byte order mark are ignored.
+    /// Parses one secret per line. Surrounding white space, blank lines, `#` comment lines and a byte
+    /// order mark are ignored.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let lines =
-            text.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|line| !line.is_empty());
-        let keys = lines.map(|line| match line.len() {
-            ..MIN_SECRET_BYTES => Err(CredentialError::ShortSecret(line.len())),
-            _ => Ok(blake3::derive_key("kvfence v1 cluster secret", line.as_bytes())),
+        let lines = list_content_lines(text);
+        let has_generated_secret = lines
+            .iter()
+            .any(|(_, line)| line.starts_with(LITERAL_PREFIX) || !line.contains(char::is_whitespace));
+        let keys = lines.iter().map(|&(line_number, line)| {
+            let secret = match line.strip_prefix(LITERAL_PREFIX) {
+                Some(secret) => secret.trim_start(),
+                None if may_be_comment(line, has_generated_secret) => {
+                    return Err(CredentialError::AmbiguousLine(line_number));
+                }
+                None => line,
+            };
+            match secret.len() {
+                ..MIN_SECRET_BYTES => Err(CredentialError::ShortSecret(secret.len())),
+                _ => Ok(blake3::derive_key("kvfence v1 cluster secret", secret.as_bytes())),
+            }
         });
         let keys: Vec<_> = keys.collect::<Result<_, _>>()?;
         match keys.len() {
@@ -160,8 +194,14 @@ impl Token {
 impl FromStr for Token {
     type Err = CredentialError;
 
+    /// Parses one token. Surrounding white space, blank lines, `#` comment lines and a byte order mark
+    /// are ignored.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let encoded = text.trim().strip_prefix(TOKEN_PREFIX);
+        let encoded = match list_content_lines(text)[..] {
+            [(_, line)] => line.strip_prefix(TOKEN_PREFIX),
+            [] => None,
+            ref lines => return Err(CredentialError::TokenCount(lines.len())),
+        };
         let bytes = encoded.and_then(|encoded| URL_SAFE_NO_PAD.decode(encoded).ok());
         bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).ok_or(CredentialError::MalformedToken)
     }
@@ -170,5 +210,49 @@ impl FromStr for Token {
 impl fmt::Debug for Token {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Token").field("claims", &self.claims).finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECRET: &str = "//c2VjcmV0IG9mIHRoaXMgdGVzdCBvbmx5Cg+AbCdEf=";
+
+    fn parse_keys(text: &str) -> Result<Vec<[u8; 32]>, CredentialError> {
+        text.parse::<Secrets>().map(|secrets| secrets.0)
+    }
+
+    #[test]
+    fn comment_lines_are_not_secrets() {
+        let text = format!("\u{feff}# rotated in January\r\n{SECRET}\r\n  #{SECRET}-old\n");
+        assert_eq!(parse_keys(&text).unwrap(), parse_keys(SECRET).unwrap());
+        assert_eq!(parse_keys("# rotated in January\n"), Err(CredentialError::SecretCount(0)));
+    }
+
+    #[test]
+    fn lines_that_may_be_comments_are_refused() {
+        for line in
+            ["// rotated in January", ";rotated in January", "-----BEGIN SECRET-----", "================"]
+        {
+            assert_eq!(parse_keys(line), Err(CredentialError::AmbiguousLine(1)), "{line}");
+        }
+        let text = format!("{SECRET}\n\nrotated in January\n");
+        assert_eq!(parse_keys(&text), Err(CredentialError::AmbiguousLine(3)));
+    }
+
+    #[test]
+    fn literal_prefix_keeps_the_tokens_of_version_0_1() {
+        let secrets: Secrets = "literal: # rotated in January".parse().unwrap();
+        let token = secrets.issue_token(Claims { tenants: None, rights: Rights::Admin });
+        assert_eq!(token.encode(), "kvf1.AAIBnvfMuZfCmp08kPRNBG_y2ZGwVUQ12uyp_49hLLRfSa4");
+    }
+
+    #[test]
+    fn token_file_may_have_comments_but_only_one_token() {
+        let token = SECRET.parse::<Secrets>().unwrap().issue_token(Claims::UNRESTRICTED).encode();
+        let text = format!("\u{feff}# for the chat servers\r\n{token}\r\n\r\n");
+        assert_eq!(text.parse::<Token>().unwrap().encode(), token);
+        assert_eq!(format!("{token}\n{token}").parse::<Token>().unwrap_err(), CredentialError::TokenCount(2));
     }
 }
