@@ -2,6 +2,7 @@
 
 mod demo;
 mod explain;
+mod log_queue;
 mod logging;
 mod output;
 mod purge;
@@ -19,6 +20,7 @@ use anyhow::Result;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
+use crate::log_queue::LogQueue;
 use crate::logging::{LogFormat, LogOptions, WithLogging};
 
 /// A fenced distributed cache of prompt state
@@ -63,9 +65,10 @@ impl Command {
     }
 }
 
-fn run_command(command: Command) -> Result<()> {
+fn run_command(command: Command, log_queue: &LogQueue) -> Result<()> {
     if let Some((logging, default_filter)) = command.get_logging() {
-        logging.install_subscriber(default_filter)?;
+        logging::exit_on_panic(logging.log_format, log_queue.clone());
+        logging.install_subscriber(default_filter, log_queue.clone())?;
     }
     kvfence_local::bind_lifetime_to_parent()?;
     kvfence_net::raise_descriptor_limit();
@@ -99,14 +102,10 @@ fn parse_arguments() -> Result<Arguments, clap::Error> {
 fn main() -> ExitCode {
     let Arguments { command } = parse_arguments().unwrap_or_else(|error| error.exit());
     let log_format = command.get_logging().map_or(LogFormat::Text, |(logging, _)| logging.log_format);
-    match run_command(command) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) if error.is::<output::OutputClosed>() => ExitCode::SUCCESS,
-        Err(error) => {
-            log_format.report_fatal_error(&error);
-            ExitCode::FAILURE
-        }
-    }
+    let log_queue = LogQueue::start(std::io::stderr(), log_format).expect("the log thread starts");
+    let error = run_command(command, &log_queue).err().filter(|error| !error.is::<output::OutputClosed>());
+    log_queue.finish(error.as_ref().map(|error| log_format.format_error(&format!("{error:#}"))));
+    if error.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS }
 }
 
 #[cfg(test)]

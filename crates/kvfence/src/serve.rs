@@ -20,12 +20,17 @@ pub struct CoordinatorConfig {
     store: kvfence_membership::CoordinatorOptions,
 }
 
+/// Prints from another thread, so that a server keeps running if its standard output is closed or full.
+fn announce_server(announcement: impl serde::Serialize + Send + 'static) {
+    tokio::task::spawn_blocking(move || print_json(&announcement));
+}
+
 /// The first stop signal starts a graceful leave, and the second ends the process at once.
 pub async fn run_node(config: NodeConfig) -> Result<()> {
     let mut signals = StopSignals::install()?;
     let (request_shutdown, shutdown) = oneshot::channel();
-    // A server keeps running when nobody reads its standard output.
-    let node = kvfence_node::run_node(config, |info| _ = print_json(info), async { _ = shutdown.await });
+    let node =
+        kvfence_node::run_node(config, |info| announce_server(info.clone()), async { _ = shutdown.await });
     let forward_signals = async {
         signals.wait_for_signal().await;
         _ = request_shutdown.send(());
@@ -44,7 +49,7 @@ pub async fn run_coordinator(options: CoordinatorConfig) -> Result<()> {
     let listener = kvfence_net::bind_listener(&options.listen, &security)?;
     let address = listener.local_addr()?.to_string();
     tracing::info!(address, "the coordinator listens");
-    _ = print_json(&CoordinatorAnnouncement { address, pid: std::process::id() });
+    announce_server(CoordinatorAnnouncement { address, pid: std::process::id() });
     let (security_sender, security) = watch::channel(security);
     let reload_security = async {
         while hangups.recv().await.is_some() {

@@ -28,6 +28,7 @@ fn invalid_flags_are_named() {
         (format!("{node} --listen 0.0.0.0:0"), "--secret-file"),
         (format!("{node} --tls-key-file key.pem"), "--tls-certificate-file"),
         (format!("{node} --log a=b=c"), "not a valid filter"),
+        (format!("{node} --log warning"), "in place of \"warning\""),
         ("coordinator --listen 0.0.0.0:0".into(), "--secret-file"),
         ("status".into(), "--seeds"),
         ("status --seeds localhost".into(), "localhost"),

@@ -5,6 +5,7 @@ mod descriptor_limit;
 mod errors;
 mod inspection;
 mod lifecycle;
+mod logging;
 mod monitoring;
 mod security;
 mod support;
