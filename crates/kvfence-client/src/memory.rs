@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use kvfence_core::checksum::BlockHasher;
 use kvfence_net::copy::copy_and_hash;
-use kvfence_net::pages::{HUGE_PAGE_BYTES, is_resident, prepare_huge_page};
+use kvfence_net::pages::{HUGE_PAGE_BYTES, is_resident, may_fault_huge_page, prepare_huge_page};
 use rustix::mm::{Advice, madvise};
 
 use crate::sync::RwLock;
@@ -134,7 +134,7 @@ impl CallerMemory {
         addresses.dedup_by_key(|address| *address / HUGE_PAGE_BYTES);
         for address in addresses {
             let page_address = address - address % rustix::param::page_size();
-            if is_resident(page_address) {
+            if is_resident(page_address) || !may_fault_huge_page(page_address) {
                 continue;
             }
             prepare_huge_page();
