@@ -25,14 +25,21 @@ pub enum NetError {
 }
 
 impl NetError {
+    /// Whether this process or its machine has no free descriptor, which says nothing about the peer.
+    pub fn is_descriptor_limit(&self) -> bool {
+        matches!(self, Self::Io(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)))
+    }
+
     /// Returns the cause as one of a fixed set of metric labels.
     pub fn get_label(&self) -> &'static str {
         match self {
             Self::Closed => "closed",
+            Self::Io(_) if self.is_descriptor_limit() => "descriptor_limit",
             Self::Io(_) => "io",
             Self::Frame(FrameError::VersionMismatch(_)) => "version_mismatch",
             Self::Frame(_) => "bad_frame",
             Self::Refused(HandshakeRefusal::ClusterMismatch { .. }) => "cluster_mismatch",
+            Self::Refused(HandshakeRefusal::ConnectionLimit) => "connection_limit",
             Self::Refused(_) => "bad_credential",
             Self::Tls(_) => "tls",
             Self::Protocol(_) => "protocol",

@@ -2,23 +2,19 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use kvfence_core::credential::{Claims, Secrets, Side, Token};
 use kvfence_core::frame::FrameError;
 use kvfence_core::limits::MAX_RESPONSE_BYTES;
-use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
-use tokio::task::JoinSet;
 
-use crate::socket::{configure_socket, grow_receive_buffer, limit_same_host_send_buffer};
+use crate::dial::try_addresses;
+use crate::socket::{configure_socket, grow_receive_buffer, limit_same_host_send_buffer, open_stream};
 use crate::{ClientTls, Connection, NetError, ServerTls};
 
 /// The cluster name unless one is configured.
 pub const DEFAULT_CLUSTER_NAME: &str = "default";
-/// The time between two connection attempts to the addresses of one name.
-const ATTEMPT_DELAY: Duration = Duration::from_millis(50);
 
 /// What the connecting side presents and expects.
 #[derive(Clone, Debug)]
@@ -84,6 +80,8 @@ pub enum HandshakeRefusal {
     InvalidToken,
     #[error("the client uses another protocol version")]
     VersionMismatch,
+    #[error("the server is at its connection limit")]
+    ConnectionLimit,
 }
 
 const UNEXPECTED_MESSAGE: NetError = NetError::Protocol("unexpected handshake message");
@@ -103,59 +101,22 @@ async fn exchange(connection: &mut Connection, message: &Handshake) -> Result<Ha
 
 /// Connects to `address` (`HOST:PORT`) and completes the handshake. The caller sets the timeout.
 ///
-/// If the host has several addresses, the first one to complete the handshake is used.
+/// If the host has several addresses, the first one to complete the handshake is used, because a paused
+/// node still accepts TCP connections. A name lookup that outlasts the timeout serves the next call.
 pub async fn connect(address: &str, security: &ClientSecurity) -> Result<Connection, NetError> {
-    let mut targets: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-    if let [target] = targets[..] {
-        return connect_target(target, address, security).await;
-    }
-    targets.shuffle(&mut rand::rng());
-    race_targets(targets, address, security).await
-}
-
-/// Starts the next attempt when one fails or after `ATTEMPT_DELAY`. A paused node accepts TCP
-/// connections, so an attempt includes the handshake.
-async fn race_targets(
-    targets: Vec<SocketAddr>,
-    address: &str,
-    security: &ClientSecurity,
-) -> Result<Connection, NetError> {
-    let (mut targets, mut attempts, mut errors) = (targets.into_iter(), JoinSet::new(), Vec::new());
-    loop {
-        if let Some(target) = targets.next() {
-            let (address, security) = (address.to_owned(), security.clone());
-            attempts.spawn(async move { connect_target(target, &address, &security).await });
-        }
-        match tokio::time::timeout(ATTEMPT_DELAY, attempts.join_next()).await {
-            Ok(Some(result)) => match result.map_err(io::Error::other)? {
-                Ok(connection) => return Ok(connection),
-                Err(error) => errors.push(error),
-            },
-            Ok(None) => break,
-            Err(_) => {}
-        }
-    }
-    // Membership takes a refusal as proof of an exit, so any address that may hide a live server outranks it.
-    let error = errors.into_iter().max_by_key(|error| match error {
-        NetError::Io(error) if error.kind() == io::ErrorKind::AddrNotAvailable => 0,
-        NetError::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused => 1,
-        NetError::Io(_) => 2,
-        _ => 3,
-    });
-    Err(error.unwrap_or_else(|| io::Error::other("the name has no address").into()))
+    try_addresses(address, |target| connect_target(target, address.to_owned(), security.clone())).await
 }
 
 async fn connect_target(
     target: SocketAddr,
-    address: &str,
-    security: &ClientSecurity,
+    address: String,
+    security: ClientSecurity,
 ) -> Result<Connection, NetError> {
-    let stream = TcpStream::connect(target).await?;
-    configure_socket(&stream)?;
+    let stream = open_stream(target).await?;
     limit_same_host_send_buffer(&stream)?;
     grow_receive_buffer(&stream)?;
     let mut connection = match &security.tls {
-        Some(tls) => Connection::from_tls_stream(tls.connect(address, stream).await.map_err(NetError::Tls)?),
+        Some(tls) => Connection::from_tls_stream(tls.connect(&address, stream).await.map_err(NetError::Tls)?),
         None => Connection::from_stream(stream),
     };
     let client_nonce = rand::random();
@@ -183,14 +144,30 @@ async fn connect_target(
     Ok(connection)
 }
 
+async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> Result<Connection, NetError> {
+    configure_socket(&stream)?;
+    Ok(match &security.tls {
+        Some(tls) => Connection::from_tls_stream(tls.accept(stream).await.map_err(NetError::Tls)?),
+        None => Connection::from_stream(stream),
+    })
+}
+
+/// Answers the handshake of an accepted stream with `refusal`. The caller sets the timeout.
+pub async fn refuse(
+    stream: TcpStream,
+    security: &ServerSecurity,
+    refusal: HandshakeRefusal,
+) -> Result<(), NetError> {
+    let mut connection = open_accepted_stream(stream, security).await?;
+    // Closing a socket with an unread `Hello` would reset the connection and could lose the refusal.
+    _ = connection.receiver.receive::<Handshake>().await;
+    send(&mut connection, &Handshake::Refused(refusal)).await
+}
+
 /// Completes the handshake of an accepted stream and returns the client's verified claims. The
 /// caller sets the timeout.
 pub async fn accept(stream: TcpStream, security: &ServerSecurity) -> Result<(Connection, Claims), NetError> {
-    configure_socket(&stream)?;
-    let mut connection = match &security.tls {
-        Some(tls) => Connection::from_tls_stream(tls.accept(stream).await.map_err(NetError::Tls)?),
-        None => Connection::from_stream(stream),
-    };
+    let mut connection = open_accepted_stream(stream, security).await?;
     let error = match authenticate_client(&mut connection, security).await {
         Ok(claims) => return Ok((connection, claims)),
         Err(error) => error,
@@ -237,7 +214,10 @@ async fn authenticate_client(
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
+    use crate::dial::race_targets;
 
     #[tokio::test]
     async fn name_with_a_silent_and_a_closed_address_connects_to_the_live_one() {
@@ -250,8 +230,8 @@ mod tests {
             let (stream, _) = tokio::net::TcpListener::from_std(live).unwrap().accept().await.unwrap();
             accept(stream, &ServerSecurity::default()).await
         };
-        let security = ClientSecurity::default();
-        let both = async { tokio::join!(race_targets(targets.into(), "cache.test:1", &security), server) };
+        let attempt = |target| connect_target(target, "cache.test:1".into(), ClientSecurity::default());
+        let both = async { tokio::join!(race_targets(targets.into(), attempt), server) };
         let (client, server) = tokio::time::timeout(Duration::from_secs(30), both).await.unwrap();
         assert!(client.is_ok() && server.is_ok());
     }

@@ -2,19 +2,23 @@
 
 pub mod clock;
 pub mod copy;
+mod dial;
 mod error;
 mod handshake;
 pub mod pages;
 mod receiver;
+mod resolver;
 mod sender;
 mod socket;
 mod splice;
 mod tls;
 mod workers;
 
+pub use dial::connect_stream;
 pub use error::NetError;
 pub use handshake::{
     ClientSecurity, DEFAULT_CLUSTER_NAME, Handshake, HandshakeRefusal, ServerSecurity, accept, connect,
+    refuse,
 };
 pub use receiver::{Frame, Receiver};
 pub use sender::Sender;

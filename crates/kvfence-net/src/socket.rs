@@ -9,7 +9,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsStream;
 
 use crate::{NetError, Receiver, Sender, ServerSecurity};
@@ -47,8 +47,9 @@ pub fn bind_listener(address: &str, security: &ServerSecurity) -> io::Result<Tcp
         }
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_reuse_address(true)?;
+        // Accepted sockets inherit both options, so that they apply from their handshake on.
+        select_congestion_control(&socket, address.ip().is_loopback());
         if !address.ip().is_loopback() {
-            // Accepted sockets inherit it, so that it applies from their handshake on.
             shorten_retransmission_timeout(&socket);
         }
         socket.bind(&address.into())?;
@@ -91,19 +92,40 @@ pub(crate) fn grow_receive_buffer(stream: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
+/// Replaces BBR, which paces a connection that is mostly idle at a small share of the link's rate, and
+/// keeps any other default, such as DCTCP. This must precede the TCP handshake, because a socket that
+/// started with BBR stays paced. See `journal/connections.md`.
+fn select_congestion_control(socket: &Socket, is_same_host: bool) {
+    // Any user may select Reno. CUBIC needs a privilege or `net.ipv4.tcp_allowed_congestion_control`.
+    if is_same_host
+        || (socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"))
+            && socket.set_tcp_congestion(b"cubic").is_err())
+    {
+        _ = socket.set_tcp_congestion(b"reno");
+    }
+}
+
 fn is_same_host(stream: &TcpStream) -> io::Result<bool> {
     Ok(stream.local_addr()?.ip() == stream.peer_addr()?.ip())
 }
 
+/// Opens a TCP connection with this crate's socket options.
+pub(crate) async fn open_stream(target: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    select_congestion_control(&SockRef::from(&socket), target.ip().is_loopback());
+    let stream = socket.connect(target).await?;
+    configure_socket(&stream)?;
+    Ok(stream)
+}
+
 pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
-    let socket = SockRef::from(stream);
+    let (socket, is_same_host) = (SockRef::from(stream), is_same_host(stream)?);
     socket.set_tcp_nodelay(true)?;
     // Some sandboxes lack the option, which only affects speed.
     _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
-    if is_same_host(stream)? {
-        // Pacing algorithms such as BBR only add timers where no link exists. Any user may select Reno.
-        _ = socket.set_tcp_congestion(b"reno");
-    } else {
+    // Only now is the peer known, and a route can have overridden the earlier selection.
+    select_congestion_control(&socket, is_same_host);
+    if !is_same_host {
         shorten_retransmission_timeout(&socket);
     }
     let keepalive = TcpKeepalive::new().with_time(DEAD_PEER_TIMEOUT / 2).with_interval(DEAD_PEER_TIMEOUT / 6);
@@ -158,6 +180,21 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+
+    #[test]
+    fn bbr_is_replaced_and_other_algorithms_are_kept() {
+        for (default, expected) in [("reno", ["reno"; 2]), ("bbr", ["cubic", "reno"])] {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            // Only Reno is available everywhere.
+            if socket.set_tcp_congestion(default.as_bytes()).is_ok() {
+                select_congestion_control(&socket, false);
+                let name = String::from_utf8(socket.tcp_congestion().unwrap()).unwrap();
+                assert!(expected.contains(&name.trim_end_matches('\0')), "{default} became {name}");
+            }
+        }
+        let listener = bind_listener("127.0.0.1:0", &ServerSecurity::default()).unwrap();
+        assert!(SockRef::from(&listener).tcp_congestion().unwrap().starts_with(b"reno"));
+    }
 
     #[tokio::test]
     async fn grown_receive_buffer_still_delivers_a_single_byte() {

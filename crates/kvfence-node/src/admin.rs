@@ -15,36 +15,31 @@ use hyper_util::rt::TokioIo;
 use kvfence_core::credential::Claims;
 use kvfence_membership::NodeHooks;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 
 use crate::listener::accept_stream;
 use crate::node::Node;
 use crate::status::NodeStatus;
+use crate::task_window::TaskWindow;
 
-const MAX_CONNECTION_COUNT: usize = 32;
-/// A connection serves one request and ends within this time.
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time that a connection gets for its one request, however many others wait.
+const MIN_CONNECTION_TIME: Duration = Duration::from_millis(10);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Serves the admin address until the future is dropped.
 pub(crate) async fn serve_admin(listener: TcpListener, node: Arc<Node>) -> Infallible {
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    let mut connections = TaskWindow::new(MIN_CONNECTION_TIME);
     loop {
-        let permit = permits.clone().acquire_owned().await;
         let (stream, node) = (accept_stream(&listener, &node).await, node.clone());
-        tokio::spawn(async move {
-            let service = service_fn(|request| {
-                ready(Ok::<_, Infallible>(create_response(&node, request.method(), request.uri().path())))
-            });
-            let connection = http1::Builder::new()
-                .keep_alive(false)
-                .half_close(true)
-                .max_buf_size(MAX_REQUEST_BYTES)
-                .serve_connection(TokioIo::new(stream), service);
-            _ = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
-            drop(permit);
+        let service = service_fn(move |request| {
+            ready(Ok::<_, Infallible>(create_response(&node, request.method(), request.uri().path())))
         });
+        let connection = http1::Builder::new()
+            .keep_alive(false)
+            .half_close(true)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .serve_connection(TokioIo::new(stream), service);
+        connections.spawn(connection).await;
     }
 }
 

@@ -15,6 +15,7 @@ mod node;
 mod run;
 pub mod status;
 pub mod store;
+mod task_window;
 #[cfg(test)]
 mod test_support;
 

@@ -4,14 +4,15 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_net::WorkerPool;
+use kvfence_net::{HandshakeRefusal, WorkerPool, refuse};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
 use crate::connection::serve_connection;
 use crate::node::Node;
+use crate::task_window::TaskWindow;
 
-/// Descriptors kept for membership, the admin address and files.
+/// Descriptors kept for membership, the admin address, refusals and files.
 const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 /// Descriptors of one I/O thread: four of its event loop, and both ends of its four idle pipes.
 const DESCRIPTORS_PER_THREAD: usize = 12;
@@ -19,6 +20,8 @@ const DESCRIPTORS_PER_THREAD: usize = 12;
 const DESCRIPTORS_PER_CONNECTION: usize = 3;
 /// The pause after a failed accept, which otherwise would fail again at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// The time that an excess connection gets for its handshake, however many others wait.
+const MIN_REFUSAL_TIME: Duration = Duration::from_millis(50);
 
 /// Raises the soft descriptor limit to the hard one, and returns the connections that it permits.
 pub(crate) fn raise_descriptor_limit(thread_count: usize) -> usize {
@@ -47,13 +50,18 @@ pub(crate) async fn serve_clients(
     connection_limit: usize,
 ) -> Infallible {
     let permits = Arc::new(Semaphore::new(connection_limit));
+    let mut refusals = TaskWindow::new(MIN_REFUSAL_TIME);
     let mut thread_index = 0;
     loop {
         let stream = accept_stream(&listener, &node).await;
         let peer = stream.peer_addr().ok();
         let Ok(permit) = permits.clone().try_acquire_owned() else {
-            let cause = format_args!("the node is at its limit of {connection_limit} connections");
+            let cause = format!("the node is at its limit of {connection_limit} connections");
             node.metrics.record_connection_error("connection_limit", peer, &cause);
+            let security = node.security.read().clone();
+            refusals
+                .spawn(async move { refuse(stream, &security, HandshakeRefusal::ConnectionLimit).await })
+                .await;
             continue;
         };
         thread_index = (thread_index + 1) % workers.thread_count();

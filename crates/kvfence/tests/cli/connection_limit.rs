@@ -1,0 +1,52 @@
+//! Excess and idle connections neither hide their cause nor keep others waiting.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use kvfence_core::message::{Reply, Request, Response};
+use kvfence_net::{ClientSecurity, HandshakeRefusal, NetError, connect};
+
+use crate::support::{TIMEOUT, create_command, spawn_server, start_cluster};
+
+const IDLE_SOCKET_COUNT: usize = 200;
+
+fn open_idle_sockets(address: &str) -> Vec<TcpStream> {
+    (0..IDLE_SOCKET_COUNT).map(|_| TcpStream::connect(address).unwrap()).collect()
+}
+
+/// Whether the server has not yet ended `socket` with its timeout.
+fn is_open(mut socket: &TcpStream) -> bool {
+    socket.set_nonblocking(true).unwrap();
+    socket.read(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+}
+
+#[test]
+fn excess_connection_is_refused_by_name_and_open_ones_keep_working() {
+    let store = start_cluster(0);
+    let mut command = create_command("node --name a --listen 127.0.0.1:0 --memory 16MiB --max-connections 4");
+    command.args(["--threads", "1", "--membership", &store.membership_url]);
+    let (_process, announcement) = spawn_server(command);
+    let (address, security) = (announcement["address"].as_str().unwrap(), ClientSecurity::default());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let try_connect = async || tokio::time::timeout(TIMEOUT, connect(address, &security)).await.unwrap();
+        let mut connection = try_connect().await.unwrap();
+        let _idle_sockets = open_idle_sockets(address);
+        let error = try_connect().await.err().unwrap();
+        assert!(matches!(error, NetError::Refused(HandshakeRefusal::ConnectionLimit)), "{error}");
+        let response: Response = connection.call(&Request::GetRing).await.unwrap();
+        assert!(matches!(response.reply, Reply::Ring { .. }));
+    });
+}
+
+#[test]
+fn health_probe_does_not_wait_for_the_timeout_of_idle_admin_connections() {
+    let cluster = start_cluster(1);
+    let address = &cluster.nodes[0].admin_address;
+    let idle_sockets = open_idle_sockets(address);
+    let mut probe = TcpStream::connect(address).unwrap();
+    probe.write_all(b"GET /healthz HTTP/1.0\r\n\r\n").unwrap();
+    // Waiting for the timeouts of the idle connections, 32 at a time, would take 30 s.
+    probe.set_read_timeout(Some(TIMEOUT / 6)).unwrap();
+    assert!(std::io::read_to_string(probe).unwrap().starts_with("HTTP/1.0 200"));
+    assert!(!is_open(&idle_sockets[0]) && is_open(&idle_sockets[IDLE_SOCKET_COUNT - 1]));
+}
