@@ -131,7 +131,7 @@ pub async fn purge(
         )
         .await
         {
-            Ok(Reply::Purged { .. }) => return Ok(()),
+            Ok(Reply::Purged { block_count }) => return Ok(block_count),
             Ok(reply) => describe_reply(&address, reply),
             Err(error) => error,
         };

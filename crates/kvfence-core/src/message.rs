@@ -188,7 +188,7 @@ pub enum Reply {
     },
     /// The outcome of a commit. A [`Reply::Rejected`] in its place means that nothing was committed.
     Committed { grant: LeaseGrant, outcome: CommitOutcome },
-    /// The purge is complete, and removed `block_count` blocks.
+    /// The purge is complete, and removed `block_count` blocks on all nodes together.
     Purged { block_count: u64 },
     /// Sent with request id 0 when the node's ring version changes.
     RingChanged,

@@ -2,20 +2,24 @@
 
 pub mod clock;
 pub mod copy;
+mod dial;
 mod error;
 mod handshake;
 pub mod pages;
 mod receiver;
 mod send_queue;
+mod resolver;
 mod sender;
 mod socket;
 mod splice;
 mod tls;
 mod workers;
 
+pub use dial::connect_stream;
 pub use error::NetError;
 pub use handshake::{
     ClientSecurity, DEFAULT_CLUSTER_NAME, Handshake, HandshakeRefusal, ServerSecurity, accept, connect,
+    refuse,
 };
 pub use receiver::{Frame, Receiver};
 pub use send_queue::SendQueue;

@@ -18,6 +18,7 @@ pub mod schedule;
 mod shared_scheduler;
 pub mod status;
 pub mod store;
+mod task_window;
 #[cfg(test)]
 mod test_support;
 mod watchdog;

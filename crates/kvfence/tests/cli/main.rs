@@ -1,10 +1,12 @@
 //! End-to-end tests of the `kvfence` command, on real processes.
 
+mod connection_limit;
 mod demo;
 mod descriptor_limit;
 mod errors;
 mod inspection;
 mod lifecycle;
+mod logging;
 mod monitoring;
 mod security;
 mod support;
