@@ -124,6 +124,10 @@ define_named_enum! {
         NoRing = "no_ring",
         /// The connection could not be opened or broke.
         ConnectionFailed = "connection_failed",
+        /// The node is at its limit of connections.
+        ConnectionLimit = "connection_limit",
+        /// This process has no free file descriptor for a connection.
+        DescriptorLimit = "descriptor_limit",
         /// The node uses another protocol version.
         VersionMismatch = "version_mismatch",
         /// The node belongs to another cluster.
@@ -246,6 +250,8 @@ impl From<Refusal> for Reason {
 impl From<&NetError> for Reason {
     fn from(error: &NetError) -> Self {
         match error {
+            _ if error.is_descriptor_limit() => Self::DescriptorLimit,
+            NetError::Refused(HandshakeRefusal::ConnectionLimit { .. }) => Self::ConnectionLimit,
             NetError::Closed | NetError::Io(_) => Self::ConnectionFailed,
             NetError::Frame(FrameError::VersionMismatch(_)) => Self::VersionMismatch,
             NetError::Frame(_) | NetError::Protocol(_) => Self::BadFrame,
