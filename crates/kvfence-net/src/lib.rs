@@ -5,6 +5,7 @@ pub mod copy;
 mod dial;
 mod error;
 mod handshake;
+pub mod machine_memory;
 pub mod pages;
 mod receiver;
 mod send_queue;

@@ -12,7 +12,6 @@
 
 mod allocation;
 mod allocator;
-mod machine_memory;
 mod region;
 #[cfg(test)]
 mod tests;
@@ -25,6 +24,7 @@ pub use allocation::{Allocation, Evacuation};
 use allocator::Allocator;
 pub use allocator::{Extent, SharedPage};
 use bytesize::ByteSize;
+use kvfence_net::machine_memory;
 use parking_lot::Mutex;
 use region::Region;
 

@@ -1,0 +1,4 @@
+//! The host cache through its public interface.
+
+mod storage;
+mod support;
