@@ -26,7 +26,12 @@ fn list_parts(keys: &KeyChain) -> impl Iterator<Item = (KeyChain, Range<usize>)>
 }
 
 /// Returns the outcome in which the blocks that `blocks` lacks have `status` and `reason`.
-fn complete_outcome(mut blocks: Vec<BlockOutcome>, block_count: usize, status: Status, reason: Reason) -> Outcome {
+fn complete_outcome(
+    mut blocks: Vec<BlockOutcome>,
+    block_count: usize,
+    status: Status,
+    reason: Reason,
+) -> Outcome {
     blocks.resize(block_count, BlockOutcome { status, reason, member: None, source: None });
     Outcome::from_blocks(blocks)
 }
@@ -48,7 +53,8 @@ impl Client {
             let Some(timeout) = options.timeout.checked_sub(started_at.elapsed()) else { break };
             staging.resize(range.len(), 0);
             let outcome;
-            (outcome, staging) = self.submit_restore(&part, staging, CallOptions { timeout, ..options })?.await;
+            (outcome, staging) =
+                self.submit_restore(&part, staging, CallOptions { timeout, ..options })?.await;
             buffer[range].copy_from_slice(&staging);
             blocks.extend(outcome.blocks);
             if outcome.prefix_blocks < part.len() && !options.allow_holes {

@@ -28,7 +28,11 @@ pub enum UsageError {
     BufferSizeMismatch { actual: usize, block_count: usize, expected: usize },
 }
 
-pub(crate) fn check_buffer_size(operation: Operation, keys: &KeyChain, actual: usize) -> Result<(), UsageError> {
+pub(crate) fn check_buffer_size(
+    operation: Operation,
+    keys: &KeyChain,
+    actual: usize,
+) -> Result<(), UsageError> {
     let (block_count, expected) = (keys.len(), keys.len() * keys.identity().block_bytes());
     if operation == Operation::Store && actual != expected {
         Err(UsageError::BufferSizeMismatch { actual, block_count, expected })
@@ -148,7 +152,13 @@ impl Client {
 
     /// Starts a [`Self::lookup`] in the background.
     pub fn submit_lookup(&self, keys: &KeyChain, options: impl Into<CallOptions>) -> Pending<()> {
-        let guard = self.route_call(Operation::Lookup, keys, CallerMemory::create_empty(), options.into(), Instant::now());
+        let guard = self.route_call(
+            Operation::Lookup,
+            keys,
+            CallerMemory::create_empty(),
+            options.into(),
+            Instant::now(),
+        );
         Pending { guard, buffer: () }
     }
 

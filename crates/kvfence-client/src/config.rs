@@ -94,7 +94,11 @@ impl Runtime {
     /// Starts `thread_count` I/O threads; by default one for each core, at most 32.
     pub fn new(thread_count: Option<usize>) -> io::Result<Self> {
         let workers = WorkerPool::new("kvfence-io", thread_count.unwrap_or_else(get_default_thread_count))?;
-        Ok(Self { workers: Arc::new(workers), control: Arc::new(WorkerPool::new("kvfence-control", 2)?), logger: Arc::default() })
+        Ok(Self {
+            workers: Arc::new(workers),
+            control: Arc::new(WorkerPool::new("kvfence-control", 2)?),
+            logger: Arc::default(),
+        })
     }
 
     pub(crate) fn timers(&self) -> &Handle {

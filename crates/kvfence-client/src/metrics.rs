@@ -19,7 +19,8 @@ use crate::state::Notice;
 use crate::sync::Mutex;
 
 /// The upper bounds of the latency histogram, in seconds.
-const BUCKET_BOUNDS: [f64; 13] = [0.001, 0.0025, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.25, 0.5, 1.0, f64::MAX];
+const BUCKET_BOUNDS: [f64; 13] =
+    [0.001, 0.0025, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.25, 0.5, 1.0, f64::MAX];
 
 type Labels = Vec<(&'static str, &'static str)>;
 
@@ -61,7 +62,9 @@ impl Metrics {
         call.seconds += elapsed.as_secs_f64();
         call.requested_blocks += outcome.blocks.len() as u64;
         call.prefix_blocks += outcome.prefix_blocks as u64;
-        for run in outcome.blocks.chunk_by(|a, b| (a.status, a.reason, a.source) == (b.status, b.reason, b.source)) {
+        for run in
+            outcome.blocks.chunk_by(|a, b| (a.status, a.reason, a.source) == (b.status, b.reason, b.source))
+        {
             *totals.blocks.entry((operation, run[0].status, run[0].reason)).or_default() += run.len() as u64;
             if let Some(source) = run[0].source {
                 *totals.restored_blocks.entry(source).or_default() += run.len() as u64;
@@ -76,7 +79,9 @@ impl Metrics {
             Notice::ConnectionFailed(reason) => totals.connection_errors.entry(reason).or_default(),
             Notice::NodeAvoided { reason, .. } => totals.avoided_nodes.entry(reason).or_default(),
             Notice::NodeSuspected(Symptom::Delay) => totals.suspected_nodes.entry("delay").or_default(),
-            Notice::NodeSuspected(Symptom::Bandwidth) => totals.suspected_nodes.entry("bandwidth").or_default(),
+            Notice::NodeSuspected(Symptom::Bandwidth) => {
+                totals.suspected_nodes.entry("bandwidth").or_default()
+            }
             Notice::RingUnconfirmed { .. } | Notice::NodeReadmitted(_) => return,
         };
         *counter += 1;
@@ -104,17 +109,32 @@ impl Collector for Metrics {
         let list_calls = |get_value| list_by_label(&totals.calls, "operation", Operation::as_str, get_value);
         let list_reasons = |values| list_by_label(values, "reason", Reason::as_str, u64::clone);
         let blocks = totals.blocks.iter().map(|(&(operation, status, reason), &count)| {
-            (vec![("operation", operation.as_str()), ("status", status.as_str()), ("reason", reason.as_str())], count)
+            (
+                vec![
+                    ("operation", operation.as_str()),
+                    ("status", status.as_str()),
+                    ("reason", reason.as_str()),
+                ],
+                count,
+            )
         });
         let sources = list_by_label(&totals.restored_blocks, "source", BlockSource::as_str, u64::clone);
         let symptoms = list_by_label(&totals.suspected_nodes, "symptom", |name| name, u64::clone);
         let counters = [
             ("calls", "Ended calls.", list_calls(|call| call.bucket_counts.iter().sum())),
             ("requested_blocks", "Blocks that calls named.", list_calls(|call| call.requested_blocks)),
-            ("prefix_blocks", "Leading hits, or leading stored blocks.", list_calls(|call| call.prefix_blocks)),
+            (
+                "prefix_blocks",
+                "Leading hits, or leading stored blocks.",
+                list_calls(|call| call.prefix_blocks),
+            ),
             ("blocks", "Blocks by their result.", blocks.collect()),
             ("restored_blocks", "Restored hits by their source.", sources),
-            ("connection_errors", "Connections that failed or were lost.", list_reasons(&totals.connection_errors)),
+            (
+                "connection_errors",
+                "Connections that failed or were lost.",
+                list_reasons(&totals.connection_errors),
+            ),
             ("node_checks", "Times that a node was suspected and checked.", symptoms),
             ("avoided_nodes", "Times that a node was avoided.", list_reasons(&totals.avoided_nodes)),
             ("ring_changes", "Rings that the client took.", vec![(Labels::new(), totals.ring_changes)]),
@@ -135,7 +155,12 @@ impl Collector for Metrics {
         for (operation, call) in &totals.calls {
             let buckets: Vec<_> = BUCKET_BOUNDS.into_iter().zip(call.bucket_counts).collect();
             let (labels, count) = ([("operation", operation.as_str())], call.bucket_counts.iter().sum());
-            family.encode_family(&labels)?.encode_histogram::<NoLabelSet>(call.seconds, count, &buckets, None)?;
+            family.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
+                call.seconds,
+                count,
+                &buckets,
+                None,
+            )?;
         }
         let Some(status) = self.cache.as_ref().map(|cache| cache.get_status()) else { return Ok(()) };
         let gauges = [
@@ -159,6 +184,7 @@ pub fn encode_registry(registry: &Registry) -> String {
 /// Returns the registry's series that have an integer value, under their Prometheus names.
 pub fn list_series(registry: &Registry) -> BTreeMap<String, u64> {
     let output = encode_registry(registry);
-    let samples = output.lines().filter(|line| !line.starts_with('#')).filter_map(|line| line.rsplit_once(' '));
+    let samples =
+        output.lines().filter(|line| !line.starts_with('#')).filter_map(|line| line.rsplit_once(' '));
     samples.filter_map(|(name, value)| Some((name.to_owned(), value.parse().ok()?))).collect()
 }

@@ -22,8 +22,8 @@ fn calls_go_on_while_the_log_subscriber_blocks() {
     tracing_subscriber::fmt().with_writer(block_forever).init();
     let (node, other_node) = (MockNode::start(serve_hits), MockNode::start(serve_hits));
     let runtime = kvfence_client::Runtime::new(Some(1)).unwrap();
-    let [client, other_client] =
-        [&node, &other_node].map(|node| kvfence_client::Client::with_runtime(create_config([&node.address]), &runtime));
+    let [client, other_client] = [&node, &other_node]
+        .map(|node| kvfence_client::Client::with_runtime(create_config([&node.address]), &runtime));
     assert!(client.wait_until_ready(LONG_TIMEOUT));
     drop(node);
     wait_until(|| IS_BLOCKED.load(Ordering::SeqCst));

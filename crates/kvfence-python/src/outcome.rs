@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kvfence_client::Status;
+use kvfence_client::{BlockSource, Status};
 use kvfence_core::ring::Member;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -17,6 +17,8 @@ pub(crate) struct BlockOutcome {
     status: &'static str,
     #[pyo3(get)]
     reason: &'static str,
+    #[pyo3(get)]
+    source: Option<&'static str>,
     member: Option<Arc<Member>>,
 }
 
@@ -50,7 +52,7 @@ pub(crate) struct Outcome {
 impl Outcome {
     /// Returns the outcome of a call that the client does not carry out.
     pub(crate) fn create_failure(block_count: usize, status: Status, reason: &'static str) -> Self {
-        let block = BlockOutcome { status: status.as_str(), reason, member: None };
+        let block = BlockOutcome { status: status.as_str(), reason, source: None, member: None };
         Self { prefix_blocks: 0, blocks: vec![block; block_count], block_list: PyOnceLock::new() }
     }
 }
@@ -60,6 +62,7 @@ impl From<kvfence_client::Outcome> for Outcome {
         let blocks = outcome.blocks.into_iter().map(|block| BlockOutcome {
             status: block.status.as_str(),
             reason: block.reason.as_str(),
+            source: block.source.map(BlockSource::as_str),
             member: block.member,
         });
         Self { prefix_blocks: outcome.prefix_blocks, blocks: blocks.collect(), block_list: PyOnceLock::new() }

@@ -60,7 +60,8 @@ impl Observer {
         let mut connection =
             timeout(REQUEST_TIMEOUT, kvfence_net::connect(address, &self.security)).await??;
         loop {
-            let pong: Response = timeout(REQUEST_TIMEOUT, connection.call(&Request::Ping)).await??;
+            let pong: Response =
+                timeout(REQUEST_TIMEOUT, connection.call(&Request::Ping { payload_bytes: 0 })).await??;
             if !self.state.lock().versions.contains(&pong.ring_version) {
                 let response: Response =
                     timeout(REQUEST_TIMEOUT, connection.call(&Request::GetRing)).await??;

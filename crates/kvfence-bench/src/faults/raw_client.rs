@@ -1,12 +1,15 @@
 //! A client without any check, deadline or ring refresh. It shows what a node itself enforces.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::KeyChain;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Batch, BlockReference, Reply, Request, ReservationId, ReserveOutcome, Response};
+use kvfence_core::message::{
+    Admission, Batch, Purpose, Reply, Request, ReservationId, ReserveOutcome, Response,
+};
 use kvfence_core::ring::Epoch;
 use kvfence_net::{ClientSecurity, Connection};
 use kvfence_node::status::NodeStatus;
@@ -18,12 +21,20 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns a request for all blocks of `keys` under `epoch`.
 pub fn create_batch(epoch: Epoch, keys: &KeyChain) -> Batch {
-    let blocks = keys.keys().iter().enumerate().map(|(index, &key)| BlockReference {
-        key,
-        position: keys.get_position(index).map(|position| position as u32),
-    });
     let namespace = keys.identity().namespace().clone();
-    Batch { epoch, namespace, blocks: blocks.collect(), timeout: REQUEST_TIMEOUT }
+    Batch { epoch, namespace, keys: keys.keys().to_vec(), context_count: 0, timeout: REQUEST_TIMEOUT }
+}
+
+pub fn create_get(batch: Batch) -> Request {
+    Request::Get { max_wait: batch.timeout, batch, is_probed: false }
+}
+
+pub fn create_lookup(batch: Batch) -> Request {
+    Request::Probe { batch, purpose: Purpose::Lookup }
+}
+
+pub fn create_reserve(batch: Batch) -> Request {
+    Request::Reserve { batch, first_position: None, store_id: 0 }
 }
 
 fn block_on<T, E: Into<anyhow::Error>>(
@@ -61,6 +72,10 @@ impl RawClient {
 
     /// Returns the next answer or rejection, and its payload.
     pub fn receive(&mut self) -> Result<(Reply, Vec<u8>)> {
+        self.receive_frame().map(|(_, reply, payload)| (reply, payload))
+    }
+
+    fn receive_frame(&mut self) -> Result<(u64, Reply, Vec<u8>)> {
         let receiver = &mut self.connection.receiver;
         block_on(&self.runtime, async {
             loop {
@@ -68,10 +83,36 @@ impl RawClient {
                 if frame.request_id != 0 || matches!(frame.message.reply, Reply::Rejected(_)) {
                     let mut payload = Vec::new();
                     receiver.receive_payload(|bytes| payload.extend_from_slice(bytes)).await?;
-                    return anyhow::Ok((frame.message.reply, payload));
+                    return anyhow::Ok((frame.request_id, frame.message.reply, payload));
                 }
             }
         })
+    }
+
+    /// Returns the answers to the requests with the next `request_count` ids to finish, in the order of those ids.
+    /// A get must name one block of `block_bytes`, and its answer is that block if the node admits it.
+    pub fn receive_answers(
+        &mut self,
+        request_count: usize,
+        block_bytes: usize,
+    ) -> Result<Vec<(Reply, Vec<u8>)>> {
+        let mut answers = BTreeMap::<u64, (Reply, Vec<u8>)>::new();
+        let is_complete = |(reply, payload): &(Reply, Vec<u8>)| match reply {
+            Reply::Admitted { admissions, .. } => !admissions.contains(&Admission::Queued),
+            Reply::Block { .. } => payload.len() >= block_bytes,
+            _ => true,
+        };
+        while answers.len() < request_count || !answers.values().all(is_complete) {
+            match self.receive_frame()? {
+                (id, Reply::Chunk, piece) => {
+                    answers.get_mut(&id).context("a chunk has no block")?.1.extend(piece)
+                }
+                // The node names a bad frame when it reads it, which can be before it sends an earlier block.
+                (0, ..) => {}
+                (id, reply, payload) => _ = answers.insert(id, (reply, payload)),
+            }
+        }
+        Ok(answers.into_values().collect())
     }
 
     pub fn call(&mut self, request: &Request) -> Result<Reply> {
@@ -81,7 +122,7 @@ impl RawClient {
 
     /// Returns the node's lease, or `None` if it is fenced.
     pub fn fetch_grant(&mut self) -> Result<Option<LeaseGrant>> {
-        match self.call(&Request::Ping)? {
+        match self.call(&Request::Ping { payload_bytes: 0 })? {
             Reply::Pong { grant } => Ok(grant),
             reply => bail!("a ping was answered with {reply:?}"),
         }
@@ -100,7 +141,7 @@ impl RawClient {
 
     /// Reserves the one block of `keys`, sends `bytes`, and returns the reservation.
     pub fn begin_put(&mut self, epoch: Epoch, keys: &KeyChain, bytes: &[u8]) -> Result<ReservationId> {
-        let reply = self.call(&Request::Reserve(create_batch(epoch, keys)))?;
+        let reply = self.call(&create_reserve(create_batch(epoch, keys)))?;
         let Reply::Reserved { outcomes, .. } = &reply else { bail!("a reserve was answered with {reply:?}") };
         let [ReserveOutcome::Granted(reservation)] = outcomes[..] else { bail!("not granted: {reply:?}") };
         if !bytes.is_empty() {

@@ -147,9 +147,12 @@ async fn poll_ring_versions(addresses: &[String]) -> Result<JoinSet<Result<Micro
     let (security, mut tasks) = (ClientConfig::new(addresses).to_security(), JoinSet::new());
     for address in addresses {
         let mut connection = connect(address, &security).await?;
-        let initial_version = connection.call::<Response>(&Request::Ping).await?.ring_version;
+        let initial_version =
+            connection.call::<Response>(&Request::Ping { payload_bytes: 0 }).await?.ring_version;
         let wait_for_change = async move {
-            while connection.call::<Response>(&Request::Ping).await?.ring_version == initial_version {
+            while connection.call::<Response>(&Request::Ping { payload_bytes: 0 }).await?.ring_version
+                == initial_version
+            {
                 tokio::time::sleep(RING_POLL_INTERVAL).await;
             }
             Ok(read_time())

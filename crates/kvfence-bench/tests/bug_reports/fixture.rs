@@ -64,9 +64,14 @@ impl Fixture {
     }
 }
 
-/// Returns a client with one connection per node, which never gives up on a silent node early.
+/// Returns a client with one connection per node and no host cache, which never gives up on a silent node early.
 pub fn create_client(config: ClientConfig) -> Client {
-    let config = ClientConfig { connections_per_node: Some(1), stall_timeout: LONG_TIMEOUT, ..config };
+    let config = ClientConfig {
+        connections_per_node: Some(1),
+        stall_timeout: LONG_TIMEOUT,
+        host_cache_bytes: Some(0),
+        ..config
+    };
     let client = Client::with_runtime(config, &Runtime::new(Some(1)).unwrap());
     assert!(client.wait_until_ready(LONG_TIMEOUT));
     client

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kvfence_client::{Client, ClientConfig};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Reply, Request, Response};
+use kvfence_core::message::{Admission, Commit, CommitId, Reply, Request, Response};
 use kvfence_core::ring::{Epoch, Generation, Member, Ring, RingVersion};
 use kvfence_net::{NetError, ServerSecurity, accept, bind_listener};
 use tokio::net::{TcpListener, TcpStream};
@@ -41,8 +41,22 @@ impl Answer {
     pub fn for_block(blocks: &Blocks, index: usize, grant: LeaseGrant) -> Self {
         let payload = blocks.bytes.chunks(blocks.prompt.get_block_bytes()).nth(index).unwrap().to_vec();
         let key = blocks.prompt.keys.keys()[index];
-        let reply = Reply::Block { grant, key, checksum: Checksum::compute(&key, &payload) };
+        let commit = Commit {
+            id: CommitId(1),
+            checksum: Checksum::compute(&key, &payload),
+            popularity: 0,
+            remaining_age: None,
+        };
+        let reply = Reply::Block { index: index as u32, grant, key, commit };
         Self { payload, ..reply.into() }
+    }
+
+    /// Returns the reply to a probe that finds the blocks of `answers`.
+    pub fn for_probe(answers: &[Self], grant: LeaseGrant) -> Self {
+        let get_commit =
+            |answer: &Self| if let Reply::Block { commit, .. } = answer.reply { Some(commit) } else { None };
+        Reply::Probed { grant, wait: Duration::ZERO, commits: answers.iter().map(get_commit).collect() }
+            .into()
     }
 }
 
@@ -60,7 +74,8 @@ fn create_ring(address: &str, epoch: Epoch) -> Arc<Ring> {
 }
 
 impl MockNode {
-    /// `handler` sees every request but ring requests. A ping that it ignores gets a valid lease.
+    /// `handler` sees every request but ring requests. A ping that it ignores gets a valid lease, and every
+    /// get is admitted.
     pub fn start(handler: impl Fn(&Request) -> Vec<Answer> + Send + Sync + 'static) -> Self {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
@@ -94,7 +109,11 @@ async fn serve_connection(
         let grant = Some(LeaseGrant { epoch: current.members[0].epoch, ..GRANT });
         let answers = match (&frame.message, handler(&frame.message)) {
             (Request::GetRing, _) => vec![Reply::Ring { ring: current.clone(), grant }.into()],
-            (Request::Ping, answers) if answers.is_empty() => vec![Reply::Pong { grant }.into()],
+            (Request::Ping { .. }, answers) if answers.is_empty() => vec![Reply::Pong { grant }.into()],
+            (Request::Get { batch, .. }, answers) => {
+                let admissions = vec![Admission::Queued; batch.keys.len()];
+                [vec![Reply::Admitted { wait: Duration::ZERO, admissions }.into()], answers].concat()
+            }
             (_, answers) => answers,
         };
         for Answer { reply, payload, id_offset, delay, next_epoch } in answers {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use kvfence_bench::faults::content::Model;
 use kvfence_bench::faults::proxy::{Event, Faults, Flow, PutTrap, TrapPoint};
-use kvfence_bench::faults::raw_client::create_batch;
+use kvfence_bench::faults::raw_client::{create_batch, create_get, create_lookup, create_reserve};
 use kvfence_bench::faults::testbed::wait_until;
 use kvfence_client::{Reason, Status, admin};
 use kvfence_core::checksum::Checksum;
@@ -114,7 +114,7 @@ fn restarted_node_refuses_the_old_epoch_and_its_commits() {
     let client = fixture.create_client();
     blocks.assert_absent(&client);
     blocks.store(&client);
-    for create_request in [Request::Get, Request::Lookup, Request::Reserve] {
+    for create_request in [create_get, create_lookup, create_reserve] {
         let reply = writer.call(&create_request(create_batch(old_epoch, &blocks.prompt.keys))).unwrap();
         assert_eq!(reply, Reply::Rejected(Rejection::EpochMismatch));
     }

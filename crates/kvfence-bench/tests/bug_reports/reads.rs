@@ -6,11 +6,11 @@ use std::time::Duration;
 use kvfence_bench::faults::content::Model;
 use kvfence_bench::faults::procfs::read_usage;
 use kvfence_bench::faults::proxy::{Event, Flow};
-use kvfence_bench::faults::raw_client::create_batch;
+use kvfence_bench::faults::raw_client::{create_batch, create_get, create_lookup, create_reserve};
 use kvfence_client::{CallOptions, HashOrder, Identity, Status};
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::frame::{HEADER_BYTES, PROTOCOL_VERSION, encode_frame, seal_header};
-use kvfence_core::message::{CommitOutcome, Refusal, Rejection, Reply, Request};
+use kvfence_core::message::{Admission, CommitOutcome, Refusal, Rejection, Reply, Request};
 use kvfence_replay::cpu::read_cpu_seconds;
 
 use crate::fixture::{Blocks, Fixture, LONG_TIMEOUT};
@@ -58,12 +58,16 @@ fn tenant_reads_nothing_of_another_tenant_even_with_its_keys() {
     let mut batch = create_batch(other.fetch_epoch().unwrap(), &blocks.prompt.keys);
     let purge = Request::Purge { tenant: batch.namespace.tenant.clone(), model_version: None };
     let requests =
-        [Request::Get, Request::Lookup, Request::Reserve].map(|create_request| create_request(batch.clone()));
+        [create_get, create_lookup, create_reserve].map(|create_request| create_request(batch.clone()));
     for request in requests.iter().chain([&purge]) {
         assert_eq!(other.call(request).unwrap(), Reply::Rejected(Rejection::Denied));
     }
     batch.namespace.tenant = "other".into();
-    assert_eq!(other.call(&Request::Get(batch)).unwrap(), Reply::Missing { block_count: 1 });
+    let reply = other.call(&create_get(batch)).unwrap();
+    assert!(
+        matches!(&reply, Reply::Admitted { admissions, .. } if *admissions == [Admission::Absent]),
+        "{reply:?}"
+    );
 }
 
 /// <https://github.com/kvcache-ai/Mooncake/issues/850>
@@ -111,7 +115,7 @@ fn unread_socket_never_shows_another_tenants_bytes() {
     let readers = (0..).zip([false, true]).map(|(segment_id, is_closed_by_node)| {
         let (blocks, mut reader) = (Blocks::new(segment_id, 1, BLOCK_BYTES), fixture.connect_raw().0);
         blocks.store(&client);
-        reader.send(&Request::Get(create_batch(epoch, &blocks.prompt.keys)), &[]).unwrap();
+        reader.send(&create_get(create_batch(epoch, &blocks.prompt.keys)), &[]).unwrap();
         if is_closed_by_node {
             reader.send_bytes(&[0; HEADER_BYTES]).unwrap();
         }
@@ -126,7 +130,7 @@ fn unread_socket_never_shows_another_tenants_bytes() {
     );
     (0..24).for_each(|segment_id| Blocks::for_model(&other_model, segment_id, 1).store(&client));
     for (blocks, mut reader) in readers {
-        assert!(reader.receive().unwrap().1 == blocks.bytes);
+        assert!(reader.receive_answers(1, BLOCK_BYTES).unwrap()[0].1 == blocks.bytes);
     }
 }
 
@@ -175,7 +179,7 @@ fn bad_headers_and_foreign_reservations_are_refused() {
     let initial_bytes = read_usage(pid).unwrap().resident_bytes;
     let mut frames = [(); 3].map(|()| Vec::new());
     for (frame, length_offset) in frames.iter_mut().zip([16, 20]) {
-        encode_frame(frame, 1, &Request::Ping, 0);
+        encode_frame(frame, 1, &Request::Ping { payload_bytes: 0 }, 0);
         frame[length_offset..][..4].fill(0xFF);
         seal_header(frame, PROTOCOL_VERSION);
     }

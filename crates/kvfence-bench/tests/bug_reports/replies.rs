@@ -1,5 +1,6 @@
 //! Replies that a client must not accept.
 
+use std::slice::from_ref;
 use std::time::Duration;
 
 use kvfence_bench::faults::proxy::{Faults, Flow};
@@ -7,7 +8,9 @@ use kvfence_client::{Client, Reason, Status};
 use kvfence_core::credential::Claims;
 use kvfence_core::frame::PROTOCOL_VERSION;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{CommitOutcome, Reply, Request, ReservationId, ReserveOutcome};
+use kvfence_core::message::{
+    CommitOutcome, Purpose, Rejection, Reply, Request, ReservationId, ReserveOutcome,
+};
 use kvfence_core::ring::Epoch;
 
 use crate::fixture::{Blocks, Fixture, LONG_TIMEOUT};
@@ -19,7 +22,7 @@ const DELAY: Duration = Duration::from_millis(300);
 /// Restores `blocks` from a mock node that answers every get with `answer`.
 fn restore_from_mock(blocks: &Blocks, answer: Answer) -> (Status, Reason) {
     let node = MockNode::start(move |request| {
-        Vec::from_iter(matches!(request, Request::Get(_)).then(|| answer.clone()))
+        Vec::from_iter(matches!(request, Request::Get { .. }).then(|| answer.clone()))
     });
     let result = &blocks.restore(&node.create_client()).blocks[0];
     (result.status, result.reason)
@@ -70,14 +73,11 @@ fn reply_to_a_cancelled_get_is_not_taken_for_the_next() {
 fn eviction_between_lookup_and_restore_shortens_the_reported_prefix() {
     let blocks = Blocks::new(1, 8, 4096);
     let mut answers: Vec<_> = (0..8).map(|index| Answer::for_block(&blocks, index, GRANT)).collect();
-    answers[3] = Reply::Missing { block_count: 1 }.into();
+    let presence = Answer::for_probe(&answers, GRANT);
+    answers[3] = Reply::Missing { index: 3 }.into();
     let node = MockNode::start(move |request| match request {
-        Request::Lookup(batch) => {
-            vec![Reply::Presence { grant: GRANT, present: vec![true; batch.blocks.len()] }.into()]
-        }
-        Request::Get(batch) => {
-            batch.blocks.iter().map(|block| answers[block.position.unwrap() as usize].clone()).collect()
-        }
+        Request::Probe { .. } => vec![presence.clone()],
+        Request::Get { .. } => answers.clone(),
         _ => Vec::new(),
     });
     let client = node.create_client();
@@ -89,9 +89,16 @@ fn eviction_between_lookup_and_restore_shortens_the_reported_prefix() {
     );
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Renewal {
+    Present(LeaseGrant),
+    Purged,
+    Fenced,
+}
+
 /// Returns the status of a restore, a lookup and a store against a node whose final answers carry
-/// `grant` and pass through `change`, and whose pings are answered with `renewal`.
-fn call_mock(grant: LeaseGrant, renewal: Option<LeaseGrant>, change: fn(Answer) -> Answer) -> [Status; 3] {
+/// `grant` and pass through `change`, and whose renewals find `renewal`.
+fn call_mock(grant: LeaseGrant, renewal: Renewal, change: fn(Answer) -> Answer) -> [Status; 3] {
     let blocks = Blocks::new(1, 1, 4096);
     let calls: [&dyn Fn(&Client) -> _; 3] = [
         &|client| blocks.restore(client),
@@ -100,24 +107,29 @@ fn call_mock(grant: LeaseGrant, renewal: Option<LeaseGrant>, change: fn(Answer) 
     ];
     calls.map(|call| {
         let block = Answer::for_block(&blocks, 0, grant);
-        let has_answered = std::sync::OnceLock::new();
         let node = MockNode::start(move |request| {
             let answer = match request {
-                Request::Get(_) => block.clone(),
-                Request::Lookup(_) => Reply::Presence { grant, present: vec![true] }.into(),
+                Request::Get { .. } => block.clone(),
+                Request::Probe { purpose: Purpose::Lookup, .. } => Answer::for_probe(from_ref(&block), grant),
                 Request::Commit { .. } => {
                     Reply::Committed { grant, outcome: CommitOutcome::Committed }.into()
                 }
-                Request::Reserve(_) => {
+                Request::Reserve { .. } => {
                     let outcomes = vec![ReserveOutcome::Granted(ReservationId(1))];
-                    return vec![Reply::Reserved { grant: GRANT, outcomes, time_since_purge: None }.into()];
+                    return vec![
+                        Reply::Reserved { grant: GRANT, accepted_count: 1, outcomes, time_since_purge: None }
+                            .into(),
+                    ];
                 }
-                Request::Ping if has_answered.get().is_some() => {
-                    return vec![Reply::Pong { grant: renewal }.into()];
+                Request::Probe { purpose: Purpose::Recheck, .. } => {
+                    return vec![match renewal {
+                        Renewal::Present(grant) => Answer::for_probe(from_ref(&block), grant),
+                        Renewal::Purged => Answer::for_probe(&[Reply::Missing { index: 0 }.into()], GRANT),
+                        Renewal::Fenced => Reply::Rejected(Rejection::NoLease).into(),
+                    }];
                 }
                 _ => return Vec::new(),
             };
-            has_answered.get_or_init(|| ());
             vec![change(answer)]
         });
         call(&node.create_client()).blocks[0].status
@@ -129,28 +141,32 @@ const FENCED: [Status; 3] = [Status::Fenced, Status::Fenced, Status::Unknown];
 
 #[test]
 fn answer_from_another_epoch_is_fenced() {
-    assert_eq!(call_mock(GRANT, None, |answer| answer), ACCEPTED);
-    assert_eq!(call_mock(LeaseGrant { epoch: NEXT_EPOCH, ..GRANT }, None, |answer| answer), FENCED);
+    assert_eq!(call_mock(GRANT, Renewal::Fenced, |answer| answer), ACCEPTED);
+    assert_eq!(
+        call_mock(LeaseGrant { epoch: NEXT_EPOCH, ..GRANT }, Renewal::Fenced, |answer| answer),
+        FENCED
+    );
 }
 
 #[test]
 fn answer_that_arrives_after_its_epoch_left_the_ring_is_fenced() {
-    let statuses =
-        call_mock(GRANT, None, |answer| Answer { next_epoch: Some(NEXT_EPOCH), delay: DELAY * 4, ..answer });
+    let statuses = call_mock(GRANT, Renewal::Fenced, |answer| Answer {
+        next_epoch: Some(NEXT_EPOCH),
+        delay: DELAY * 4,
+        ..answer
+    });
     assert_eq!(statuses, FENCED);
 }
 
 /// The node checks its lease and then pauses.
 #[test]
-fn answer_that_outlasts_its_lease_needs_a_renewal_of_the_same_epoch_and_purge_revision() {
+fn answer_that_outlasts_its_lease_needs_a_renewal_of_the_same_epoch_and_block() {
     let grant = LeaseGrant { remaining: DELAY / 2, ..GRANT };
     let delay_answer = |answer| Answer { delay: DELAY, ..answer };
-    assert_eq!(call_mock(grant, Some(GRANT), delay_answer), ACCEPTED);
-    for renewal in [
-        None,
-        Some(LeaseGrant { epoch: NEXT_EPOCH, ..GRANT }),
-        Some(LeaseGrant { purge_revision: 1, ..GRANT }),
-    ] {
+    assert_eq!(call_mock(grant, Renewal::Present(GRANT), delay_answer), ACCEPTED);
+    for renewal in
+        [Renewal::Fenced, Renewal::Present(LeaseGrant { epoch: NEXT_EPOCH, ..GRANT }), Renewal::Purged]
+    {
         assert_eq!(call_mock(grant, renewal, delay_answer), FENCED, "{renewal:?}");
     }
 }

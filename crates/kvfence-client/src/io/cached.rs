@@ -30,7 +30,11 @@ pub(super) struct CachedRead {
 impl CachedRead {
     fn get_name(&self, index: usize) -> Name<'_> {
         let keys = &self.loan.keys;
-        Name { namespace: keys.identity().namespace(), key: &keys.keys()[index], epoch: self.evidence.grant.epoch }
+        Name {
+            namespace: keys.identity().namespace(),
+            key: &keys.keys()[index],
+            epoch: self.evidence.grant.epoch,
+        }
     }
 
     /// Reports which of `blocks` are cached, and starts copying those.
@@ -46,7 +50,10 @@ impl CachedRead {
         for blocks in blocks.chunks(TASK_BYTES.div_ceil(read.loan.block_bytes())) {
             let (read, sink, blocks) = (read.clone(), sink.clone(), blocks.to_vec());
             workers.spawn(async move {
-                let copied: Vec<_> = blocks.into_iter().map(|(index, commit)| (index, read.copy_block(index, commit))).collect();
+                let copied: Vec<_> = blocks
+                    .into_iter()
+                    .map(|(index, commit)| (index, read.copy_block(index, commit)))
+                    .collect();
                 sink.apply(|state, now| {
                     for (index, block) in copied {
                         state.handle_cached_block(now, read.call, index, block, &read.evidence);
@@ -59,7 +66,8 @@ impl CachedRead {
     fn copy_block(&self, index: usize, commit: Commit) -> Option<ReceivedBlock> {
         let (name, mut hasher) = (self.get_name(index), self.loan.begin_block(index));
         let echoed_key = *name.key;
-        let is_complete = self.cache.read(name, commit.id, |piece| self.loan.write_piece(index, piece, &mut hasher));
+        let is_complete =
+            self.cache.read(name, commit.id, |piece| self.loan.write_piece(index, piece, &mut hasher));
         let block = is_complete.then_some(ReceivedBlock { echoed_key, commit, hasher })?;
         if block.verify(self.loan.block_bytes()).is_err() {
             self.cache.discard(self.get_name(index));
@@ -76,7 +84,9 @@ pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>) {
         let recheck = tokio::task::spawn_blocking(move || {
             let ring = sink.apply(|state, _| state.get_ring().clone());
             let mut groups = HashMap::<_, Vec<_>>::new();
-            for (namespace, epoch, key) in cache.claim_rechecks(|epoch| ring.contains_epoch(epoch), MAX_RECHECK_COUNT) {
+            for (namespace, epoch, key) in
+                cache.claim_rechecks(|epoch| ring.contains_epoch(epoch), MAX_RECHECK_COUNT)
+            {
                 groups.entry((namespace, epoch)).or_default().push(key);
             }
             for ((namespace, epoch), keys) in groups {

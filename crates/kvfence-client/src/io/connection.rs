@@ -59,7 +59,9 @@ impl<S: EventSink> ConnectionTask<S> {
                     self.targets.insert(request_id, loan, indexes);
                     self.outbox.push_frame(request_id, request);
                 }
-                Some(Command::Upload { loan, index, reservation }) => self.outbox.push_upload(loan, index, reservation),
+                Some(Command::Upload { loan, index, reservation }) => {
+                    self.outbox.push_upload(loan, index, reservation)
+                }
                 Some(Command::Watch) => self.watch_requested.notify_one(),
                 Some(Command::Close) | None => return,
             }

@@ -40,7 +40,12 @@ struct Tables {
 /// An action with the handles that it needs outside the lock.
 enum Effect {
     Command(mpsc::UnboundedSender<Command>, Command),
-    Connect { id: ConnectionId, address: Arc<str>, thread_index: usize, commands: mpsc::UnboundedReceiver<Command> },
+    Connect {
+        id: ConnectionId,
+        address: Arc<str>,
+        thread_index: usize,
+        commands: mpsc::UnboundedReceiver<Command>,
+    },
     Release(Arc<Loan>),
     Other(Action, Option<Arc<Loan>>),
 }
@@ -79,7 +84,13 @@ impl Driver {
             random_seed: rand::random(),
         };
         let (loans, connections, wakes_at, background_tasks) = Default::default();
-        let tables = Tables { state: State::new(settings, read_clock()), loans, connections, wakes_at, background_tasks };
+        let tables = Tables {
+            state: State::new(settings, read_clock()),
+            loans,
+            connections,
+            wakes_at,
+            background_tasks,
+        };
         let driver = Self(Arc::new(Shared {
             tables: Mutex::new(tables),
             security: Arc::new(security),
@@ -108,7 +119,13 @@ impl Driver {
         let (now, timeout) = (read_clock().duration_since(Timestamp::ZERO), options.timeout.min(MAX_TIMEOUT));
         let started_at = Timestamp::from_origin(now.saturating_sub(entered_at.elapsed()));
         let loan = Arc::new(Loan::new(operation, keys.clone(), memory, entered_at..entered_at + timeout));
-        let request = CallRequest { operation, keys: keys.clone(), started_at, timeout, allow_holes: options.allow_holes };
+        let request = CallRequest {
+            operation,
+            keys: keys.clone(),
+            started_at,
+            timeout,
+            allow_holes: options.allow_holes,
+        };
         let id = self.update_tables(|tables, now| {
             let id = tables.state.handle_call(now, request);
             tables.loans.insert(id, loan.clone());
@@ -133,8 +150,16 @@ impl Driver {
     }
 
     pub(crate) fn wait_for_ring(&self, timeout: Duration) -> bool {
-        let is_waiting = |tables: &mut Tables| !tables.state.is_closed() && tables.state.get_ring().members.is_empty();
-        !self.0.tables.wait_while(&self.0.ring_changed, timeout, is_waiting).state.get_ring().members.is_empty()
+        let is_waiting =
+            |tables: &mut Tables| !tables.state.is_closed() && tables.state.get_ring().members.is_empty();
+        !self
+            .0
+            .tables
+            .wait_while(&self.0.ring_changed, timeout, is_waiting)
+            .state
+            .get_ring()
+            .members
+            .is_empty()
     }
 
     pub(crate) fn get_metrics(&self) -> &Metrics {
@@ -165,7 +190,8 @@ impl Driver {
             effects.extend(self.prepare_effect(&mut tables, action));
         }
         let timeout_at = tables.state.poll_timeout();
-        let is_timer_late = timeout_at.is_some_and(|time| tables.wakes_at.is_none_or(|wakes_at| time < wakes_at));
+        let is_timer_late =
+            timeout_at.is_some_and(|time| tables.wakes_at.is_none_or(|wakes_at| time < wakes_at));
         if is_timer_late {
             tables.wakes_at = timeout_at;
         }
@@ -194,14 +220,19 @@ impl Driver {
             }
             Action::Close { connection } => (connection, Command::Close),
             Action::Watch { connection } => (connection, Command::Watch),
-            Action::Send { connection, request_id, request } => (connection, Command::Send { request_id, request }),
-            Action::Fetch { connection, request_id, request, call, indexes } => {
-                (connection, Command::Fetch { request_id, request, loan: tables.loans.get(&call)?.clone(), indexes })
+            Action::Send { connection, request_id, request } => {
+                (connection, Command::Send { request_id, request })
             }
+            Action::Fetch { connection, request_id, request, call, indexes } => (
+                connection,
+                Command::Fetch { request_id, request, loan: tables.loans.get(&call)?.clone(), indexes },
+            ),
             Action::Upload { connection, call, index, reservation } => {
                 (connection, Command::Upload { loan: tables.loans.get(&call)?.clone(), index, reservation })
             }
-            Action::ReadCached { call, .. } => return Some(Effect::Other(action, tables.loans.get(&call).cloned())),
+            Action::ReadCached { call, .. } => {
+                return Some(Effect::Other(action, tables.loans.get(&call).cloned()));
+            }
             action => return Some(Effect::Other(action, None)),
         };
         Some(Effect::Command(tables.connections.get(&id)?.clone(), command))
@@ -212,7 +243,12 @@ impl Driver {
         match effect {
             Effect::Command(sender, command) => _ = sender.send(command),
             Effect::Connect { id, address, thread_index, commands } => {
-                let task = ConnectionTask::new(self.clone(), id).run(address, security.clone(), cache.clone(), commands);
+                let task = ConnectionTask::new(self.clone(), id).run(
+                    address,
+                    security.clone(),
+                    cache.clone(),
+                    commands,
+                );
                 runtime.workers.get_handle(thread_index).spawn(task);
             }
             Effect::Release(loan) => loan.release(),

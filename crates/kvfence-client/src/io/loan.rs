@@ -27,9 +27,23 @@ pub(crate) struct Loan {
 }
 
 impl Loan {
-    pub(super) fn new(operation: Operation, keys: KeyChain, memory: CallerMemory, times: Range<Instant>) -> Self {
+    pub(super) fn new(
+        operation: Operation,
+        keys: KeyChain,
+        memory: CallerMemory,
+        times: Range<Instant>,
+    ) -> Self {
         let (outcome, listeners, ended) = Default::default();
-        Self { operation, keys, memory, started_at: times.start, deadline: times.end, outcome, listeners, ended }
+        Self {
+            operation,
+            keys,
+            memory,
+            started_at: times.start,
+            deadline: times.end,
+            outcome,
+            listeners,
+            ended,
+        }
     }
 
     /// Returns the outcome of an ended call, after which no thread touches the memory.

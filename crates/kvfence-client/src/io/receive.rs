@@ -34,7 +34,8 @@ pub(super) struct Targets(Mutex<HashMap<u64, Target>>);
 
 impl Targets {
     pub(super) fn insert(&self, request_id: u64, loan: Arc<Loan>, indexes: Vec<usize>) {
-        let target = Target { loan, remaining_count: indexes.len(), indexes: indexes.into_iter().map(Some).collect() };
+        let target =
+            Target { loan, remaining_count: indexes.len(), indexes: indexes.into_iter().map(Some).collect() };
         self.0.lock().insert(request_id, target);
     }
 
@@ -59,7 +60,8 @@ impl Targets {
     fn apply_reply(&self, request_id: u64, reply: &Reply) {
         match reply {
             Reply::Admitted { admissions, .. } => {
-                let declined = admissions.iter().enumerate().filter(|(_, admission)| **admission != Admission::Queued);
+                let declined =
+                    admissions.iter().enumerate().filter(|(_, admission)| **admission != Admission::Queued);
                 declined.for_each(|(position, _)| _ = self.take_block(request_id, position));
             }
             &Reply::Missing { index } => _ = self.take_block(request_id, index as usize),
@@ -138,13 +140,16 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
                 self.events.lock().extend(arrival.take().map(Event::Block));
                 arrival = self.begin_block(request_id, &message.reply);
             }
-            let mut current = arrival.as_mut().filter(|arrival| is_payload && arrival.request_id == request_id);
+            let mut current =
+                arrival.as_mut().filter(|arrival| is_payload && arrival.request_id == request_id);
             if current.is_none() && message.reply != Reply::Chunk {
                 self.targets.apply_reply(request_id, &message.reply);
                 self.events.lock().push(Event::Response(request_id, message));
             }
             // A payload that is longer than its block must not pass for the block's exact length.
-            if let Some(arrival) = current.take_if(|arrival| arrival.received_bytes + payload_bytes > arrival.loan.block_bytes()) {
+            if let Some(arrival) =
+                current.take_if(|arrival| arrival.received_bytes + payload_bytes > arrival.loan.block_bytes())
+            {
                 arrival.received_bytes += payload_bytes;
             }
             let receiving = receiver.receive_payload(|piece| {
@@ -167,10 +172,23 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
     fn begin_block(&self, request_id: u64, reply: &Reply) -> Option<Arrival> {
         let &Reply::Block { index: position, grant, key, commit } = reply else { return None };
         let (loan, index) = self.targets.take_block(request_id, position as usize)?;
-        let name = Name { namespace: loan.keys.identity().namespace(), key: &loan.keys.keys()[index], epoch: grant.epoch };
+        let name = Name {
+            namespace: loan.keys.identity().namespace(),
+            key: &loan.keys.keys()[index],
+            epoch: grant.epoch,
+        };
         let insertion = self.cache.as_ref().and_then(|cache| cache.begin_insert(name, &commit));
         let block = ReceivedBlock { echoed_key: key, commit, hasher: loan.begin_block(index) };
-        Some(Arrival { request_id, position: position as usize, grant, loan, index, block, received_bytes: 0, insertion })
+        Some(Arrival {
+            request_id,
+            position: position as usize,
+            grant,
+            loan,
+            index,
+            block,
+            received_bytes: 0,
+            insertion,
+        })
     }
 
     fn report_events(&self) {
@@ -182,7 +200,9 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
         self.sink.apply(|state, now| {
             for event in events {
                 match event {
-                    Event::Response(request_id, response) => state.handle_response(now, self.id, request_id, response),
+                    Event::Response(request_id, response) => {
+                        state.handle_response(now, self.id, request_id, response)
+                    }
                     Event::Block(Arrival { request_id, position, grant, block, insertion, .. }) => {
                         let is_hit = state.handle_block(now, (self.id, request_id), position, grant, block);
                         insertions.extend(insertion.map(|insertion| (insertion, is_hit)));

@@ -53,7 +53,10 @@ impl Outbox {
                 self.filled.notified().await;
                 continue;
             };
-            report_upload(reservation, self.send_block(sender, &loan, index, reservation, has_progress).await?);
+            report_upload(
+                reservation,
+                self.send_block(sender, &loan, index, reservation, has_progress).await?,
+            );
             unyielded_bytes += loan.block_bytes();
             if unyielded_bytes >= CHUNK_BYTES {
                 // Lets the commit and the thread's other work go first.
@@ -100,7 +103,9 @@ async fn send_chunk(
 ) -> Result<(), NetError> {
     while !chunk.is_empty() {
         let sent = poll_fn(|context| {
-            let sent = loan.memory.read(chunk.clone(), |pieces| sender.poll_send_payload(context, pieces.iter().copied()));
+            let sent = loan
+                .memory
+                .read(chunk.clone(), |pieces| sender.poll_send_payload(context, pieces.iter().copied()));
             sent.unwrap_or_else(|| {
                 sender.poll_send_payload(context, [&PADDING[..chunk.len().min(PADDING.len())]].into_iter())
             })

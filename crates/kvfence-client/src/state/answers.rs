@@ -29,7 +29,9 @@ impl State {
         self.changed_calls.insert(id);
         let (ring, now) = (&self.view.ring, self.now);
         let verdict = match &answer {
-            Answer::Block(block) => accept_hit(block, call.block_bytes(), evidence, ring, now).map(|()| Reason::Ok),
+            Answer::Block(block) => {
+                accept_hit(block, call.block_bytes(), evidence, ring, now).map(|()| Reason::Ok)
+            }
             Answer::Present(commit) => evidence.accept_commit(commit, ring, now).map(|()| Reason::Ok),
             &Answer::Result(reason) => evidence.accept(ring, now).map(|()| reason),
         };
@@ -115,11 +117,19 @@ impl State {
     /// Asks the node with `epoch` about cached blocks. Its answers come as `Action::ConfirmCached`, if at all.
     pub fn handle_recheck(&mut self, now: Timestamp, namespace: &Namespace, epoch: Epoch, keys: &[BlockKey]) {
         self.process_event(now, |state| {
-            let Some(peer) = state.find_peer(epoch).filter(|&peer| state.find_failure(peer).is_none()) else { return };
+            let Some(peer) = state.find_peer(epoch).filter(|&peer| state.find_failure(peer).is_none()) else {
+                return;
+            };
             for keys in keys.chunks(MAX_REQUEST_BLOCKS) {
                 let (namespace, keys) = (namespace.clone(), keys.to_vec());
                 let timeout = state.get_connection_timeout();
-                let batch = Batch { epoch, namespace: namespace.clone(), keys: keys.clone(), context_count: 0, timeout };
+                let batch = Batch {
+                    epoch,
+                    namespace: namespace.clone(),
+                    keys: keys.clone(),
+                    context_count: 0,
+                    timeout,
+                };
                 let connection = state.choose_connections(peer, 1)[0];
                 let request = Request::Probe { batch, purpose: Purpose::Recheck };
                 state.send_request(connection, request, Pending::Recheck { namespace, keys });
@@ -127,7 +137,12 @@ impl State {
         });
     }
 
-    pub(super) fn fail_blocks(&mut self, id: CallId, indexes: impl IntoIterator<Item = usize>, reason: Reason) {
+    pub(super) fn fail_blocks(
+        &mut self,
+        id: CallId,
+        indexes: impl IntoIterator<Item = usize>,
+        reason: Reason,
+    ) {
         if let Some(call) = self.change_call(id) {
             indexes.into_iter().for_each(|index| call.fail(index, reason));
         }

@@ -216,7 +216,7 @@ impl Call {
     pub(super) fn retry(&mut self, index: usize, reason: Reason) {
         let step = match self.get_step(index) {
             _ if self.blocks[index].retry_count == MAX_RETRY_COUNT => return self.fail(index, reason),
-            Step::Asked | Step::Uploading => Step::Unlocated,
+            Step::Asked => Step::Unlocated,
             Step::Fetching => Step::Located,
             _ => return self.fail(index, reason),
         };
@@ -241,7 +241,8 @@ impl Call {
 
     /// Returns the index of the first block whose source is not known yet.
     pub(super) fn count_located_blocks(&mut self) -> usize {
-        let is_located = |block: &&Block| !matches!(block.step, Step::Unlocated | Step::Asked | Step::Searching);
+        let is_located =
+            |block: &&Block| !matches!(block.step, Step::Unlocated | Step::Asked | Step::Searching);
         self.located_count += self.blocks[self.located_count..].iter().take_while(is_located).count();
         self.located_count
     }

@@ -68,7 +68,8 @@ impl State {
 
     /// The most connections to one node in a ring of `member_count` members.
     pub(super) fn get_connection_limit(&self, member_count: usize) -> usize {
-        let default = self.settings.thread_count.div_ceil(member_count.max(1)).min(MAX_DEFAULT_CONNECTION_COUNT);
+        let default =
+            self.settings.thread_count.div_ceil(member_count.max(1)).min(MAX_DEFAULT_CONNECTION_COUNT);
         self.settings.connections_per_node.unwrap_or(default).clamp(1, MAX_CONNECTION_COUNT)
     }
 
@@ -86,7 +87,9 @@ impl State {
     pub(super) fn choose_connections(&mut self, id: PeerId, count: usize) -> Vec<ConnectionId> {
         let mut chosen: Vec<_> = self.list_open_connections(id).collect();
         if chosen.is_empty() {
-            return vec![self.peers[&id].connections.first().copied().unwrap_or_else(|| self.open_connection(id))];
+            return vec![
+                self.peers[&id].connections.first().copied().unwrap_or_else(|| self.open_connection(id)),
+            ];
         }
         let get_load = |id: &ConnectionId| self.connections[id].get_load_bytes();
         chosen.sort_by_key(get_load);
@@ -118,7 +121,11 @@ impl State {
         let thread_index = peer.first_thread_index + peer.connections.len();
         peer.connections.push(id);
         self.connections.insert(id, Connection::new(peer_id));
-        self.actions.push_back(Action::Connect { connection: id, address: peer.member.address.clone(), thread_index });
+        self.actions.push_back(Action::Connect {
+            connection: id,
+            address: peer.member.address.clone(),
+            thread_index,
+        });
         self.watch_connection(id);
         id
     }
@@ -187,7 +194,8 @@ impl State {
 
     /// Returns `None` if the connection is closing, and then `handle_closed` deals with the upload.
     pub(super) fn take_upload(&mut self, id: ConnectionId, reservation: ReservationId) -> Option<Upload> {
-        let connection = self.connections.get_mut(&id).filter(|connection| connection.phase == Phase::Open)?;
+        let connection =
+            self.connections.get_mut(&id).filter(|connection| connection.phase == Phase::Open)?;
         let upload = connection.uploads.remove(&reservation.0)?;
         connection.upload_bytes -= upload.charge;
         self.changed_peers.insert(connection.peer);
@@ -222,7 +230,8 @@ impl State {
     /// Handles the end of a connection's handshake.
     pub fn handle_connected(&mut self, now: Timestamp, id: ConnectionId) {
         self.process_event(now, |state| {
-            let connection = state.connections.get_mut(&id).filter(|connection| connection.phase == Phase::Connecting);
+            let connection =
+                state.connections.get_mut(&id).filter(|connection| connection.phase == Phase::Connecting);
             let Some(connection) = connection else { return };
             (connection.phase, connection.opened_at) = (Phase::Open, Some(now));
             let peer = connection.peer;
@@ -253,7 +262,9 @@ impl State {
                     Pending::Check { subject, check_id } => {
                         state.record_check_reply(connection.peer, subject, check_id, false);
                     }
-                    Pending::Ring { attempt_id } => state.apply_ring_answer(attempt_id, Err((reason, None)), false),
+                    Pending::Ring { attempt_id } => {
+                        state.apply_ring_answer(attempt_id, Err((reason, None)), false)
+                    }
                     _ => {}
                 }
             }
@@ -266,8 +277,10 @@ impl State {
         let Some(peer) = self.peers.get_mut(&connection.peer) else { return };
         peer.connections.retain(|&other| other != id);
         let was_stable = connection.opened_at.is_some_and(|time| self.now >= time + limit);
-        peer.connect_failure_count = if was_stable { 1 } else { peer.connect_failure_count.saturating_add(1) };
-        let (backoff, is_last) = (compute_backoff(peer.connect_failure_count, limit), peer.connections.is_empty());
+        peer.connect_failure_count =
+            if was_stable { 1 } else { peer.connect_failure_count.saturating_add(1) };
+        let (backoff, is_last) =
+            (compute_backoff(peer.connect_failure_count, limit), peer.connections.is_empty());
         let next_connect_at = self.now + self.add_jitter(backoff);
         self.peers.get_mut(&connection.peer).expect("the peer exists").next_connect_at = next_connect_at;
         self.timers.insert((next_connect_at, Timer::Peer(connection.peer)));

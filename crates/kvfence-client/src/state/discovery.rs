@@ -42,7 +42,12 @@ type Failure = (Reason, Option<String>);
 
 impl State {
     /// Handles the answer to an `Action::FetchRing`.
-    pub fn handle_seed_answer(&mut self, now: Timestamp, attempt_id: u64, answer: Result<RingOffer, (Reason, String)>) {
+    pub fn handle_seed_answer(
+        &mut self,
+        now: Timestamp,
+        attempt_id: u64,
+        answer: Result<RingOffer, (Reason, String)>,
+    ) {
         self.process_event(now, |state| {
             if let Err((reason, _)) = answer {
                 state.notify(Notice::ConnectionFailed(reason));
@@ -95,7 +100,8 @@ impl State {
                     self.send_request(connection, Request::GetRing, Pending::Ring { attempt_id: attempt.id });
                 }
                 Source::Seed(seed_index) => {
-                    let action = Action::FetchRing { attempt_id: attempt.id, seed_index, timeout: REFRESH_TIMEOUT };
+                    let action =
+                        Action::FetchRing { attempt_id: attempt.id, seed_index, timeout: REFRESH_TIMEOUT };
                     self.actions.push_back(action);
                 }
             }
@@ -111,13 +117,18 @@ impl State {
         // While the old generation still answers, only a ring with one of its members continues this cluster.
         let has_common_member = |ring: &Ring| {
             let is_known = |new: &Member| {
-                self.view.ring.members.iter().any(|old| (&old.name, &old.address) == (&new.name, &new.address))
+                self.view
+                    .ring
+                    .members
+                    .iter()
+                    .any(|old| (&old.name, &old.address) == (&new.name, &new.address))
             };
             ring.members.iter().any(is_known)
         };
         let is_same_generation = |ring: &Ring| ring.version.generation == self.view.ring.version.generation;
-        let is_successor =
-            |ring: &Arc<Ring>| !attempt.has_seen_generation || is_same_generation(ring) || has_common_member(ring);
+        let is_successor = |ring: &Arc<Ring>| {
+            !attempt.has_seen_generation || is_same_generation(ring) || has_common_member(ring)
+        };
         match attempt.foreign_ring.filter(is_successor) {
             Some(ring) => {
                 self.install_ring(ring);
@@ -128,8 +139,10 @@ impl State {
     }
 
     fn create_attempt(&mut self) -> Attempt {
-        let members = self.view.members.choose_multiple(&mut self.random, MEMBER_SAMPLE_SIZE).map(|&(id, _)| id);
-        let members: Vec<_> = self.refresh.hint.take().into_iter().chain(members).map(Source::Member).collect();
+        let members =
+            self.view.members.choose_multiple(&mut self.random, MEMBER_SAMPLE_SIZE).map(|&(id, _)| id);
+        let members: Vec<_> =
+            self.refresh.hint.take().into_iter().chain(members).map(Source::Member).collect();
         let mut seeds: Vec<_> = (0..self.settings.seed_count).map(Source::Seed).collect();
         seeds.shuffle(&mut self.random);
         Attempt {
@@ -144,7 +157,12 @@ impl State {
         }
     }
 
-    pub(super) fn apply_ring_answer(&mut self, attempt_id: u64, answer: Result<RingOffer, Failure>, is_seed: bool) {
+    pub(super) fn apply_ring_answer(
+        &mut self,
+        attempt_id: u64,
+        answer: Result<RingOffer, Failure>,
+        is_seed: bool,
+    ) {
         let offer = answer.as_ref().ok().filter(|offer| !offer.ring.members.is_empty() && !self.is_closed);
         if let Some(RingOffer { ring, .. }) = offer {
             let (offered, current) = (ring.version, self.view.ring.version);
@@ -153,7 +171,9 @@ impl State {
                 self.install_ring(ring.clone());
             }
         }
-        let Some(attempt) = self.refresh.attempt.as_mut().filter(|attempt| attempt.id == attempt_id) else { return };
+        let Some(attempt) = self.refresh.attempt.as_mut().filter(|attempt| attempt.id == attempt_id) else {
+            return;
+        };
         attempt.unanswered_count -= 1;
         attempt.next_request_at = self.now;
         if let Some(RingOffer { ring, confirming_epoch }) = offer {
@@ -183,13 +203,15 @@ impl State {
                 self.notify(Notice::RingUnconfirmed { reason, detail });
             }
             self.list_unrouted_calls().into_iter().for_each(|id| self.finish_call(id, reason));
-            self.refresh.retry_interval = (self.refresh.retry_interval * 2).clamp(MIN_REFRESH_INTERVAL, MAX_RETRY_INTERVAL);
+            self.refresh.retry_interval =
+                (self.refresh.retry_interval * 2).clamp(MIN_REFRESH_INTERVAL, MAX_RETRY_INTERVAL);
             self.refresh.retry_interval
         } else {
             self.refresh.retry_interval = Duration::ZERO;
             self.add_jitter(POLL_INTERVAL)
         };
-        (self.refresh.attempt, self.refresh.last_failure, self.refresh.last_ended_at) = (None, reason, self.now);
+        (self.refresh.attempt, self.refresh.last_failure, self.refresh.last_ended_at) =
+            (None, reason, self.now);
         self.schedule_refresh(self.now + interval);
         if self.refresh.hint.is_some() {
             self.request_refresh();

@@ -63,7 +63,8 @@ fn get_rules(symptom: Symptom) -> CheckRules {
         Symptom::Delay => (0, 16 << 10, 40, 1),
         Symptom::Bandwidth => (2, 64 << 10, 1000, 10),
     };
-    let (advice_spread, trust_period) = (Duration::from_millis(spread_ms), Duration::from_secs(trust_seconds));
+    let (advice_spread, trust_period) =
+        (Duration::from_millis(spread_ms), Duration::from_secs(trust_seconds));
     CheckRules { block_count, min_bytes, advice_spread, trust_period }
 }
 
@@ -85,7 +86,8 @@ impl State {
             }
             let has_node_progress = connection.seen_progress_count != peer.progress_count;
             connection.seen_progress_count = peer.progress_count;
-            connection.node_silent_ticks = if has_node_progress { 0 } else { connection.node_silent_ticks + 1 };
+            connection.node_silent_ticks =
+                if has_node_progress { 0 } else { connection.node_silent_ticks + 1 };
             connection.silent_ticks += 1;
             if has_progress {
                 state.record_progress(id);
@@ -235,7 +237,8 @@ impl State {
     fn can_avoid_as_slow(&self, id: PeerId) -> bool {
         let is_slow = |health| matches!(health, Health::Avoided { is_slow: true, .. });
         let limit = self.peers.len() / MEMBERS_PER_SLOW_NODE;
-        limit > 0 && self.peers.iter().filter(|(other, peer)| **other != id && is_slow(peer.health)).count() < limit
+        limit > 0
+            && self.peers.iter().filter(|(other, peer)| **other != id && is_slow(peer.health)).count() < limit
     }
 
     /// Fails the node's blocks with `reason`, and those of later calls until it passes its checks. With a
@@ -289,7 +292,9 @@ impl State {
             }
             return;
         }
-        let (Health::Suspected { symptom, .. } | Health::Avoided { symptom, .. }) = peer.health else { return };
+        let (Health::Suspected { symptom, .. } | Health::Avoided { symptom, .. }) = peer.health else {
+            return;
+        };
         let next_review_at = match peer.check {
             Some(check) => self.evaluate_check(id, check),
             None if self.now < peer.next_check_at => Some(peer.next_check_at),
@@ -302,10 +307,12 @@ impl State {
     }
 
     fn start_check(&mut self, subject: PeerId, symptom: Symptom) {
-        let connection = self.list_open_connections(subject).min_by_key(|id| self.connections[id].get_load_bytes());
+        let connection =
+            self.list_open_connections(subject).min_by_key(|id| self.connections[id].get_load_bytes());
         let Some(connection) = connection else { return };
         let rules = get_rules(symptom);
-        let payload_bytes = (rules.block_count * self.baseline.last_block.1).clamp(rules.min_bytes, MAX_PING_BYTES);
+        let payload_bytes =
+            (rules.block_count * self.baseline.last_block.1).clamp(rules.min_bytes, MAX_PING_BYTES);
         let (check_id, control) = (self.allocate_id(), self.choose_healthy_connection(Some(subject)));
         for connection in [Some(connection), control].into_iter().flatten() {
             let request = Request::Ping { payload_bytes: payload_bytes as u32 };
@@ -317,7 +324,13 @@ impl State {
     }
 
     /// Records that `sender` has answered its ping of a check, or never will.
-    pub(super) fn record_check_reply(&mut self, sender: PeerId, subject: PeerId, check_id: u64, is_pong: bool) {
+    pub(super) fn record_check_reply(
+        &mut self,
+        sender: PeerId,
+        subject: PeerId,
+        check_id: u64,
+        is_pong: bool,
+    ) {
         let Some(peer) = self.peers.get_mut(&subject) else { return };
         let Some(check) = peer.check.as_mut().filter(|check| check.id == check_id) else { return };
         let elapsed = self.now.duration_since(check.started_at);
@@ -343,7 +356,8 @@ impl State {
             }
             _ => None,
         };
-        let has_passed = check.elapsed.is_some_and(|time| time <= slow_limit.unwrap_or(self.get_stall_timeout(id)));
+        let has_passed =
+            check.elapsed.is_some_and(|time| time <= slow_limit.unwrap_or(self.get_stall_timeout(id)));
         if let Health::Suspected { symptom, .. } = health
             && verdict_at.is_some_and(|time| self.now >= time && !has_passed)
         {

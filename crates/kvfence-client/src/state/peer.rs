@@ -120,24 +120,49 @@ pub(super) struct Get {
 
 /// What a request was sent for.
 pub(super) enum Pending {
-    Probe { call: CallId, indexes: Vec<usize> },
+    Probe {
+        call: CallId,
+        indexes: Vec<usize>,
+    },
     Get(Get),
     /// `indexes` are the blocks to reserve, which follow `context_count` other keys.
-    Reserve { call: CallId, indexes: Vec<usize>, context_count: usize, charge: usize },
-    Commit { call: CallId, index: usize },
-    Renewal { call: CallId, index: usize, answer: Answer },
-    Recheck { namespace: Namespace, keys: Vec<BlockKey> },
+    Reserve {
+        call: CallId,
+        indexes: Vec<usize>,
+        context_count: usize,
+        charge: usize,
+    },
+    Commit {
+        call: CallId,
+        index: usize,
+    },
+    Renewal {
+        call: CallId,
+        index: usize,
+        answer: Answer,
+    },
+    Recheck {
+        namespace: Namespace,
+        keys: Vec<BlockKey>,
+    },
     /// A ping that shows whether a node with queued gets is running.
     Keepalive,
-    Check { subject: PeerId, check_id: u64 },
-    Ring { attempt_id: u64 },
+    Check {
+        subject: PeerId,
+        check_id: u64,
+    },
+    Ring {
+        attempt_id: u64,
+    },
 }
 
 impl Pending {
     /// Returns the call and its blocks that wait for the reply.
     pub(super) fn list_blocks(&self) -> Option<(CallId, Vec<usize>)> {
         match self {
-            Self::Probe { call, indexes } | Self::Reserve { call, indexes, .. } => Some((*call, indexes.clone())),
+            Self::Probe { call, indexes } | Self::Reserve { call, indexes, .. } => {
+                Some((*call, indexes.clone()))
+            }
             Self::Get(get) => Some((get.call, get.indexes.iter().flatten().copied().collect())),
             Self::Commit { call, index } | Self::Renewal { call, index, .. } => Some((*call, vec![*index])),
             Self::Recheck { .. } | Self::Keepalive | Self::Check { .. } | Self::Ring { .. } => None,

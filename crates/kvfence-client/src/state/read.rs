@@ -62,7 +62,8 @@ impl State {
         }
         let elapsed = self.now.duration_since(call.request.started_at);
         let horizon = call.deadline().duration_since(self.now).mul_f64(PACED_WINDOW_SHARE);
-        ((call.fetched_count as f64 * horizon.div_duration_f64(elapsed)) as usize).clamp(PACED_WINDOW_BLOCKS, limit)
+        ((call.fetched_count as f64 * horizon.div_duration_f64(elapsed)) as usize)
+            .clamp(PACED_WINDOW_BLOCKS, limit)
     }
 
     /// Asks the next member about each changed run that has unlocated blocks.
@@ -79,7 +80,11 @@ impl State {
             for indexes in indexes.chunks(MAX_REQUEST_BLOCKS) {
                 let request = Request::Probe { batch: call.create_batch(owner, indexes, self.now), purpose };
                 let connection = self.choose_connections(call.view.members[owner].0, 1)[0];
-                self.send_request(connection, request, Pending::Probe { call: id, indexes: indexes.to_vec() });
+                self.send_request(
+                    connection,
+                    request,
+                    Pending::Probe { call: id, indexes: indexes.to_vec() },
+                );
             }
         }
         for (owner, indexes) in list_in_chain_order(gets) {
@@ -93,7 +98,10 @@ impl State {
             return None;
         }
         let owner = loop {
-            let index = call.list_blocks_in(run_index, Step::Unlocated).next().filter(|&index| call.is_needed(index))?;
+            let index = call
+                .list_blocks_in(run_index, Step::Unlocated)
+                .next()
+                .filter(|&index| call.is_needed(index))?;
             let run = &call.runs[run_index];
             let is_on_run_owner = index == run.indexes.start || run.asked_owners.is_empty();
             let owner = if is_on_run_owner { run.owner } else { call.find_split_owner(index) };
@@ -121,7 +129,9 @@ impl State {
             let gets = std::mem::take(&mut call.gets);
             let (needed, unneeded): (_, Vec<_>) = gets.into_iter().partition(|get| call.is_needed(get.0));
             call.gets = needed;
-            unneeded.into_iter().for_each(|(_, connection, request_id)| self.cancel_get(connection, request_id));
+            unneeded
+                .into_iter()
+                .for_each(|(_, connection, request_id)| self.cancel_get(connection, request_id));
         }
         let window_blocks = self.compute_window_blocks(call);
         let end = if call.stops_at_hole() { call.count_located_blocks() } else { call.blocks.len() };
@@ -162,7 +172,8 @@ impl State {
         for (part_index, &connection) in connections.iter().enumerate() {
             let part: Vec<_> = indexes.iter().copied().skip(part_index).step_by(connections.len()).collect();
             for part in part.chunks(MAX_REQUEST_BLOCKS) {
-                let request = Request::Get { batch: call.create_batch(owner, part, self.now), max_wait, is_probed };
+                let request =
+                    Request::Get { batch: call.create_batch(owner, part, self.now), max_wait, is_probed };
                 let get = Get {
                     call: id,
                     indexes: part.iter().copied().map(Some).collect(),
@@ -195,7 +206,9 @@ impl State {
                 _ if call.get_step(index) != Step::Asked => {}
                 None => call.set_step(index, Step::Unlocated),
                 Some(_) if index < call.context_count => call.settle(index, Reason::Ok),
-                Some(commit) if call.request.operation == Operation::Lookup => found_blocks.push((index, commit)),
+                Some(commit) if call.request.operation == Operation::Lookup => {
+                    found_blocks.push((index, commit))
+                }
                 Some(commit) if has_host_cache => {
                     call.set_step(index, Step::Searching);
                     searched_blocks.push((index - call.context_count, commit));
@@ -216,7 +229,10 @@ impl State {
         self.process_event(now, |state| {
             let Some(call) = state.change_call(id) else { return };
             for &(index, is_cached) in results {
-                call.set_step(index + call.context_count, if is_cached { Step::Copying } else { Step::Located });
+                call.set_step(
+                    index + call.context_count,
+                    if is_cached { Step::Copying } else { Step::Located },
+                );
             }
         });
     }

@@ -49,7 +49,8 @@ impl State {
             let Some(peer) = state.find_open_peer(id) else { return false };
             state.record_progress(id);
             state.baseline.last_block = (now, block.hasher.byte_count());
-            let Some(SentRequest { sent_at, pending: Pending::Get(get) }) = state.connections[&id].requests.get(&request_id)
+            let Some(SentRequest { sent_at, pending: Pending::Get(get) }) =
+                state.connections[&id].requests.get(&request_id)
             else {
                 return false;
             };
@@ -66,7 +67,10 @@ impl State {
     }
 
     fn find_open_peer(&self, id: ConnectionId) -> Option<PeerId> {
-        self.connections.get(&id).filter(|connection| connection.phase == Phase::Open).map(|connection| connection.peer)
+        self.connections
+            .get(&id)
+            .filter(|connection| connection.phase == Phase::Open)
+            .map(|connection| connection.peer)
     }
 
     fn create_evidence(&self, peer: PeerId, sent_at: Timestamp, grant: LeaseGrant) -> LeaseEvidence {
@@ -93,7 +97,13 @@ impl State {
         Some(block)
     }
 
-    fn apply_reply(&mut self, id: ConnectionId, peer: PeerId, request_id: u64, reply: Reply) -> Result<(), Misfit> {
+    fn apply_reply(
+        &mut self,
+        id: ConnectionId,
+        peer: PeerId,
+        request_id: u64,
+        reply: Reply,
+    ) -> Result<(), Misfit> {
         let connection = &self.connections[&id];
         let Some(request) = connection.requests.get(&request_id) else {
             // The replies to a cancelled get may still arrive.
@@ -123,7 +133,13 @@ impl State {
         Ok(())
     }
 
-    fn apply_admissions(&mut self, id: ConnectionId, request_id: u64, wait: Duration, admissions: &[Admission]) {
+    fn apply_admissions(
+        &mut self,
+        id: ConnectionId,
+        request_id: u64,
+        wait: Duration,
+        admissions: &[Admission],
+    ) {
         let get = self.get_unanswered_get(id, request_id).expect("the reply fits a get");
         let queued_count = admissions.iter().filter(|&&admission| admission == Admission::Queued).count();
         get.admission = Some((wait, queued_count * get.block_bytes));
@@ -135,21 +151,36 @@ impl State {
             let Some((call, index)) = self.change_call(call_id).zip(index) else { continue };
             match admission {
                 Admission::Queued => call.set_step(index, Step::Fetching),
-                Admission::Absent if call.get_step(index) == Step::Asked => call.set_step(index, Step::Unlocated),
+                Admission::Absent if call.get_step(index) == Step::Asked => {
+                    call.set_step(index, Step::Unlocated)
+                }
                 Admission::Absent => call.fail(index, Reason::NotFound),
                 Admission::Refused => call.fail(index, Reason::Overloaded),
             }
         }
     }
 
-    fn apply_final_reply(&mut self, id: ConnectionId, peer: PeerId, sent_at: Timestamp, pending: Pending, reply: Reply) {
+    fn apply_final_reply(
+        &mut self,
+        id: ConnectionId,
+        peer: PeerId,
+        sent_at: Timestamp,
+        pending: Pending,
+        reply: Reply,
+    ) {
         match (pending, reply) {
             (Pending::Probe { call, indexes }, Reply::Probed { grant, wait, commits }) => {
                 let evidence = self.create_evidence(peer, sent_at, grant);
                 self.apply_probe(call, indexes.into_iter().zip(commits), wait, evidence);
             }
             (Pending::Renewal { call, index, answer }, Reply::Probed { grant, commits, .. }) => {
-                self.renew_answer(call, index, answer, commits[0], &self.create_evidence(peer, sent_at, grant));
+                self.renew_answer(
+                    call,
+                    index,
+                    answer,
+                    commits[0],
+                    &self.create_evidence(peer, sent_at, grant),
+                );
             }
             (Pending::Recheck { namespace, keys }, Reply::Probed { grant, commits, .. }) => {
                 let answers = keys.into_iter().zip(commits).collect();
@@ -160,7 +191,8 @@ impl State {
                 Reply::Reserved { grant, accepted_count, outcomes, time_since_purge },
             ) => {
                 let accepted_count = accepted_count as usize;
-                let reserved = Reserved { indexes, context_count, charge, accepted_count, outcomes, time_since_purge };
+                let reserved =
+                    Reserved { indexes, context_count, charge, accepted_count, outcomes, time_since_purge };
                 self.apply_reserve(id, call, reserved, &self.create_evidence(peer, sent_at, grant));
             }
             (Pending::Commit { call, index }, Reply::Committed { grant, outcome }) => {
@@ -208,7 +240,10 @@ fn is_fitting(pending: &Pending, reply: &Reply) -> bool {
             get.admission.is_none() && admissions.len() == get.indexes.len()
         }
         (Pending::Get(get), Reply::Missing { .. }) => get.admission.is_some(),
-        (Pending::Reserve { indexes, context_count, .. }, Reply::Reserved { accepted_count, outcomes, .. }) => {
+        (
+            Pending::Reserve { indexes, context_count, .. },
+            Reply::Reserved { accepted_count, outcomes, .. },
+        ) => {
             let accepted_count = *accepted_count as usize;
             (1..=context_count + indexes.len()).contains(&accepted_count)
                 && outcomes.len() == accepted_count.saturating_sub(*context_count)

@@ -16,8 +16,13 @@ const MAX_REPORT_COUNT: usize = 64;
 
 impl State {
     /// Returns what a read adds to the metrics.
-    pub(super) fn count_prefix(&self, request: &CallRequest, outcome: &Outcome) -> Option<(Purpose, PrefixCounts)> {
-        let purpose = request.operation.to_purpose().filter(|_| !self.is_closed && !request.keys.is_empty())?;
+    pub(super) fn count_prefix(
+        &self,
+        request: &CallRequest,
+        outcome: &Outcome,
+    ) -> Option<(Purpose, PrefixCounts)> {
+        let purpose =
+            request.operation.to_purpose().filter(|_| !self.is_closed && !request.keys.is_empty())?;
         let prefix = &outcome.blocks[..outcome.prefix_blocks];
         let cached_blocks = prefix.iter().filter(|block| block.source == Some(BlockSource::HostCache));
         let counts = PrefixCounts {

@@ -39,7 +39,8 @@ pub(super) struct Reserved {
 /// Returns the run's next blocks to reserve. There are none while a reserve awaits its reply.
 fn list_unreserved_blocks(call: &Call, run_index: usize) -> impl Iterator<Item = usize> {
     let is_waiting = call.list_blocks_in(run_index, Step::Asked).next().is_some();
-    call.list_blocks_in(run_index, Step::Unlocated).filter(move |&index| index >= call.context_count && !is_waiting)
+    call.list_blocks_in(run_index, Step::Unlocated)
+        .filter(move |&index| index >= call.context_count && !is_waiting)
 }
 
 impl State {
@@ -64,7 +65,8 @@ impl State {
         while let Some(peer) = self.peers.get(&peer_id)
             && let Some(&(id, run_index)) = peer.waiting_runs.first()
         {
-            let round_trip_bytes = peer.min_round_trip.unwrap_or_default().as_secs_f64() * STREAM_BYTES_PER_SECOND;
+            let round_trip_bytes =
+                peer.min_round_trip.unwrap_or_default().as_secs_f64() * STREAM_BYTES_PER_SECOND;
             let window_bytes = (2 * round_trip_bytes as usize).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
             let connections = self.choose_connections(peer_id, 1);
             let connection = self.find_upload_connection(peer_id, connections[0], window_bytes);
@@ -79,7 +81,8 @@ impl State {
             let charge = call.block_bytes().max(MIN_BLOCK_CHARGE);
             let end = call.runs[run_index].indexes.end.min(first + (room_bytes / charge).max(1));
             let is_unreserved = |&index: &usize| call.get_step(index) == Step::Unlocated;
-            let indexes: Vec<_> = (first..end).take(MAX_REQUEST_BLOCKS / 2).take_while(is_unreserved).collect();
+            let indexes: Vec<_> =
+                (first..end).take(MAX_REQUEST_BLOCKS / 2).take_while(is_unreserved).collect();
             let listed = anchor.max(first.saturating_sub(MAX_REQUEST_BLOCKS / 2))..first + indexes.len();
             let context_count = first - listed.start;
             let is_ordered = call.request.keys.get_position(0).is_some();
@@ -114,14 +117,16 @@ impl State {
         reserved: Reserved,
         evidence: &LeaseEvidence,
     ) {
-        let Reserved { indexes, context_count, charge, accepted_count, outcomes, time_since_purge } = reserved;
+        let Reserved { indexes, context_count, charge, accepted_count, outcomes, time_since_purge } =
+            reserved;
         let now = self.now;
         let answered_count = outcomes.len();
         for (&index, outcome) in indexes.iter().zip(outcomes) {
             let mut call = self.change_call(id).filter(|call| call.get_step(index) == Step::Asked);
             // The node's clock may run faster than this one.
             let may_precede_purge = |call: &mut &mut Call| {
-                time_since_purge.is_some_and(|age| now.duration_since(call.request.started_at) >= age - age / 12)
+                time_since_purge
+                    .is_some_and(|age| now.duration_since(call.request.started_at) >= age - age / 12)
             };
             if let Some(call) = call.take_if(may_precede_purge) {
                 call.settle(index, Reason::ReservationExpired);
@@ -132,7 +137,12 @@ impl State {
                     let upload = Upload { call: id, index, charge };
                     let index = index - call.context_count;
                     self.register_upload(connection_id, reservation, upload);
-                    self.actions.push_back(Action::Upload { connection: connection_id, call: id, index, reservation });
+                    self.actions.push_back(Action::Upload {
+                        connection: connection_id,
+                        call: id,
+                        index,
+                        reservation,
+                    });
                     continue;
                 }
                 (ReserveOutcome::Granted(reservation), None) => {
@@ -150,7 +160,10 @@ impl State {
         let split_index = indexes[0] - context_count + accepted_count;
         let run_index = call.find_run(split_index);
         // A retry may have moved the anchor back since the request, and then the split is found again.
-        if call.list_blocks_in(run_index, Step::Unlocated).all(|index| index < call.context_count || index > indexes[0]) {
+        if call
+            .list_blocks_in(run_index, Step::Unlocated)
+            .all(|index| index < call.context_count || index > indexes[0])
+        {
             call.runs[run_index].anchor = (split_index, call.find_split_owner(split_index));
         }
         indexes[answered_count..].iter().for_each(|&index| call.set_step(index, Step::Unlocated));
@@ -165,7 +178,9 @@ impl State {
         checksum: Option<Checksum>,
     ) {
         self.process_event(now, |state| {
-            let Some(Upload { call: id, index, .. }) = state.take_upload(connection, reservation) else { return };
+            let Some(Upload { call: id, index, .. }) = state.take_upload(connection, reservation) else {
+                return;
+            };
             // A call that has ended has reported the block as aborted.
             let call = state.calls.get_mut(&id).filter(|call| call.get_step(index) == Step::Uploading);
             let Some((call, checksum)) = call.zip(checksum) else {

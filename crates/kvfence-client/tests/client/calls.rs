@@ -87,8 +87,13 @@ async fn async_restore_fills_a_borrowed_buffer_up_to_the_first_hole() {
     let mut buffer = vec![0; keys.len() * BLOCK_BYTES];
     let outcome = node.connect().restore_async(&keys, &mut buffer, LONG_TIMEOUT).await.unwrap();
     assert_eq!((outcome.prefix_blocks, outcome.blocks.len()), (hole_index, keys.len()));
-    assert_eq!((outcome.blocks[hole_index].status, outcome.blocks[8999].status), (Status::Miss, Status::Skipped));
-    assert!(buffer.starts_with(&keys.keys()[..hole_index].iter().flat_map(generate_block).collect::<Vec<_>>()));
+    assert_eq!(
+        (outcome.blocks[hole_index].status, outcome.blocks[8999].status),
+        (Status::Miss, Status::Skipped)
+    );
+    assert!(
+        buffer.starts_with(&keys.keys()[..hole_index].iter().flat_map(generate_block).collect::<Vec<_>>())
+    );
 }
 
 #[tokio::test]
@@ -99,7 +104,10 @@ async fn async_calls_end_at_their_deadline_with_a_result_for_each_block() {
     let outcome = client.store_async(&keys, &buffer, timeout).await.unwrap();
     assert!(list_results(&outcome) == vec![(Status::Aborted, Reason::Deadline); keys.len()]);
     let outcome = client.restore_async(&keys, &mut buffer, timeout).await.unwrap();
-    assert_eq!(list_results(&outcome)[..2], [(Status::Timeout, Reason::Deadline), (Status::Skipped, Reason::BehindHole)]);
+    assert_eq!(
+        list_results(&outcome)[..2],
+        [(Status::Timeout, Reason::Deadline), (Status::Skipped, Reason::BehindHole)]
+    );
     assert_eq!(outcome.blocks.len(), keys.len());
 }
 

@@ -172,12 +172,21 @@ pub fn create_admission(batch: &Batch) -> Reply {
 }
 
 /// Returns the replies to a get whose blocks all have `grant` and the result of `create_commit`.
-pub fn serve_get(batch: &Batch, grant: LeaseGrant, create_commit: impl Fn(&BlockKey) -> Commit) -> Vec<Reply> {
-    let create_block = |(index, key): (u32, &BlockKey)| Reply::Block { index, grant, key: *key, commit: create_commit(key) };
+pub fn serve_get(
+    batch: &Batch,
+    grant: LeaseGrant,
+    create_commit: impl Fn(&BlockKey) -> Commit,
+) -> Vec<Reply> {
+    let create_block =
+        |(index, key): (u32, &BlockKey)| Reply::Block { index, grant, key: *key, commit: create_commit(key) };
     [create_admission(batch)].into_iter().chain((0..).zip(&batch.keys).map(create_block)).collect()
 }
 
-pub fn serve_probe(batch: &Batch, wait: Duration, find_commit: impl Fn(&BlockKey) -> Option<Commit>) -> Vec<Reply> {
+pub fn serve_probe(
+    batch: &Batch,
+    wait: Duration,
+    find_commit: impl Fn(&BlockKey) -> Option<Commit>,
+) -> Vec<Reply> {
     vec![Reply::Probed { grant: GRANT, wait, commits: batch.keys.iter().map(find_commit).collect() }]
 }
 

@@ -7,7 +7,8 @@ use kvfence_client::{CallOptions, Reason, Status};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{
-    Admission, Advice, Commit, CommitId, CommitOutcome, Rejection, Reply, Request, ReservationId, ReserveOutcome, Symptom,
+    Admission, Advice, Commit, CommitId, CommitOutcome, Rejection, Reply, Request, ReservationId,
+    ReserveOutcome, Symptom,
 };
 
 use crate::mock::*;
@@ -19,7 +20,10 @@ fn create_reservation(block_count: u64) -> Reply {
 
 #[test]
 fn reply_that_does_not_fit_its_request_fails_the_call_and_the_client_recovers() {
-    let admit = |block_count| Reply::Admitted { wait: Duration::ZERO, admissions: vec![Admission::Queued; block_count] };
+    let admit = |block_count| Reply::Admitted {
+        wait: Duration::ZERO,
+        admissions: vec![Admission::Queued; block_count],
+    };
     let key = create_keys(1).keys()[0];
     let scripts = [
         vec![admit(0)],
@@ -47,7 +51,8 @@ fn reply_that_does_not_fit_its_request_fails_the_call_and_the_client_recovers() 
 fn second_payload_for_a_block_does_not_overwrite_the_hit() {
     let node = MockNode::start(|request| match request {
         Request::Get { batch, .. } => {
-            let create_block = |key| Reply::Block { index: 0, grant: GRANT, key, commit: create_commit(&key) };
+            let create_block =
+                |key| Reply::Block { index: 0, grant: GRANT, key, commit: create_commit(&key) };
             vec![create_admission(batch), create_block(batch.keys[0]), create_block(batch.keys[1])]
         }
         request => serve_hits(request),
@@ -62,8 +67,9 @@ fn second_payload_for_a_block_does_not_overwrite_the_hit() {
 fn probe_reply_of_the_wrong_length_is_not_a_hit() {
     for block_count in [0, 1, 3] {
         let commits = vec![Some(create_commit(&create_keys(1).keys()[0])); block_count];
-        let node =
-            MockNode::start(move |_| vec![Reply::Probed { grant: GRANT, wait: Duration::ZERO, commits: commits.clone() }]);
+        let node = MockNode::start(move |_| {
+            vec![Reply::Probed { grant: GRANT, wait: Duration::ZERO, commits: commits.clone() }]
+        });
         let outcome = node.connect().lookup(&create_keys(2), LONG_TIMEOUT);
         assert_eq!(list_results(&outcome)[0], (Status::Unavailable, Reason::BadFrame));
     }
@@ -113,10 +119,12 @@ fn lease_renewal_needs_the_same_commit() {
     let fenced = (Status::Fenced, Reason::LeaseExpired);
     for (id, expected) in [(Some(1), (Status::Hit, Reason::Ok)), (Some(2), fenced), (None, fenced)] {
         let node = MockNode::start(move |request| match request {
-            Request::Get { batch, .. } => serve_get(batch, LeaseGrant { remaining: Duration::ZERO, ..GRANT }, create_commit),
-            Request::Probe { batch, .. } => {
-                serve_probe(batch, Duration::ZERO, |key| Some(Commit { id: CommitId(id?), ..create_commit(key) }))
+            Request::Get { batch, .. } => {
+                serve_get(batch, LeaseGrant { remaining: Duration::ZERO, ..GRANT }, create_commit)
             }
+            Request::Probe { batch, .. } => serve_probe(batch, Duration::ZERO, |key| {
+                Some(Commit { id: CommitId(id?), ..create_commit(key) })
+            }),
             request => serve_hits(request),
         });
         assert_eq!(list_results(&restore_blocks(&node.connect(), 1)), [expected]);
@@ -125,10 +133,13 @@ fn lease_renewal_needs_the_same_commit() {
 
 #[test]
 fn block_that_reaches_its_maximum_age_in_transit_is_no_hit() {
-    let create_old_commit = |key: &_| Commit { remaining_age: Some(Duration::from_nanos(1)), ..create_commit(key) };
+    let create_old_commit =
+        |key: &_| Commit { remaining_age: Some(Duration::from_nanos(1)), ..create_commit(key) };
     let node = MockNode::start(move |request| match request {
         Request::Get { batch, .. } => serve_get(batch, GRANT, create_old_commit),
-        Request::Probe { batch, .. } => serve_probe(batch, Duration::ZERO, |key| Some(create_old_commit(key))),
+        Request::Probe { batch, .. } => {
+            serve_probe(batch, Duration::ZERO, |key| Some(create_old_commit(key)))
+        }
         request => serve_hits(request),
     });
     let client = node.connect();
@@ -140,7 +151,10 @@ fn block_that_reaches_its_maximum_age_in_transit_is_no_hit() {
 #[test]
 fn advice_prompts_a_check_and_fails_no_call() {
     let node = MockNode::start(|request| match request {
-        Request::Get { .. } => [vec![Reply::Advice(Advice { epoch: EPOCH, symptom: Symptom::Delay })], serve_hits(request)].concat(),
+        Request::Get { .. } => {
+            [vec![Reply::Advice(Advice { epoch: EPOCH, symptom: Symptom::Delay })], serve_hits(request)]
+                .concat()
+        }
         request => serve_hits(request),
     });
     let client = node.connect();
@@ -188,7 +202,11 @@ fn restore_after_a_missed_deadline_starts_with_a_small_window() {
         request => serve_hits(request),
     });
     let client = node.connect();
-    let count_gets = |key_count| node.count_requests(|request| matches!(request, Request::Get { batch, .. } if batch.keys.len() == key_count));
+    let count_gets = |key_count| {
+        node.count_requests(
+            |request| matches!(request, Request::Get { batch, .. } if batch.keys.len() == key_count),
+        )
+    };
     for key_count in [100, 4] {
         client.restore(&create_keys(100), &mut vec![0; 100 * BLOCK_BYTES], Duration::from_secs(1)).unwrap();
         wait_until(|| count_gets(key_count) == 1);
@@ -200,7 +218,9 @@ fn restore_after_a_missed_deadline_starts_with_a_small_window() {
 #[test]
 fn block_with_a_wrong_checksum_is_reported_to_its_node() {
     let node = MockNode::start(|request| match request {
-        Request::Get { batch, .. } => serve_get(batch, GRANT, |key| Commit { checksum: Checksum(0), ..create_commit(key) }),
+        Request::Get { batch, .. } => {
+            serve_get(batch, GRANT, |key| Commit { checksum: Checksum(0), ..create_commit(key) })
+        }
         _ => Vec::new(),
     });
     let (client, keys) = (node.connect(), create_keys(1));

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use kvfence_client::admin::fetch_ring;
 use kvfence_client::{ClientConfig, KeyChain, Member};
-use kvfence_core::message::{Batch, BlockReference, Reply, Request, Response};
+use kvfence_core::message::{Batch, Reply, Request, Response};
 use kvfence_core::placement::Placement;
 use kvfence_local::{LocalCluster, Process};
 use kvfence_net::{Connection, connect};
@@ -46,12 +46,14 @@ impl<'a> PausedNode<'a> {
             let mut connection =
                 timeout(REQUEST_TIMEOUT, connect(&member.address, &config.to_security())).await??;
             process.pause()?;
-            let request = Request::Get(Batch {
+            let batch = Batch {
                 epoch: member.epoch,
                 namespace: keys.identity().namespace().clone(),
-                blocks: vec![BlockReference { key: keys.keys()[0], position: Some(0) }],
+                keys: vec![keys.keys()[0]],
+                context_count: 0,
                 timeout: QUEUED_REQUEST_TIMEOUT,
-            });
+            };
+            let request = Request::Get { max_wait: batch.timeout, batch, is_probed: false };
             let request_id = connection.sender.allocate_request_id();
             connection.sender.queue(request_id, &request, 0);
             connection.sender.flush().await?;
@@ -92,7 +94,7 @@ impl<'a> PausedNode<'a> {
         let receive_reply = async {
             loop {
                 let frame = self.connection.receiver.receive::<Response>().await?;
-                if !matches!(frame.message.reply, Reply::RingChanged) {
+                if frame.request_id != 0 {
                     return anyhow::Ok(frame.message.reply);
                 }
             }

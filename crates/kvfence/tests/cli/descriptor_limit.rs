@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use kvfence_client::{ClientConfig, Identity};
-use kvfence_core::message::{Batch, BlockReference, Reply, Request, Response};
+use kvfence_core::message::{Batch, Reply, Request, Response};
 use kvfence_net::{ClientSecurity, connect};
 
 use crate::support::{EXECUTABLE, TIMEOUT, create_client, spawn_server, start_cluster};
@@ -38,14 +38,14 @@ fn stalled_readers_up_to_the_connection_limit_leave_descriptors_free() {
         else {
             panic!("expected a ring")
         };
-        let blocks = vec![BlockReference { key: keys.keys()[0], position: None }];
-        let namespace = identity.namespace().clone();
-        let request =
-            Request::Get(Batch { epoch: ring.members[0].epoch, namespace, blocks, timeout: TIMEOUT });
+        let (namespace, keys) = (identity.namespace().clone(), keys.keys().to_vec());
+        let batch =
+            Batch { epoch: ring.members[0].epoch, namespace, keys, context_count: 0, timeout: TIMEOUT };
+        let request = Request::Get { batch, max_wait: TIMEOUT, is_probed: false };
         connection.sender.queue(2, &request, 0);
         connection.sender.flush().await.unwrap();
-        // Notices can precede the block.
-        while connection.receiver.receive::<Response>().await.unwrap().request_id == 0 {}
+        // Notices and the admission precede the block.
+        while connection.receiver.receive::<Response>().await.unwrap().payload_bytes == 0 {}
         Some(connection)
     };
     tokio::runtime::Runtime::new().unwrap().block_on(async {

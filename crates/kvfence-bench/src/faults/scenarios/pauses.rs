@@ -15,7 +15,7 @@ use crate::faults::history::{
     AttemptId, Call, Content, Micros, Operation, Record, Run, Span, Status, read_time, to_micros,
 };
 use crate::faults::proxy::{Event, Faults, Flow};
-use crate::faults::raw_client::{RawClient, create_batch};
+use crate::faults::raw_client::{RawClient, create_batch, create_get};
 use crate::faults::testbed::Links;
 
 const LONG_PAUSE: Duration = Duration::from_secs(20);
@@ -48,39 +48,49 @@ impl Probe {
         let (first_commit, commit) = (prepare_commit(0)?, prepare_commit(1)?);
         client.send(&first_commit, &[])?;
         let mut probe = Self { client, index, epoch, prompt, attempts, commit, sent_at };
-        let status = probe.record_answer(harness, Operation::Store, 0)?;
+        let answer = probe.client.receive().ok();
+        let status = probe.record_answer(harness, Operation::Store, 0, answer)?;
         anyhow::ensure!(status == Status::Committed, "the probe's first put is {status:?}");
         Ok(probe)
     }
 
     pub fn send_requests(&mut self) -> Result<()> {
         self.sent_at = read_time();
-        self.client.send(&Request::Get(create_batch(self.epoch, &self.prompt.keys.slice(..1))), &[])?;
+        self.client.send(&create_get(create_batch(self.epoch, &self.prompt.keys.slice(..1))), &[])?;
         self.client.send(&self.commit, &[])
     }
 
     /// Returns the status of the get and of the commit.
     pub fn receive_answers(mut self, harness: &Harness) -> Result<[Status; 2]> {
+        let mut answers = self.client.receive_answers(2, self.prompt.get_block_bytes()).into_iter().flatten();
         Ok([
-            self.record_answer(harness, Operation::Restore, 0)?,
-            self.record_answer(harness, Operation::Store, 1)?,
+            self.record_answer(harness, Operation::Restore, 0, answers.next())?,
+            self.record_answer(harness, Operation::Store, 1, answers.next())?,
         ])
     }
 
-    fn record_answer(&mut self, harness: &Harness, operation: Operation, position: usize) -> Result<Status> {
+    fn record_answer(
+        &self,
+        harness: &Harness,
+        operation: Operation,
+        position: usize,
+        answer: Option<(Reply, Vec<u8>)>,
+    ) -> Result<Status> {
         let attempt = Content::Attempt(self.attempts[position]);
-        let (status, content) = match (operation, self.client.receive()) {
-            (_, Ok((Reply::Block { .. }, block))) => {
+        let (status, content) = match (operation, answer) {
+            (_, Some((Reply::Block { .. }, block))) => {
                 (Status::Hit, self.prompt.classify_hit(0, &block, &mut Vec::new()))
             }
-            (_, Ok((Reply::Missing { .. }, _))) => (Status::Miss, Content::Unspecified),
-            (_, Ok((Reply::Committed { outcome: CommitOutcome::Committed, .. }, _))) => {
+            (_, Some((Reply::Missing { .. } | Reply::Admitted { .. }, _))) => {
+                (Status::Miss, Content::Unspecified)
+            }
+            (_, Some((Reply::Committed { outcome: CommitOutcome::Committed, .. }, _))) => {
                 (Status::Committed, attempt)
             }
-            (Operation::Store, Ok(_)) => (Status::Refused, attempt),
-            (Operation::Store, Err(_)) => (Status::Unknown, attempt),
-            (_, Ok(_)) => (Status::Fenced, Content::Unspecified),
-            (_, Err(_)) => (Status::Unavailable, Content::Unspecified),
+            (Operation::Store, Some(_)) => (Status::Refused, attempt),
+            (Operation::Store, None) => (Status::Unknown, attempt),
+            (_, Some(_)) => (Status::Fenced, Content::Unspecified),
+            (_, None) => (Status::Unavailable, Content::Unspecified),
         };
         let history = &harness.history;
         let [reason, node, epoch] =
