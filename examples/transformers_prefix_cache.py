@@ -50,9 +50,7 @@ def serve_request(seeds: list[str], model_directory: Path, block_count: int) -> 
     tokens = tokens[: block_count * BLOCK_TOKENS] + tokenizer.encode(QUESTION)
 
     with kvfence.Client(seeds, default_timeout=10.0) as client:
-        # The directory of a Hub snapshot is named after its commit.
-        model_version = f"{MODEL_NAME}@{model_directory.name}"
-        cache = PrefixCache(client, model, tenant="example", model_version=model_version)
+        cache = PrefixCache(client, model, tenant="example", model_version=MODEL_NAME)
         start_time = time.perf_counter()
         prefill = cache.prefill(tokens)
         first_token = tokenizer.decode(prefill.logits.argmax())

@@ -16,7 +16,7 @@ class CallCounter:
     def __init__(self) -> None:
         self.call_count = 0
 
-    def wrap_method(self, owner: type, name: str) -> None:
+    def wrap_method(self, owner: object, name: str) -> None:
         """Replace the method `name` of `owner` with one that counts each call before it runs."""
         method = getattr(owner, name)
 

@@ -1,8 +1,9 @@
 """Prefill for a transformers causal language model that reuses prefixes through the cache."""
 
+import copy
 import threading
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -11,7 +12,13 @@ import transformers
 from numpy.typing import NDArray
 
 import kvfence
-from kvfence.adapters.common import STORED_STATUSES, compute_digest, raise_refusals, view_bytes
+from kvfence.adapters.allowlist import Refusals
+from kvfence.adapters.common import STORED_STATUSES, compute_digest, view_bytes
+from kvfence.adapters.processor import describe_processor
+from kvfence.adapters.weights import WeightsGuard, compute_weights_digest
+
+SUPPORTED_VERSIONS = ("5.19.0",)
+_ATTENTION_IMPLEMENTATIONS = ("eager", "sdpa", "flash_attention_2", "flash_attention_3")
 
 
 @dataclass(frozen=True)
@@ -24,20 +31,29 @@ class Prefill:
     """The state of the whole prompt."""
     keys: kvfence.KeyChain
     restored_blocks: int
+    # What `store` writes: the keys and a copy of the computed blocks, because the caller may change the rest.
+    _computed: tuple[kvfence.KeyChain, list[torch.Tensor]] = field(repr=False)
 
 
 class PrefixCache:
     """Restores and stores the state of `model`, one prompt at a time.
 
-    `model_version` must change whenever the weights do. The configuration, the dtypes, the attention
-    implementation and the library versions enter the identity automatically. Once the model's parameters
-    have changed, `prefill` and `restore` raise `ValueError`.
+    The identity has a digest of the weights, the configuration, the dtypes, the attention implementation,
+    the processor and the library versions. `model_version` names the model in a purge. Once the model has
+    changed, `prefill` and `restore` raise `ValueError`.
     """
 
     def __init__(
-        self, client: kvfence.Client, model: Any, *, tenant: str, model_version: str, block_tokens: int = 256
+        self,
+        client: kvfence.Client,
+        model: Any,
+        *,
+        tenant: str,
+        model_version: str,
+        block_tokens: int = 256,
+        verified_model_type: str | None = None,
     ) -> None:
-        _check_model(model)
+        _check_model(model, verified_model_type)
         self._client = client
         self._model = model
         self._lock = threading.Lock()
@@ -46,7 +62,19 @@ class PrefixCache:
         self._run_model([0], cache)
         # The keys and values of one token, each with shape [1, heads, 1, width].
         self._samples = _list_tensors(cache)
-        self._parameter_versions = _list_parameter_versions(model)
+        # The tensor index, the head index and the byte length of each segment of a block.
+        self._block_segments = np.array(
+            [
+                (tensor_index, head_index, block_tokens * sample[0, 0].nbytes)
+                for tensor_index, sample in enumerate(self._samples)
+                for head_index in range(sample.shape[1])
+            ]
+        ).T
+        self._guard = WeightsGuard(model)
+        self._modules = list(model.modules())
+        self._config_fields = copy.deepcopy(vars(model.config))
+        self._precision = _describe_precision(model.device)
+        devices = {sample.device for sample in self._samples}
         configuration = model.config.to_dict() | {"_name_or_path": None}
         self.identity = kvfence.Identity(
             tenant=tenant,
@@ -57,7 +85,10 @@ class PrefixCache:
             extras={
                 "model": compute_digest(type(model).__name__, configuration, model.dtype),
                 "attention": str(model.config._attn_implementation),
-                "device_type": model.device.type,
+                "weights": compute_weights_digest(model),
+                "modules": compute_digest([type(module) for module in self._modules]),
+                "processor": ", ".join(sorted({describe_processor(device) for device in devices})),
+                "precision": self._precision,
                 "torch_version": torch.__version__,
                 "transformers_version": transformers.__version__,
             },
@@ -84,7 +115,16 @@ class PrefixCache:
             cache, restored_blocks = self.restore(restorable_keys, timeout, memory=self._memory)
             for start in range(restored_blocks * block_tokens, len(tokens), block_tokens):
                 logits = self._run_model(tokens[start : start + block_tokens], cache)
-        return Prefill(logits, cache, keys, restored_blocks)
+        computed_keys, computed_state = keys[restored_blocks:], []
+        if computed_keys:
+            # Another thread may have changed the model since the restore.
+            self._check_unchanged()
+            token_range = slice(restored_blocks * block_tokens, len(keys) * block_tokens)
+            computed_state = [
+                tensor[:, :, token_range].clone(memory_format=torch.contiguous_format)
+                for tensor in _list_tensors(cache)
+            ]
+        return Prefill(logits, cache, keys, restored_blocks, (computed_keys, computed_state))
 
     def restore(
         self, keys: kvfence.KeyChain, timeout: float | None = None, *, memory: NDArray[np.uint8] | None = None
@@ -95,11 +135,7 @@ class PrefixCache:
         """
         if keys.identity != self.identity or keys.start != 0:
             raise ValueError("keys must come from this object's identity and start at the first block")
-        if self._model.training or _list_parameter_versions(self._model) != self._parameter_versions:
-            raise ValueError(
-                f"the model changed under model_version {self.identity.model_version!r}: its parameters were "
-                "written or replaced, or it is in training mode; use a new PrefixCache and model_version"
-            )
+        self._check_unchanged()
         cache = self._create_cache()
         if not keys:
             return cache, 0
@@ -114,7 +150,7 @@ class PrefixCache:
                 torch.from_numpy(memory[: sum(sizes)]).split(sizes), self._samples, strict=True
             )
         ]
-        block_count = self._client.restore(keys, self._select_blocks(tensors, keys), timeout).prefix_blocks
+        block_count = self._client.restore(keys, self._select_blocks(tensors), timeout).prefix_blocks
         prefixes = [
             tensor[:, :, : block_count * self.identity.block_tokens].to(sample.device)
             for tensor, sample in zip(tensors, self._samples, strict=True)
@@ -127,12 +163,25 @@ class PrefixCache:
 
     def store(self, prefill: Prefill, timeout: float | None = None) -> int:
         """Store the blocks that `prefill` computed, and return how many of them the cluster accepted."""
-        if prefill.keys.identity != self.identity:
+        keys, tensors = prefill._computed
+        if keys.identity != self.identity:
             raise ValueError("prefill comes from a PrefixCache with another identity")
-        keys = prefill.keys[prefill.restored_blocks :]
-        tensors = [tensor.cpu().contiguous() for tensor in _list_tensors(prefill.past_key_values)]
-        outcome = self._client.store(keys, self._select_blocks(tensors, keys), timeout)
+        if not keys:
+            return 0
+        outcome = self._client.store(keys, self._select_blocks([each.cpu() for each in tensors]), timeout)
         return sum(status in STORED_STATUSES for status in outcome.statuses)
+
+    def _check_unchanged(self) -> None:
+        if (
+            self._guard.has_changed()
+            or vars(self._model.config) != self._config_fields
+            or _describe_precision(self._model.device) != self._precision
+            or any(module.training or _is_forward_altered(module) for module in self._modules)
+        ):
+            raise ValueError(
+                f"the model changed under model_version {self.identity.model_version!r}: its weights, "
+                "modules, hooks, configuration, precision or training mode differ; create a new PrefixCache"
+            )
 
     def _create_cache(self) -> transformers.DynamicCache:
         return transformers.DynamicCache(config=self._model.config)
@@ -143,26 +192,15 @@ class PrefixCache:
             output = self._model(input_ids=input_ids, past_key_values=cache, use_cache=True, logits_to_keep=1)
         return output.logits[0, -1]
 
-    def _select_blocks(self, tensors: Sequence[torch.Tensor], keys: kvfence.KeyChain) -> kvfence.Segments:
-        """Select the blocks of `keys`. A block has one segment for each head of each tensor."""
-        block_tokens = self.identity.block_tokens
-        end_token = (keys.start + len(keys)) * block_tokens
-        rows = []
-        for region_index, tensor in enumerate(tensors):
-            batch_size, head_count, token_count, width = tensor.shape
-            if batch_size != 1 or token_count < end_token:
-                raise ValueError(f"the state has shape {tensor.shape}; expected 1 row of {end_token} tokens")
-            token_bytes = width * tensor.element_size()
-            rows += [
-                (region_index, head * token_count * token_bytes, block_tokens * token_bytes)
-                for head in range(head_count)
-            ]
-        region_indices, head_offsets, lengths = np.array(rows).T
-        block_indices = np.arange(keys.start, keys.start + len(keys))[:, np.newaxis]
+    def _select_blocks(self, tensors: Sequence[torch.Tensor]) -> kvfence.Segments:
+        """Select all blocks of `tensors`. A block has one segment for each head of each tensor."""
+        block_count = tensors[0].shape[2] // self.identity.block_tokens
+        region_indices, head_indices, lengths = self._block_segments
+        segment_indices = head_indices * block_count + np.arange(block_count)[:, np.newaxis]
         return kvfence.Regions([view_bytes(tensor) for tensor in tensors]).select_ranges(
-            (head_offsets + block_indices * lengths).ravel(),
-            np.tile(lengths, len(keys)),
-            np.tile(region_indices, len(keys)),
+            (segment_indices * lengths).ravel(),
+            np.tile(lengths, block_count),
+            np.tile(region_indices, block_count),
         )
 
 
@@ -170,27 +208,63 @@ def _list_tensors(cache: transformers.DynamicCache) -> list[torch.Tensor]:
     return [tensor for layer in cache.layers for tensor in (layer.keys, layer.values)]
 
 
-def _list_parameter_versions(model: Any) -> list[tuple[int, int]]:
-    """PyTorch counts in-place writes, except those through `.data` and those to inference tensors."""
-    return [(each.data_ptr(), 0 if each.is_inference() else each._version) for each in model.parameters()]
+def _describe_precision(device: torch.device) -> str:
+    """Return the settings outside the model that select the number formats of a forward pass."""
+    autocast_dtype = torch.is_autocast_enabled(device.type) and torch.get_autocast_dtype(device.type)
+    matmul = torch.backends.mkldnn.matmul if device.type == "cpu" else torch.backends.cuda.matmul
+    return f"autocast {autocast_dtype}, float32 {matmul.fp32_precision}"
 
 
-def _check_model(model: Any) -> None:
-    layer_types = {type(layer).__name__ for layer in transformers.DynamicCache(config=model.config).layers}
-    rope_type = (getattr(model.config, "rope_parameters", None) or {}).get("rope_type")
-    raise_refusals(
-        "transformers",
-        {
-            f"the cache layers are {sorted(layer_types)}, expected only DynamicLayer (full attention)": (
-                layer_types != {"DynamicLayer"}
-            ),
-            f"rope_type is {rope_type!r}: the state depends on the prompt length": (
-                rope_type in ("dynamic", "longrope")
-            ),
-            "the model is an encoder-decoder": model.config.is_encoder_decoder,
-            "the model is in training mode": model.training,
-            "the model has PEFT adapters, which can be switched under one identity": (
-                bool(getattr(model, "peft_config", None))
-            ),
-        },
+def _is_forward_altered(module: torch.nn.Module) -> bool:
+    """Return whether code other than the class's own runs in the forward pass and could change the state."""
+    fields = vars(module)
+    # accelerate and torch.compile replace `forward` with an equivalent.
+    if "forward" in fields and "_hf_hook" not in fields:
+        return not hasattr(fields["forward"], "_torchdynamo_orig_callable") or _has_foreign_hooks(fields)
+    return _has_foreign_hooks(fields)
+
+
+def _has_foreign_hooks(fields: dict[str, Any]) -> bool:
+    return bool(fields["_forward_pre_hooks"]) or any(
+        getattr(hook, "__module__", None) != "transformers.utils.output_capturing"
+        for hook in fields["_forward_hooks"].values()
     )
+
+
+def _check_model(model: Any, verified_model_type: str | None) -> None:
+    refusals = Refusals("transformers")
+    refusals.require_version("transformers", SUPPORTED_VERSIONS)
+    config = model.config.get_text_config().to_dict()
+    refusals.require_model(config, verified_model_type=verified_model_type)
+    layer_types = {type(layer).__name__ for layer in transformers.DynamicCache(config=model.config).layers}
+    refusals.refuse_if(
+        layer_types != {"DynamicLayer"},
+        f"the cache layers are {sorted(layer_types)}, expected only DynamicLayer",
+        "use a model with full attention in every layer",
+    )
+    refusals.refuse_if(model.config.is_encoder_decoder, "the model is an encoder-decoder", "use a decoder")
+    refusals.require_one_of(
+        "attn_implementation", model.config._attn_implementation, _ATTENTION_IMPLEMENTATIONS, "use sdpa"
+    )
+    refusals.refuse_if(
+        getattr(model.config, "quantization_config", None),
+        "the model is quantized, so its parameters may not hold all weights",
+        "load it without quantization",
+    )
+    modules = list(model.modules())
+    # The identity has the versions of these packages. Custom model code is the operator's to verify.
+    packages = {type(module).__module__.partition(".")[0] for module in modules} - {"torch", "transformers"}
+    if verified_model_type == config.get("model_type"):
+        packages -= {type(model).__module__.partition(".")[0]} - {"peft"}
+    refusals.refuse_if(
+        packages or getattr(model, "peft_config", None),
+        f"the model has PEFT adapters or modules of {sorted(packages)}, which can change under one identity",
+        "merge adapters with merge_and_unload(); for custom model code set verified_model_type",
+    )
+    refusals.refuse_if(any(each.training for each in modules), "the model is in training mode", "call eval()")
+    refusals.refuse_if(
+        any(map(_is_forward_altered, modules)),
+        "a module has a forward hook or a replaced forward method",
+        "remove it",
+    )
+    refusals.raise_if_any()

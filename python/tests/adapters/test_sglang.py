@@ -1,132 +1,39 @@
-"""Drives the back end through SGLang's own `HiCacheController` and memory pools, on the CPU."""
+"""The identity and the refusals of the SGLang back end."""
 
 import json
-import threading
-from array import array
+import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, field, replace
-from pathlib import Path
+from contextlib import contextmanager
+from dataclasses import replace
+from types import SimpleNamespace
 from typing import Any
 from unittest import mock
 
 import pytest
-from support import LONG_TIMEOUT
-
-from kvfence.testing import LocalCluster
 
 pytest.importorskip("sglang")
 
 import torch
-from sglang.srt.managers.cache_controller import HiCacheController
+from sglang.srt import runtime_context
+from sglang.srt.distributed import communication_op
+from sglang.srt.lora.lora_registry import LoRARef
+from sglang.srt.managers.io_struct import BeginWeightUpdateReqInput
+from sglang.srt.managers.scheduler_components import weight_updater
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
-from sglang.srt.mem_cache.allocator import PagedTokenToKVPoolAllocator
-from sglang.srt.mem_cache.hybrid_cache.hybrid_pool_assembler import build_kv_host_pool
-from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, MLATokenToKVPool
-from sglang.srt.mem_cache.radix_cache import RadixKey
-from sglang.srt.mem_cache.utils import get_storage_hash_str
-from sglang.srt.runtime_context import get_context, get_parallel
+from sglang.srt.runtime_context import get_context
+from sglang.srt.server_args import prepare_server_args
+from sglang_driver import (
+    PAGE_COUNT,
+    Server,
+    configure_server,
+    provide_server,  # noqa: F401
+    read_pages,
+    start_controller,
+    write_pages,
+)
 
-PAGE_TOKENS = 256
-PAGE_COUNT = 4
-MODEL_CONFIG = {"architectures": ["LlamaForCausalLM"], "model_type": "llama", "dtype": "bfloat16"}
-
-
-@dataclass(frozen=True)
-class Server:
-    """The parts of an SGLang server's configuration that the tests vary."""
-
-    model_directory: Path
-    settings: dict[str, Any]
-    arguments: dict[str, Any] = field(default_factory=dict)
-    kv_dtype: torch.dtype = torch.bfloat16
-    is_mla: bool = False
-    tp_rank: int = 0
-
-
-@contextmanager
-def start_process_group(directory: Path) -> Iterator[None]:
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("GLOO_SOCKET_IFNAME", "lo")
-        # Pinning the host pool requires CUDA.
-        patch.setattr("sglang.srt.mem_cache.pool_host.common._cuda_host_register", lambda *_: None)
-        torch.distributed.init_process_group("gloo", f"file://{directory}/gloo", rank=0, world_size=1)
-        yield
-        torch.distributed.destroy_process_group()
-
-
-def create_server(model_directory: Path, settings: dict[str, Any]) -> Server:
-    (model_directory / "config.json").write_text(json.dumps(MODEL_CONFIG))
-    backend = {"backend_name": "kvfence", "module_path": "kvfence.adapters.sglang"}
-    return Server(model_directory, backend | {"class_name": "KvfenceStorage", "interface_v1": 1} | settings)
-
-
-@pytest.fixture
-def server(cluster: LocalCluster, tenant: str, tmp_path: Path) -> Iterator[Server]:
-    settings = {"seeds": cluster.seeds, "tenant": tenant, "model_version": "v1", "timeout": LONG_TIMEOUT}
-    with start_process_group(tmp_path):
-        yield create_server(tmp_path, settings)
-
-
-@contextmanager
-def start_controller(
-    server: Server, page_count: int = PAGE_COUNT, geometry: tuple[int, int, int] = (2, 64, 3)
-) -> Iterator[HiCacheController]:
-    """`geometry` is the head count (for MLA, the latent width), the head width and the layer count."""
-    arguments = {"model_path": str(server.model_directory), "hicache_mem_layout": "page_first"}
-    arguments |= {"hicache_ratio": 2.0} | server.arguments
-    ranks = {"tp_rank": server.tp_rank, "tp_size": 2, "pp_rank": 0, "pp_size": 1, "attn_dcp_rank": 0}
-    with ExitStack() as stack:
-        stack.enter_context(get_context().override_server_args(tp_size=2, **arguments))
-        stack.enter_context(get_parallel().override(**ranks))
-        size = page_count * PAGE_TOKENS
-        pool_class = MLATokenToKVPool if server.is_mla else MHATokenToKVPool
-        device_pool = pool_class(size, PAGE_TOKENS, server.kv_dtype, *geometry, "cpu", False)
-        controller = HiCacheController(
-            PagedTokenToKVPoolAllocator(size, PAGE_TOKENS, server.kv_dtype, "cpu", device_pool, False),
-            build_kv_host_pool(kv_pool=device_pool, page_size=PAGE_TOKENS),
-            PAGE_TOKENS,
-            torch.distributed.group.WORLD,
-            threading.Event(),
-            storage_backend="dynamic",
-            model_name="model",
-            storage_backend_extra_config=dict(server.settings),
-        )
-        stack.callback(controller.detach_storage_backend)
-        yield controller
-
-
-def create_prompt(cache_salt: str | None = None) -> RadixKey:
-    return RadixKey(array("q", range(PAGE_COUNT * PAGE_TOKENS)), cache_salt=cache_salt)
-
-
-def copy_pages(pool: Any, indices: torch.Tensor) -> list[torch.Tensor]:
-    return [pool.get_data_page(int(index)).clone() for index in indices[::PAGE_TOKENS]]
-
-
-def write_pages(controller: HiCacheController, page_count: int = PAGE_COUNT) -> list[torch.Tensor]:
-    """Back up random pages and return those that SGLang counts as written."""
-    pool = controller.mem_pool_host
-    pool.kv_buffer.normal_()
-    indices = pool.alloc(page_count * PAGE_TOKENS)
-    hashes = get_storage_hash_str(create_prompt(), page_size=PAGE_TOKENS)
-    controller.write_storage(indices, create_prompt().token_ids, hashes[:page_count])
-    operation = controller.ack_backup_queue.get(timeout=LONG_TIMEOUT)
-    return copy_pages(pool, indices[: operation.completed_tokens])
-
-
-def read_pages(controller: HiCacheController, cache_salt: str | None = None) -> list[torch.Tensor]:
-    """Prefetch the prompt as the scheduler does, into other slots than `write_pages` uses."""
-    pool = controller.mem_pool_host
-    pool.alloc(PAGE_TOKENS)
-    controller.prefetch("request", create_prompt(cache_salt))
-    operation = controller.prefetch_hit_queue.get(timeout=LONG_TIMEOUT)
-    if not operation.storage_hit_count:
-        return []
-    operation.host_indices = pool.alloc(operation.storage_hit_count)
-    controller.prefetch_buffer.put(operation)
-    acknowledgement = controller.ack_prefetch_queue.get(timeout=LONG_TIMEOUT)
-    return copy_pages(pool, operation.host_indices[: acknowledgement.completed_tokens])
+from kvfence.adapters.sglang import weights
+from kvfence.adapters.sglang.server import check_server, describe_server
 
 
 @pytest.mark.parametrize("is_mla", [False, True])
@@ -151,6 +58,7 @@ def test_any_difference_between_servers_misses(server: Server) -> None:
         replace(server, arguments={"hicache_mem_layout": "layer_first"}),
         replace(server, arguments={"json_model_override_args": '{"rope_theta": 5000.0}'}),
         replace(server, arguments={"attention_backend": "torch_native"}),
+        replace(server, arguments={"fp8_gemm_runner_backend": "triton"}),
         replace(server, kv_dtype=torch.float16),
         replace(server, tp_rank=1),
     ):
@@ -191,7 +99,172 @@ def test_start_is_refused_without_a_required_setting(server: Server, name: str) 
         pass
 
 
-@pytest.mark.parametrize(("name", "value"), [("speculative_algorithm", "EAGLE"), ("load_format", "dummy")])
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("speculative_algorithm", "EAGLE"),
+        ("load_format", "dummy"),
+        ("load_format", "remote_instance"),
+        ("disaggregation_mode", "decode"),
+        ("forward_hooks", [{}]),
+    ],
+)
 def test_unsafe_server_is_refused(server: Server, name: str, value: str) -> None:
     with pytest.raises(ValueError, match=name), start_controller(replace(server, arguments={name: value})):
         pass
+
+
+def test_length_dependent_rope_is_refused(server: Server) -> None:
+    rope = {"rope_parameters": {"rope_type": "dynamic", "factor": 2.0, "rope_theta": 1e4}}
+    server = replace(server, arguments={"json_model_override_args": json.dumps(rope)})
+    with pytest.raises(ValueError, match="rope_type is 'dynamic'"), start_controller(server):
+        pass
+
+
+@pytest.mark.parametrize(
+    ("command_line", "message"),
+    [
+        ("--page-size 256 --max-running-requests 8 --kv-cache-dtype bfloat16", None),
+        ("--cpu-offload-gb 1", "cpu_offload_gb is 1"),
+        ("--enable-return-hidden-states", "enable_return_hidden_states"),
+    ],
+)
+def test_only_known_command_line_arguments_are_accepted(
+    server: Server, command_line: str, message: str | None
+) -> None:
+    config = mock.Mock(attn_cp_size=1, dcp_size=1, kv_sharded_store=False, should_split_heads=False)
+    arguments = ["--model-path", str(server.model_directory), "--device", "cpu", *command_line.split()]
+    arguments += ["--enable-hierarchical-cache", "--hicache-storage-backend", "dynamic"]
+    state = runtime_context.snapshot_context()
+    try:
+        runtime_context.publish(prepare_server_args(arguments), role="scheduler")
+        if message is None:
+            check_server(config, None)
+            assert describe_server(config)["processor"].startswith("cpu")
+        else:
+            with pytest.raises(ValueError, match=message):
+                check_server(config, None)
+    finally:
+        runtime_context.restore_context(state)
+
+
+@pytest.mark.parametrize("name", ["model/model.safetensors", "lora/adapter.safetensors", "scales.json"])
+def test_other_weights_under_the_same_path_miss(server: Server, name: str) -> None:
+    root = server.model_directory.parent
+    (root / "lora").mkdir()
+    for path in (root / "lora/adapter.safetensors", root / "scales.json"):
+        path.write_bytes(b"old")
+    adapters = [LoRARef(lora_name="adapter", lora_path=str(root / "lora"))]
+    arguments = {"lora_paths": adapters, "quantization_param_path": str(root / "scales.json")}
+    server = replace(server, arguments=arguments)
+    with start_controller(server) as controller:
+        assert len(write_pages(controller)) == len(read_pages(controller)) == PAGE_COUNT
+    (root / name).write_bytes(b"new")
+    with start_controller(server) as controller:
+        assert read_pages(controller) == []
+
+
+def create_updater() -> Any:
+    runner = mock.Mock()
+    runner.weight_updater.load_rejection.return_value = None
+    runner.model = torch.nn.Linear(2, 2)
+    worker = mock.Mock(model_runner=runner, weight_update_runners=lambda: [("target", runner)])
+    with mock.patch.object(weight_updater, "get_parallel"):
+        return SchedulerWeightUpdaterManager(
+            tp_worker=worker,
+            draft_worker=None,
+            memory_saver_adapter=mock.Mock(),
+            flush_cache=mock.Mock(),
+            is_fully_idle=mock.Mock(),
+            scheduler=mock.Mock(),
+        )
+
+
+@pytest.mark.parametrize(
+    "start_update",
+    [
+        lambda updater: updater.begin_weight_update(BeginWeightUpdateReqInput()),
+        lambda updater: updater.release_memory_occupation(mock.Mock(tags=["weights"])),
+    ],
+    ids=["direct write", "released memory"],
+)
+def test_update_without_a_load_call_disables_the_back_end(
+    server: Server, start_update: Any, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(communication_op, "_control_request_groups", list)
+    with start_controller(server) as controller:
+        assert len(write_pages(controller, 2)) == len(read_pages(controller)) == 2
+        assert start_update(create_updater()).success
+        assert read_pages(controller) == write_pages(controller, 2) == []
+
+
+class Scheduler:
+    """The attributes of SGLang's scheduler that the back end reads. The real one needs a GPU."""
+
+    def __init__(self, is_initializing: bool) -> None:
+        self.is_initializing = is_initializing
+        self.weight_updater = create_updater()
+        self.tp_worker = self.weight_updater.tp_worker
+        self.tree_cache = mock.Mock(total_size=lambda: (0, 0))
+        self.tree_cache.cache_controller.mem_pool_host = SimpleNamespace(size=8, available_size=lambda: 8)
+
+    def compute_digest(self) -> str:
+        return weights.compute_server_weights_digest()
+
+
+@contextmanager
+def start_scheduler_process(server: Server) -> Iterator[None]:
+    start_time_ns = time.time_ns()
+    time.sleep(0.02)  # File timestamps lag by up to a kernel tick.
+    with (
+        configure_server(server),
+        mock.patch.object(runtime_context, "publish_role", return_value="scheduler"),
+        mock.patch.object(weights, "get_process_start_time_ns", return_value=start_time_ns),
+        mock.patch.object(communication_op, "_control_request_groups", list),
+    ):
+        yield
+
+
+def test_files_that_change_between_load_and_attach_are_refused(server: Server) -> None:
+    with start_scheduler_process(server):
+        Scheduler(is_initializing=True).compute_digest()
+        with pytest.raises(ValueError, match="through SGLang's scheduler"):
+            weights.compute_server_weights_digest()
+        (server.model_directory / "model.safetensors").write_bytes(b"new")
+        with pytest.raises(ValueError, match="changed after the engine started"):
+            Scheduler(is_initializing=True).compute_digest()
+
+
+def test_attach_to_a_running_server_hashes_the_parameters_of_all_ranks(server: Server) -> None:
+    scheduler = Scheduler(is_initializing=False)
+    with start_scheduler_process(server):
+        digests = [scheduler.compute_digest(), scheduler.compute_digest()]
+        scheduler.tp_worker.model_runner.model.weight.data[0, 0] += 1
+        digests.append(scheduler.compute_digest())
+        for other_rank in ("old", "new"):
+            with mock.patch.object(
+                communication_op,
+                "control_request_all_gather_object",
+                lambda own, other=other_rank: [own, other],
+            ):
+                digests.append(scheduler.compute_digest())
+    assert digests[0] == digests[1]
+    assert len(set(digests)) == 4
+
+
+@pytest.mark.parametrize(
+    ("change_scheduler", "message"),
+    [
+        (lambda each: each.weight_updater.begin_weight_update(BeginWeightUpdateReqInput()), "in progress"),
+        (lambda each: setattr(each.tree_cache, "total_size", lambda: (256, 0)), "flush_cache"),
+        (lambda each: setattr(each.tree_cache.cache_controller.mem_pool_host, "size", 9), "flush_cache"),
+    ],
+)
+def test_attach_to_a_server_with_unknown_state_is_refused(
+    server: Server, change_scheduler: Any, message: str
+) -> None:
+    scheduler = Scheduler(is_initializing=False)
+    with start_scheduler_process(server):
+        change_scheduler(scheduler)
+        with pytest.raises(ValueError, match=message):
+            scheduler.compute_digest()

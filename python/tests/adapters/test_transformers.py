@@ -1,3 +1,4 @@
+import dataclasses
 import subprocess
 import sys
 from pathlib import Path
@@ -10,20 +11,28 @@ import kvfence
 pytest.importorskip("transformers")
 
 import torch
-import transformers
+from models import FIELDS_BY_MODEL_TYPE, create_model
 
+from kvfence.adapters.allowlist import MODEL_TYPES
 from kvfence.adapters.transformers import PrefixCache
 
 BLOCK_TOKENS = 16
 TOKENS = list(range(4 * BLOCK_TOKENS + 5))
-
-
-def create_model(model_type: str = "llama", **fields: Any) -> Any:
-    sizes = {"vocab_size": 128, "hidden_size": 64, "intermediate_size": 64, "num_hidden_layers": 2}
-    sizes |= {"num_attention_heads": 4, "num_key_value_heads": 2}
-    torch.manual_seed(1)
-    config = transformers.AutoConfig.for_model(model_type, **sizes | fields)
-    return transformers.AutoModelForCausalLM.from_config(config).eval()
+WINDOW_OR_RECURRENT_TYPES = {
+    *(
+        "cohere2",
+        "exaone4",
+        "gemma2",
+        "gemma3_text",
+        "gpt_oss",
+        "llama4_text",
+        "ministral",
+        "mistral",
+        "olmo3",
+    ),
+    *("falcon_h1", "granitemoehybrid", "jamba", "lfm2", "mamba", "mamba2", "nemotron_h"),
+    *("qwen3_5_moe_text", "qwen3_5_text", "qwen3_next"),
+}
 
 
 def create_cache(client: kvfence.Client, tenant: str, model: Any, model_version: str = "v1") -> PrefixCache:
@@ -68,6 +77,7 @@ def test_other_model_misses(client: kvfence.Client, tenant: str) -> None:
     for other in (
         create_cache(client, tenant, create_model().bfloat16(), model_version="v2"),
         create_cache(client, tenant, create_model().half()),
+        create_cache(client, tenant, create_model(seed=2).bfloat16()),
         create_cache(client, tenant, create_model(rope_theta=5000.0).bfloat16()),
     ):
         assert other.prefill(TOKENS).restored_blocks == 0
@@ -80,8 +90,25 @@ def test_other_model_misses(client: kvfence.Client, tenant: str) -> None:
         lambda model: model.load_state_dict(create_model().state_dict(), assign=True),
         lambda model: model.bfloat16(),
         lambda model: model.train(),
+        lambda model: model.model.layers[0].train(),
+        lambda model: model.model.layers[0].self_attn.k_proj.weight.data.add_(0.01),
+        lambda model: model.model.layers[0].mlp.register_forward_hook(lambda _, inputs, output: 2 * output),
+        lambda model: setattr(model.model.layers[0].mlp, "forward", torch.zeros_like),
+        lambda model: setattr(model.config, "is_causal", False),
+        lambda model: model.set_attn_implementation("eager"),
     ],
-    ids=["written", "replaced", "converted", "training"],
+    ids=[
+        "written",
+        "replaced",
+        "converted",
+        "training",
+        "layer training",
+        "merged",
+        "hook",
+        "forward",
+        "config",
+        "attention",
+    ],
 )
 def test_changed_model_is_refused(client: kvfence.Client, tenant: str, change_model: Any) -> None:
     model = create_model()
@@ -93,13 +120,106 @@ def test_changed_model_is_refused(client: kvfence.Client, tenant: str, change_mo
 
 
 def test_unsafe_model_is_refused(client: kvfence.Client, tenant: str) -> None:
+    wrapped_model, hooked_model = create_model(), create_model()
+    wrapped_model.lm_head = type("Adapter", (torch.nn.Sequential,), {})(wrapped_model.lm_head).eval()
+    hooked_model.model.norm.register_forward_pre_hook(lambda *_: None)
     for model, message in (
         (create_model("mistral", sliding_window=8), "full attention"),
         (create_model(rope_parameters={"rope_type": "dynamic", "factor": 2.0}), "rope_type"),
         (create_model().train(), "training"),
+        (create_model("olmo"), "verified_model_type"),
+        (create_model(quantization_config={"quant_method": "mxfp4"}), "quantized"),
+        (wrapped_model, "modules of"),
+        (hooked_model, "forward hook"),
     ):
         with pytest.raises(ValueError, match=message):
             create_cache(client, tenant, model)
+
+
+def test_other_processor_or_precision_misses(
+    client: kvfence.Client, tenant: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    assert cache.store(cache.prefill(TOKENS)) == 4
+    with torch.autocast("cpu", torch.bfloat16):
+        assert create_cache(client, tenant, model).prefill(TOKENS).restored_blocks == 0
+        with pytest.raises(ValueError, match="precision"):
+            cache.prefill(TOKENS)
+    monkeypatch.setattr(torch.backends.cpu, "get_cpu_capability", lambda: "OTHER")
+    assert create_cache(client, tenant, model).prefill(TOKENS).restored_blocks == 0
+
+
+def test_generation_and_output_capture_are_no_changes(client: kvfence.Client, tenant: str) -> None:
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    assert cache.store(cache.prefill(TOKENS)) == 4
+    model.generate(torch.tensor([TOKENS]), max_new_tokens=2)
+    model(torch.tensor([TOKENS]), output_hidden_states=True)
+    assert cache.prefill(TOKENS).restored_blocks == 4
+
+
+def test_change_during_the_forward_pass_is_refused(
+    client: kvfence.Client, tenant: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    forward = type(model).forward
+
+    def update_and_forward(self: Any, **arguments: Any) -> Any:
+        self.model.embed_tokens.weight.data.mul_(2)
+        return forward(self, **arguments)
+
+    monkeypatch.setattr(type(model), "forward", update_and_forward)
+    with pytest.raises(ValueError, match="the model changed"):
+        cache.prefill(TOKENS)
+
+
+@pytest.mark.parametrize("token_count", [len(TOKENS), 4 * BLOCK_TOKENS])
+def test_store_ignores_the_callers_changes(client: kvfence.Client, tenant: str, token_count: int) -> None:
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    expected = cache.prefill(TOKENS).logits
+    prefill = cache.prefill(TOKENS[:token_count])
+    for layer in prefill.past_key_values.layers:
+        layer.values.data.zero_()
+    prefill.past_key_values.crop(-40)
+    model(torch.tensor([TOKENS[:40]]), past_key_values=prefill.past_key_values)
+    other_keys = cache.identity.derive_keys(TOKENS[::-1])
+    assert cache.store(dataclasses.replace(prefill, keys=other_keys)) == 4
+    assert cache.prefill(TOKENS[::-1]).restored_blocks == 0
+    restored = cache.prefill(TOKENS)
+    assert restored.restored_blocks == 4
+    assert torch.equal(restored.logits, expected)
+
+
+def test_verified_model_type_is_accepted(client: kvfence.Client, tenant: str) -> None:
+    cache = PrefixCache(
+        client,
+        create_model("olmo"),
+        tenant=tenant,
+        model_version="v1",
+        block_tokens=BLOCK_TOKENS,
+        verified_model_type="olmo",
+    )
+    assert cache.store(cache.prefill(TOKENS)) == 4
+
+
+@pytest.mark.parametrize("model_type", sorted(MODEL_TYPES))
+def test_model_type_restores_exactly_or_has_other_cache_layers(
+    client: kvfence.Client, tenant: str, model_type: str
+) -> None:
+    model = create_model(model_type, **FIELDS_BY_MODEL_TYPE.get(model_type, {}))
+    if model_type in WINDOW_OR_RECURRENT_TYPES:
+        with pytest.raises(ValueError, match="full attention"):
+            create_cache(client, tenant, model)
+        return
+    cache = create_cache(client, tenant, model)
+    cold = cache.prefill(TOKENS)
+    assert cache.store(cold) == 4
+    warm = cache.prefill(TOKENS)
+    assert warm.restored_blocks == 4
+    assert torch.equal(warm.logits, cold.logits)
 
 
 def test_example_restores_a_real_model_in_a_second_process() -> None:

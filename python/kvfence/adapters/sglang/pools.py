@@ -1,0 +1,81 @@
+"""Maps the pages of one SGLang host pool to kvfence blocks."""
+
+import itertools
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import torch
+
+import kvfence
+from kvfence.adapters.allowlist import Refusals
+from kvfence.adapters.common import view_bytes
+from kvfence.adapters.sglang.chains import Chain
+
+_MAX_BLOCK_BYTES = 64 << 20
+_ATTENTION_POOLS = ("MHATokenToKVPoolHost", "MLATokenToKVPoolHost")
+_CLASSES_BY_POOL_NAME = {"kv": _ATTENTION_POOLS, "swa": _ATTENTION_POOLS, "mamba": ("MambaPoolHost",)}
+_LAYOUTS = ("layer_first", "page_first", "page_first_direct")
+
+
+class HostPool:
+    """A page above the block size limit, such as a large Mamba state, is split into equal blocks."""
+
+    def __init__(
+        self,
+        name: str,
+        pool: Any,
+        create_identity: Callable[..., kvfence.Identity],
+        fields: Mapping[str, str],
+    ) -> None:
+        _check_pool(name, pool)
+        self._pool = pool
+        if name == "mamba":
+            buffers = [buffer for buffer in pool.get_hybrid_pool_buffer() if buffer.numel()]
+            geometry = repr([(buffer.dtype, tuple(buffer.shape[1:])) for buffer in buffers])
+        else:
+            buffers = [pool.kv_buffer]
+            geometry = f"layers {pool.start_layer}:{pool.end_layer}"
+        self._regions = kvfence.Regions([view_bytes(buffer) for buffer in buffers])
+        page_bytes = sum(pool.get_page_buffer_meta(torch.arange(pool.page_size))[1])
+        min_block_count = -(-page_bytes // _MAX_BLOCK_BYTES)
+        self._blocks_per_page = next(
+            each for each in itertools.count(min_block_count) if not page_bytes % each
+        )
+        self._identity = create_identity(
+            layout=f"sglang-{type(pool).__name__}-{pool.layout}-{pool.dtype}",
+            block_bytes=page_bytes // self._blocks_per_page,
+            extras={**fields, "pool": name, "geometry": geometry},
+        )
+
+    def derive_keys(self, chain: Chain) -> kvfence.KeyChain:
+        """Return the keys of the call's pages, at their positions in `chain`."""
+        suffixes = [index.to_bytes(4, "little") for index in range(self._blocks_per_page)]
+        hashes = [page + suffix for page in map(bytes.fromhex, chain.hashes) for suffix in suffixes]
+        keys = self._identity.derive_keys_from_hashes(hashes, from_first_block=True)
+        return keys[chain.start * self._blocks_per_page :]
+
+    def select_pages(self, host_indices: Any, page_count: int) -> kvfence.Segments:
+        """Return the memory of `page_count` pages. `host_indices` has one element for each slot."""
+        if len(host_indices) != page_count * self._pool.page_size:
+            raise ValueError(
+                f"{len(host_indices)} host indices do not match {page_count} pages of {self._pool.page_size}"
+            )
+        return self._regions.select_addresses(*self._pool.get_page_buffer_meta(host_indices))
+
+    def reduce_statuses(self, statuses: Sequence[str], accepted: frozenset[str]) -> list[bool]:
+        """Return for each page whether all its blocks have an `accepted` status."""
+        count = self._blocks_per_page
+        return [
+            accepted.issuperset(statuses[start : start + count]) for start in range(0, len(statuses), count)
+        ]
+
+
+def _check_pool(name: str, pool: Any) -> None:
+    refusals = Refusals("SGLang")
+    remedy = "use a model with full attention, MLA, sliding windows or Mamba state, and the default pools"
+    refusals.require_one_of("the name of a host pool", name, _CLASSES_BY_POOL_NAME, remedy)
+    refusals.raise_if_any()
+    refusals.require_one_of(f"the {name} host pool", type(pool).__name__, _CLASSES_BY_POOL_NAME[name], remedy)
+    refusals.require_one_of("the host layout", pool.layout, _LAYOUTS, "change --hicache-mem-layout")
+    refusals.refuse_if(getattr(pool, "slot_state_buffers", ()), "the Mamba pool has side states", remedy)
+    refusals.raise_if_any()

@@ -1,0 +1,144 @@
+"""Decides which SGLang servers may use the cache, and describes them for the identity."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import sglang
+from sglang.srt import runtime_context
+from sglang.srt.arg_groups.arg_utils import namespace_of
+
+from kvfence.adapters.allowlist import Refusals
+from kvfence.adapters.common import compute_digest
+from kvfence.adapters.processor import describe_processor
+
+SUPPORTED_VERSIONS = ("1.0.1",)
+
+# A server argument may differ from its default only if one of the next four values has it or its namespace.
+# These select kernels and number formats, and enter the identity.
+_IDENTITY_NAMESPACES = ("exec.kernel", "exec.deterministic")
+_IDENTITY_ARGUMENTS = frozenset(
+    {
+        *("load_format", "model_impl", "model_config_parser", "dtype", "quantization", "kv_cache_dtype"),
+        *("enable_tf32_matmul", "disable_hybrid_swa_memory", "enable_lora", "lora_backend"),
+        *("lora_target_modules", "mamba_backend", "mamba_ssm_dtype", "linear_attn_backend"),
+        *("linear_attn_decode_backend", "linear_attn_prefill_backend", "moe_runner_backend"),
+        *("moe_a2a_backend", "deepep_dispatcher_output_dtype", "enable_quant_communications", "ep_size"),
+    }
+)
+# These affect the state only as batching does, or the identity covers their effect by other means.
+_NEUTRAL_NAMESPACES = (
+    *("device", "serving", "observability", "schedule", "disagg", "mm"),
+    *("exec.graph", "exec.comm", "exec.overlap"),
+)
+_NEUTRAL_ARGUMENTS = frozenset(
+    {
+        *("model_path", "revision", "download_dir", "trust_remote_code", "context_length", "model_checksum"),
+        *("json_model_override_args", "quantization_param_path", "model_loader_extra_config"),
+        *("weight_loader_disable_mmap", "weight_loader_prefetch_checkpoints", "enable_memory_saver"),
+        *("weight_loader_prefetch_num_threads", "weight_loader_drop_cache_after_load", "enable_fp32_lm_head"),
+        *("enable_weights_cpu_backup", "enable_custom_logit_processor", "nnodes", "node_rank", "nccl_port"),
+        *("dist_timeout", "dist_init_addr", "tp_size", "pp_size", "dp_size", "attn_dp_size"),
+        *("pp_max_micro_batch_size", "pp_async_batch_depth", "load_balance_method", "enable_dp_lm_head"),
+        *("enable_dp_attention", "enable_dp_attention_local_control_broadcast", "enable_p2p_check"),
+        *("moe_dense_tp_size", "deepep_mode", "deepep_config", "disable_shared_experts_fusion"),
+        *("enable_eplb", "eplb_algorithm", "ep_num_redundant_experts", "ep_dispatch_algorithm"),
+        *("init_expert_location", "mamba_radix_cache_strategy", "mamba_track_interval", "lora_paths"),
+        *("max_lora_rank", "max_device_loras", "max_lora_chunk_size", "radix_eviction_policy"),
+        *("enable_hierarchical_cache", "hicache_ratio", "hicache_size", "hicache_host_memory_fraction"),
+        *("hicache_write_policy", "hicache_io_backend", "hicache_mem_layout", "hicache_storage_backend"),
+        *("hicache_storage_prefetch_policy", "hicache_storage_backend_extra_config"),
+        *("hicache_storage_prefetch_retry_poll_interval", "hicache_storage_prefetch_retry_max_attempts"),
+    }
+)
+# SGLang may set these itself, or their namespace is neutral otherwise. Each has its accepted values and
+# the reason to refuse the others.
+_RESTRICTED_ARGUMENTS: Mapping[str, tuple[tuple[object, ...], str]] = {
+    "speculative_algorithm": ((None,), "a page could depend on later tokens"),
+    "dllm_algorithm": ((None,), "attention is not causal"),
+    "enable_mis": ((False,), "the attention mask depends on the request"),
+    "enable_encoder_swa_bounded_replay": ((None, False), "the state is approximated"),
+    "enable_decoder_swa_bounded_replay": ((None, False), "the state is approximated"),
+    "disaggregation_mode": (("null", "prefill"), "a decode server holds state from other servers' weights"),
+    "prefill_only_disable_kv_cache": ((False,), "no state is written"),
+    "forward_hooks": ((None,), "a hook can change the state"),
+    "load_format": (
+        ("auto", "safetensors", "fastsafetensors", "pt", "mistral", "gguf", "sharded_state"),
+        "the weights must come from the model's files",
+    ),
+}
+
+
+def get_argument(name: str) -> Any:
+    """Return the effective value of the server argument `name`."""
+    namespace, *groups = _get_namespaces()[name].split(".")
+    values = getattr(runtime_context, f"get_{namespace}")()
+    for attribute in (*groups, name):
+        values = getattr(values, attribute)
+    return values
+
+
+def check_server(config: Any, verified_model_type: str | None) -> None:
+    """Raise `ValueError` with every reason for which the back end is not known to be safe."""
+    refusals = Refusals("SGLang")
+    refusals.require_version("sglang", SUPPORTED_VERSIONS)
+    refusals.raise_if_any()
+    model = runtime_context.process_model_config()
+    refusals.require_model(model.hf_text_config.to_dict(), verified_model_type=verified_model_type)
+    refusals.refuse_if(
+        not config.extra_config.get("interface_v1"), "the setting interface_v1 is not 1", "set it to 1"
+    )
+    refusals.refuse_if(
+        model.is_multimodal,
+        "the model is multimodal, and no test shows that the page key identifies media",
+        "serve it with --disable-multimodal",
+    )
+    refusals.refuse_if(not model.is_generation, "the model is not generative", "use a causal language model")
+    refusals.refuse_if(
+        getattr(model, "model_weights", None), "the weights are remote", "load them from a local directory"
+    )
+    refusals.refuse_if(
+        config.attn_cp_size > 1 or config.dcp_size > 1 or config.kv_sharded_store,
+        "context parallelism is enabled",
+        "disable it",
+    )
+    refusals.refuse_if(config.should_split_heads, "tp_lcm_size splits the heads of a page", "remove it")
+    for name, (accepted, reason) in _RESTRICTED_ARGUMENTS.items():
+        refusals.require_one_of(name, get_argument(name), accepted, f"change it, because {reason}")
+    # Only what the operator passed: the effective values also differ by what SGLang derives from the model.
+    arguments = runtime_context.get_server_args()
+    defaults = type(arguments)(model_path=arguments.model_path)
+    for name, namespace in _get_namespaces().items():
+        value = getattr(arguments, name)
+        refusals.refuse_if(
+            namespace not in (*_IDENTITY_NAMESPACES, *_NEUTRAL_NAMESPACES)
+            and name not in {*_IDENTITY_ARGUMENTS, *_NEUTRAL_ARGUMENTS}
+            and (value or None) != (getattr(defaults, name) or None),
+            f"the server argument {name} is {value!r}, and its effect on the state is not known",
+            "remove it",
+        )
+    refusals.raise_if_any()
+
+
+def describe_server(config: Any) -> dict[str, str]:
+    """Return the identity fields that all host pools of this rank share, apart from the weights."""
+    model = runtime_context.process_model_config()
+    arguments = {
+        name: sorted(value) if isinstance(value := get_argument(name), set) else value
+        for name, namespace in _get_namespaces().items()
+        if namespace in _IDENTITY_NAMESPACES or name in _IDENTITY_ARGUMENTS
+    }
+    return {
+        "sglang_version": sglang.__version__,
+        # Ends with the page format and the KV dtype.
+        "model_name": config.model_name,
+        "model": compute_digest(
+            model.hf_config.to_dict(), model.dtype, model.quantization, model.context_len
+        ),
+        "processor": describe_processor(get_argument("device") or "cpu"),
+        "arguments": compute_digest(arguments),
+        "pipeline_parallel_rank": f"{config.pp_rank}/{config.pp_size}",
+    }
+
+
+def _get_namespaces() -> Mapping[str, str]:
+    return dict(namespace_of(type(runtime_context.get_server_args())))

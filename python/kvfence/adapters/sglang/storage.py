@@ -1,0 +1,189 @@
+"""The storage interface of SGLang's HiCache.
+
+SGLang's page key covers the tokens, the salt and the LoRA id. The identity adds a digest of the weights, and
+everything else from the running server: model configuration, kernels, dtypes, layout, ranks.
+"""
+
+import functools
+import logging
+from collections.abc import Sequence
+from typing import Any, NoReturn
+
+from sglang.srt.mem_cache.hicache_storage import (
+    HiCacheStorage,
+    HiCacheStorageConfig,
+    PoolHitPolicy,
+    PoolTransfer,
+    PoolTransferResult,
+)
+
+import kvfence
+from kvfence.adapters.common import STORED_STATUSES
+from kvfence.adapters.settings import Settings
+from kvfence.adapters.sglang.chains import ChainIndex, create_chain
+from kvfence.adapters.sglang.pools import HostPool
+from kvfence.adapters.sglang.server import check_server, describe_server
+from kvfence.adapters.sglang.weights import compute_server_weights_digest, count_weight_updates
+
+_logger = logging.getLogger(__name__)
+
+# SGLang reads these from the same mapping as this back end's settings.
+_SGLANG_SETTING_NAMES = ("backend_name", "module_path", "class_name", "interface_v1", "file_storage_path")
+_HIT_STATUSES = frozenset({"hit"})
+_KV_POOL_NAME = "kv"
+
+
+class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
+    """The class that `class_name` names. Each host pool of each rank has its own identity."""
+
+    def __init__(self, config: HiCacheStorageConfig, _factory_arguments: Any = None) -> None:
+        settings = Settings("SGLang", config.extra_config)
+        settings.refuse_unknown_names("model_version", "verified_model_type", *_SGLANG_SETTING_NAMES)
+        self._tenant = settings.get_tenant()
+        self._model_version = settings.require_text("model_version", "it names the model in a purge")
+        check_server(config, settings.values.get("verified_model_type"))
+        self._config = config
+        self._weight_update_count = count_weight_updates()
+        self._is_disabled = False
+        self._fields = describe_server(config) | {"weights": compute_server_weights_digest()}
+        self._pools: dict[str, HostPool] = {}
+        self._chains = ChainIndex()
+        self._client = settings.create_client()
+
+    def register_mem_pool_host(self, pool: Any) -> None:
+        """Register the pool of the full-attention layers, which SGLang passes first."""
+        super().register_mem_pool_host(pool)
+        self.register_mem_host_pool_v2(pool, _KV_POOL_NAME)
+
+    def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
+        """Derive the identity of `host_pool` and register its memory."""
+        name, config = str(host_pool_name), self._config
+        # One rank writes a replicated page and all ranks read it. Mamba state is sharded even beside MLA.
+        rank = "replicated" if config.is_rank_replicated and name != "mamba" else config.tp_rank
+        create_identity = functools.partial(
+            kvfence.Identity, self._tenant, self._model_version, block_tokens=self.mem_pool_host.page_size
+        )
+        fields = self._fields | {"tensor_parallel_rank": f"{rank}/{config.tp_size}"}
+        try:
+            self._pools[name] = HostPool(name, host_pool, create_identity, fields)
+        except ValueError:
+            # A running server reports the refusal of a second pool, but keeps the back end attached.
+            self._is_disabled = True
+            raise
+
+    def exists(self, key: str) -> bool:
+        """Return whether the cluster has `key` as the first page of a prompt."""
+        return self.batch_exists([key]) == 1
+
+    def batch_exists(self, keys: Sequence[str], extra_info: Any = None) -> int:
+        """Return the number of leading pages that the cluster has."""
+        return int(self.batch_exists_v2(keys, None, extra_info).kv_hit_pages)
+
+    def batch_exists_v2(
+        self,
+        keys: Sequence[str],
+        pool_transfers: Sequence[PoolTransfer] | None = None,
+        extra_info: Any = None,
+    ) -> PoolTransferResult:
+        """Return the prefix lengths at which every pool has the pages that its hit policy requires."""
+        if not self._is_enabled():
+            return PoolTransferResult(0, {}, [])
+        chain = create_chain(keys, extra_info)
+        self._chains.add_chain(chain)
+        transfers = [PoolTransfer(_KV_POOL_NAME), *(pool_transfers or ())]
+        handles = [
+            self._client.submit_lookup(
+                self._pools[transfer.name].derive_keys(chain),
+                allow_holes=transfer.hit_policy == PoolHitPolicy.TRAILING_PAGES,
+            )
+            for transfer in transfers
+        ]
+        common_lengths = set(range(1, len(keys) + 1))
+        hit_pages: dict[str, int] = {}
+        for transfer, handle in zip(transfers, handles, strict=True):
+            hits = self._pools[transfer.name].reduce_statuses(handle.result().statuses, _HIT_STATUSES)
+            lengths = _list_restorable_lengths(transfer, hits[: hit_pages.get(_KV_POOL_NAME)])
+            hit_pages[transfer.name] = max(lengths, default=0)
+            common_lengths.intersection_update(lengths)
+        return PoolTransferResult(max(common_lengths, default=0), hit_pages, sorted(common_lengths))
+
+    def batch_get_v1(self, keys: Sequence[str], host_indices: Any, extra_info: Any = None) -> list[bool]:
+        """Load pages into the first host pool. SGLang uses only those before the first `False`."""
+        transfer = PoolTransfer(_KV_POOL_NAME, host_indices, keys=keys)
+        return self.batch_get_v2([transfer], extra_info)[_KV_POOL_NAME]
+
+    def batch_set_v1(self, keys: Sequence[str], host_indices: Any, extra_info: Any = None) -> list[bool]:
+        """Store pages from the first host pool. SGLang calls this from its backup thread."""
+        transfer = PoolTransfer(_KV_POOL_NAME, host_indices, keys=keys)
+        return self.batch_set_v2([transfer], extra_info)[_KV_POOL_NAME]
+
+    def batch_get_v2(
+        self, transfers: Sequence[PoolTransfer], extra_info: Any = None
+    ) -> dict[str, list[bool]]:
+        """Load the pages of all `transfers` in parallel."""
+        return self._run_transfers(transfers, extra_info, is_store=False)
+
+    def batch_set_v2(
+        self, transfers: Sequence[PoolTransfer], extra_info: Any = None
+    ) -> dict[str, list[bool]]:
+        """Store the pages of all `transfers` in parallel."""
+        return self._run_transfers(transfers, extra_info, is_store=True)
+
+    def close(self) -> None:
+        """Cancel all transfers and close the connections."""
+        self._client.close()
+
+    def _refuse_copying_call(self, *arguments: Any, **keywords: Any) -> NoReturn:
+        raise NotImplementedError("the kvfence back end implements only the calls of interface_v1")
+
+    # Abstract in the base class, but never called with `interface_v1`.
+    get = set = batch_get = batch_set = _refuse_copying_call
+
+    def _run_transfers(
+        self, transfers: Sequence[PoolTransfer], extra_info: Any, is_store: bool
+    ) -> dict[str, list[bool]]:
+        failures = {transfer.name: [False] * len(transfer.keys or ()) for transfer in transfers}
+        if len(failures) != len(transfers):
+            raise ValueError(f"expected one transfer for each pool, got {[each.name for each in transfers]}")
+        if not self._is_enabled():
+            return failures
+        find_chain = create_chain if is_store else self._chains.find_chain
+        # An error in the arguments must not leave another pool's transfer running.
+        arguments = {
+            transfer.name: (
+                self._pools[transfer.name].derive_keys(find_chain(transfer.keys, extra_info)),
+                self._pools[transfer.name].select_pages(transfer.host_indices, len(transfer.keys)),
+            )
+            for transfer in transfers
+            if transfer.keys
+        }
+        submit = self._client.submit_store if is_store else self._client.submit_restore
+        handles = {name: submit(*each) for name, each in arguments.items()}
+        accepted = STORED_STATUSES if is_store else _HIT_STATUSES
+        results = {
+            name: self._pools[name].reduce_statuses(handle.result().statuses, accepted)
+            for name, handle in handles.items()
+        }
+        return failures | results if self._is_enabled() else failures
+
+    def _is_enabled(self) -> bool:
+        if not self._is_disabled and count_weight_updates() != self._weight_update_count:
+            self._is_disabled = True
+            _logger.error(
+                "the weights of model_version %r changed; kvfence is disabled until the back end is "
+                "detached, the cache is flushed and the back end is attached again",
+                self._model_version,
+            )
+        return not self._is_disabled
+
+
+def _list_restorable_lengths(transfer: PoolTransfer, hits: Sequence[bool]) -> list[int]:
+    """A sliding window or a Mamba state needs only the last pages of a prefix, and other pools need all."""
+    is_trailing = transfer.hit_policy == PoolHitPolicy.TRAILING_PAGES
+    window_pages = max(1, len(transfer.keys or ())) if is_trailing else len(hits)
+    lengths, run_length = [], 0
+    for length, is_hit in enumerate(hits, start=1):
+        run_length = run_length + 1 if is_hit else 0
+        if run_length >= min(length, window_pages):
+            lengths.append(length)
+    return lengths

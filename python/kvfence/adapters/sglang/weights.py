@@ -1,0 +1,101 @@
+"""The digest of the weights that an SGLang scheduler serves, and the detection of their updates."""
+
+import inspect
+import time
+from typing import Any
+
+from sglang.srt import runtime_context
+from sglang.srt.distributed import communication_op
+from sglang.srt.managers.scheduler_components import weight_updater
+from sglang.srt.model_executor.weight_checker import WeightChecker
+
+from kvfence.adapters.allowlist import Refusals
+from kvfence.adapters.common import CallCounter, compute_digest
+from kvfence.adapters.weight_files import compute_files_digest, get_process_start_time_ns
+from kvfence.adapters.weights import compute_weights_digest
+
+# SGLang tells a back end nothing about an update that names no version. The scheduler may already hold
+# references to the public update methods, so the counter wraps functions that these call before they write.
+_update_calls = CallCounter()
+_update_calls.wrap_method(weight_updater.SchedulerWeightUpdaterManager, "_weight_update_error")
+_update_calls.wrap_method(weight_updater.SchedulerWeightUpdaterManager, "_observe_weight_load")
+_update_calls.wrap_method(weight_updater, "_export_static_state")  # Precedes the release of their memory.
+_update_calls.wrap_method(WeightChecker, "_reset_tensors")
+
+
+def count_weight_updates() -> int:
+    """Return a number that increases before any write to the weights."""
+    overrides = runtime_context.get_context().overrides_log()
+    return _update_calls.call_count + sum(
+        "model_path" in fields or "weight_version" in fields for _, fields in overrides
+    )
+
+
+def compute_server_weights_digest() -> str:
+    """Return a digest of the model, the KV scales and the LoRA adapters whose ids are not random."""
+    arguments = runtime_context.get_model()
+    if runtime_context.publish_role() == "scheduler":
+        scheduler, load_start_time_ns = _find_scheduler(), get_process_start_time_ns()
+    else:
+        # SGLang loads a model only in a scheduler process. A bare cache controller has no load to race with.
+        scheduler, load_start_time_ns = None, time.time_ns()
+    if scheduler is None or scheduler.is_initializing:
+        model_digest = compute_files_digest(
+            arguments.model_path,
+            load_start_time_ns,
+            revision=arguments.revision,
+            hub_directory=arguments.download_dir,
+        )
+    else:
+        model_digest = _hash_running_model(scheduler)
+    paths = [arguments.quantization_param_path]
+    paths += [adapter.lora_path for adapter in runtime_context.get_lora().lora_paths or ()]
+    return compute_digest(
+        model_digest, [(path, compute_files_digest(path, load_start_time_ns)) for path in paths if path]
+    )
+
+
+def _find_scheduler() -> Any:
+    """SGLang passes a back end no reference to its scheduler, but creates it in one of its methods."""
+    frame = inspect.currentframe()
+    while frame is not None:
+        if any(each.__name__ == "Scheduler" for each in type(frame.f_locals.get("self")).__mro__):
+            return frame.f_locals["self"]
+        frame = frame.f_back
+    raise ValueError("kvfence cannot identify the weights: attach the back end through SGLang's scheduler")
+
+
+def _hash_running_model(scheduler: Any) -> str:
+    """A running server may have been updated before this module was imported, so its files prove nothing."""
+    at_launch = "attach the back end at launch"
+    refusals = Refusals("SGLang")
+    # Other methods move weights out of the parameters. Pipeline stages do not attach at the same time.
+    quantization = runtime_context.process_model_config().quantization
+    refusals.require_one_of("quantization", quantization, (None, "fp8"), at_launch)
+    refusals.require_one_of("pp_size", runtime_context.get_parallel().pp_size, (1,), at_launch)
+    refusals.refuse_if(
+        runtime_context.is_control_broadcast_local(), "the ranks do not attach at the same time", at_launch
+    )
+    updater = scheduler.weight_updater
+    refusals.refuse_if(
+        updater._session is not None or updater.offload_tags,
+        "a weight update is in progress, or memory is released",
+        "finish the update and resume the memory first",
+    )
+    host_pool = scheduler.tree_cache.cache_controller.mem_pool_host
+    refusals.refuse_if(
+        any(scheduler.tree_cache.total_size()) or host_pool.available_size() < host_pool.size,
+        "the local cache holds pages, which may come from earlier weights",
+        "call /flush_cache first",
+    )
+    # Every rank must reach the collective, also one that refuses.
+    result: str | ValueError
+    try:
+        refusals.raise_if_any()
+        result = compute_weights_digest(scheduler.tp_worker.model_runner.model)
+    except ValueError as error:
+        result = error
+    results = communication_op.control_request_all_gather_object(result)
+    if errors := [each for each in results if isinstance(each, ValueError)]:
+        raise errors[0]
+    return compute_digest(results)
