@@ -18,6 +18,8 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [Shared fetches](shared-fetches.md) | Should concurrent restores of one block share a fetch? |
 | [Operating costs](operating-costs.md) | What do quotas, scrapes and TLS cost? |
 | [Membership protocol](membership-protocol.md) | How are epochs issued and removed without etcd's leases? |
+| [Purge log](purge-log.md) | How does a purge leave other tenants alone, and how are its blocks counted? |
+| [Unreachable addresses](unreachable-addresses.md) | Who decides that a node with heartbeats cannot be reached? |
 | [Store outage](store-outage.md) | How do nodes keep serving while the membership store is down? |
 | [etcd restore](etcd-restore.md) | How does a node know that the store was not rolled back? |
 | [Fault testing](fault-testing.md) | How are the guarantees checked, and what did the checks find? |

@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use kvfence_core::membership::store::{Transaction, TransactionResult};
 use kvfence_core::membership::{
-    Machine, Output, PeerCall, PeerReply, PeerRequest, Phase, PurgeError, PurgeScope, Statistics, Timing,
+    AddressReport, Machine, Output, PeerCall, PeerReply, PeerRequest, Phase, PurgeError, PurgeScope,
+    Statistics, Timing,
 };
 use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
@@ -16,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::handle::NodeHooks;
-use crate::peers::call_peer;
+use crate::peers::{call_peer, check_address};
 use crate::store::StoreClient;
 
 /// A request from the node, with the channel for its result.
@@ -29,7 +30,7 @@ pub(crate) enum Command {
 /// The end of a background task.
 enum Completion {
     Transaction(Box<StoreClient>, Result<TransactionResult>),
-    PeerCall(PeerCall, Option<(PeerReply, Option<Connection>)>),
+    PeerCall(PeerCall, Result<(PeerReply, Option<Connection>)>),
 }
 
 pub(crate) struct Driver {
@@ -142,17 +143,23 @@ impl Driver {
                     result.and_then(|result| Ok(self.machine.handle_result(&result, history_id, now)?));
                 self.log_store_state(outcome, now);
             }
-            Completion::PeerCall(call, Some((reply, connection))) => {
+            Completion::PeerCall(call, Ok((reply, connection))) => {
                 self.machine.handle_peer_reply(&call, reply, now);
                 self.peer_connections.extend(connection.map(|connection| (call.address, (connection, now))));
             }
-            Completion::PeerCall(_, None) => {}
+            Completion::PeerCall(call, Err(error)) => {
+                tracing::debug!(address = %call.address, %error, "a membership message failed");
+                self.machine.handle_peer_error(&call, &error.to_string());
+            }
         }
     }
 
     fn apply_output(&mut self, output: Output) {
         match output {
             Output::Transact(transaction) => self.start_transaction(transaction),
+            Output::CallPeer(call @ PeerCall { request: PeerRequest::CheckAddress { .. }, .. }) => {
+                self.start_address_check(call);
+            }
             Output::CallPeer(call) => self.start_peer_call(call),
             Output::BeginEpoch(epoch) => {
                 tracing::info!(%epoch, "joined the ring");
@@ -175,6 +182,12 @@ impl Driver {
                 );
                 self.hooks.set_ring(ring);
             }
+            Output::ReportUnreachable(AddressReport { reporter, cause, .. }) => tracing::error!(
+                ?reporter,
+                ?cause,
+                "no peer can reach this node at its advertised address, so it leaves the ring until one can; \
+                 check --advertise and the firewall"
+            ),
             Output::FinishPurge(id, result) => {
                 if let Some(reply) = self.purge_replies.remove(&id) {
                     let _ = reply.send(result);
@@ -191,15 +204,22 @@ impl Driver {
         });
     }
 
+    fn start_address_check(&mut self, call: PeerCall) {
+        let (security, check_timeout) =
+            (self.security.borrow().clone(), self.timing.address_check_interval());
+        self.tasks.spawn(async move {
+            let result = timeout(check_timeout, check_address(&call, &security)).await.context("no answer");
+            Completion::PeerCall(call, result.and_then(|reply| Ok((reply?, None))))
+        });
+    }
+
     fn start_peer_call(&mut self, call: PeerCall) {
         let idle = self.peer_connections.remove(&call.address).map(|(connection, _)| connection);
         let (security, request_timeout) = (self.security.borrow().clone(), self.timing.request_timeout());
         self.tasks.spawn(async move {
-            let result = timeout(request_timeout, call_peer(&call, idle, &security)).await.ok();
-            if let Some(Err(error)) = &result {
-                tracing::debug!(address = %call.address, %error, "a membership message failed");
-            }
-            Completion::PeerCall(call, result.and_then(Result::ok))
+            let result =
+                timeout(request_timeout, call_peer(&call, idle, &security)).await.context("no answer");
+            Completion::PeerCall(call, result.and_then(|reply| Ok(reply?)))
         });
     }
 

@@ -3,9 +3,10 @@
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 
+use kvfence_core::frame::FrameError;
 use kvfence_core::membership::{PeerCall, PeerReply};
 use kvfence_core::message::{Reply, Request, Response};
-use kvfence_net::{ClientSecurity, Connection, NetError, connect};
+use kvfence_net::{ClientSecurity, Connection, HandshakeRefusal, NetError, connect};
 
 /// Performs `call` on `idle` or on a new connection. Returns the reply and a connection to reuse.
 pub(crate) async fn call_peer(
@@ -22,9 +23,37 @@ pub(crate) async fn call_peer(
             result => result?,
         },
     };
+    Ok((exchange_messages(&mut connection, call).await?, Some(connection)))
+}
+
+/// Performs the address check `call` on a new connection. An error means that the address does not lead
+/// to a node of this cluster.
+pub(crate) async fn check_address(call: &PeerCall, security: &ClientSecurity) -> Result<PeerReply, NetError> {
+    match connect(&call.address, security).await {
+        Ok(mut connection) => exchange_messages(&mut connection, call).await.or(Ok(PeerReply::Declined)),
+        Err(error) if may_come_from_member(&error) => Ok(PeerReply::Declined),
+        Err(error) => Err(error),
+    }
+}
+
+async fn exchange_messages(connection: &mut Connection, call: &PeerCall) -> Result<PeerReply, NetError> {
     match connection.call::<Response>(&Request::Peer(call.request.clone())).await?.reply {
-        Reply::Peer(reply) => Ok((reply, Some(connection))),
+        Reply::Peer(reply) => Ok(reply),
         _ => Err(NetError::Protocol("the node did not accept a membership message")),
+    }
+}
+
+/// Whether a member can end a handshake with `error`: during an upgrade or a rotation of credentials, or at
+/// its connection limit.
+fn may_come_from_member(error: &NetError) -> bool {
+    match error {
+        NetError::Refused(HandshakeRefusal::ClusterMismatch { .. }) => false,
+        NetError::Frame(error) => matches!(error, FrameError::VersionMismatch(_)),
+        NetError::Io(error) => matches!(
+            error.kind(),
+            ErrorKind::ConnectionReset | ErrorKind::ConnectionAborted | ErrorKind::BrokenPipe
+        ),
+        _ => true,
     }
 }
 
@@ -36,7 +65,55 @@ fn proves_exit(error: ErrorKind, address: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use kvfence_core::frame::{HEADER_BYTES, PROTOCOL_VERSION, encode_frame, seal_header};
+    use kvfence_core::membership::PeerRequest;
+    use kvfence_core::time::Timestamp;
+    use kvfence_net::Handshake;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
     use super::*;
+
+    /// Checks the address of a server that answers the first message with `response` and closes.
+    async fn check_server(response: &[u8]) -> Result<PeerReply, NetError> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string().into();
+        let request = PeerRequest::CheckAddress { incarnation: 1 };
+        let (call, security) =
+            (PeerCall { address, request, sent_at: Timestamp::ZERO }, ClientSecurity::default());
+        let serve = async {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            assert!(stream.read(&mut [0; 4096]).await.unwrap() > 0);
+            stream.write_all(response).await.unwrap();
+        };
+        tokio::join!(check_address(&call, &security), serve).0
+    }
+
+    fn encode_refusal(refusal: HandshakeRefusal, protocol_version: u32) -> Vec<u8> {
+        let mut frame = Vec::new();
+        encode_frame(&mut frame, 0, &Handshake::Refused(refusal), 0);
+        seal_header(&mut frame[..HEADER_BYTES], protocol_version);
+        frame
+    }
+
+    #[tokio::test]
+    async fn refusal_that_a_member_can_send_passes_the_address_check() {
+        for response in [
+            encode_refusal(HandshakeRefusal::VersionMismatch, PROTOCOL_VERSION - 1),
+            encode_refusal(HandshakeRefusal::VersionMismatch, PROTOCOL_VERSION + 1),
+            encode_refusal(HandshakeRefusal::InvalidToken, PROTOCOL_VERSION),
+            Vec::new(),
+        ] {
+            assert_eq!(check_server(&response).await.unwrap(), PeerReply::Declined);
+        }
+    }
+
+    #[tokio::test]
+    async fn other_cluster_or_service_fails_the_address_check() {
+        let mismatch = HandshakeRefusal::ClusterMismatch { server: "other".into(), client: "default".into() };
+        assert!(check_server(&encode_refusal(mismatch, PROTOCOL_VERSION)).await.is_err());
+        assert!(check_server(b"HTTP/1.1 400 Bad Request\r\nContent-Length: 0\r\n\r\n").await.is_err());
+    }
 
     #[test]
     fn only_a_refusal_on_loopback_proves_an_exit() {

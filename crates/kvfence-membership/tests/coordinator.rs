@@ -9,6 +9,7 @@ use kvfence_core::membership::store::{Selector, Transaction};
 use kvfence_membership::{CoordinatorOptions, Phase, PurgeError, run_reloadable_coordinator};
 use kvfence_net::{ClientSecurity, ServerSecurity, bind_listener};
 use support::{LONG_TIMEOUT_FLAGS, TestCluster, TestCoordinator, TestNode, create_store_client, wait_until};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -131,6 +132,38 @@ async fn concurrent_purges_beyond_the_log_length_end_no_epoch_and_report_their_o
     }
     assert_eq!(cluster.list_epochs(), epochs);
     assert!(cluster.nodes.iter().all(TestNode::was_never_fenced));
+}
+
+#[tokio::test]
+async fn node_with_a_wrong_address_leaves_and_joins_again_once_the_address_leads_to_it() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let mut cluster = TestCluster::start(&coordinator.url, &[], 2).await;
+    let epochs = cluster.list_epochs();
+    let [silent, refusing] = [(); 2].map(|()| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        socket
+    });
+    let silent = silent.listen(128).unwrap();
+    cluster.add_advertising_node("silent", Some(&silent.local_addr().unwrap().to_string()));
+    cluster.add_advertising_node("duplicate", Some(&cluster.nodes[0].get_ring().members[0].address));
+    let target = cluster.add_advertising_node("refusing", Some(&refusing.local_addr().unwrap().to_string()));
+    let has_left = |node: &TestNode| {
+        node.membership.get_statistics().phase == Phase::Unreachable && node.get_epoch().is_none()
+    };
+    wait_until("the three nodes have left", || cluster.nodes[2..].iter().all(has_left)).await;
+    wait_until("the ring omits them", || cluster.nodes[0].get_ring().members.len() == 2).await;
+
+    let proxy = refusing.listen(128).unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut inbound, _)) = proxy.accept().await {
+            let mut outbound = TcpStream::connect(&target).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await });
+        }
+    });
+    wait_until("the node serves again", || cluster.nodes[4].is_serving()).await;
+    assert!(cluster.nodes[2..4].iter().all(|node| node.membership.get_statistics().epoch_count == 1));
+    assert_eq!(cluster.list_epochs()[..2], epochs);
 }
 
 #[tokio::test]

@@ -123,9 +123,11 @@ async fn connect_target(
     let claims = security.token.as_ref().map(|token| token.claims().clone());
     let hello = Handshake::Hello { cluster_name: security.cluster_name.clone(), claims, nonce: client_nonce };
     let answer = exchange(&mut connection, &hello).await.map_err(|error| match error {
-        NetError::Closed if security.tls.is_none() => {
-            io::Error::other("the server closed the connection in the handshake; it may require TLS").into()
-        }
+        NetError::Closed if security.tls.is_none() => io::Error::new(
+            io::ErrorKind::ConnectionAborted,
+            "the server closed the connection in the handshake; it may require TLS",
+        )
+        .into(),
         error => error,
     });
     match (answer?, &security.token) {

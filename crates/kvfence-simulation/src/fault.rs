@@ -19,6 +19,8 @@ pub enum Fault {
     Cut(Vec<HostId>, Vec<HostId>, Duration),
     /// Drops the messages between the hosts and all other hosts.
     Isolate(Vec<HostId>, Duration),
+    /// Drops the peers' requests to a node, as an inbound firewall rule does. Its own requests get replies.
+    BlockAddress(HostId, Duration),
     /// Ends a node's process. Its address refuses connections.
     Kill(HostId),
     /// Replaces a node's process by a new one at the same address.

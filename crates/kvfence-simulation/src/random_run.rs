@@ -108,6 +108,7 @@ fn draw_faults(kind: u32, world: &World, random: &mut SmallRng) -> Vec<Fault> {
         3 => vec![Fault::Isolate(most_hosts, duration)],
         4 => vec![Fault::Cut(most_hosts, vec![STORE_HOST], duration)],
         5 => vec![Fault::CutOneWay(vec![STORE_HOST], most_hosts, duration)],
+        6 if random.random_bool(0.3) => vec![Fault::BlockAddress(node, duration)],
         6 => vec![Fault::CutOneWay(some_hosts, most_hosts, duration)],
         7 => vec![Fault::Kill(node)],
         8 => vec![Fault::Restart(node)],

@@ -99,6 +99,8 @@ pub struct World {
     store: MemoryStore,
     snapshots: Vec<MemoryStore>,
     pub(crate) names: BTreeMap<HostId, String>,
+    /// The end of each [`Fault::BlockAddress`].
+    address_block_ends: BTreeMap<HostId, Duration>,
     /// The running node processes.
     nodes: BTreeMap<HostId, Node>,
     clients: BTreeMap<HostId, Client>,
@@ -122,6 +124,7 @@ impl World {
             store: MemoryStore::default(),
             snapshots: Vec::new(),
             names: BTreeMap::new(),
+            address_block_ends: BTreeMap::new(),
             nodes: BTreeMap::new(),
             clients: BTreeMap::new(),
         };
@@ -202,6 +205,9 @@ impl World {
             Fault::Isolate(hosts, duration) => {
                 let others = (0..network.count_hosts()).filter(|host| !hosts.contains(host)).collect();
                 self.inject_fault(Fault::Cut(hosts, others, duration));
+            }
+            Fault::BlockAddress(host, duration) => {
+                _ = self.address_block_ends.insert(host, network.now + duration)
             }
             Fault::Kill(host) => _ = self.nodes.remove(&host),
             Fault::Restart(host) => {
@@ -286,7 +292,10 @@ impl World {
     }
 
     fn deliver_to_node(&mut self, host: HostId, message: NodeMessage) {
+        let is_blocked =
+            self.address_block_ends.get(&host).is_some_and(|end| self.context.network.now < *end);
         match (self.nodes.get_mut(&host), message) {
+            (_, NodeMessage::PeerRequest { .. }) if is_blocked => {}
             (Some(node), message) => {
                 node.handle_message(message, &mut self.context);
                 if node.machine.has_left() {

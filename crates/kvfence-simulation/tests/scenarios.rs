@@ -1,95 +1,10 @@
 //! Scripted faults with the default member timeout. All durations are simulated.
 
-use std::time::Duration;
+mod support;
 
-use kvfence_core::membership::{Phase, PurgeScope};
-use kvfence_core::ring::Epoch;
-use kvfence_simulation::{Defect, Fault, HostId, STORE_HOST, Settings, Violation, World};
-
-const SECOND: Duration = Duration::from_secs(1);
-const HOUR: Duration = Duration::from_secs(3600);
-
-/// A cluster in its steady state. Dropping it checks the invariants.
-struct Cluster {
-    world: World,
-    hosts: Vec<HostId>,
-}
-
-impl Cluster {
-    fn start(seed: u64, settings: Settings) -> Self {
-        let mut world = World::new(seed, settings);
-        world.run_until(SECOND * 10, World::has_converged).unwrap();
-        world.run_for(SECOND * 5 + Duration::from_millis(seed * 97));
-        Self { hosts: world.list_node_hosts(), world }
-    }
-
-    fn apply_fault(&mut self, fault: Fault, duration: Duration) {
-        self.world.inject_fault(fault);
-        self.world.run_for(duration);
-    }
-
-    fn list_serving_epochs(&self) -> Vec<Option<Epoch>> {
-        self.hosts.iter().map(|host| self.world.get_serving_epoch(*host)).collect()
-    }
-
-    fn count_serving(&self) -> usize {
-        self.list_serving_epochs().iter().flatten().count()
-    }
-
-    fn count_members(&self) -> usize {
-        self.world.read_ring().members.len()
-    }
-
-    fn assert_convergence(&mut self, timeout: Duration) {
-        assert!(
-            self.world.run_until(timeout, World::has_converged).is_some(),
-            "no convergence in {timeout:?}"
-        );
-    }
-
-    fn assert_no_node_is_fenced(&mut self, duration: Duration) {
-        let hosts = &self.hosts;
-        let is_any_fenced = |world: &World| hosts.iter().any(|host| world.get_serving_epoch(*host).is_none());
-        assert_eq!(self.world.run_until(duration, is_any_fenced), None);
-    }
-
-    fn purge_tenant(&mut self, index: usize) {
-        let scope = PurgeScope { tenant: "acme".into(), model_version: None };
-        self.world.inject_fault(Fault::Purge(self.hosts[index], scope));
-    }
-}
-
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        assert!(
-            std::thread::panicking() || self.world.get_violations().is_empty(),
-            "{:?}",
-            self.world.get_violations()
-        );
-    }
-}
-
-/// Returns clusters of each size under several seeds, by default and with `--outage-limit`.
-fn start_clusters(node_counts: &[usize]) -> impl Iterator<Item = Cluster> {
-    start_clusters_with(node_counts, Settings::new)
-        .chain(start_clusters_with(node_counts, create_outage_settings))
-}
-
-fn start_clusters_with(
-    node_counts: &[usize],
-    create_settings: fn(usize) -> Settings,
-) -> impl Iterator<Item = Cluster> {
-    node_counts
-        .iter()
-        .flat_map(move |count| (0..10).map(move |seed| Cluster::start(seed, create_settings(*count))))
-}
-
-/// Returns the settings of `--outage-limit 15m`.
-fn create_outage_settings(node_count: usize) -> Settings {
-    let mut settings = Settings::new(node_count);
-    settings.timing.outage_limit = SECOND * 15 * 60;
-    settings
-}
+use kvfence_core::membership::Phase;
+use kvfence_simulation::{Defect, Fault, STORE_HOST, Settings, Violation, World};
+use support::{Cluster, HOUR, SECOND, create_outage_settings, start_clusters, start_clusters_with};
 
 #[test]
 fn new_cluster_serves_at_once_and_an_empty_store_waits_one_timeout() {
@@ -420,5 +335,7 @@ fn idle_load_on_the_store_is_linear_in_the_node_count() {
     let transaction_count = after.transaction_count - before.transaction_count;
     assert!((4500..5100).contains(&transaction_count), "{transaction_count}");
     assert_eq!(after.entry_read_count - before.entry_read_count, transaction_count * 11);
-    assert_eq!(after.peer_call_count, before.peer_call_count);
+    // Each node checks 8 addresses every 3 s.
+    let peer_call_count = after.peer_call_count - before.peer_call_count;
+    assert!((480 * 8 * 3..=480 * 8 * 4).contains(&peer_call_count), "{peer_call_count}");
 }

@@ -99,6 +99,19 @@ impl Monitor {
         self.peers.contains_key(name)
     }
 
+    /// Returns the record of `name`, if it changed less than `max_silence` before `now`.
+    pub fn find_live_record(
+        &self,
+        name: &str,
+        max_silence: Duration,
+        now: Timestamp,
+    ) -> Option<&MemberRecord> {
+        self.peers
+            .get(name)
+            .filter(|peer| now < peer.silent_since + max_silence)
+            .map(|peer| &peer.member.record)
+    }
+
     pub fn find_removers(&self, name: &str) -> Option<&[u64]> {
         self.peers.get(name).map(|peer| peer.member.record.removers.as_slice())
     }

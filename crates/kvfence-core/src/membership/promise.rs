@@ -44,6 +44,19 @@ pub enum PeerRequest {
         /// The receiver's incarnation in it.
         incarnation: u64,
     },
+    /// Tests that a member's address leads to it. It is sent on a new connection, because a firewall may
+    /// let only established ones pass. The member answers [`PeerReply::Reached`].
+    CheckAddress {
+        /// The member's incarnation.
+        incarnation: u64,
+    },
+    /// Asks a peer to send a [`PeerRequest::CheckAddress`] to a node that has left as unreachable.
+    RequestCheck {
+        /// The sender's advertised address.
+        address: Arc<str>,
+        /// The incarnation under which the sender left.
+        incarnation: u64,
+    },
 }
 
 /// The answer to a [`PeerRequest`].
@@ -51,11 +64,14 @@ pub enum PeerRequest {
 pub enum PeerReply {
     /// The remover gives the promise.
     Promised,
-    /// The remover gives no promise, or the probed registration is in use.
+    /// The remover gives no promise, or the probed registration is in use. A driver also reports this when
+    /// the peer refuses the handshake of an address check, as one of another protocol version does.
     Declined,
     /// The process at the address does not have the incarnation. A driver also reports this when a
     /// connection on loopback is refused.
     Absent,
+    /// The checked address leads to the member.
+    Reached,
 }
 
 /// A request that the driver sends and then passes back with its reply.
@@ -92,7 +108,7 @@ pub(super) struct Neighbors {
     /// The members that the node names as its removers.
     pub successors: Vec<Member>,
     /// The members that name the node.
-    pub predecessors: Vec<Arc<str>>,
+    pub predecessors: Vec<Member>,
 }
 
 impl Neighbors {
@@ -100,7 +116,7 @@ impl Neighbors {
         let others = list_other_members(ring, name);
         Self {
             successors: others.iter().take(REMOVER_COUNT).map(|member| (*member).clone()).collect(),
-            predecessors: others.iter().rev().take(REMOVER_COUNT).map(|member| member.name.clone()).collect(),
+            predecessors: others.iter().rev().take(REMOVER_COUNT).map(|member| (*member).clone()).collect(),
         }
     }
 }

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::purge::{PurgeCounts, PurgeLog, PurgePosition};
+use super::reachability::AddressReport;
 use super::store::{Condition, Entry, Selector, Transaction, Write};
 use crate::placement::RunLayout;
 use crate::ring::{Epoch, Generation, Member, Ring, RingVersion};
@@ -27,9 +28,11 @@ pub const PURGES_KEY: &str = "purges";
 pub const MEMBER_PREFIX: &str = "members/";
 /// Followed by a node name, holds the number of blocks that recent purges removed on that node.
 pub const PURGE_COUNTS_PREFIX: &str = "purge-counts/";
+/// Followed by a node name, holds the last [`AddressReport`] about that node.
+pub const ADDRESS_REPORT_PREFIX: &str = "unreachable/";
 
 /// The prefixes of all keys that belong to one member, and are deleted with it.
-pub(super) const MEMBER_KEY_PREFIXES: [&str; 2] = [MEMBER_PREFIX, PURGE_COUNTS_PREFIX];
+pub(super) const MEMBER_KEY_PREFIXES: [&str; 3] = [MEMBER_PREFIX, PURGE_COUNTS_PREFIX, ADDRESS_REPORT_PREFIX];
 
 /// The first byte of every value.
 const FORMAT_VERSION: u8 = 1;
@@ -102,6 +105,8 @@ pub struct Snapshot {
     pub(super) purges: PurgeLog,
     /// The values under [`PURGE_COUNTS_PREFIX`].
     pub(super) purge_counts: Vec<PurgeCounts>,
+    /// The value under [`ADDRESS_REPORT_PREFIX`] that was read.
+    pub(super) address_report: Option<AddressReport>,
     /// The members that were read, by name.
     pub members: BTreeMap<Arc<str>, StoredMember>,
 }
@@ -118,6 +123,9 @@ impl Snapshot {
                 PURGES_KEY => snapshot.purges = decode_value(entry)?,
                 key if key.starts_with(PURGE_COUNTS_PREFIX) => {
                     snapshot.purge_counts.push(decode_value(entry)?)
+                }
+                key if key.starts_with(ADDRESS_REPORT_PREFIX) => {
+                    snapshot.address_report = Some(decode_value(entry)?)
                 }
                 key => {
                     let name = key.strip_prefix(MEMBER_PREFIX).ok_or_else(|| FormatError(key.into()))?;

@@ -29,6 +29,11 @@ impl Timing {
         self.member_timeout / 6
     }
 
+    /// The time between two checks of a member's address by one peer, and the timeout of a check.
+    pub fn address_check_interval(&self) -> Duration {
+        self.member_timeout / 2
+    }
+
     /// The time between attempts after an error, and between reads while waiting to join.
     pub fn retry_interval(&self) -> Duration {
         self.member_timeout / 30

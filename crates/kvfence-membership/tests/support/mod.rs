@@ -212,6 +212,11 @@ impl TestCluster {
     }
 
     pub fn add_node(&mut self, name: &str) {
+        self.add_advertising_node(name, None);
+    }
+
+    /// Adds a node that advertises `advertised_address` in place of its own, and returns its own address.
+    pub fn add_advertising_node(&mut self, name: &str, advertised_address: Option<&str>) -> String {
         let host = kvfence_local::EtcdCluster::get_host();
         let listener = bind_listener(&format!("{host}:0"), &ServerSecurity::default()).unwrap();
         let address = listener.local_addr().unwrap().to_string();
@@ -221,10 +226,19 @@ impl TestCluster {
             history: self.history.clone(),
         });
         let (options, security) = (self.options.clone(), ClientSecurity::default());
-        let membership = Membership::start(options, name, &address, 1, security, hooks.clone()).unwrap();
+        let membership = Membership::start(
+            options,
+            name,
+            advertised_address.unwrap_or(&address),
+            1,
+            security,
+            hooks.clone(),
+        )
+        .unwrap();
         let mut tasks = JoinSet::new();
         tasks.spawn(serve_peers(TcpListener::from_std(listener).unwrap(), membership.clone(), hooks.clone()));
         self.nodes.push(TestNode { membership, hooks, _listener: tasks });
+        address
     }
 
     pub fn list_epochs(&self) -> Vec<Option<Epoch>> {

@@ -163,6 +163,7 @@ impl Node {
                     context.checker.record_lease(epoch, lease_end, self.is_handling_peer_reply, now);
                 }
             }
+            Output::ReportUnreachable(_) => {}
             Output::SetRing(ring) => self.ring = ring,
             Output::FinishPurge(id, result) => {
                 let (scope, started_at) = self.purges.remove(&id).expect("a purge finishes once");

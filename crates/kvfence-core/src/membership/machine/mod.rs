@@ -14,6 +14,7 @@ use super::handover::Handover;
 use super::monitor::Monitor;
 use super::promise::{Neighbors, PeerCall};
 use super::purge::{PurgeError, PurgeLog, PurgePosition, PurgeScope, RunningPurges};
+use super::reachability::{AddressChecks, AddressReport, OwnAddress};
 use super::records::Quarantine;
 use super::registration::Registration;
 use super::store::{HistoryId, Transaction};
@@ -44,7 +45,8 @@ pub struct Config {
 pub enum Output {
     /// Execute the transaction once, then call [`Machine::handle_result`] or [`Machine::handle_store_error`].
     Transact(Transaction),
-    /// Send the request, and pass any reply to [`Machine::handle_peer_reply`].
+    /// Send the request, and pass any reply to [`Machine::handle_peer_reply`] and any error to
+    /// [`Machine::handle_peer_error`].
     CallPeer(PeerCall),
     /// Create an empty block store for the epoch.
     BeginEpoch(Epoch),
@@ -56,6 +58,8 @@ pub enum Output {
     SetLease(Option<Lease>),
     /// Replace the ring.
     SetRing(Arc<Ring>),
+    /// Tell the operator that the node leaves, because no peer can reach its address.
+    ReportUnreachable(AddressReport),
     /// Report the end of the purge that [`Machine::start_purge`] started with this id, and the number of
     /// blocks that it removed on all members.
     FinishPurge(u64, Result<u64, PurgeError>),
@@ -78,6 +82,8 @@ pub enum Phase {
     ServingOnPromises,
     /// The node has a registration but no lease.
     Fenced,
+    /// No peer can reach the node at its advertised address. It leaves, and joins again once one can.
+    Unreachable,
     /// The node waits out its lease before it deletes its registration.
     Leaving,
     /// The node has left. The machine has no further output.
@@ -171,7 +177,12 @@ pub struct Machine {
     /// The time between heartbeats, which is short after a ring change.
     poll_interval: Duration,
     purges: RunningPurges,
+    /// Whether the node has stopped serving under its registration, in order to delete it.
     is_leaving: bool,
+    /// Whether the node must not join again.
+    is_stopping: bool,
+    address_checks: AddressChecks,
+    own_address: OwnAddress,
     outputs: VecDeque<Output>,
     statistics: Statistics,
 }
@@ -195,6 +206,9 @@ impl Machine {
             next_poll_at: Timestamp::ZERO,
             purges: RunningPurges::default(),
             is_leaving: false,
+            is_stopping: false,
+            address_checks: AddressChecks::default(),
+            own_address: OwnAddress::default(),
             outputs: VecDeque::new(),
             statistics: Statistics::default(),
         }
@@ -207,6 +221,7 @@ impl Machine {
         for (id, result) in self.purges.take_finished(now) {
             self.outputs.push_back(Output::FinishPurge(id, result));
         }
+        self.check_addresses(now);
         if self.pending.is_none() && !has_unapplied_purge {
             self.plan_transaction(now);
         }
@@ -222,7 +237,8 @@ impl Machine {
     pub fn get_wake_time(&self) -> Option<Timestamp> {
         let transaction_time =
             (self.pending.is_none() && !self.has_left()).then(|| self.get_transaction_time());
-        [transaction_time, self.get_promise_round_time(), self.purges.get_wake_time()]
+        let check_time = self.address_checks.get_round_time().filter(|_| self.registration.is_some());
+        [transaction_time, check_time, self.get_promise_round_time(), self.purges.get_wake_time()]
             .into_iter()
             .flatten()
             .min()
@@ -250,6 +266,11 @@ impl Machine {
 
     /// Stops serving. The machine deletes the registration once the lease has run out.
     pub fn start_leave(&mut self) {
+        self.is_stopping = true;
+        self.stop_serving();
+    }
+
+    fn stop_serving(&mut self) {
         self.is_leaving = true;
         self.outputs.push_back(Output::SetLease(None));
         if let Some(registration) = &self.registration {
@@ -260,13 +281,14 @@ impl Machine {
 
     /// Whether a leave is complete.
     pub fn has_left(&self) -> bool {
-        self.is_leaving && self.registration.is_none()
+        self.is_stopping && self.registration.is_none()
     }
 
     /// Returns the counters and the phase at `now`.
     pub fn get_statistics(&self, now: Timestamp) -> Statistics {
         let phase = match &self.registration {
-            None if self.is_leaving => Phase::Left,
+            None if self.is_stopping => Phase::Left,
+            _ if self.own_address.is_excluded() && !self.is_stopping => Phase::Unreachable,
             None if self.view.quarantine.is_some() => Phase::WaitingForOldLeases,
             None if self.view.monitor.contains_member(&self.config.name) => Phase::WaitingForPredecessor,
             None => Phase::Joining,
@@ -292,6 +314,8 @@ impl Machine {
     /// Gives up the registration, which is final.
     fn end_epoch(&mut self) {
         if self.registration.take().is_some() {
+            self.is_leaving = self.is_stopping;
+            self.address_checks = AddressChecks::default();
             self.outputs.extend([Output::SetLease(None), Output::EndEpoch]);
             let ids = self.purges.take_all().into_iter();
             self.outputs.extend(ids.map(|id| Output::FinishPurge(id, Err(PurgeError::NotMember))));

@@ -10,8 +10,32 @@ impl Machine {
         let own_epoch = self.registration.as_ref().map(|registration| registration.epoch);
         match request {
             PeerRequest::Probe { incarnation, .. } => {
-                let used = [own_epoch.map(|epoch| epoch.incarnation), self.join_incarnation];
-                if used.contains(&Some(*incarnation)) { PeerReply::Declined } else { PeerReply::Absent }
+                if self.uses_incarnation(*incarnation) {
+                    PeerReply::Declined
+                } else {
+                    PeerReply::Absent
+                }
+            }
+            PeerRequest::CheckAddress { incarnation } => {
+                self.address_checks.record_contact(now);
+                let is_excluded = self.own_address.is_excluded_as(*incarnation);
+                if !is_excluded && !self.uses_incarnation(*incarnation) {
+                    return PeerReply::Absent;
+                }
+                self.own_address.restart_timer(now);
+                if is_excluded {
+                    self.own_address.end_exclusion();
+                }
+                PeerReply::Reached
+            }
+            PeerRequest::RequestCheck { address, incarnation } => {
+                let request = PeerRequest::CheckAddress { incarnation: *incarnation };
+                self.outputs.push_back(Output::CallPeer(PeerCall {
+                    address: address.clone(),
+                    request,
+                    sent_at: now,
+                }));
+                PeerReply::Declined
             }
             PeerRequest::EndGeneration { generation, .. } => {
                 if self.view.generation == Some(*generation) {
@@ -51,8 +75,36 @@ impl Machine {
                     self.publish_lease();
                 }
             }
+            (PeerRequest::CheckAddress { incarnation }, PeerReply::Absent) => {
+                self.address_checks.record_cause(*incarnation, "another process answers at the address");
+            }
+            (PeerRequest::CheckAddress { incarnation }, _) => {
+                self.address_checks.record_success(*incarnation, now)
+            }
             _ => {}
         }
+    }
+
+    /// Reports why an [`Output::CallPeer`] has no reply. The cause is only shown to operators.
+    pub fn handle_peer_error(&mut self, call: &PeerCall, cause: &str) {
+        if let PeerRequest::CheckAddress { incarnation } = call.request {
+            self.address_checks.record_cause(incarnation, cause);
+        }
+    }
+
+    fn uses_incarnation(&self, incarnation: u64) -> bool {
+        let registered = self.registration.as_ref().map(|registration| registration.epoch.incarnation);
+        [registered, self.join_incarnation].contains(&Some(incarnation))
+    }
+
+    /// Checks the predecessors' addresses or, after leaving as unreachable, asks for checks of the node's own.
+    pub(super) fn check_addresses(&mut self, now: Timestamp) {
+        let (timing, neighbors) = (&self.config.timing, &self.view.neighbors);
+        let calls = match self.registration {
+            Some(_) => self.address_checks.plan_round(&neighbors.predecessors, timing, now),
+            None => self.own_address.plan_requests(&self.config.address, &neighbors.successors, timing, now),
+        };
+        self.outputs.extend(calls.into_iter().map(Output::CallPeer));
     }
 
     /// Returns the time of the next promise requests, unless a heartbeat renews the lease before it.

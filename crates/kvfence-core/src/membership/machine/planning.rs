@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use super::{Machine, Output, Pending, Purpose};
 use crate::limits::MAX_MEMBER_COUNT;
+use crate::membership::reachability::AddressReport;
 use crate::membership::records::{
-    GENERATION_KEY, MEMBER_KEY_PREFIXES, MEMBER_PREFIX, MemberRecord, PURGE_COUNTS_PREFIX, PURGES_KEY,
-    QUARANTINE_KEY, Quarantine, VERSION_KEY, bump_version, delete_key, delete_member, format_member_key,
-    put_value, require_value,
+    ADDRESS_REPORT_PREFIX, GENERATION_KEY, MEMBER_KEY_PREFIXES, MEMBER_PREFIX, MemberRecord,
+    PURGE_COUNTS_PREFIX, PURGES_KEY, QUARANTINE_KEY, Quarantine, VERSION_KEY, bump_version, delete_key,
+    delete_member, format_member_key, put_value, require_value,
 };
 use crate::membership::store::{Condition, Selector, Transaction, Write};
 use crate::ring::Generation;
@@ -29,9 +30,10 @@ impl Machine {
             (Some(_), true) if is_due => self.plan_leave(),
             (Some(_), true) => None,
             (Some(_), false) if is_due => self.plan_heartbeat(),
-            (Some(_), false) if self.is_store_reachable => {
-                self.plan_purge_record().or_else(|| self.plan_removal(now))
-            }
+            (Some(_), false) if self.is_store_reachable => self
+                .plan_purge_record()
+                .or_else(|| self.plan_removal(now))
+                .or_else(|| self.plan_address_report(now)),
             (Some(_), false) => None,
             (None, false) => {
                 let step = if self.is_store_reachable { self.plan_join_step(now) } else { None };
@@ -58,6 +60,9 @@ impl Machine {
         let names = (!reads_all).then(|| {
             let mut names = self.list_monitored_names();
             names.insert(self.config.name.clone());
+            if self.own_address.is_excluded() {
+                names.extend(self.view.neighbors.successors.iter().map(|member| member.name.clone()));
+            }
             Vec::from_iter(names)
         });
         let mut reads =
@@ -66,6 +71,7 @@ impl Machine {
             Some(names) => reads.extend(names.iter().map(|name| Selector::Key(format_member_key(name)))),
             None => reads.extend([Selector::Key(PURGES_KEY.into()), Selector::Prefix(MEMBER_PREFIX.into())]),
         }
+        reads.push(Selector::Key(format!("{ADDRESS_REPORT_PREFIX}{}", self.config.name)));
         if self.purges.is_awaiting_members() {
             reads.push(Selector::Prefix(PURGE_COUNTS_PREFIX.into()));
         }
@@ -80,7 +86,8 @@ impl Machine {
             return BTreeSet::from([self.config.name.clone()]);
         };
         let dependents = self.view.monitor.list_dependents(registration.epoch.incarnation);
-        self.view.neighbors.predecessors.iter().chain(dependents.take(MAX_DEPENDENT_COUNT)).cloned().collect()
+        let predecessors = self.view.neighbors.predecessors.iter().map(|member| &member.name);
+        predecessors.chain(dependents.take(MAX_DEPENDENT_COUNT)).cloned().collect()
     }
 
     pub(super) fn list_removers(&self) -> Vec<u64> {
@@ -98,6 +105,16 @@ impl Machine {
         }
         if self.view.monitor.contains_member(&self.config.name) {
             return self.plan_removal(now);
+        }
+        if self.own_address.is_excluded() {
+            // Only the successors' checks end an exclusion, so it must not outlast them.
+            let (monitor, member_timeout) = (&self.view.monitor, self.config.timing.member_timeout);
+            let mut successors = self.view.neighbors.successors.iter();
+            if successors.any(|member| monitor.find_live_record(&member.name, member_timeout, now).is_some())
+            {
+                return None;
+            }
+            self.own_address.end_exclusion();
         }
         (self.view.ring.members.len() < MAX_MEMBER_COUNT).then(|| self.plan_join())
     }
@@ -198,6 +215,21 @@ impl Machine {
         let stored = Some(current).filter(|log| log.get_last_position().sequence > 0);
         let conditions = vec![require_value(PURGES_KEY, stored)];
         Some(Plan(Purpose::RecordPurge { id }, conditions, vec![put_value(PURGES_KEY, &log), bump_version()]))
+    }
+
+    /// Reports a member that sends heartbeats and fails its address checks. A silent one is removed instead.
+    fn plan_address_report(&mut self, now: Timestamp) -> Option<Plan> {
+        let max_silence = self.config.timing.heartbeat_interval() * 2;
+        while let Some((name, incarnation, cause)) = self.address_checks.take_report() {
+            let record = self.view.monitor.find_live_record(&name, max_silence, now);
+            if let Some(record) = record.filter(|record| record.incarnation == incarnation) {
+                let reporter = self.config.name.clone();
+                let report = AddressReport { incarnation, sequence: record.sequence, reporter, cause };
+                let write = put_value(&format!("{ADDRESS_REPORT_PREFIX}{name}"), &report);
+                return Some(Plan(Purpose::Other, Vec::new(), vec![write]));
+            }
+        }
+        None
     }
 
     fn plan_removal(&mut self, now: Timestamp) -> Option<Plan> {

@@ -35,6 +35,7 @@ impl Machine {
             now.duration_since(self.last_result_at) > self.config.timing.heartbeat_interval() * 5 / 2;
         if has_gap || !self.is_store_reachable {
             self.view.monitor.restart_timers(now);
+            self.own_address.restart_timer(now);
         }
         (self.is_store_reachable, self.last_result_at) = (true, now);
 
@@ -43,12 +44,13 @@ impl Machine {
             self.handle_possible_restore(now);
         }
         if !self.view.is_rolled_back {
-            self.observe_own_record(&snapshot);
+            self.observe_own_record(&snapshot, now);
             self.observe_cluster(&snapshot, &pending, now);
             self.purges.confirm_history(pending.sent_at);
             if result.succeeded {
                 self.complete_purpose(&snapshot, &pending, now);
             }
+            self.observe_address_report(&snapshot, now);
         }
         if self.registration.is_none() {
             self.next_poll_at = now + self.config.timing.retry_interval();
@@ -108,7 +110,7 @@ impl Machine {
     }
 
     /// Begins, continues or ends the epoch according to the node's own key.
-    fn observe_own_record(&mut self, snapshot: &Snapshot) {
+    fn observe_own_record(&mut self, snapshot: &Snapshot, now: Timestamp) {
         let stored = snapshot.members.get(&self.config.name).zip(snapshot.generation);
         let stored = stored.map(|(member, generation)| (member.get_epoch(generation), &member.record));
         match (&mut self.registration, stored) {
@@ -118,10 +120,21 @@ impl Machine {
                 self.join_incarnation = None;
                 self.registration = Some(Registration::new(epoch, record.clone()));
                 self.next_poll_at = Timestamp::ZERO;
+                self.own_address.restart_timer(now);
                 self.statistics.epoch_count += 1;
                 self.outputs.push_back(Output::BeginEpoch(epoch));
             }
             (None, _) => {}
+        }
+    }
+
+    /// Starts to leave if a peer has reported the node's address and no peer has reached it.
+    fn observe_address_report(&mut self, snapshot: &Snapshot, now: Timestamp) {
+        let Some(registration) = self.registration.as_ref().filter(|_| !self.is_leaving) else { return };
+        let (report, incarnation) = (snapshot.address_report.as_ref(), registration.epoch.incarnation);
+        if self.own_address.observe_report(report, incarnation, &self.config.timing, now) {
+            self.stop_serving();
+            self.outputs.extend(report.cloned().map(Output::ReportUnreachable));
         }
     }
 

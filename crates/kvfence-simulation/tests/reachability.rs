@@ -1,0 +1,85 @@
+//! Nodes that reach the store and not each other. All durations are simulated.
+
+mod support;
+
+use kvfence_core::membership::Phase;
+use kvfence_simulation::{Fault, Settings};
+use support::{Cluster, HOUR, SECOND, start_clusters};
+
+fn assert_epochs_survive(cluster: &mut Cluster, fault: Fault) {
+    let epochs = cluster.list_serving_epochs();
+    cluster.world.inject_fault(fault);
+    cluster.assert_no_node_is_fenced(SECOND * 60);
+    assert_eq!(cluster.list_serving_epochs(), epochs);
+}
+
+#[test]
+fn unreachable_node_leaves_within_20_seconds_and_returns_only_when_it_is_reachable() {
+    for (index, mut cluster) in start_clusters(&[2, 3, 4, 20]).enumerate() {
+        let (epochs, host) = (cluster.list_serving_epochs(), cluster.hosts[0]);
+        // With two nodes, a cut in both directions does not show which of them is at fault.
+        let fault = match index % 2 == 0 || epochs.len() == 2 {
+            true => Fault::BlockAddress(host, SECOND * 80),
+            false => Fault::Cut(vec![host], cluster.hosts[1..].to_vec(), SECOND * 80),
+        };
+        cluster.apply_fault(fault, SECOND * 20);
+        assert_eq!(cluster.count_members(), epochs.len() - 1);
+        cluster.world.run_for(SECOND * 59);
+        let statistics = cluster.world.get_statistics(host);
+        assert_eq!((statistics.phase, statistics.epoch_count), (Phase::Unreachable, 1));
+        cluster.assert_convergence(SECOND * 6);
+        assert_eq!(cluster.list_serving_epochs()[1..], epochs[1..]);
+    }
+}
+
+#[test]
+fn short_block_of_an_address_ends_no_epoch() {
+    for mut cluster in start_clusters(&[2, 4]) {
+        let fault = Fault::BlockAddress(cluster.hosts[0], SECOND * 5);
+        assert_epochs_survive(&mut cluster, fault);
+    }
+}
+
+#[test]
+fn node_stays_while_one_peer_reaches_it() {
+    for mut cluster in start_clusters(&[3, 8]) {
+        let fault = Fault::Cut(vec![cluster.hosts[0]], cluster.hosts[2..].to_vec(), HOUR);
+        assert_epochs_survive(&mut cluster, fault);
+    }
+}
+
+#[test]
+fn nodes_that_all_block_each_other_stay() {
+    for mut cluster in start_clusters(&[2, 4, 12]) {
+        let fault = Fault::Cut(cluster.hosts.clone(), cluster.hosts.clone(), HOUR);
+        assert_epochs_survive(&mut cluster, fault);
+    }
+}
+
+#[test]
+fn partition_into_halves_ends_no_epoch() {
+    for mut cluster in start_clusters(&[4, 8]) {
+        let (first, second) = cluster.hosts.split_at(cluster.hosts.len() / 2);
+        let fault = Fault::Cut(first.to_vec(), second.to_vec(), HOUR);
+        assert_epochs_survive(&mut cluster, fault);
+    }
+}
+
+#[test]
+fn unreachable_node_joins_again_when_its_peers_are_gone() {
+    let mut cluster = Cluster::start(0, Settings::new(3));
+    cluster.apply_fault(Fault::BlockAddress(cluster.hosts[0], HOUR), SECOND * 30);
+    cluster.hosts.split_off(1).into_iter().for_each(|host| cluster.world.inject_fault(Fault::Kill(host)));
+    cluster.assert_convergence(SECOND * 20);
+}
+
+#[test]
+fn unreachable_node_stops_on_request() {
+    for delay in [SECOND * 12, SECOND * 30] {
+        let mut cluster = Cluster::start(0, Settings::new(3));
+        cluster.apply_fault(Fault::BlockAddress(cluster.hosts[0], SECOND * 31), delay);
+        assert_eq!(cluster.world.get_statistics(cluster.hosts[0]).phase, Phase::Unreachable);
+        cluster.apply_fault(Fault::Leave(cluster.hosts[0]), SECOND * 40);
+        assert!(cluster.world.has_converged() && cluster.count_members() == 2);
+    }
+}
