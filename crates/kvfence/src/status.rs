@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use kvfence_client::ClusterOptions;
 use kvfence_client::admin::fetch_ring;
+use kvfence_core::ring::Ring;
 use serde_json::{Value, json};
 
 use crate::output::{escape_control_characters, format_percentage, print_json, print_line, print_table};
@@ -28,17 +29,25 @@ pub async fn print_status(options: StatusOptions) -> Result<()> {
     let ring = fetch_ring(&config, options.timeout).await?;
     let snapshots = collect_snapshots(&ring, &config, options.timeout).await;
     if options.json {
-        return print_json(&json!({
+        print_json(&json!({
             "generation": ring.version.generation.to_string(),
             "revision": ring.version.revision,
             "nodes": snapshots.iter().map(convert_to_json).collect::<Vec<_>>(),
-        }));
+        }))?;
+    } else {
+        print_snapshots(&ring, &snapshots)?;
     }
-    print_line(format_summary(&ring, &snapshots))?;
+    let is_serving = snapshots.iter().any(|snapshot| snapshot.get_state() == "serving");
+    ensure!(is_serving, "none of the ring's {} members is serving", snapshots.len());
+    Ok(())
+}
+
+fn print_snapshots(ring: &Ring, snapshots: &[MemberSnapshot]) -> Result<()> {
+    print_line(format_summary(ring, snapshots))?;
     let header =
         ["NODE", "ADDRESS", "STATE", "EPOCH", "WEIGHT", "MEMORY", "USED", "BLOCKS", "CONNECTIONS", "UPTIME"];
     print_table(header, snapshots.iter().map(format_row))?;
-    for snapshot in &snapshots {
+    for snapshot in snapshots {
         if let Err(error) = &snapshot.status {
             print_line(escape_control_characters(&format!("{}: {error}", snapshot.member.name)))?;
         }

@@ -57,3 +57,14 @@ fn rolling_restart_under_load_causes_only_misses() {
     let expected_statuses = ["hit", "miss", "skipped", "fenced", "unavailable"];
     assert!(report.restore_statuses.keys().all(|status| expected_statuses.contains(&&**status)), "{report}");
 }
+
+#[test]
+fn status_prints_the_ring_and_fails_if_no_member_serves() {
+    let mut cluster = start_cluster(1);
+    cluster.coordinator.as_mut().unwrap().process.pause().unwrap();
+    let mut command = create_command(&format!("status --seeds {}", cluster.nodes[0].address));
+    crate::support::wait_until("status fails for the fenced node", || {
+        let output = command.output().unwrap();
+        output.status.code() == Some(1) && String::from_utf8(output.stdout).unwrap().contains("fenced")
+    });
+}
