@@ -193,6 +193,7 @@ class Client:
         seeds: Sequence[str],
         token: str | None = None,
         *,
+        token_file: str | PathLike[str] | None = None,
         cluster_name: str | None = None,
         tls_authority_file: str | PathLike[str] | None = None,
         tls_server_name: str | None = None,
@@ -271,3 +272,6 @@ class Client:
     def __enter__(self) -> Self: ...
     def __exit__(self, *exception: object) -> None: ...
     def __getnewargs_ex__(self) -> tuple[tuple[()], dict[str, Any]]: ...
+
+def _set_log_socket(descriptor: int) -> None:
+    """Send each log event to `descriptor`, a packet socket that is never closed."""

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::credential::Token;
-use kvfence_net::{ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, WorkerPool, get_default_thread_count};
+use kvfence_net::{
+    ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, TokenFile, WorkerPool, get_default_thread_count,
+};
 use tokio::runtime::Handle;
 
 /// How a client reaches its cluster.
@@ -15,6 +17,8 @@ pub struct ClientConfig {
     pub seeds: Vec<String>,
     /// The credential, if the cluster has a secret.
     pub token: Option<Token>,
+    /// A credential that can be replaced while the client runs. It takes precedence over `token`.
+    pub token_file: Option<TokenFile>,
     /// The cluster that the nodes must belong to.
     pub cluster_name: String,
     /// Enables TLS.
@@ -32,6 +36,7 @@ impl ClientConfig {
         Self {
             seeds: seeds.into_iter().map(Into::into).collect(),
             token: None,
+            token_file: None,
             cluster_name: DEFAULT_CLUSTER_NAME.to_owned(),
             tls: None,
             connections_per_node: None,
@@ -44,6 +49,7 @@ impl ClientConfig {
         ClientSecurity {
             cluster_name: self.cluster_name.clone(),
             token: self.token.clone(),
+            token_file: self.token_file.clone(),
             tls: self.tls.clone(),
         }
     }

@@ -48,7 +48,7 @@ pub use kvfence_core::credential::Token;
 pub use kvfence_core::identity::Identity;
 pub use kvfence_core::keys::{HashOrder, KeyChain};
 pub use kvfence_core::ring::{Member, Ring};
-pub use kvfence_net::ClientTls;
+pub use kvfence_net::{ClientTls, TokenFile};
 pub use memory::{Destination, Segment, Source};
 pub use outcome::{BlockOutcome, Outcome, Reason, Status};
 pub use pending::{Call, Pending};

@@ -127,9 +127,18 @@ impl Secrets {
         token
     }
 
-    /// Whether every secret of `other` is also one of these.
-    pub fn contains_all(&self, other: &Self) -> bool {
-        other.0.iter().all(|secret| self.0.contains(secret))
+    /// Whether a secret of `other` is also one of these.
+    pub fn contains_any(&self, other: &Self) -> bool {
+        other.0.iter().any(|secret| self.0.contains(secret))
+    }
+
+    /// Returns the secrets for which `proofs` show that a client holds the key for `claims`, if there are any.
+    pub fn select_proven(&self, claims: &Claims, nonces: &Nonces, proofs: &[[u8; 32]]) -> Option<Self> {
+        let is_proven = |secret: &[u8; 32]| {
+            Self(vec![*secret]).derive_token(claims.clone()).verify_proofs(Side::Client, nonces, proofs)
+        };
+        let proven: Vec<_> = self.0.iter().copied().filter(is_proven).collect();
+        (!proven.is_empty()).then_some(Self(proven))
     }
 
     /// Returns a token for `claims` with one key for each secret.

@@ -12,7 +12,7 @@ use kvfence_core::membership::store::{
     MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, TransactionResult, Write,
 };
 use kvfence_core::ring::Generation;
-use kvfence_net::{NetError, ServerSecurity, accept};
+use kvfence_net::{Access, NetError, ServerSecurity};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -44,10 +44,10 @@ pub async fn run_coordinator(
     run_reloadable_coordinator(listener, watch::channel(security).1, options).await
 }
 
-/// Like [`run_coordinator`]. A change of `security` closes all connections, and nodes authenticate again.
+/// Like [`run_coordinator`]. Removing a secret from `security` closes the connections that used it.
 pub async fn run_reloadable_coordinator(
     listener: std::net::TcpListener,
-    mut security: watch::Receiver<ServerSecurity>,
+    security: watch::Receiver<ServerSecurity>,
     options: CoordinatorOptions,
 ) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
@@ -58,20 +58,18 @@ pub async fn run_reloadable_coordinator(
     let store = Arc::new(Mutex::new(store));
     let mut connections = JoinSet::new();
     loop {
-        let accepted = tokio::select! {
-            biased;
-            Ok(()) = security.changed() => {
-                connections.shutdown().await;
-                continue;
-            }
-            accepted = listener.accept() => accepted,
-        };
+        let accepted = listener.accept().await;
         while connections.try_join_next().is_some() {}
         match accepted {
             Ok((stream, peer)) if connections.len() < MAX_CONNECTION_COUNT => {
-                let (store, security) = (store.clone(), security.borrow().clone());
+                let (store, access) = (store.clone(), Access::new(security.clone()));
                 connections.spawn(async move {
-                    match serve_connection(stream, &security, &store).await {
+                    let result = tokio::select! {
+                        biased;
+                        () = access.wait_for_revocation() => Ok(()),
+                        result = serve_connection(stream, &access, &store) => result,
+                    };
+                    match result {
                         Ok(()) | Err(NetError::Closed | NetError::Io(_)) => {}
                         Err(error) => tracing::warn!(%peer, %error, "closed a connection"),
                     }
@@ -88,10 +86,10 @@ pub async fn run_reloadable_coordinator(
 
 async fn serve_connection(
     stream: TcpStream,
-    security: &ServerSecurity,
+    access: &Access,
     store: &Mutex<MemoryStore>,
 ) -> Result<(), NetError> {
-    let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept(stream, security));
+    let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, access.accept(stream));
     let (mut connection, claims) = handshake.await.map_err(io::Error::from)??;
     loop {
         let frame = connection.receiver.receive::<Transaction>().await?;

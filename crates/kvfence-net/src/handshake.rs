@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 
 use crate::dial::try_addresses;
 use crate::socket::{configure_socket, grow_receive_buffer, limit_same_host_send_buffer, open_stream};
-use crate::{ClientTls, Connection, NetError, ServerTls};
+use crate::{ClientTls, Connection, NetError, ServerTls, TokenFile};
 
 /// The cluster name unless one is configured.
 pub const DEFAULT_CLUSTER_NAME: &str = "default";
@@ -23,13 +23,27 @@ pub struct ClientSecurity {
     pub cluster_name: String,
     /// The credential. With one, the server must prove that it holds the cluster secret.
     pub token: Option<Token>,
+    /// A credential that can change. It takes precedence over `token`.
+    pub token_file: Option<TokenFile>,
     /// Enables TLS.
     pub tls: Option<ClientTls>,
 }
 
 impl Default for ClientSecurity {
     fn default() -> Self {
-        Self { cluster_name: DEFAULT_CLUSTER_NAME.to_owned(), token: None, tls: None }
+        Self { cluster_name: DEFAULT_CLUSTER_NAME.to_owned(), token: None, token_file: None, tls: None }
+    }
+}
+
+impl ClientSecurity {
+    /// Returns a number that changes with the token. A server closes the connections of an earlier token
+    /// when its secret is removed, so a client should replace them first. Never blocks.
+    pub fn get_token_version(&self) -> u64 {
+        self.token_file.as_ref().map_or(0, |file| file.0.get_version())
+    }
+
+    fn get_token(&self) -> Option<Token> {
+        self.token_file.as_ref().map(|file| Token::clone(&file.0.get())).or_else(|| self.token.clone())
     }
 }
 
@@ -119,8 +133,8 @@ async fn connect_target(
         Some(tls) => Connection::from_tls_stream(tls.connect(&address, stream).await.map_err(NetError::Tls)?),
         None => Connection::from_stream(stream),
     };
-    let client_nonce = rand::random();
-    let claims = security.token.as_ref().map(|token| token.claims().clone());
+    let (client_nonce, token) = (rand::random(), security.get_token());
+    let claims = token.as_ref().map(|token| token.claims().clone());
     let hello = Handshake::Hello { cluster_name: security.cluster_name.clone(), claims, nonce: client_nonce };
     let answer = exchange(&mut connection, &hello).await.map_err(|error| match error {
         NetError::Closed if security.tls.is_none() => io::Error::new(
@@ -130,7 +144,7 @@ async fn connect_target(
         .into(),
         error => error,
     });
-    match (answer?, &security.token) {
+    match (answer?, &token) {
         (Handshake::Welcome { .. }, None) => {}
         (Handshake::Challenge { nonce }, Some(token)) => {
             let nonces = [client_nonce, nonce];
@@ -169,9 +183,17 @@ pub async fn refuse(
 /// Completes the handshake of an accepted stream and returns the client's verified claims. The
 /// caller sets the timeout.
 pub async fn accept(stream: TcpStream, security: &ServerSecurity) -> Result<(Connection, Claims), NetError> {
+    accept_with_secrets(stream, security).await.map(|(connection, claims, _)| (connection, claims))
+}
+
+/// Like [`accept`], and also returns the secrets that authenticated the client.
+pub(crate) async fn accept_with_secrets(
+    stream: TcpStream,
+    security: &ServerSecurity,
+) -> Result<(Connection, Claims, Option<Secrets>), NetError> {
     let mut connection = open_accepted_stream(stream, security).await?;
     let error = match authenticate_client(&mut connection, security).await {
-        Ok(claims) => return Ok((connection, claims)),
+        Ok((claims, secrets)) => return Ok((connection, claims, secrets)),
         Err(error) => error,
     };
     let refusal = match &error {
@@ -187,7 +209,7 @@ pub async fn accept(stream: TcpStream, security: &ServerSecurity) -> Result<(Con
 async fn authenticate_client(
     connection: &mut Connection,
     security: &ServerSecurity,
-) -> Result<Claims, NetError> {
+) -> Result<(Claims, Option<Secrets>), NetError> {
     let Handshake::Hello { cluster_name, claims, nonce } = connection.receiver.receive().await?.message
     else {
         return Err(UNEXPECTED_MESSAGE);
@@ -196,22 +218,24 @@ async fn authenticate_client(
         let server = security.cluster_name.clone();
         return Err(HandshakeRefusal::ClusterMismatch { server, client: cluster_name }.into());
     }
-    let (claims, proofs) = match (&security.secrets, claims) {
-        (None, None) => (Claims::UNRESTRICTED, Vec::new()),
+    let (claims, proofs, secrets) = match (&security.secrets, claims) {
+        (None, None) => (Claims::UNRESTRICTED, Vec::new(), None),
         (None, Some(_)) => return Err(HandshakeRefusal::MissingSecret.into()),
         (Some(_), None) => return Err(HandshakeRefusal::MissingToken.into()),
         (Some(secrets), Some(claims)) => {
-            let token = secrets.derive_token(claims.clone());
             let nonces = [nonce, rand::random()];
-            match exchange(connection, &Handshake::Challenge { nonce: nonces[1] }).await? {
-                Handshake::Answer { proofs } if token.verify_proofs(Side::Client, &nonces, &proofs) => {}
-                _ => return Err(HandshakeRefusal::InvalidToken.into()),
-            }
-            (claims, token.create_proofs(Side::Server, &nonces))
+            let proven_secrets =
+                match exchange(connection, &Handshake::Challenge { nonce: nonces[1] }).await? {
+                    Handshake::Answer { proofs } => secrets.select_proven(&claims, &nonces, &proofs),
+                    _ => None,
+                };
+            let secrets = proven_secrets.ok_or(HandshakeRefusal::InvalidToken)?;
+            let proofs = secrets.derive_token(claims.clone()).create_proofs(Side::Server, &nonces);
+            (claims, proofs, Some(secrets))
         }
     };
     send(connection, &Handshake::Welcome { proofs }).await?;
-    Ok(claims)
+    Ok((claims, secrets))
 }
 
 #[cfg(test)]

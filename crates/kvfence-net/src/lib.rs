@@ -8,10 +8,13 @@ mod handshake;
 pub mod pages;
 mod receiver;
 mod resolver;
+mod revocation;
 mod sender;
 mod socket;
 mod splice;
 mod tls;
+mod token_file;
+mod watched;
 mod workers;
 
 pub use dial::connect_stream;
@@ -21,7 +24,10 @@ pub use handshake::{
     refuse,
 };
 pub use receiver::{Frame, Receiver};
+pub use revocation::Access;
 pub use sender::Sender;
 pub use socket::{Connection, bind_listener, raise_descriptor_limit};
 pub use tls::{ClientTls, ServerTls};
+pub use token_file::TokenFile;
+pub use watched::{Watched, read_text_file};
 pub use workers::{WorkerPool, get_default_thread_count};

@@ -1,4 +1,4 @@
-//! TLS settings, loaded from PEM files.
+//! TLS settings, which follow their PEM files.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -9,12 +9,18 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::watched::{Watched, read_file};
+
 fn describe_error(path: &Path, error: impl fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidInput, format!("cannot use TLS file {}: {error}", path.display()))
 }
 
+fn read_pem_file(path: &Path) -> io::Result<Vec<u8>> {
+    read_file(path).map_err(|error| describe_error(path, error))
+}
+
 fn load_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
-    match CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>) {
+    match CertificateDer::pem_slice_iter(&read_pem_file(path)?).collect::<Result<Vec<_>, _>>() {
         Ok(certificates) if certificates.is_empty() => Err(describe_error(path, "it has no certificate")),
         result => result.map_err(|error| describe_error(path, error)),
     }
@@ -29,33 +35,49 @@ fn create_provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(provider)
 }
 
+fn load_client_config(authority_file: &Path) -> io::Result<rustls::ClientConfig> {
+    let mut roots = rustls::RootCertStore::empty();
+    for certificate in load_certificates(authority_file)? {
+        roots.add(certificate).map_err(|error| describe_error(authority_file, error))?;
+    }
+    Ok(rustls::ClientConfig::builder_with_provider(create_provider())
+        .with_safe_default_protocol_versions()
+        .map_err(io::Error::other)?
+        .with_root_certificates(roots)
+        .with_no_client_auth())
+}
+
+/// Fails if the key does not belong to the certificate, as between the updates of the two files.
+fn load_server_config(certificate_file: &Path, key_file: &Path) -> io::Result<rustls::ServerConfig> {
+    let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_file)?);
+    let key = key.map_err(|error| describe_error(key_file, error))?;
+    rustls::ServerConfig::builder_with_provider(create_provider())
+        .with_safe_default_protocol_versions()
+        .map_err(io::Error::other)?
+        .with_no_client_auth()
+        .with_single_cert(load_certificates(certificate_file)?, key)
+        .map_err(|error| describe_error(certificate_file, error))
+}
+
 /// The authorities that a client trusts.
 #[derive(Clone, Debug)]
 pub struct ClientTls {
-    config: Arc<rustls::ClientConfig>,
+    config: Watched<rustls::ClientConfig>,
     server_name: Option<ServerName<'static>>,
 }
 
 impl ClientTls {
-    /// Trusts the certificates in `authority_file`. A server's certificate must be valid for
-    /// `server_name` or, without one, for the host of its address.
+    /// Trusts the certificates in `authority_file`, and keeps following that file. A server's certificate
+    /// must be valid for `server_name` or, without one, for the host of its address.
     pub fn load(authority_file: &Path, server_name: Option<&str>) -> io::Result<Self> {
-        let mut roots = rustls::RootCertStore::empty();
-        for certificate in load_certificates(authority_file)? {
-            roots.add(certificate).map_err(|error| describe_error(authority_file, error))?;
-        }
-        let config = rustls::ClientConfig::builder_with_provider(create_provider())
-            .with_safe_default_protocol_versions()
-            .map_err(io::Error::other)?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        Ok(Self { config: Arc::new(config), server_name: server_name.map(parse_server_name).transpose()? })
+        let config = Watched::load(&[authority_file], |paths| load_client_config(&paths[0]))?;
+        Ok(Self { config, server_name: server_name.map(parse_server_name).transpose()? })
     }
 
     pub(crate) async fn connect(&self, address: &str, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
         let name = self.server_name.clone().map_or_else(|| parse_server_name(host), Ok)?;
-        Ok(TlsConnector::from(self.config.clone()).connect(name, stream).await?.into())
+        Ok(TlsConnector::from(self.config.get()).connect(name, stream).await?.into())
     }
 }
 
@@ -67,22 +89,16 @@ fn parse_server_name(name: &str) -> io::Result<ServerName<'static>> {
 
 /// A server's certificate and key.
 #[derive(Clone, Debug)]
-pub struct ServerTls(Arc<rustls::ServerConfig>);
+pub struct ServerTls(Watched<rustls::ServerConfig>);
 
 impl ServerTls {
-    /// Loads a certificate chain and its private key.
+    /// Loads a certificate chain and its private key, and keeps following both files.
     pub fn load(certificate_file: &Path, key_file: &Path) -> io::Result<Self> {
-        let key = PrivateKeyDer::from_pem_file(key_file).map_err(|error| describe_error(key_file, error))?;
-        let config = rustls::ServerConfig::builder_with_provider(create_provider())
-            .with_safe_default_protocol_versions()
-            .map_err(io::Error::other)?
-            .with_no_client_auth()
-            .with_single_cert(load_certificates(certificate_file)?, key)
-            .map_err(|error| describe_error(certificate_file, error))?;
-        Ok(Self(Arc::new(config)))
+        Watched::load(&[certificate_file, key_file], |paths| load_server_config(&paths[0], &paths[1]))
+            .map(Self)
     }
 
     pub(crate) async fn accept(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
-        Ok(TlsAcceptor::from(self.0.clone()).accept(stream).await?.into())
+        Ok(TlsAcceptor::from(self.0.get()).accept(stream).await?.into())
     }
 }

@@ -137,6 +137,7 @@ impl SecurityOptions {
         Ok(ClientSecurity {
             cluster_name: self.cluster_name.clone(),
             token: server.secrets.as_ref().map(|secrets| secrets.derive_token(Claims::UNRESTRICTED)),
+            token_file: None,
             tls: self.tls_authority_file.as_deref().map(load_tls).transpose()?,
         })
     }
@@ -144,7 +145,7 @@ impl SecurityOptions {
 
 /// Reads a secret file.
 pub fn read_secrets(path: &Path) -> anyhow::Result<Secrets> {
-    let read = || anyhow::Ok(std::fs::read_to_string(path)?.parse()?);
+    let read = || anyhow::Ok(kvfence_net::read_text_file(path)?.parse()?);
     read().with_context(|| format!("cannot use secret file {}", path.display()))
 }
 

@@ -18,7 +18,7 @@ use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::membership::PeerRequest;
 use kvfence_core::message::{Batch, Rejection, Reply};
 use kvfence_core::time::Timestamp;
-use kvfence_net::{Connection, NetError};
+use kvfence_net::{Access, Connection, NetError};
 use reader::Reader;
 use responder::Responder;
 use tokio::net::TcpStream;
@@ -101,12 +101,11 @@ pub(crate) async fn serve_connection(
     node: &Node,
     load_monitor: &Arc<LoadMonitor>,
 ) -> Result<(), ConnectionError> {
-    // Subscribing first means that no revocation falls between the handshake and the subscription.
-    let mut revocations = node.revocations.subscribe();
+    let access = Access::new(node.security.subscribe());
     let result = tokio::select! {
         biased;
-        _ = revocations.changed() => Ok(()),
-        result = serve_requests(stream, node, load_monitor) => result,
+        () = access.wait_for_revocation() => Ok(()),
+        result = serve_requests(stream, &access, node, load_monitor) => result,
     };
     match result {
         Err(ConnectionError::Net(NetError::Closed)) => Ok(()),
@@ -116,13 +115,13 @@ pub(crate) async fn serve_connection(
 
 async fn serve_requests(
     stream: TcpStream,
+    access: &Access,
     node: &Node,
     load_monitor: &Arc<LoadMonitor>,
 ) -> Result<(), ConnectionError> {
-    let security = node.security.read().clone();
     let notices = node.notices.subscribe();
     // The handshake's state is large and short-lived, so it is not part of this future.
-    let handshake = timeout(HANDSHAKE_TIMEOUT, Box::pin(kvfence_net::accept(stream, &security)));
+    let handshake = timeout(HANDSHAKE_TIMEOUT, Box::pin(access.accept(stream)));
     let (Connection { receiver, sender }, claims) =
         handshake.await.map_err(|_| ConnectionError::HandshakeTimeout)??;
 

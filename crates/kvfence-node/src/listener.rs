@@ -58,7 +58,7 @@ pub(crate) async fn serve_clients(
         let Ok(permit) = permits.clone().try_acquire_owned() else {
             let cause = format!("the node is at its limit of {connection_limit} connections");
             node.metrics.record_connection_error("connection_limit", peer, &cause);
-            let security = node.security.read().clone();
+            let security = node.security.borrow().clone();
             refusals
                 .spawn(async move { refuse(stream, &security, HandshakeRefusal::ConnectionLimit).await })
                 .await;

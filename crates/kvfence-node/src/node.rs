@@ -37,9 +37,7 @@ pub(crate) struct Node {
     pub(crate) metrics: Metrics,
     /// One for each I/O thread.
     pub(crate) load_monitors: Vec<Arc<LoadMonitor>>,
-    pub(crate) security: RwLock<Arc<ServerSecurity>>,
-    /// A change closes all connections.
-    pub(crate) revocations: watch::Sender<()>,
+    pub(crate) security: watch::Sender<ServerSecurity>,
     /// Every connection sends these with request id 0.
     pub(crate) notices: broadcast::Sender<Reply>,
     pub(crate) lease_granted: Notify,
@@ -62,8 +60,7 @@ impl Node {
             store_context,
             metrics: Metrics::default(),
             load_monitors: (0..thread_count).map(|_| Arc::default()).collect(),
-            security: RwLock::new(Arc::new(security)),
-            revocations: watch::Sender::new(()),
+            security: watch::Sender::new(security),
             notices: broadcast::Sender::new(NOTICE_QUEUE_LENGTH),
             lease_granted: Notify::new(),
             membership: OnceLock::new(),
@@ -120,17 +117,9 @@ impl Node {
         self.registration.read().ring.version
     }
 
-    /// Replaces the security settings. If a secret is no longer valid, all clients must reconnect,
-    /// because any of them may have authenticated with it.
+    /// Replaces the security settings, which closes the connections of a removed secret.
     pub(crate) fn set_security(&self, security: ServerSecurity) {
-        let security = Arc::new(security);
-        let previous = std::mem::replace(&mut *self.security.write(), security.clone());
-        if let (Some(previous), Some(current)) = (&previous.secrets, &security.secrets)
-            && !current.contains_all(previous)
-        {
-            tracing::info!("a cluster secret was removed; closing all client connections");
-            self.revocations.send_replace(());
-        }
+        self.security.send_replace(security);
     }
 
     /// Records the health report of the connection `reporter`, and announces the suspicions that follow.

@@ -5,17 +5,19 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use kvfence_core::credential::Claims;
 use kvfence_membership::Membership;
-use kvfence_net::{ServerSecurity, WorkerPool, bind_listener, get_default_thread_count};
+use kvfence_net::{ClientSecurity, ServerSecurity, WorkerPool, bind_listener, get_default_thread_count};
 use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::admin::serve_admin;
 use crate::arena::Arena;
-use crate::config::{NodeConfig, SecurityOptions};
+use crate::config::NodeConfig;
 use crate::listener::{raise_descriptor_limit, serve_clients};
 use crate::node::Node;
+use crate::security::SecurityFiles;
 use crate::store::{StoreContext, StoreCounters};
 
 /// Where a running node can be reached.
@@ -32,15 +34,17 @@ pub struct NodeInfo {
 }
 
 /// Runs a node until `shutdown` completes and the node has left the ring. Calls `on_ready` when the
-/// node obtains its first lease. SIGHUP rereads the secret and TLS files.
+/// node obtains its first lease. Changes of the secret and TLS files take effect while it runs.
 pub async fn run_node(
     config: NodeConfig,
     on_ready: impl FnOnce(&NodeInfo),
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let mut hangups = signal(SignalKind::hangup())?;
+    // Log rotation and reload commands send SIGHUP, which would otherwise end the process.
+    let _hangups = signal(SignalKind::hangup())?;
     let quotas = config.collect_quotas()?;
-    let security = config.security.load_server_security()?;
+    let security_files = SecurityFiles::load(&config.security)?;
+    let security = security_files.get_security();
     let client_security = config.security.load_client_security(&security)?;
     let listener = open_listener(&config.listen, &security)?;
     let admin_listener =
@@ -65,7 +69,7 @@ pub async fn run_node(
         &info.name,
         &info.address,
         config.weight,
-        client_security,
+        client_security.clone(),
         node.clone(),
     )?);
     node.attach_membership(&membership);
@@ -87,10 +91,11 @@ pub async fn run_node(
                 () = node.lease_granted.notified(), if on_ready.is_some() => {
                     on_ready.take().into_iter().for_each(|on_ready| on_ready(&info));
                 }
-                _ = hangups.recv() => match reload_security(&config.security, &node, &membership) {
-                    Ok(()) => tracing::info!("reloaded the secret and TLS files"),
-                    Err(error) => tracing::error!(error = format!("{error:#}"), "kept the previous secret and TLS settings"),
-                },
+                security = security_files.wait_for_change() => {
+                    let token = security.secrets.as_ref().map(|secrets| secrets.derive_token(Claims::UNRESTRICTED));
+                    membership.set_security(ClientSecurity { token, ..client_security.clone() });
+                    node.set_security(security);
+                }
             }
         }
         // The node keeps listening while it leaves, so that clients get a rejection and the new ring.
@@ -119,11 +124,4 @@ fn choose_advertised_address(advertise: Option<String>, bound: SocketAddr) -> an
     let is_wildcard = address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified());
     ensure!(!is_wildcard, "clients cannot connect to {address}; set --advertise to this node's HOST:PORT");
     Ok(address)
-}
-
-fn reload_security(options: &SecurityOptions, node: &Node, membership: &Membership) -> anyhow::Result<()> {
-    let security = options.load_server_security()?;
-    membership.set_security(options.load_client_security(&security)?);
-    node.set_security(security);
-    Ok(())
 }

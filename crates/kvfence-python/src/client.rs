@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use kvfence_client::{CallOptions, ClientConfig, ClientTls, Reason, Status, Token};
+use kvfence_client::{CallOptions, ClientConfig, ClientTls, Reason, Status, Token, TokenFile};
 use kvfence_core::identity::check_range;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
@@ -28,6 +28,7 @@ const MAX_CONNECTIONS_PER_NODE: usize = 64;
 #[pyclass(module = "kvfence", frozen, weakref)]
 pub(crate) struct Client {
     config: ClientConfig,
+    token_file: Option<PathBuf>,
     tls_authority_file: Option<PathBuf>,
     tls_server_name: Option<String>,
     default_timeout: Duration,
@@ -156,14 +157,16 @@ fn convert_count(name: &'static str, value: Option<i128>, maximum: usize) -> PyR
 impl Client {
     #[new]
     #[pyo3(signature = (
-        seeds, token = None, *, cluster_name = None, tls_authority_file = None, tls_server_name = None,
-        default_timeout = 1.0, stall_timeout = None, max_background_bytes = 1073741824,
+        seeds, token = None, *, token_file = None, cluster_name = None, tls_authority_file = None,
+        tls_server_name = None, default_timeout = 1.0, stall_timeout = None, max_background_bytes = 1073741824,
         connections_per_node = None, thread_count = None
     ))]
     #[expect(clippy::too_many_arguments, reason = "these are Python keyword arguments")]
     fn new(
+        py: Python<'_>,
         seeds: Vec<String>,
         token: Option<&str>,
+        token_file: Option<PathBuf>,
         cluster_name: Option<String>,
         tls_authority_file: Option<PathBuf>,
         tls_server_name: Option<String>,
@@ -177,7 +180,14 @@ impl Client {
         if tls_server_name.is_some() && tls_authority_file.is_none() {
             return Err(create_value_error("tls_server_name requires tls_authority_file"));
         }
+        if token.is_some() && token_file.is_some() {
+            return Err(create_value_error("token and token_file are both given; expected one of them"));
+        }
+        crate::logging::start_forwarding(py)?;
+        let default_token_file = std::env::var_os("KVFENCE_TOKEN_FILE").filter(|path| !path.is_empty());
+        let token_file = token_file.or(default_token_file.filter(|_| token.is_none()).map(PathBuf::from));
         let mut config = ClientConfig::new(seeds);
+        config.token_file = token_file.as_deref().map(TokenFile::load).transpose()?;
         config.token = token.map(|text| text.parse::<Token>()).transpose().map_err(create_value_error)?;
         config.cluster_name = cluster_name.unwrap_or(config.cluster_name);
         config.tls = tls_authority_file
@@ -195,6 +205,7 @@ impl Client {
             max_background_bytes: convert_integer("max_background_bytes", max_background_bytes)?,
             session: Mutex::new(Some(ProcessLocal::new(Session::start(&config, thread_count)?))),
             config,
+            token_file,
             tls_authority_file,
             tls_server_name,
             thread_count,
@@ -355,6 +366,7 @@ impl Client {
         let keywords = PyDict::new(py);
         keywords.set_item("seeds", &self.config.seeds)?;
         keywords.set_item("token", self.config.token.as_ref().map(Token::encode))?;
+        keywords.set_item("token_file", &self.token_file)?;
         keywords.set_item("cluster_name", &self.config.cluster_name)?;
         keywords.set_item("tls_authority_file", &self.tls_authority_file)?;
         keywords.set_item("tls_server_name", &self.tls_server_name)?;

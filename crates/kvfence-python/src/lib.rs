@@ -15,6 +15,7 @@ mod client;
 mod completion;
 mod handle;
 mod keys;
+mod logging;
 mod memory;
 mod outcome;
 mod process;
@@ -34,5 +35,6 @@ fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<outcome::BlockOutcome>()?;
     module.add_class::<outcome::Outcome>()?;
     module.add_class::<regions::Regions>()?;
+    module.add_function(wrap_pyfunction!(logging::set_log_socket, module)?)?;
     module.add("__version__", env!("CARGO_PKG_VERSION"))
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use kvfence_local::CoordinatorAnnouncement;
-use kvfence_node::{NodeConfig, SecurityOptions};
+use kvfence_node::{NodeConfig, SecurityFiles, SecurityOptions};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 
@@ -44,24 +44,18 @@ pub async fn run_node(config: NodeConfig) -> Result<()> {
 
 pub async fn run_coordinator(options: CoordinatorConfig) -> Result<()> {
     let mut signals = StopSignals::install()?;
-    let mut hangups = signal(SignalKind::hangup())?;
-    let security = options.security.load_server_security()?;
+    // As for a node, SIGHUP does not end the process.
+    let _hangups = signal(SignalKind::hangup())?;
+    let security_files = SecurityFiles::load(&options.security)?;
+    let security = security_files.get_security();
     let listener = kvfence_net::bind_listener(&options.listen, &security)?;
     let address = listener.local_addr()?.to_string();
     tracing::info!(address, "the coordinator listens");
     announce_server(CoordinatorAnnouncement { address, pid: std::process::id() });
     let (security_sender, security) = watch::channel(security);
     let reload_security = async {
-        while hangups.recv().await.is_some() {
-            match options.security.load_server_security() {
-                Ok(security) => {
-                    security_sender.send_replace(security);
-                    tracing::info!("reloaded the secret and TLS files");
-                }
-                Err(error) => {
-                    tracing::error!(error = format!("{error:#}"), "kept the previous secret and TLS settings")
-                }
-            }
+        loop {
+            security_sender.send_replace(security_files.wait_for_change().await);
         }
     };
     tokio::select! {

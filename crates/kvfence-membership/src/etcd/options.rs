@@ -1,6 +1,5 @@
 //! The flags that apply when the membership store is etcd.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -77,7 +76,8 @@ impl EtcdOptions {
         match (&self.etcd_user, &self.etcd_password_file) {
             (None, None) => Ok(None),
             (Some(name), Some(path)) => {
-                let password = read_file(path)?.trim_end_matches(['\r', '\n']).to_owned();
+                let password = parse_password(&read_file(path)?)
+                    .with_context(|| format!("cannot use password file {}", path.display()))?;
                 Ok(Some(AuthenticateRequest { name: name.clone(), password }))
             }
             _ => anyhow::bail!("--etcd-user and --etcd-password-file must be given together"),
@@ -86,5 +86,25 @@ impl EtcdOptions {
 }
 
 fn read_file(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    kvfence_net::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// A password may start with `#` or contain spaces, so the file has no comments.
+fn parse_password(text: &str) -> Result<String> {
+    match text.lines().filter(|line| !line.trim().is_empty()).collect::<Vec<_>>()[..] {
+        [] => Ok(String::new()),
+        [password] => Ok(password.to_owned()),
+        ref lines => anyhow::bail!("found {} lines; expected only the password", lines.len()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn password_file_has_at_most_one_line() {
+        assert_eq!(parse_password("\n#pass word\r\n\r\n").unwrap(), "#pass word");
+        assert!(parse_password("# rotated in January\npassword\n").is_err());
+    }
 }

@@ -6,7 +6,6 @@ use std::io;
 use anyhow::{Context, Result, anyhow};
 use hyper_util::rt::TokioIo;
 use prost::Message;
-use tokio::net::TcpStream;
 use tonic::client::Grpc;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Channel, Endpoint};
@@ -56,8 +55,7 @@ impl Session {
 /// which would hide a restart of etcd from the protocol.
 pub async fn connect_once(endpoint: Endpoint) -> Result<Channel> {
     let authority = endpoint.uri().authority().context("the etcd address has no host")?;
-    let stream = TcpStream::connect(authority.as_str()).await?;
-    stream.set_nodelay(true)?;
+    let stream = kvfence_net::connect_stream(authority.as_str()).await?;
     let mut stream = Some(TokioIo::new(stream));
     let connector = tower::service_fn(move |_| {
         ready(stream.take().ok_or(io::Error::from(io::ErrorKind::ConnectionReset)))

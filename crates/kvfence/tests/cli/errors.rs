@@ -35,6 +35,9 @@ fn invalid_flags_are_named() {
         (format!("status --seeds {address} --timeout 100ms"), "no answer within 100ms"),
         (format!("top --seeds {address}"), "not a terminal"),
         (format!("purge --seeds {address} --tenant a --model-version="), "--model-version"),
+        ("token --secret-file secret --tenant a,b".into(), "separate tenants with spaces"),
+        ("token --secret-file secret --tenant *".into(), "--all-tenants"),
+        (format!("status --seeds {address} --token-file /nonexistent"), "token file /nonexistent"),
         ("token --secret-file secret".into(), "--tenant"),
         ("token --secret-file secret --tenant a --admin --read-only".into(), "cannot be used with"),
     ] {

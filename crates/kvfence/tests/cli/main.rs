@@ -8,6 +8,7 @@ mod inspection;
 mod lifecycle;
 mod logging;
 mod monitoring;
+mod rotation;
 mod security;
 mod support;
 mod up;

@@ -1,0 +1,237 @@
+//! A value that follows the files that it was loaded from.
+//!
+//! A thread compares the files' contents by path. That covers writes in place, renames, and the swap of a
+//! symbolic link with which Kubernetes updates a volume, on any file system.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use std::{fmt, thread};
+
+use arc_swap::ArcSwap;
+use tokio::sync::Notify;
+
+/// Contents are used once two polls have seen them, so that a file in the middle of a write is not.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Far above a bundle of all public authorities.
+const MAX_FILE_BYTES: u64 = 16 << 20;
+
+/// The hash of each file; `None` for one that is unreadable or not a regular file.
+type Fingerprint = Vec<Option<blake3::Hash>>;
+type Loader<T> = dyn Fn(&[PathBuf]) -> io::Result<T> + Send + Sync;
+
+/// Returns the bytes of a credential or settings file, without a byte order mark.
+pub(crate) fn read_file(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    if File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_BYTES {
+        return Err(io::Error::other(format!("the file has more than {MAX_FILE_BYTES} bytes")));
+    }
+    Ok(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).to_vec())
+}
+
+/// Returns the text of a credential or settings file, without a byte order mark.
+pub fn read_text_file(path: &Path) -> io::Result<String> {
+    io::read_to_string(&read_file(path)?[..])
+}
+
+fn compute_fingerprint(paths: &[PathBuf]) -> Fingerprint {
+    // Reading a pipe would consume it, so a pipe is loaded once.
+    let hash_file = |path: &PathBuf| Some(blake3::hash(&path.is_file().then(|| read_file(path).ok())??));
+    paths.iter().map(hash_file).collect()
+}
+
+struct Snapshot<T> {
+    value: Arc<T>,
+    fingerprint: Fingerprint,
+    version: u64,
+}
+
+struct Shared<T> {
+    paths: Vec<PathBuf>,
+    load: Box<Loader<T>>,
+    current: ArcSwap<Snapshot<T>>,
+    /// The process in which the polling thread runs, or 0. A forked child starts its own.
+    polling_process_id: AtomicU32,
+    changed: Notify,
+}
+
+/// The last valid value of some files. A change takes effect within about 500 ms; an invalid one is logged
+/// and ignored. Clones share one thread, which ends with the last of them.
+pub struct Watched<T>(Arc<Shared<T>>);
+
+impl<T: Send + Sync + 'static> Watched<T> {
+    /// Calls `load` with the absolute `paths`, now and after each change of their contents.
+    pub fn load(
+        paths: &[&Path],
+        load: impl Fn(&[PathBuf]) -> io::Result<T> + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let paths = paths.iter().map(std::path::absolute).collect::<io::Result<Vec<_>>>()?;
+        let fingerprint = compute_fingerprint(&paths);
+        let snapshot = Snapshot { value: Arc::new(load(&paths)?), fingerprint, version: 0 };
+        let watched = Self(Arc::new(Shared {
+            paths,
+            load: Box::new(load),
+            current: ArcSwap::from_pointee(snapshot),
+            polling_process_id: AtomicU32::new(0),
+            changed: Notify::new(),
+        }));
+        watched.start_polling()?;
+        Ok(watched)
+    }
+
+    /// Returns the current value, without a lock or a file access.
+    pub fn get(&self) -> Arc<T> {
+        // After a failure, the next call tries again.
+        _ = self.start_polling();
+        self.0.current.load().value.clone()
+    }
+
+    /// Returns the number of changes so far.
+    pub fn get_version(&self) -> u64 {
+        _ = self.start_polling();
+        self.0.current.load().version
+    }
+
+    /// Returns once the value has changed since the last return. Only one task may wait.
+    pub async fn wait_for_change(&self) {
+        self.0.changed.notified().await;
+    }
+
+    fn start_polling(&self) -> io::Result<()> {
+        let process_id = std::process::id();
+        if self.0.polling_process_id.swap(process_id, Relaxed) == process_id {
+            return Ok(());
+        }
+        let shared = Arc::downgrade(&self.0);
+        let thread = thread::Builder::new().name("kvfence-files".into()).spawn(move || run_poller(&shared));
+        thread.map(drop).inspect_err(|_| self.0.polling_process_id.store(0, Relaxed))
+    }
+}
+
+fn run_poller<T>(shared: &Weak<Shared<T>>) {
+    let mut poller = Poller::default();
+    while shared.upgrade().map(|shared| poller.poll_files(&shared)).is_some() {
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+#[derive(Default)]
+struct Poller {
+    previous_fingerprint: Fingerprint,
+    reported_error: Option<String>,
+}
+
+impl Poller {
+    fn poll_files<T>(&mut self, shared: &Shared<T>) {
+        let (fingerprint, current) = (compute_fingerprint(&shared.paths), shared.current.load_full());
+        if fingerprint != self.previous_fingerprint {
+            *self = Self { previous_fingerprint: fingerprint, reported_error: None };
+            return;
+        }
+        if fingerprint == current.fingerprint {
+            return;
+        }
+        // A failure is retried at each poll, because its cause may lie outside the files.
+        let result = (shared.load)(&shared.paths);
+        if compute_fingerprint(&shared.paths) != fingerprint {
+            return;
+        }
+        match result.map_err(|error| error.to_string()) {
+            Ok(value) => {
+                let snapshot = Snapshot { value: Arc::new(value), fingerprint, version: current.version + 1 };
+                shared.current.store(Arc::new(snapshot));
+                shared.changed.notify_one();
+                tracing::info!(files = ?shared.paths, "reloaded changed files");
+            }
+            Err(error) if self.reported_error.as_ref() != Some(&error) => {
+                tracing::error!(error, "a changed file is unusable; its previous value stays in effect");
+                self.reported_error = Some(error);
+            }
+            Err(_) => {}
+        }
+    }
+}
+
+impl<T> Clone for Watched<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<T> fmt::Debug for Watched<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Watched").field(&self.0.paths).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::io::Write;
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    fn load_number(paths: &[PathBuf]) -> io::Result<u32> {
+        read_text_file(&paths[0])?.parse().map_err(io::Error::other)
+    }
+
+    /// Returns a value without a thread, for a test's own [`Poller`].
+    fn create_unpolled(path: &Path) -> Shared<u32> {
+        let paths = vec![path.to_owned()];
+        let (fingerprint, value) = (compute_fingerprint(&paths), Arc::new(load_number(&paths).unwrap()));
+        let current = ArcSwap::from_pointee(Snapshot { value, fingerprint, version: 0 });
+        let (load, polling_process_id) = (Box::new(load_number), AtomicU32::new(0));
+        Shared { paths, load, current, polling_process_id, changed: Notify::new() }
+    }
+
+    #[test]
+    fn only_valid_contents_that_two_polls_saw_take_effect() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "1").unwrap();
+        let (shared, mut poller) = (create_unpolled(file.path()), Poller::default());
+        let steps = [("2", 1), ("23", 1), ("23", 23), ("x", 23), ("x", 23), ("4", 23), ("4", 4), ("4", 4)];
+        for (index, (text, expected)) in steps.into_iter().enumerate() {
+            fs::write(&file, text).unwrap();
+            poller.poll_files(&shared);
+            assert_eq!(*shared.current.load().value, expected, "step {index}");
+            assert_eq!(poller.reported_error.is_some(), index == 4, "step {index}");
+        }
+        drop(file);
+        (0..2).for_each(|_| poller.poll_files(&shared));
+        let current = shared.current.load();
+        assert_eq!((*current.value, current.version, poller.reported_error.is_some()), (4, 2, true));
+    }
+
+    #[test]
+    fn pipe_is_read_once() {
+        let (reader, mut writer) = io::pipe().unwrap();
+        writer.write_all(b"7").unwrap();
+        drop(writer);
+        let shared = create_unpolled(Path::new(&format!("/proc/self/fd/{}", reader.as_raw_fd())));
+        let mut poller = Poller::default();
+        (0..3).for_each(|_| poller.poll_files(&shared));
+        assert_eq!((*shared.current.load().value, poller.reported_error), (7, None));
+    }
+
+    #[tokio::test]
+    async fn value_follows_a_kubernetes_volume_update() {
+        let directory = tempfile::tempdir().unwrap();
+        let join = |name: &str| directory.path().join(name);
+        let publish = |version: &str| {
+            fs::create_dir(join(version)).unwrap();
+            fs::write(join(version).join("value"), version).unwrap();
+            std::os::unix::fs::symlink(version, join("..data_tmp")).unwrap();
+            fs::rename(join("..data_tmp"), join("..data")).unwrap();
+        };
+        publish("1");
+        std::os::unix::fs::symlink("..data/value", join("value")).unwrap();
+        let watched = Watched::load(&[&join("value")], load_number).unwrap();
+        publish("2");
+        tokio::time::timeout(Duration::from_secs(30), watched.wait_for_change()).await.unwrap();
+        assert_eq!((*watched.get(), watched.get_version()), (2, 1));
+    }
+}

@@ -1,0 +1,44 @@
+//! A server's security settings, which follow their files.
+
+use std::io;
+
+use kvfence_core::credential::Secrets;
+use kvfence_net::{ServerSecurity, Watched};
+
+use crate::config::{SecurityOptions, read_secrets};
+
+/// The secret file changes independently of the TLS files, so a bad certificate cannot delay a revocation.
+pub struct SecurityFiles {
+    /// Its TLS settings follow their files by themselves.
+    without_secrets: ServerSecurity,
+    secrets: Option<Watched<Secrets>>,
+}
+
+impl SecurityFiles {
+    /// Reads the files of `options` and keeps following them.
+    pub fn load(options: &SecurityOptions) -> anyhow::Result<Self> {
+        let without_secrets =
+            SecurityOptions { secret_file: None, ..options.clone() }.load_server_security()?;
+        let secrets = options.secret_file.as_deref().map(|path| {
+            Watched::load(&[path], |paths| {
+                read_secrets(&paths[0]).map_err(|error| io::Error::other(format!("{error:#}")))
+            })
+        });
+        Ok(Self { without_secrets, secrets: secrets.transpose()? })
+    }
+
+    /// Returns the current settings.
+    pub fn get_security(&self) -> ServerSecurity {
+        let secrets = self.secrets.as_ref().map(|secrets| Secrets::clone(&secrets.get()));
+        ServerSecurity { secrets, ..self.without_secrets.clone() }
+    }
+
+    /// Returns the settings after the next change of the secrets.
+    pub async fn wait_for_change(&self) -> ServerSecurity {
+        match &self.secrets {
+            Some(secrets) => secrets.wait_for_change().await,
+            None => std::future::pending().await,
+        }
+        self.get_security()
+    }
+}

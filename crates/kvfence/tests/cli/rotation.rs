@@ -1,0 +1,103 @@
+//! Secrets, tokens and TLS files take effect when they change, without a signal.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use kvfence_core::credential::{Claims, Secrets, Token};
+use kvfence_core::message::{Request, Response};
+use kvfence_net::{ClientSecurity, ClientTls, Connection, TokenFile, connect};
+use tokio::runtime::Runtime;
+
+use crate::support::{create_command, expect_success, get_seeds, spawn_server, wait_until, write_file};
+
+const OLD_SECRET: &str = "the-old-secret-of-this-test";
+const NEW_SECRET: &str = "the-new-secret-of-this-test";
+const UP: &str = "up --json --base-port 0 --nodes 1 --memory 16MiB --threads 1 --log-directory .";
+
+fn issue_token(secret: &str) -> Token {
+    secret.parse::<Secrets>().unwrap().issue_token(Claims::UNRESTRICTED)
+}
+
+fn wait_for_log(directory: &Path, expected_text: &str) {
+    let read_log = || fs::read_to_string(directory.join("cache-0.log")).unwrap();
+    wait_until("the node reports the file", || read_log().contains(expected_text));
+}
+
+#[test]
+fn removing_a_secret_closes_only_its_connections() {
+    let (directory, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+    let write = |name, content: &str| write_file(directory.path(), name, content);
+    write("secret", OLD_SECRET);
+    let token_file = TokenFile::load(write("token", &issue_token(OLD_SECRET).encode()).as_ref()).unwrap();
+    let mut up = create_command(&format!("{UP} --secret-file secret"));
+    up.current_dir(&directory);
+    let (_process, announcement) = spawn_server(up);
+    let address = &get_seeds(&announcement)[0];
+    let coordinator_address = announcement["membership"].as_str().unwrap().trim_start_matches("embedded://");
+    let try_connect = |address, security: &ClientSecurity| runtime.block_on(connect(address, security)).ok();
+    let is_open = |connection: &mut Connection| {
+        runtime.block_on(connection.call::<Response>(&Request::GetRing)).is_ok()
+    };
+    let [old_security, new_security] = [OLD_SECRET, NEW_SECRET]
+        .map(|secret| ClientSecurity { token: Some(issue_token(secret)), ..ClientSecurity::default() });
+    let file_security = ClientSecurity { token_file: Some(token_file), ..ClientSecurity::default() };
+    let mut old_connection = try_connect(address, &file_security).unwrap();
+
+    write("secret", "too-short");
+    wait_for_log(directory.path(), "expected at least 16");
+    assert!(is_open(&mut old_connection) && try_connect(address, &old_security).is_some());
+
+    write("secret", &format!("{NEW_SECRET}\n{OLD_SECRET}\n"));
+    wait_until("the new secret is valid", || try_connect(address, &new_security).is_some());
+    write("token", &issue_token(NEW_SECRET).encode());
+    wait_until("the client has the new token", || file_security.get_token_version() == 1);
+    let mut new_connection = try_connect(address, &file_security).unwrap();
+    assert!(is_open(&mut old_connection));
+
+    write("secret", NEW_SECRET);
+    for address in [address, coordinator_address] {
+        wait_until("the old secret is invalid", || try_connect(address, &old_security).is_none());
+        assert!(try_connect(address, &file_security).is_some());
+    }
+    assert!(!is_open(&mut old_connection) && is_open(&mut new_connection));
+}
+
+#[test]
+fn certificates_and_authorities_follow_their_files() {
+    let (directory, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+    let join = |name: &str| directory.path().join(name);
+    for name in ["old", "new"] {
+        let request = format!(
+            "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={name} -keyout {name}.key \
+             -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE -out {name}.pem"
+        );
+        expect_success(Command::new("openssl").args(request.split_whitespace()).current_dir(&directory));
+    }
+    let copy = |source, destination| _ = fs::copy(join(source), join(destination)).unwrap();
+    copy("old.pem", "node.pem");
+    copy("old.key", "node.key");
+    copy("old.pem", "authority.pem");
+    let mut up = create_command(&format!(
+        "{UP} --tls-certificate-file node.pem --tls-key-file node.key --tls-authority-file authority.pem"
+    ));
+    up.current_dir(&directory);
+    let (_process, announcement) = spawn_server(up);
+    let [old_security, new_security, file_security] = ["old.pem", "new.pem", "authority.pem"].map(|name| {
+        ClientSecurity { tls: Some(ClientTls::load(&join(name), None).unwrap()), ..ClientSecurity::default() }
+    });
+    let can_connect = |security| runtime.block_on(connect(&get_seeds(&announcement)[0], security)).is_ok();
+
+    copy("new.pem", "node.pem");
+    wait_for_log(directory.path(), "cannot use TLS file");
+    assert!(can_connect(&old_security) && !can_connect(&new_security));
+
+    copy("new.key", "node.key");
+    wait_until("the node presents the new certificate", || can_connect(&new_security));
+    assert!(!can_connect(&old_security) && !can_connect(&file_security));
+
+    // The byte order mark must not hide the first certificate.
+    let [old, new] = ["old.pem", "new.pem"].map(|name| fs::read_to_string(join(name)).unwrap());
+    fs::write(join("authority.pem"), format!("\u{feff}{new}{old}")).unwrap();
+    wait_until("the client trusts the new authority", || can_connect(&file_security));
+}

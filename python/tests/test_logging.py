@@ -1,0 +1,90 @@
+"""The client's log reaches `logging`, and files that change take effect, also after a fork."""
+
+import logging
+import os
+import subprocess
+import threading
+from pathlib import Path
+
+import pytest
+from support import LONG_TIMEOUT, run_python, wait_until
+
+import kvfence
+from kvfence.testing import LocalCluster, find_executable
+
+BAD_FILE_MESSAGE = "cannot use token file"
+
+
+def issue_token(secret_file: Path, secret: str) -> str:
+    secret_file.write_text(secret)
+    command = [find_executable(), "token", "--secret-file", str(secret_file), "--all-tenants"]
+    return subprocess.check_output(command, text=True)
+
+
+@pytest.fixture
+def token_file(tmp_path: Path) -> Path:
+    """A well-formed token that no cluster accepts."""
+    path = tmp_path / "token"
+    path.write_text(issue_token(tmp_path / "secret", "the-secret-of-another-cluster"))
+    return path
+
+
+def test_bad_token_file_is_logged_and_a_blocked_handler_delays_no_reload(
+    token_file: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    records, release = [], threading.Event()
+
+    class BlockingHandler(logging.Handler):
+        def emit(self, record: logging.LogRecord) -> None:
+            if BAD_FILE_MESSAGE in record.getMessage():
+                records.append(record)
+                release.wait()
+
+    monkeypatch.setattr(logging.getLogger("kvfence"), "handlers", [BlockingHandler()])
+    token = issue_token(tmp_path / "secret", "the-secret-of-this-cluster")
+    with LocalCluster(1, "64MiB", ["--secret-file", str(tmp_path / "secret")]) as cluster:
+        monkeypatch.setenv("KVFENCE_TOKEN_FILE", str(token_file))
+        with kvfence.Client(cluster.seeds) as client:
+            try:
+                token_file.write_text("not-a-credential")
+                wait_until(lambda: records)
+                assert not client.wait_until_ready(0.1)
+                token_file.write_text(token)
+                assert client.wait_until_ready(LONG_TIMEOUT)
+            finally:
+                release.set()
+    assert (records[0].name, records[0].levelno) == ("kvfence", logging.ERROR)
+    assert "not-a-credential" not in records[0].getMessage()
+
+
+def test_forked_child_follows_the_token_file_and_resolves_names(token_file: Path, tmp_path: Path) -> None:
+    source = """
+import logging, os, sys, threading, kvfence
+seed, token_file, token, message = sys.argv[1:]
+client = kvfence.Client([seed], token_file=token_file)
+assert not client.wait_until_ready(0.1)
+if pid := os.fork():
+    sys.exit(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
+is_logged = threading.Event()
+logging.getLogger("kvfence").addFilter(lambda record: message in record.getMessage() and is_logged.set())
+assert not client.wait_until_ready(0.1)
+with open(token_file, "w") as file:
+    file.write("not-a-credential")
+assert is_logged.wait(20)
+with open(token_file, "w") as file:
+    file.write(token)
+assert client.wait_until_ready(20)
+"""
+    token = issue_token(tmp_path / "secret", "the-secret-of-this-cluster")
+    with LocalCluster(1, "64MiB", ["--secret-file", str(tmp_path / "secret")]) as cluster:
+        seed = cluster.seeds[0].replace("127.0.0.1", "localhost")
+        result = run_python(source, seed, str(token_file), token, BAD_FILE_MESSAGE)
+    assert result.returncode == 0, result.stderr
+
+
+def test_unusable_token_file_arguments_raise(token_file: Path) -> None:
+    with pytest.raises(ValueError, match="both"):
+        kvfence.Client(["127.0.0.1:1"], token_file.read_text(), token_file=token_file)
+    for path in (token_file.with_name("missing"), os.devnull):
+        with pytest.raises(OSError, match=BAD_FILE_MESSAGE):
+            kvfence.Client(["127.0.0.1:1"], token_file=path)
