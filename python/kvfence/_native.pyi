@@ -129,6 +129,9 @@ class BlockOutcome:
     def node(self) -> str | None: ...
     @property
     def epoch(self) -> str | None: ...
+    @property
+    def source(self) -> str | None:
+        """`"node"` or `"host_cache"` for a restored hit, and otherwise `None`."""
 
 @final
 class Outcome:
@@ -193,6 +196,7 @@ class Client:
         seeds: Sequence[str],
         token: str | None = None,
         *,
+        token_file: str | PathLike[str] | None = None,
         cluster_name: str | None = None,
         tls_authority_file: str | PathLike[str] | None = None,
         tls_server_name: str | None = None,
@@ -201,6 +205,8 @@ class Client:
         max_background_bytes: int = 1073741824,
         connections_per_node: int | None = None,
         thread_count: int | None = None,
+        host_cache_bytes: int | None = None,
+        host_cache_directory: str | os.PathLike[str] | None = None,
     ) -> Self: ...
     def restore(
         self, keys: KeyChain, buffer: _Memory, timeout: float | None = None, *, allow_holes: bool = False
@@ -262,6 +268,9 @@ class Client:
     def wait_until_ready(self, timeout: float | None = None) -> bool:
         """Wait until the client has a ring; return whether it has."""
 
+    def encode_metrics(self) -> str:
+        """Return this process's metrics in the OpenMetrics text format."""
+
     def get_metrics(self) -> dict[str, int]:
         """Return this process's counters under their Prometheus series names. Zero counters may be absent."""
 
@@ -271,3 +280,6 @@ class Client:
     def __enter__(self) -> Self: ...
     def __exit__(self, *exception: object) -> None: ...
     def __getnewargs_ex__(self) -> tuple[tuple[()], dict[str, Any]]: ...
+
+def _set_log_socket(descriptor: int) -> None:
+    """Send each log event to `descriptor`, a packet socket that is never closed."""

@@ -14,18 +14,13 @@ pub struct Lease {
     pub epoch: Epoch,
     /// The end of the lease on the node's clock, less the margin for clock drift.
     pub expires_at: Timestamp,
-    /// The revision of the last purge that the node applied before it obtained this lease.
-    pub purge_revision: u64,
 }
 
 impl Lease {
     /// The node's check before each data operation. `None` means that the node is fenced.
     pub fn check(&self, now: Timestamp) -> Option<LeaseGrant> {
-        (now < self.expires_at).then(|| LeaseGrant {
-            epoch: self.epoch,
-            remaining: self.expires_at.duration_since(now),
-            purge_revision: self.purge_revision,
-        })
+        (now < self.expires_at)
+            .then(|| LeaseGrant { epoch: self.epoch, remaining: self.expires_at.duration_since(now) })
     }
 }
 
@@ -36,6 +31,4 @@ pub struct LeaseGrant {
     pub epoch: Epoch,
     /// The lease time that was left at the check.
     pub remaining: Duration,
-    /// See [`Lease::purge_revision`].
-    pub purge_revision: u64,
 }

@@ -118,8 +118,8 @@ pub enum Request {
     /// Drops the unsent blocks of the get with `request_id`. No answer.
     Cancel { request_id: u64 },
     /// Answered by [`Reply::Reserved`]. The keys are consecutive blocks of one run, from the one that selected
-    /// this node, which has `first_position` in its chain if that is known. All reserves of one store call have
-    /// the same `store_id`, which lets eviction treat their blocks as one chain.
+    /// this node, which has `first_position` in its chain if that is known. All reserves for slices of one
+    /// chain have the same `store_id`, which lets eviction keep their blocks in order.
     Reserve { batch: Batch, first_position: Option<u32>, store_id: u64 },
     /// The payload is the next piece of the reserved block. No answer; the piece of an unknown or
     /// expired reservation is discarded.

@@ -8,12 +8,15 @@ mod handshake;
 pub mod machine_memory;
 pub mod pages;
 mod receiver;
-mod send_queue;
 mod resolver;
+mod revocation;
+mod send_queue;
 mod sender;
 mod socket;
 mod splice;
 mod tls;
+mod token_file;
+mod watched;
 mod workers;
 
 pub use dial::connect_stream;
@@ -23,8 +26,11 @@ pub use handshake::{
     refuse,
 };
 pub use receiver::{Frame, Receiver};
+pub use revocation::Access;
 pub use send_queue::SendQueue;
 pub use sender::Sender;
 pub use socket::{Connection, bind_listener, raise_descriptor_limit};
 pub use tls::{ClientTls, ServerTls};
+pub use token_file::TokenFile;
+pub use watched::{Watched, read_text_file};
 pub use workers::{WorkerPool, get_default_thread_count};

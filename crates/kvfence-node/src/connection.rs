@@ -14,7 +14,7 @@ mod writer;
 
 use error::{ConnectionError, HANDSHAKE_TIMEOUT};
 use job::MAX_QUEUE_BYTES;
-use kvfence_net::{Connection, NetError, SendQueue};
+use kvfence_net::{Access, Connection, NetError, SendQueue};
 use reader::Reader;
 use responder::Responder;
 use tokio::net::TcpStream;
@@ -31,12 +31,11 @@ pub(crate) async fn serve_connection(
     node: &Node,
     thread_index: usize,
 ) -> Result<(), ConnectionError> {
-    // Subscribing first means that no revocation falls between the handshake and the subscription.
-    let mut revocations = node.revocations.subscribe();
+    let access = Access::new(node.security.subscribe());
     let result = tokio::select! {
         biased;
-        _ = revocations.changed() => Ok(()),
-        result = serve_requests(stream, node, thread_index) => result,
+        () = access.wait_for_revocation() => Ok(()),
+        result = serve_requests(stream, &access, node, thread_index) => result,
     };
     match result {
         Err(ConnectionError::Net(NetError::Closed)) => Ok(()),
@@ -44,13 +43,17 @@ pub(crate) async fn serve_connection(
     }
 }
 
-async fn serve_requests(stream: TcpStream, node: &Node, thread_index: usize) -> Result<(), ConnectionError> {
-    let security = node.security.read().clone();
+async fn serve_requests(
+    stream: TcpStream,
+    access: &Access,
+    node: &Node,
+    thread_index: usize,
+) -> Result<(), ConnectionError> {
     let notices = node.notices.subscribe();
     let (send_queue, host) = (SendQueue::new(&stream), stream.peer_addr()?.ip());
     let is_same_host = stream.local_addr()?.ip() == host;
     // The handshake's state is large and short-lived, so it is not part of this future.
-    let handshake = timeout(HANDSHAKE_TIMEOUT, Box::pin(kvfence_net::accept(stream, &security)));
+    let handshake = timeout(HANDSHAKE_TIMEOUT, Box::pin(access.accept(stream)));
     let (Connection { receiver, sender }, claims) =
         handshake.await.map_err(|_| ConnectionError::HandshakeTimeout)??;
 

@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use kvfence_client::{CallOptions, ClientConfig, ClientTls, Reason, Status, Token};
+use kvfence_client::metrics::{encode_registry, list_series};
+use kvfence_client::{CallOptions, ClientConfig, ClientTls, Reason, Status, Token, TokenFile};
 use kvfence_core::identity::check_range;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
@@ -28,6 +29,7 @@ const MAX_CONNECTIONS_PER_NODE: usize = 64;
 #[pyclass(module = "kvfence", frozen, weakref)]
 pub(crate) struct Client {
     config: ClientConfig,
+    token_file: Option<PathBuf>,
     tls_authority_file: Option<PathBuf>,
     tls_server_name: Option<String>,
     default_timeout: Duration,
@@ -156,14 +158,16 @@ fn convert_count(name: &'static str, value: Option<i128>, maximum: usize) -> PyR
 impl Client {
     #[new]
     #[pyo3(signature = (
-        seeds, token = None, *, cluster_name = None, tls_authority_file = None, tls_server_name = None,
-        default_timeout = 1.0, stall_timeout = None, max_background_bytes = 1073741824,
-        connections_per_node = None, thread_count = None
+        seeds, token = None, *, token_file = None, cluster_name = None, tls_authority_file = None,
+        tls_server_name = None, default_timeout = 1.0, stall_timeout = None, max_background_bytes = 1073741824,
+        connections_per_node = None, thread_count = None, host_cache_bytes = None, host_cache_directory = None
     ))]
     #[expect(clippy::too_many_arguments, reason = "these are Python keyword arguments")]
     fn new(
+        py: Python<'_>,
         seeds: Vec<String>,
         token: Option<&str>,
+        token_file: Option<PathBuf>,
         cluster_name: Option<String>,
         tls_authority_file: Option<PathBuf>,
         tls_server_name: Option<String>,
@@ -172,12 +176,21 @@ impl Client {
         max_background_bytes: i128,
         connections_per_node: Option<i128>,
         thread_count: Option<i128>,
+        host_cache_bytes: Option<i128>,
+        host_cache_directory: Option<PathBuf>,
     ) -> PyResult<Self> {
         check_seeds(&seeds)?;
         if tls_server_name.is_some() && tls_authority_file.is_none() {
             return Err(create_value_error("tls_server_name requires tls_authority_file"));
         }
+        if token.is_some() && token_file.is_some() {
+            return Err(create_value_error("token and token_file are both given; expected one of them"));
+        }
+        crate::logging::start_forwarding(py)?;
+        let default_token_file = std::env::var_os("KVFENCE_TOKEN_FILE").filter(|path| !path.is_empty());
+        let token_file = token_file.or(default_token_file.filter(|_| token.is_none()).map(PathBuf::from));
         let mut config = ClientConfig::new(seeds);
+        config.token_file = token_file.as_deref().map(TokenFile::load).transpose()?;
         config.token = token.map(|text| text.parse::<Token>()).transpose().map_err(create_value_error)?;
         config.cluster_name = cluster_name.unwrap_or(config.cluster_name);
         config.tls = tls_authority_file
@@ -189,12 +202,18 @@ impl Client {
         if let Some(seconds) = stall_timeout {
             config.stall_timeout = convert_timeout("stall_timeout", seconds)?;
         }
+        let host_cache_bytes =
+            host_cache_bytes.map(|value| convert_integer::<usize>("host_cache_bytes", value));
+        config.host_cache_bytes = host_cache_bytes.transpose()?.map(|byte_count| byte_count as u64);
+        config.host_cache_directory = host_cache_directory;
+        config.resolve_host_cache().map_err(create_value_error)?;
         let thread_count = convert_count("thread_count", thread_count, MAX_THREAD_COUNT)?;
         Ok(Self {
             default_timeout: convert_timeout("default_timeout", default_timeout)?,
             max_background_bytes: convert_integer("max_background_bytes", max_background_bytes)?,
             session: Mutex::new(Some(ProcessLocal::new(Session::start(&config, thread_count)?))),
             config,
+            token_file,
             tls_authority_file,
             tls_server_name,
             thread_count,
@@ -319,19 +338,14 @@ impl Client {
         }
     }
 
-    /// Return the counters of this client in this process.
+    /// Return the metrics of this client in this process that have an integer value.
     fn get_metrics(&self) -> PyResult<BTreeMap<String, u64>> {
-        let session = self.get_session()?;
-        let mut metrics = session.client.get_metrics();
-        metrics.insert(
-            "kvfence_client_background_pending_bytes".into(),
-            session.background.pending_bytes.load(Relaxed) as u64,
-        );
-        metrics.insert(
-            "kvfence_client_background_dropped_blocks_total".into(),
-            session.background.dropped_blocks.load(Relaxed),
-        );
-        Ok(metrics)
+        Ok(list_series(&self.get_session()?.create_registry()))
+    }
+
+    /// Return all metrics of this client in this process, in the OpenMetrics text format.
+    fn encode_metrics(&self) -> PyResult<String> {
+        Ok(encode_registry(&self.get_session()?.create_registry()))
     }
 
     /// Cancel all calls and close the connections. Later calls raise `ValueError`.
@@ -355,6 +369,7 @@ impl Client {
         let keywords = PyDict::new(py);
         keywords.set_item("seeds", &self.config.seeds)?;
         keywords.set_item("token", self.config.token.as_ref().map(Token::encode))?;
+        keywords.set_item("token_file", &self.token_file)?;
         keywords.set_item("cluster_name", &self.config.cluster_name)?;
         keywords.set_item("tls_authority_file", &self.tls_authority_file)?;
         keywords.set_item("tls_server_name", &self.tls_server_name)?;
@@ -362,6 +377,8 @@ impl Client {
         keywords.set_item("stall_timeout", self.config.stall_timeout.as_secs_f64())?;
         keywords.set_item("max_background_bytes", self.max_background_bytes)?;
         keywords.set_item("connections_per_node", self.config.connections_per_node)?;
+        keywords.set_item("host_cache_bytes", self.config.host_cache_bytes)?;
+        keywords.set_item("host_cache_directory", &self.config.host_cache_directory)?;
         keywords.set_item("thread_count", self.thread_count)?;
         Ok((PyTuple::empty(py), keywords))
     }

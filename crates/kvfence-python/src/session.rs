@@ -1,9 +1,13 @@
 //! The part of a `Client` that each process has for itself.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use kvfence_client::{Call, Client, ClientConfig, Runtime};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
 use pyo3::Python;
 
 use crate::background::BackgroundUsage;
@@ -17,6 +21,22 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    /// Returns the client's metrics, with the current values of those of its background stores.
+    pub(crate) fn create_registry(&self) -> Registry {
+        let mut registry = Registry::default();
+        self.client.register_metrics(&mut registry);
+        let background = registry.sub_registry_with_prefix("kvfence_client_background");
+        let pending_bytes = ConstGauge::new(self.background.pending_bytes.load(Relaxed) as i64);
+        background.register("pending_bytes", "Bytes that background stores hold", pending_bytes);
+        let dropped_blocks = ConstCounter::new(self.background.dropped_blocks.load(Relaxed));
+        background.register(
+            "dropped_blocks",
+            "Blocks that background stores had no room for",
+            dropped_blocks,
+        );
+        registry
+    }
+
     pub(crate) fn start(config: &ClientConfig, thread_count: Option<usize>) -> io::Result<Arc<Self>> {
         let runtime =
             if thread_count.is_some() { Runtime::new(thread_count)? } else { get_shared_runtime()? };

@@ -7,7 +7,7 @@ use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock, Violation, accept_h
 use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::identity::{Identity, Namespace};
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::CommitOutcome;
+use kvfence_core::message::{Commit, CommitOutcome};
 use kvfence_core::ring::Ring;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -67,13 +67,16 @@ impl Client {
                     context.send_to_node(self.host, node, NodeMessage::Ping { hit, sent_at });
                 }
             }
-            ClientMessage::Pong { hit, sent_at, mut grant } => {
-                if context.has_defect(Defect::RenewAcrossPurge) {
-                    grant.purge_revision = hit.grant.purge_revision;
+            ClientMessage::Pong { hit, sent_at, grant, commit } => {
+                if commit.is_some_and(|commit| commit.id == hit.commit.id)
+                    || context.has_defect(Defect::RenewAcrossPurge)
+                {
+                    let _ = self.check_hit(
+                        &hit,
+                        &LeaseEvidence { sent_at, grant, ..build_evidence(&hit) },
+                        context,
+                    );
                 }
-                let mut evidence = build_evidence(&hit);
-                evidence.renew(sent_at, grant);
-                let _ = self.check_hit(&hit, &evidence, context);
             }
             ClientMessage::Missing(call) => {
                 context.send_to_node(self.host, call.node, NodeMessage::Reserve(call))
@@ -120,8 +123,10 @@ impl Client {
     fn check_hit(&self, hit: &Hit, evidence: &LeaseEvidence, context: &mut Context) -> Result<(), Violation> {
         let mut hasher = BlockHasher::new(&hit.call.key);
         hasher.update(&hit.bytes);
-        let checksum = if context.has_defect(Defect::SkipChecksum) { hasher.finish() } else { hit.checksum };
-        let block = ReceivedBlock { echoed_key: hit.call.key, checksum, hasher };
+        let checksum =
+            if context.has_defect(Defect::SkipChecksum) { hasher.finish() } else { hit.commit.checksum };
+        let block =
+            ReceivedBlock { echoed_key: hit.call.key, commit: Commit { checksum, ..hit.commit }, hasher };
         let result =
             accept_hit(&block, BLOCK_BYTES, evidence, &self.ring, context.network.read_clock(self.host));
         match result {

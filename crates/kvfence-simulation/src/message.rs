@@ -8,7 +8,7 @@ use kvfence_core::keys::BlockKey;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::membership::store::{HistoryId, Transaction, TransactionResult};
 use kvfence_core::membership::{PeerCall, PeerReply, PurgeScope};
-use kvfence_core::message::{CommitOutcome, ReservationId};
+use kvfence_core::message::{Commit, CommitOutcome, ReservationId};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 use kvfence_node::store::{CommittedBlock, Reservation};
@@ -76,6 +76,7 @@ pub enum NodeMessage {
         call: Call,
         grant: LeaseGrant,
         block: Arc<CommittedBlock>,
+        commit: Commit,
     },
     Ping {
         hit: Box<Hit>,
@@ -99,7 +100,7 @@ pub enum NodeMessage {
 pub struct Hit {
     pub call: Call,
     pub grant: LeaseGrant,
-    pub checksum: Checksum,
+    pub commit: Commit,
     pub bytes: Vec<u8>,
 }
 
@@ -108,7 +109,7 @@ pub enum ClientMessage {
     Ring { ring: Arc<Ring>, is_confirmed: bool },
     Block(Box<Hit>),
     Missing(Call),
-    Pong { hit: Box<Hit>, sent_at: Timestamp, grant: LeaseGrant },
+    Pong { hit: Box<Hit>, sent_at: Timestamp, grant: LeaseGrant, commit: Option<Commit> },
     Reserved { call: Call, process_id: u64, reservation: ReservationId, attempt_id: usize },
     Committed { call: Call, grant: LeaseGrant, outcome: CommitOutcome },
 }

@@ -16,6 +16,8 @@ _CLIENT_OPTION_NAMES = (
     "max_background_bytes",
     "connections_per_node",
     "thread_count",
+    "host_cache_bytes",
+    "host_cache_directory",
 )
 
 

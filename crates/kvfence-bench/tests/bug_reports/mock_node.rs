@@ -16,8 +16,7 @@ use tokio::sync::watch;
 use crate::fixture::{Blocks, create_client};
 
 pub const EPOCH: Epoch = Epoch { generation: Generation([1; 16]), revision: 1, incarnation: 1 };
-pub const GRANT: LeaseGrant =
-    LeaseGrant { epoch: EPOCH, remaining: Duration::from_secs(600), purge_revision: 0 };
+pub const GRANT: LeaseGrant = LeaseGrant { epoch: EPOCH, remaining: Duration::from_secs(600) };
 
 #[derive(Clone)]
 pub struct Answer {

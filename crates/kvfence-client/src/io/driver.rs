@@ -72,7 +72,8 @@ impl Driver {
         });
         let security = config.to_security();
         let cache = cache.map(|settings| {
-            let tenants = config.token.as_ref().and_then(|token| token.claims().tenants.as_deref());
+            let token = security.get_token();
+            let tenants = token.as_ref().and_then(|token| token.claims().tenants.as_deref());
             HostCache::open(settings, &config.cluster_name, tenants)
         });
         let settings = Settings {
@@ -81,6 +82,7 @@ impl Driver {
             connections_per_node: config.connections_per_node,
             stall_timeout: config.stall_timeout.min(MAX_TIMEOUT),
             has_host_cache: cache.is_some(),
+            credential_version: security.get_token_version(),
             random_seed: rand::random(),
         };
         let (loans, connections, wakes_at, background_tasks) = Default::default();
@@ -127,6 +129,7 @@ impl Driver {
             allow_holes: options.allow_holes,
         };
         let id = self.update_tables(|tables, now| {
+            tables.state.handle_credential_version(now, self.0.security.get_token_version());
             let id = tables.state.handle_call(now, request);
             tables.loans.insert(id, loan.clone());
             id

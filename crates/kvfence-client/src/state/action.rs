@@ -38,6 +38,8 @@ pub struct Settings {
     pub stall_timeout: Duration,
     /// Whether the driver has a host cache.
     pub has_host_cache: bool,
+    /// The version of the credential that new connections present.
+    pub credential_version: u64,
     /// Seeds every random choice.
     pub random_seed: u64,
 }

@@ -79,7 +79,28 @@ impl State {
 
     pub(super) fn list_open_connections(&self, id: PeerId) -> impl Iterator<Item = ConnectionId> {
         let connections = self.peers.get(&id).into_iter().flat_map(|peer| peer.connections.iter().copied());
-        connections.filter(|id| self.connections[id].phase == Phase::Open)
+        let open = connections.filter(|id| self.connections[id].phase == Phase::Open);
+        let has_current = open.clone().any(|id| !self.connections[&id].is_retiring);
+        open.filter(move |id| self.connections[id].is_retiring != has_current)
+    }
+
+    /// Replaces all connections if the credential has changed, before nodes close them with its secret's removal.
+    pub fn handle_credential_version(&mut self, now: Timestamp, version: u64) {
+        if std::mem::replace(&mut self.settings.credential_version, version) != version {
+            self.connections.values_mut().for_each(|connection| connection.is_retiring = true);
+            self.timers.extend(self.peers.keys().map(|&id| (now, Timer::Peer(id))));
+        }
+    }
+
+    /// Closes the peer's idle connections that a newer one has replaced.
+    pub(super) fn close_retired_connections(&mut self, id: PeerId) {
+        if self.list_open_connections(id).any(|id| !self.connections[&id].is_retiring) {
+            let is_retired =
+                |id: &&ConnectionId| self.connections[id].is_retiring && self.connections[id].is_idle();
+            for id in Vec::from_iter(self.peers[&id].connections.iter().filter(is_retired).copied()) {
+                self.close_connection(id, Reason::ClientClosed);
+            }
+        }
     }
 
     /// Returns the least busy connections of an existing peer, between one and `count`. A request waits for a
@@ -237,6 +258,7 @@ impl State {
             let peer = connection.peer;
             state.record_progress(id);
             state.changed_peers.insert(peer);
+            state.close_retired_connections(peer);
             state.review_peer(peer);
         });
     }
@@ -247,7 +269,9 @@ impl State {
         self.process_event(now, |state| {
             let Some(connection) = state.connections.remove(&id) else { return };
             let reason = if let Phase::Closing(reason) = connection.phase { reason } else { reason };
-            state.replace_connection(id, &connection, reason);
+            if reason != Reason::ClientClosed {
+                state.replace_connection(id, &connection, reason);
+            }
             // After a damaged frame or a refused handshake, the caller should see the cause.
             let is_retried = matches!(reason, Reason::ConnectionFailed | Reason::NodeStalled);
             let is_retried = is_retried && state.find_failure(connection.peer).is_none();

@@ -78,11 +78,11 @@ impl State {
         self.process_event(now, |state| {
             let Some(connection) = state.connections.get_mut(&id) else { return };
             connection.is_watched = false;
-            let is_idle = connection.requests.is_empty() && connection.uploads.is_empty();
+            let (is_idle, peer_id) = (connection.is_idle(), connection.peer);
             let Some(peer) = state.peers.get(&connection.peer) else { return };
             if matches!(connection.phase, Phase::Closing(_)) || is_idle && connection.phase == Phase::Open {
                 (connection.silent_ticks, connection.node_silent_ticks) = (0, 0);
-                return;
+                return state.close_retired_connections(peer_id);
             }
             let has_node_progress = connection.seen_progress_count != peer.progress_count;
             connection.seen_progress_count = peer.progress_count;
@@ -286,12 +286,12 @@ impl State {
     /// Reconnects, starts a check or evaluates one, whichever is due.
     pub(super) fn review_peer(&mut self, id: PeerId) {
         let Some(peer) = self.peers.get(&id) else { return };
-        if peer.connections.is_empty() {
-            if self.now >= peer.next_connect_at {
-                self.open_connection(id);
-            }
-            return;
+        if self.now >= peer.next_connect_at
+            && peer.connections.iter().all(|id| self.connections[id].is_retiring)
+        {
+            self.open_connection(id);
         }
+        let peer = &self.peers[&id];
         let (Health::Suspected { symptom, .. } | Health::Avoided { symptom, .. }) = peer.health else {
             return;
         };

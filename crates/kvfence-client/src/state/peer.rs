@@ -201,6 +201,8 @@ pub(super) struct Connection {
     pub(super) peer: PeerId,
     pub(super) phase: Phase,
     pub(super) opened_at: Option<Timestamp>,
+    /// Whether the connection has an outdated credential. It serves only until a newer one is open.
+    pub(super) is_retiring: bool,
     pub(super) last_request_id: u64,
     pub(super) requests: BTreeMap<u64, SentRequest>,
     /// By reservation id.
@@ -221,6 +223,7 @@ impl Connection {
             peer,
             phase: Phase::Connecting,
             opened_at: None,
+            is_retiring: false,
             last_request_id: 0,
             requests: BTreeMap::new(),
             uploads: BTreeMap::new(),
@@ -231,6 +234,10 @@ impl Connection {
             node_silent_ticks: 0,
             seen_progress_count: 0,
         }
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.requests.is_empty() && self.uploads.is_empty()
     }
 
     pub(super) fn get_load_bytes(&self) -> usize {

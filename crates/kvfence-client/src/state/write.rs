@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use kvfence_core::acceptance::LeaseEvidence;
 use kvfence_core::checksum::Checksum;
+use kvfence_core::keys::BlockKey;
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::message::{Request, ReservationId, ReserveOutcome};
 use kvfence_core::time::Timestamp;
@@ -91,7 +92,7 @@ impl State {
             batch.context_count = context_count as u32;
             indexes.iter().for_each(|&index| call.set_step(index, Step::Asked));
             let pending = Pending::Reserve { call: id, indexes, context_count, charge };
-            let store_id = self.settings.random_seed.wrapping_add(id.0);
+            let store_id = call.request.keys.to_parts().0.last().map_or(0, BlockKey::to_short_hash);
             self.send_request(connection, Request::Reserve { batch, first_position, store_id }, pending);
         }
     }

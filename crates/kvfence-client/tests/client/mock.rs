@@ -19,7 +19,7 @@ pub const BLOCK_BYTES: usize = 4096;
 /// Longer than any test, so that a call that needs its deadline shows in its reason.
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(20);
 pub const EPOCH: Epoch = Epoch { generation: Generation([1; 16]), revision: 1, incarnation: 1 };
-pub const GRANT: LeaseGrant = LeaseGrant { epoch: EPOCH, remaining: LONG_TIMEOUT, purge_revision: 0 };
+pub const GRANT: LeaseGrant = LeaseGrant { epoch: EPOCH, remaining: LONG_TIMEOUT };
 
 /// The replies to one request. A [`Reply::Block`] gets the payload of [`generate_block`], in two frames,
 /// and [`Reply::RingChanged`] closes the connection.

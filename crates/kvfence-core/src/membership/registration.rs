@@ -46,7 +46,7 @@ impl Registration {
     }
 
     pub fn get_lease(&self) -> Lease {
-        Lease { epoch: self.epoch, expires_at: self.lease_end, purge_revision: self.last_purge.sequence }
+        Lease { epoch: self.epoch, expires_at: self.lease_end }
     }
 
     /// Returns the value for the next heartbeat.

@@ -22,7 +22,7 @@ pub fn create_epoch(revision: u64) -> Epoch {
 }
 
 pub fn create_grant(revision: u64) -> LeaseGrant {
-    LeaseGrant { epoch: create_epoch(revision), remaining: Duration::from_secs(1), purge_revision: 0 }
+    LeaseGrant { epoch: create_epoch(revision), remaining: Duration::from_secs(1) }
 }
 
 /// Member `index` has `weights[index]` and the epoch of revision `index`.

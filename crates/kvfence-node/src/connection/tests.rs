@@ -58,7 +58,7 @@ impl TestNode {
     }
 
     fn grant_lease(&self, epoch: Epoch, duration: Duration) {
-        self.node.set_lease(Some(Lease { epoch, expires_at: read_clock() + duration, purge_revision: 0 }));
+        self.node.set_lease(Some(Lease { epoch, expires_at: read_clock() + duration }));
     }
 
     async fn try_connect(&self, claims: Claims) -> Result<TestClient, NetError> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{BlockReference, CommitOutcome};
+use kvfence_core::message::{CommitOutcome, Purpose};
 use kvfence_node::store::BlockStore;
 
 use super::Node;
@@ -27,18 +27,20 @@ impl Node {
                 context.send_to_client(self.host, client, ClientMessage::Ring { ring, is_confirmed });
             }
             NodeMessage::Get(call) => _ = self.look_up_block(call, context),
-            NodeMessage::SendBlock { call, grant, block } => {
+            NodeMessage::SendBlock { call, grant, block, commit } => {
                 let mut bytes = block.memory().iter_slices().collect::<Vec<_>>().concat();
                 context.network.corrupt_payload(&mut bytes);
-                let (client, hit) = (call.client, Hit { call, grant, checksum: block.checksum(), bytes });
+                let (client, hit) = (call.client, Hit { call, grant, commit, bytes });
                 context.send_to_client(self.host, client, ClientMessage::Block(Box::new(hit)));
             }
             NodeMessage::Ping { hit, sent_at } => {
-                let grant = self.check_lease(context)?;
+                let (blocks, grant) = self.admit_call(&hit.call, context)?;
+                let now = context.network.read_clock(self.host);
+                let commit = blocks.probe(&hit.call.namespace, &hit.call.key, Purpose::Recheck, now);
                 context.send_to_client(
                     self.host,
                     hit.call.client,
-                    ClientMessage::Pong { hit, sent_at, grant },
+                    ClientMessage::Pong { hit, sent_at, grant, commit },
                 );
             }
             NodeMessage::Reserve(call) => _ = self.reserve_block(call, context),
@@ -47,7 +49,7 @@ impl Node {
             }
             NodeMessage::Upload { .. } => {}
             NodeMessage::Commit { upload: Upload { call, attempt_id, .. }, grant, reservation, checksum } => {
-                let outcome = reservation.commit(checksum);
+                let outcome = reservation.commit(checksum, context.network.read_clock(self.host));
                 context.checker.attempts[attempt_id].is_commit_possible &=
                     outcome == CommitOutcome::Committed;
                 context.send_to_client(
@@ -81,8 +83,10 @@ impl Node {
 
     fn look_up_block(&self, call: Call, context: &mut Context) -> Option<()> {
         let (blocks, grant) = self.admit_call(&call, context)?;
-        match blocks.get(&call.namespace, &call.key) {
-            Some(block) => self.schedule_step(NodeMessage::SendBlock { call, grant, block }, context),
+        match blocks.get(&call.namespace, &call.key, context.network.read_clock(self.host)) {
+            Some((block, commit)) => {
+                self.schedule_step(NodeMessage::SendBlock { call, grant, block, commit }, context)
+            }
             None => context.send_to_client(self.host, call.client, ClientMessage::Missing(call)),
         }
         Some(())
@@ -92,8 +96,7 @@ impl Node {
         let (blocks, grant) = self.admit_call(&call, context)?;
         let now = context.network.read_clock(self.host);
         self.reservations.expire(now);
-        let block = BlockReference { key: call.key, position: None };
-        let reservation = self.reservations.insert(blocks.reserve(&call.namespace, block, now).ok()?);
+        let reservation = self.reservations.insert(blocks.reserve(&call.namespace, &call.key, now).ok()?);
         let attempt_id = context.checker.record_attempt(&call, grant.epoch, context.network.now);
         let (client, process_id) = (call.client, self.process_id);
         context.send_to_client(

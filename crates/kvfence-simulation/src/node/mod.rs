@@ -153,7 +153,8 @@ impl Node {
             Output::ApplyPurge(..) if context.has_defect(Defect::SkipPurge) => {}
             Output::ApplyPurge(position, PurgeScope { tenant, model_version }) => {
                 let blocks = self.blocks.as_ref().expect("an epoch has begun");
-                let block_count = blocks.purge(&tenant, model_version.as_deref());
+                let block_count =
+                    blocks.purge(&tenant, model_version.as_deref(), context.network.read_clock(self.host));
                 self.machine.record_purge_count(position, block_count as u64);
             }
             Output::SetLease(lease) => {
@@ -163,6 +164,7 @@ impl Node {
                     context.checker.record_lease(epoch, lease_end, self.is_handling_peer_reply, now);
                 }
             }
+            Output::ReportUnreachable(_) => {}
             Output::SetRing(ring) => self.ring = ring,
             Output::FinishPurge(id, result) => {
                 let (scope, started_at) = self.purges.remove(&id).expect("a purge finishes once");
