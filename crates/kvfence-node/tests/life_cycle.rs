@@ -8,7 +8,7 @@ use kvfence_core::credential::{Claims, Rights, Secrets};
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{
-    Batch, BlockReference, CommitOutcome, Refusal, Reply, Request, ReserveOutcome, Response,
+    Batch, CommitOutcome, Purpose, Refusal, Reply, Request, ReserveOutcome, Response,
 };
 use kvfence_core::ring::Ring;
 use kvfence_membership::{CoordinatorOptions, run_coordinator};
@@ -95,10 +95,11 @@ async fn nodes_join_purge_rotate_their_secret_and_leave() {
     let batch = Batch {
         epoch: ring.members[1].epoch,
         namespace: Namespace { tenant: "acme".into(), model_version: "v1".into(), block_bytes: 3 },
-        blocks: keys.map(|key| BlockReference { key, position: None }).into(),
+        keys: keys.into(),
+        context_count: 0,
         timeout: Duration::from_secs(60),
     };
-    let reply = call(&mut writer, Request::Reserve(batch.clone())).await;
+    let reply = call(&mut writer, Request::Reserve { batch: batch.clone(), first_position: None }).await;
     let Reply::Reserved { outcomes, .. } = reply else { panic!("expected outcomes, not {reply:?}") };
     let mut commits = Vec::new();
     for (key, outcome) in keys.iter().zip(outcomes) {
@@ -117,8 +118,8 @@ async fn nodes_join_purge_rotate_their_secret_and_leave() {
     let reply = call(&mut writer, commits.remove(0)).await;
     let expected = CommitOutcome::Refused(Refusal::UnknownReservation);
     assert!(matches!(reply, Reply::Committed { outcome, .. } if outcome == expected), "{reply:?}");
-    let reply = call(&mut writer, Request::Lookup(batch)).await;
-    assert!(matches!(&reply, Reply::Presence { present, .. } if *present == [false, false]), "{reply:?}");
+    let reply = call(&mut writer, Request::Probe { batch, purpose: Purpose::Lookup }).await;
+    assert!(matches!(&reply, Reply::Probed { commits, .. } if *commits == [None, None]), "{reply:?}");
 
     std::fs::write(&secret_file, NEW_SECRET).unwrap();
     kill_process(getpid(), Signal::HUP).unwrap();

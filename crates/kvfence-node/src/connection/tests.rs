@@ -1,20 +1,23 @@
 //! Drives a node over loopback sockets. The tests take the place of the membership protocol.
 
 mod recovery;
+mod reports;
+mod transfers;
 
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use kvfence_core::checksum::Checksum;
-use kvfence_core::credential::Secrets;
+use kvfence_core::credential::{Claims, Rights, Secrets};
 use kvfence_core::frame::{HEADER_BYTES, encode_frame, seal_header};
 use kvfence_core::identity::Namespace;
 use kvfence_core::lease::Lease;
-use kvfence_core::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_BYTES};
-use kvfence_core::message::{CommitOutcome, Refusal, Request, ReservationId, ReserveOutcome, Response};
+use kvfence_core::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_BLOCKS, MAX_REQUEST_BYTES};
+use kvfence_core::message::{Admission, Batch, Purpose, Rejection, Reply, CommitOutcome, Refusal, Request, ReservationId, ReserveOutcome, Response};
 use kvfence_core::ring::{Epoch, Ring, RingVersion};
 use kvfence_membership::NodeHooks;
 use kvfence_net::clock::read_clock;
-use kvfence_net::{ClientSecurity, ServerSecurity, WorkerPool};
+use kvfence_net::{ClientSecurity, Frame, ServerSecurity, WorkerPool};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
@@ -22,17 +25,17 @@ use super::*;
 use crate::admin::serve_admin;
 use crate::listener::serve_clients;
 use crate::status::NodeStatus;
-use crate::store::Quotas;
+use crate::store::Policies;
 use crate::test_support::*;
 
 const SECRET: &str = "the first secret of the cluster";
 const CONNECTION_LIMIT: usize = 8;
+const PING: Request = Request::Ping { payload_bytes: 0 };
 
 struct TestNode {
     node: Arc<Node>,
     address: String,
     admin_address: String,
-    io_threads: [tokio::runtime::Handle; 2],
 }
 
 fn create_security(secret_text: &str) -> ServerSecurity {
@@ -41,17 +44,16 @@ fn create_security(secret_text: &str) -> ServerSecurity {
 
 impl TestNode {
     async fn start(memory_bytes: usize) -> Self {
-        let context = create_context(memory_bytes, Quotas::default());
-        let node = Node::new("cache-0".into(), context, create_security(SECRET), 2);
+        let context = create_context(memory_bytes, Policies::default());
+        let node = Node::new("cache-0".into(), context, create_security(SECRET), 2, None);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let admin_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let [address, admin_address] =
             [&listener, &admin_listener].map(|bound| bound.local_addr().unwrap().to_string());
         let workers = WorkerPool::new("test", 2).unwrap();
-        let io_threads = [0, 1].map(|index| workers.get_handle(index).clone());
         tokio::spawn(serve_clients(listener, node.clone(), workers, CONNECTION_LIMIT));
         tokio::spawn(serve_admin(admin_listener, node.clone()));
-        let started = Self { node, address, admin_address, io_threads };
+        let started = Self { node, address, admin_address };
         started.node.begin_epoch(EPOCH);
         started.grant_lease(EPOCH, Duration::from_secs(3600));
         started
@@ -90,17 +92,30 @@ impl TestNode {
 }
 
 fn create_batch(namespace: &Namespace, numbers: &[u64]) -> Batch {
-    let blocks = numbers.iter().copied().map(create_reference).collect();
-    Batch { epoch: EPOCH, namespace: namespace.clone(), blocks, timeout: Duration::from_secs(600) }
+    let keys = numbers.iter().copied().map(create_key).collect();
+    Batch { epoch: EPOCH, namespace: namespace.clone(), keys, context_count: 0, timeout: Duration::from_secs(600) }
+}
+
+fn create_get(batch: Batch) -> Request {
+    Request::Get { batch, max_wait: Duration::MAX, is_probed: false }
+}
+
+fn create_lookup(batch: Batch) -> Request {
+    Request::Probe { batch, purpose: Purpose::Lookup }
+}
+
+fn create_reserve(batch: Batch) -> Request {
+    Request::Reserve { batch, first_position: None }
 }
 
 struct TestClient(Connection);
 
 impl TestClient {
-    async fn send(&mut self, request: &Request, payload: &[u8]) {
+    async fn send(&mut self, request: &Request, payload: &[u8]) -> u64 {
         let request_id = self.0.sender.allocate_request_id();
         self.0.sender.queue(request_id, request, payload.len());
         self.0.sender.send_payload(&[payload]).await.unwrap();
+        request_id
     }
 
     async fn receive(&mut self) -> Reply {
@@ -115,18 +130,50 @@ impl TestClient {
         assert_eq!(self.call(request).await, Reply::Rejected(expected));
     }
 
+    /// Sends a get, expects all its blocks to be queued, and returns its request id.
+    async fn begin_get(&mut self, namespace: &Namespace, numbers: &[u64]) -> u64 {
+        let request_id = self.send(&create_get(create_batch(namespace, numbers)), &[]).await;
+        assert_eq!(self.receive_admissions().await, vec![Admission::Queued; numbers.len()]);
+        request_id
+    }
+
+    async fn receive_admissions(&mut self) -> Vec<Admission> {
+        match self.receive().await {
+            Reply::Admitted { admissions, .. } => admissions,
+            reply => panic!("expected admissions, not {reply:?}"),
+        }
+    }
+
     async fn expect_block(&mut self, namespace: &Namespace, number: u64) {
-        let Reply::Block { key, checksum, .. } = self.receive().await else {
-            panic!("expected block {number}")
+        let first_frame = self.0.receiver.receive().await.unwrap();
+        assert_eq!(self.finish_block(first_frame, namespace, number).await, []);
+    }
+
+    /// Receives and checks the block that `frame` begins. Returns the replies that came between its chunks.
+    async fn finish_block(&mut self, frame: Frame<Response>, namespace: &Namespace, number: u64) -> Vec<Reply> {
+        let Reply::Block { key, commit, .. } = frame.message.reply else {
+            panic!("expected block {number}, not {frame:?}")
         };
-        let mut bytes = Vec::new();
-        self.0.receiver.receive_payload(|piece| bytes.extend_from_slice(piece)).await.unwrap();
+        let (mut bytes, mut replies) = (Vec::new(), Vec::new());
+        loop {
+            self.0.receiver.receive_payload(|piece| bytes.extend_from_slice(piece)).await.unwrap();
+            if bytes.len() >= namespace.block_bytes {
+                break;
+            }
+            let next = self.0.receiver.receive::<Response>().await.unwrap();
+            if next.payload_bytes == 0 {
+                replies.push(next.message.reply);
+            } else {
+                assert_eq!((next.request_id, next.message.reply), (frame.request_id, Reply::Chunk));
+            }
+        }
         assert!(bytes == generate_content(number, namespace.block_bytes));
-        assert_eq!((key, checksum), (create_reference(number).key, Checksum::compute(&key, &bytes)));
+        assert_eq!((key, commit.checksum), (create_key(number), Checksum::compute(&key, &bytes)));
+        replies
     }
 
     async fn reserve(&mut self, namespace: &Namespace, number: u64) -> ReservationId {
-        let reply = self.call(Request::Reserve(create_batch(namespace, &[number]))).await;
+        let reply = self.call(create_reserve(create_batch(namespace, &[number]))).await;
         let Reply::Reserved { outcomes, .. } = &reply else { panic!("expected outcomes, not {reply:?}") };
         let [ReserveOutcome::Granted(id)] = outcomes[..] else {
             panic!("expected a reservation, not {reply:?}")
@@ -140,7 +187,7 @@ impl TestClient {
         for piece in bytes.chunks(256 << 10) {
             self.send(&Request::Data { reservation }, piece).await;
         }
-        Request::Commit { reservation, checksum: Checksum::compute(&create_reference(number).key, &bytes) }
+        Request::Commit { reservation, checksum: Checksum::compute(&create_key(number), &bytes) }
     }
 
     async fn begin_put(&mut self, namespace: &Namespace, number: u64) -> Request {
@@ -161,30 +208,11 @@ impl TestClient {
     }
 
     async fn look_up(&mut self, batch: Batch) -> Vec<bool> {
-        let Reply::Presence { present, .. } = self.call(Request::Lookup(batch)).await else {
-            panic!("expected presence")
+        let Reply::Probed { commits, .. } = self.call(create_lookup(batch)).await else {
+            panic!("expected commits")
         };
-        present
+        commits.iter().map(Option::is_some).collect()
     }
-}
-
-#[tokio::test]
-async fn pipelined_requests_are_answered_in_order() {
-    let (node, namespace) = (TestNode::start(16 * MIB).await, create_namespace("acme", 2 * MIB + 5));
-    let mut client = node.connect().await;
-    client.put(&namespace, 1).await;
-    client.put(&namespace, 4).await;
-    client.send(&Request::Get(create_batch(&namespace, &[1, 2, 3, 4, 5])), &[]).await;
-    client.send(&Request::Reserve(create_batch(&namespace, &[1])), &[]).await;
-    client.send(&Request::Ping, &[]).await;
-    client.expect_block(&namespace, 1).await;
-    assert_eq!(client.receive().await, Reply::Missing { block_count: 2 });
-    client.expect_block(&namespace, 4).await;
-    assert_eq!(client.receive().await, Reply::Missing { block_count: 1 });
-    assert!(
-        matches!(client.receive().await, Reply::Reserved { outcomes, .. } if outcomes == [ReserveOutcome::AlreadyPresent])
-    );
-    assert!(matches!(client.receive().await, Reply::Pong { grant: Some(_) }));
 }
 
 #[tokio::test]
@@ -193,7 +221,7 @@ async fn a_client_can_upload_before_it_reads_its_blocks() {
     let mut client = node.connect().await;
     client.put(&namespace, 1).await;
     let reservation = client.reserve(&namespace, 2).await;
-    client.send(&Request::Get(create_batch(&namespace, &[1])), &[]).await;
+    client.begin_get(&namespace, &[1]).await;
     let commit = client.upload(reservation, &namespace, 2).await;
     client.expect_block(&namespace, 1).await;
     assert_eq!(client.commit(commit).await, CommitOutcome::Committed);
@@ -207,7 +235,7 @@ async fn a_fenced_node_rejects_data_requests_and_resumes_warm() {
     let commit = client.begin_put(&namespace, 2).await;
     node.grant_lease(EPOCH, Duration::ZERO);
     for request in
-        [Request::Get(batch.clone()), Request::Lookup(batch.clone()), Request::Reserve(batch.clone()), commit]
+        [create_get(batch.clone()), create_lookup(batch.clone()), create_reserve(batch.clone()), commit]
     {
         client.expect_rejection(request, Rejection::NoLease).await;
     }
@@ -224,9 +252,10 @@ async fn the_lease_is_checked_for_each_block_of_a_get() {
     let (node, namespace) = (TestNode::start(32 * MIB).await, create_namespace("acme", 32 * MIB));
     let mut client = node.connect().await;
     client.put(&namespace, 1).await;
-    client.send(&Request::Get(create_batch(&namespace, &[1; 8])), &[]).await;
-    assert!(matches!(client.receive().await, Reply::Block { .. }));
+    client.begin_get(&namespace, &[1; 8]).await;
+    let first_frame = client.0.receiver.receive().await.unwrap();
     node.node.set_lease(None);
+    client.finish_block(first_frame, &namespace, 1).await;
     assert_eq!(client.receive().await, Reply::Rejected(Rejection::NoLease));
 }
 
@@ -240,7 +269,7 @@ async fn neither_blocks_nor_reservations_cross_epochs() {
     node.node.begin_epoch(epoch);
     node.grant_lease(epoch, Duration::from_secs(3600));
     client.expect_rejection(commit, Rejection::EpochMismatch).await;
-    client.expect_rejection(Request::Get(batch.clone()), Rejection::EpochMismatch).await;
+    client.expect_rejection(create_get(batch.clone()), Rejection::EpochMismatch).await;
     assert_eq!(client.look_up(Batch { epoch, ..batch }).await, [false, false]);
 }
 
@@ -255,7 +284,7 @@ async fn a_credential_reaches_only_its_tenants_and_rights() {
     let create_purge = |tenant: &str| Request::Purge { tenant: tenant.into(), model_version: None };
 
     let mut admin = node.try_connect(create_claims(Rights::Admin)).await.unwrap();
-    for create_request in [Request::Get, Request::Lookup, Request::Reserve] {
+    for create_request in [create_get, create_lookup, create_reserve] {
         admin.expect_rejection(create_request(create_batch(&other, &[1])), Rejection::Denied).await;
     }
     admin.expect_rejection(create_purge("other"), Rejection::Denied).await;
@@ -266,7 +295,7 @@ async fn a_credential_reaches_only_its_tenants_and_rights() {
     let mut writer = node.try_connect(create_claims(Rights::ReadWrite)).await.unwrap();
     writer.expect_rejection(create_purge("acme"), Rejection::Denied).await;
     let mut reader = node.try_connect(create_claims(Rights::Read)).await.unwrap();
-    reader.expect_rejection(Request::Reserve(create_batch(&own, &[2])), Rejection::Denied).await;
+    reader.expect_rejection(create_reserve(create_batch(&own, &[2])), Rejection::Denied).await;
     assert_eq!(reader.look_up(create_batch(&own, &[1, 2])).await, [true, false]);
 }
 
@@ -292,7 +321,7 @@ async fn requests_outside_the_limits_are_rejected_and_the_connection_continues()
         (create_batch(&create_namespace("acme", usize::MAX), &[1]), "block_bytes"),
         (create_batch(&create_namespace("", 100), &[1]), "tenant"),
     ] {
-        for create_request in [Request::Get, Request::Lookup, Request::Reserve] {
+        for create_request in [create_get, create_lookup, create_reserve] {
             let reply = client.call(create_request(batch.clone())).await;
             assert!(
                 matches!(&reply, Reply::Rejected(Rejection::Invalid(cause)) if cause.contains(field_name)),
@@ -300,7 +329,7 @@ async fn requests_outside_the_limits_are_rejected_and_the_connection_continues()
             );
         }
     }
-    for create_request in [Request::Get, Request::Lookup, Request::Reserve] {
+    for create_request in [create_get, create_lookup, create_reserve] {
         let batch = Batch { timeout: Duration::ZERO, ..create_batch(&namespace, &[1]) };
         client.expect_rejection(create_request(batch), Rejection::Expired).await;
     }
@@ -320,7 +349,7 @@ async fn a_bad_frame_gets_a_named_error_and_the_node_loses_nothing() {
     let (node, namespace) = (TestNode::start(2 * MIB).await, create_namespace("acme", 100));
     let mut bystander = node.connect().await;
     bystander.put(&namespace, 1).await;
-    let (mut flipped, mut other_version) = (encode(1, &Request::Ping, 0), encode(1, &Request::Ping, 0));
+    let (mut flipped, mut other_version) = (encode(1, &PING, 0), encode(1, &PING, 0));
     flipped[9] ^= 1;
     seal_header(&mut other_version, 99);
     for (frame, expected_cause) in [
@@ -330,8 +359,8 @@ async fn a_bad_frame_gets_a_named_error_and_the_node_loses_nothing() {
         (encode(1, &200u32, 0), "malformed"),
         (encode(1, &vec![0u8; MAX_REQUEST_BYTES], 0)[..HEADER_BYTES].to_vec(), "the limit is"),
         (encode(1, &Request::Data { reservation: ReservationId(1) }, MAX_BLOCK_BYTES + 1), "the limit is"),
-        (encode(1, &Request::Ping, 1), "only Data has a payload"),
-        (encode(0, &Request::Ping, 0), "id 0"),
+        (encode(1, &PING, 1), "only Data has a payload"),
+        (encode(0, &PING, 0), "id 0"),
     ] {
         let mut client = node.connect().await;
         client.0.sender.send_payload(&[&frame]).await.unwrap();
@@ -354,7 +383,10 @@ async fn a_paused_reader_neither_pins_its_page_nor_sees_the_next_tenant() {
     let [first, second] = ["first", "second"].map(|tenant| create_namespace(tenant, 2 * MIB));
     let mut writer = node.connect().await;
     writer.put(&first, 1).await;
-    let block = node.node.get_store().unwrap().get(&first, &create_reference(1).key).unwrap();
+    let (block, _) = node.node.get_store().unwrap().get(&first, &create_key(1), read_clock()).unwrap();
+    let mut frames = writer::Frames::default();
+    let response = Response { ring_version: node.node.get_ring_version(), reply: Reply::Chunk };
+    frames.push(1, &response, Some(writer::Payload::Block(block, 0..2 * MIB)));
 
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut reader = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
@@ -362,14 +394,14 @@ async fn a_paused_reader_neither_pins_its_page_nor_sees_the_next_tenant() {
     // The reader pauses before the last 4 KiB, which stay in the kernel after the connection closes.
     let mut bytes = vec![0; 2 * MIB - 4096];
     let (sent, read) =
-        tokio::join!(responder::send_block_payload(&mut sender, &block, true), reader.read_exact(&mut bytes));
+        tokio::join!(frames.send(&mut sender), reader.read_exact(&mut bytes));
     assert!(sent.is_ok() && read.is_ok());
-    drop((sender, block));
+    drop((sender, frames));
 
     writer.put(&second, 2).await;
     assert_eq!(writer.look_up(create_batch(&first, &[1])).await, [false]);
     reader.read_to_end(&mut bytes).await.unwrap();
-    assert!(bytes == generate_content(1, 2 * MIB));
+    assert!(bytes.ends_with(&generate_content(1, 2 * MIB)));
 }
 
 #[tokio::test]
@@ -379,7 +411,7 @@ async fn stalled_clients_release_their_memory_and_connections() {
         (node.connect().await, node.connect().await, node.connect().await);
     let _silent_stream = TcpStream::connect(&node.address).await.unwrap();
     reader.put(&namespace, 1).await;
-    reader.send(&Request::Get(create_batch(&namespace, &[1; 256])), &[]).await;
+    reader.send(&create_get(create_batch(&namespace, &[1; 256])), &[]).await;
     let late_commit = idle_writer.begin_put(&namespace, 2).await;
     let reservation = stalled_writer.reserve(&namespace, 3).await;
     stalled_writer.0.sender.queue(1, &Request::Data { reservation }, 100);
@@ -390,6 +422,7 @@ async fn stalled_clients_release_their_memory_and_connections() {
     assert_eq!([errors["stalled_reader"], errors["stalled_writer"], errors["handshake_timeout"]], [1, 1, 1]);
     assert_eq!(idle_writer.commit(late_commit).await, CommitOutcome::Refused(Refusal::UnknownReservation));
     node.node.apply_purge("acme", None);
+    node.node.get_store().unwrap().run_maintenance(read_clock());
     assert_eq!(node.node.store_context.arena.free_bytes(), 8 * MIB);
 }
 
@@ -419,10 +452,10 @@ async fn adding_a_secret_keeps_connections_and_removing_one_closes_them() {
     let node = TestNode::start(2 * MIB).await;
     let mut client = node.connect().await;
     node.node.set_security(create_security(&format!("{NEW_SECRET}\n{SECRET}")));
-    assert!(matches!(client.call(Request::Ping).await, Reply::Pong { .. }));
+    assert!(matches!(client.call(PING).await, Reply::Pong { .. }));
     node.connect().await;
     node.node.set_security(create_security(NEW_SECRET));
-    assert!(client.0.call::<Response>(&Request::Ping).await.is_err());
+    assert!(client.0.call::<Response>(&PING).await.is_err());
     assert!(matches!(node.try_connect(Claims::UNRESTRICTED).await, Err(NetError::Refused(_))));
 }
 
@@ -442,38 +475,4 @@ async fn metrics_count_blocks_and_escape_tenant_names() {
         assert!(page.lines().any(|actual| actual == line), "{line} is not in {page}");
     }
     assert!(node.fetch_page("/other").await.starts_with("HTTP/1.1 404"));
-}
-
-#[tokio::test]
-async fn an_overloaded_thread_sheds_writes_serves_reads_and_recovers() {
-    let (node, namespace) = (TestNode::start(2 * MIB).await, create_namespace("acme", 100));
-    let mut client = node.connect().await;
-    client.put(&namespace, 1).await;
-    let backlogs = node.io_threads.each_ref().map(|thread| {
-        thread.spawn(async {
-            loop {
-                std::thread::sleep(Duration::from_millis(100));
-                tokio::task::yield_now().await;
-            }
-        })
-    });
-    let requests = async {
-        loop {
-            client.call(Request::Ping).await;
-        }
-    };
-    tokio::select! {
-        () = node.wait_until(|status| status.overloaded_thread_count == 1) => {}
-        () = requests => {}
-    }
-    let expected = [ReserveOutcome::AlreadyPresent, ReserveOutcome::Refused(Refusal::Overloaded)];
-    let reply = client.call(Request::Reserve(create_batch(&namespace, &[1, 2]))).await;
-    assert!(matches!(&reply, Reply::Reserved { outcomes, .. } if *outcomes == expected), "{reply:?}");
-    client.send(&Request::Get(create_batch(&namespace, &[1])), &[]).await;
-    assert_eq!(client.receive().await, Reply::Overloaded);
-    client.expect_block(&namespace, 1).await;
-
-    backlogs.iter().for_each(|backlog| backlog.abort());
-    node.wait_until(|status| status.overloaded_thread_count == 0).await;
-    client.put(&namespace, 2).await;
 }

@@ -77,10 +77,6 @@ impl Path {
         }
     }
 
-    pub(super) fn in_flight_bytes(&self) -> u64 {
-        self.in_flight_bytes
-    }
-
     /// `None` until the first saturation.
     pub(super) fn bytes_per_second(&self) -> Option<f64> {
         self.bytes_per_second

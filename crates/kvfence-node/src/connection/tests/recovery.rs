@@ -7,7 +7,7 @@ async fn writer_that_trickles_data_loses_its_reservations() {
     let (node, namespace) = (TestNode::start(16 * MIB).await, create_namespace("acme", 2 * MIB));
     let mut writer = node.connect().await;
     let reservation = writer.reserve(&namespace, 0).await;
-    writer.call(Request::Reserve(create_batch(&namespace, &[1, 2, 3, 4, 5, 6, 7]))).await;
+    writer.call(create_reserve(create_batch(&namespace, &[1, 2, 3, 4, 5, 6, 7]))).await;
     let trickle = async {
         loop {
             writer.send(&Request::Data { reservation }, &[0; 1024]).await;
@@ -27,17 +27,24 @@ async fn reservations_expire_while_the_request_queue_is_full() {
     let mut client = node.connect().await;
     client.put(&namespace, 0).await;
     client.reserve(&namespace, 1).await;
-    for _ in 0..MAX_QUEUE_BYTES / (MAX_REQUEST_BLOCKS * size_of_val(&create_reference(0))) + 1 {
-        client.send(&Request::Get(create_batch(&namespace, &[0; MAX_REQUEST_BLOCKS])), &[]).await;
-    }
+    // The client reads slowly, so the answers fill the socket and the probes then fill the queue.
+    let Connection { mut receiver, mut sender } = client.0;
+    let probe = create_lookup(create_batch(&namespace, &[0; MAX_REQUEST_BLOCKS]));
+    let send_probes = async {
+        loop {
+            sender.queue(1, &probe, 0);
+            sender.flush().await.unwrap();
+        }
+    };
     let read_slowly = async {
         loop {
-            client.expect_block(&namespace, 0).await;
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            receiver.receive::<Response>().await.unwrap();
         }
     };
     tokio::select! {
         () = node.wait_until(|status| status.counters.expired_puts == 1) => {}
+        () = send_probes => {}
         () = read_slowly => {}
     }
 }
@@ -46,7 +53,7 @@ async fn reservations_expire_while_the_request_queue_is_full() {
 async fn one_connection_cannot_take_the_whole_reservation_limit() {
     let (node, namespace) = (TestNode::start(320 * MIB).await, create_namespace("acme", 2 * MIB));
     let mut writer = node.connect().await;
-    writer.call(Request::Reserve(create_batch(&namespace, &Vec::from_iter(0..160)))).await;
+    writer.call(create_reserve(create_batch(&namespace, &Vec::from_iter(0..160)))).await;
     node.connect().await.put(&namespace, 160).await;
 }
 
@@ -58,14 +65,14 @@ async fn reported_block_is_removed_only_if_it_is_corrupt_and_the_reporter_may_re
     let mut other_tenant = node.try_connect(claims).await.unwrap();
     owner.put(&namespace, 1).await;
     owner.put(&namespace, 2).await;
-    node.node.get_store().unwrap().corrupt_block(&namespace, &create_reference(1).key);
+    node.node.get_store().unwrap().corrupt_block(&namespace, &create_key(1));
     let create_report = |number| Request::ReportCorruption {
         namespace: namespace.clone(),
-        key: create_reference(number).key,
+        key: create_key(number),
     };
 
     other_tenant.send(&create_report(1), &[]).await;
-    other_tenant.call(Request::Ping).await;
+    other_tenant.call(PING).await;
     assert_eq!(owner.look_up(create_batch(&namespace, &[1, 2])).await, [true, true]);
     for number in [1, 2, 3] {
         owner.send(&create_report(number), &[]).await;
@@ -73,6 +80,6 @@ async fn reported_block_is_removed_only_if_it_is_corrupt_and_the_reporter_may_re
     assert_eq!(owner.look_up(create_batch(&namespace, &[1, 2])).await, [false, true]);
     node.wait_until(|status| status.counters.corrupt_blocks == 1).await;
     owner.put(&namespace, 1).await;
-    owner.send(&Request::Get(create_batch(&namespace, &[1])), &[]).await;
+    owner.begin_get(&namespace, &[1]).await;
     owner.expect_block(&namespace, 1).await;
 }

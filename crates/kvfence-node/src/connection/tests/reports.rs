@@ -1,0 +1,73 @@
+//! What clients report to a node: advice about other nodes, and prefix lengths.
+
+use kvfence_core::message::{Advice, PrefixCounts, Symptom};
+use kvfence_core::ring::Member;
+
+use super::*;
+use crate::metrics::usage::MAX_ROW_COUNT;
+
+fn create_report(namespace: &Namespace, purpose: Purpose, counts: [u64; 3]) -> Request {
+    let [requested_blocks, prefix_blocks, host_cache_blocks] = counts;
+    let counts = PrefixCounts { requested_blocks, prefix_blocks, host_cache_blocks };
+    Request::ReportPrefixes { namespace: namespace.clone(), purpose, counts }
+}
+
+#[tokio::test]
+async fn advice_about_a_member_is_relayed_and_other_advice_is_not() {
+    let node = TestNode::start(2 * MIB).await;
+    let member = Member { name: "cache-0".into(), address: node.address.clone(), weight: 1, epoch: EPOCH };
+    node.node.set_ring(Arc::new(Ring { members: vec![member], ..Ring::default() }));
+    let (mut reporter, mut listener) = (node.connect().await, node.connect().await);
+    let expected = Advice { epoch: EPOCH, symptom: Symptom::Delay };
+    for advice in [Advice { epoch: Epoch { revision: 9, ..EPOCH }, ..expected }, expected] {
+        reporter.send(&Request::Advise(advice), &[]).await;
+    }
+    assert_eq!(listener.receive().await, Reply::Advice(expected));
+}
+
+#[tokio::test]
+async fn prefix_reports_are_authorized_checked_and_exported() {
+    let node = TestNode::start(2 * MIB).await;
+    let claims = Claims { tenants: Some(vec!["acme".into()]), rights: Rights::Read };
+    let mut client = node.try_connect(claims).await.unwrap();
+    let (own, other) = (create_namespace("acme", 100), create_namespace("other", 100));
+    for report in [
+        create_report(&own, Purpose::Restore, [10, 6, 2]),
+        create_report(&own, Purpose::Restore, [10, 1, 0]),
+        create_report(&own, Purpose::Restore, [1, 2, 0]),
+        create_report(&own, Purpose::Restore, [u64::MAX, 0, 0]),
+        create_report(&own, Purpose::Lookup, [32, 3, 0]),
+        create_report(&other, Purpose::Restore, [10, 0, 0]),
+    ] {
+        client.send(&report, &[]).await;
+    }
+    client.call(PING).await;
+    let page = node.fetch_page("/metrics").await;
+    for (name, purpose, value) in [
+        ("requested", "restore", 20),
+        ("hit", "restore", 7),
+        ("host_cache", "restore", 2),
+        ("requested", "lookup", 32),
+    ] {
+        let labels = format!(r#"tenant="acme",model_version="v1",purpose="{purpose}""#);
+        let line = format!("kvfence_prefix_{name}_blocks_total{{{labels}}} {value}");
+        assert!(page.lines().any(|actual| actual == line), "{line} is not in {page}");
+    }
+    assert!(!page.contains(r#""other""#), "{page}");
+}
+
+#[tokio::test]
+async fn prefix_rows_are_bounded_and_lose_no_count() {
+    let node = TestNode::start(2 * MIB).await;
+    let mut client = node.connect().await;
+    for index in 0..2000 {
+        let tenant = format!("tenant-{}", index / 50);
+        let namespace = Namespace { model_version: index.to_string().into(), ..create_namespace(&tenant, 1) };
+        client.send(&create_report(&namespace, Purpose::Restore, [1, 0, 0]), &[]).await;
+    }
+    client.call(PING).await;
+    let prefixes = NodeStatus::collect(&node.node, &Claims::UNRESTRICTED).prefixes;
+    assert_eq!(prefixes.len(), MAX_ROW_COUNT + 1);
+    assert_eq!(prefixes.iter().map(|row| row.requested_blocks).sum::<u64>(), 2000);
+    assert!(prefixes.iter().any(|row| row.tenant == "tenant-10"));
+}
