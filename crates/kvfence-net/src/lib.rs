@@ -26,5 +26,6 @@ pub use receiver::{Frame, Receiver};
 pub use send_queue::SendQueue;
 pub use sender::Sender;
 pub use socket::{Connection, bind_listener, raise_descriptor_limit};
+pub use splice::count_fallback_bytes;
 pub use tls::{ClientTls, ServerTls};
 pub use workers::{WorkerPool, get_default_thread_count};

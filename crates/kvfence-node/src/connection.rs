@@ -47,13 +47,14 @@ pub(crate) async fn serve_connection(
 async fn serve_requests(stream: TcpStream, node: &Node, thread_index: usize) -> Result<(), ConnectionError> {
     let security = node.security.read().clone();
     let notices = node.notices.subscribe();
-    let (send_queue, host) = (SendQueue::new(&stream), stream.peer_addr()?.ip());
-    let is_same_host = stream.local_addr()?.ip() == host;
+    let (send_queue, local, peer) = (SendQueue::new(&stream), stream.local_addr()?, stream.peer_addr()?);
     // The handshake's state is large and short-lived, so it is not part of this future.
     let handshake = timeout(HANDSHAKE_TIMEOUT, Box::pin(kvfence_net::accept(stream, &security)));
     let (Connection { receiver, sender }, claims) =
         handshake.await.map_err(|_| ConnectionError::HandshakeTimeout)??;
 
+    let (host, is_same_host) = (peer.ip(), local.ip() == peer.ip() || peer.ip().to_canonical().is_loopback());
+    let _same_host_reader = is_same_host.then(|| node.metrics.same_host_readers.insert(local, peer));
     let scheduled = node.scheduler.open_connection(Route {
         thread_index,
         host,

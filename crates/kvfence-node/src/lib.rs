@@ -16,6 +16,7 @@ mod node;
 mod run;
 pub mod schedule;
 mod shared_scheduler;
+mod snapshot;
 pub mod status;
 pub mod store;
 mod task_window;

@@ -1,5 +1,6 @@
-//! The counters that the data path updates. `status` and `admin` report them.
+//! The counters that the data path updates. `status` declares them.
 
+mod same_host;
 pub(crate) mod usage;
 
 use std::collections::BTreeMap;
@@ -12,8 +13,9 @@ use kvfence_core::message::{Purpose, Refusal, Rejection};
 use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 use parking_lot::Mutex;
-use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
+
+use crate::status::LiveCounters;
 
 /// Each cause of connection errors is logged at most once in this time.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
@@ -60,26 +62,10 @@ impl LabelledCounts {
     }
 }
 
-/// The fields of [`Counters`](crate::status::Counters) describe these.
 #[derive(Default)]
 pub(crate) struct Metrics {
-    pub(crate) get_hits: Counter,
-    pub(crate) get_misses: Counter,
-    pub(crate) refused_gets: Counter,
-    pub(crate) dropped_gets: Counter,
-    pub(crate) relayed_advice: Counter,
-    pub(crate) probe_hits: Counter,
-    pub(crate) probe_misses: Counter,
-    pub(crate) lookup_hits: Counter,
-    pub(crate) lookup_misses: Counter,
-    pub(crate) committed_puts: Counter,
-    pub(crate) duplicate_puts: Counter,
-    pub(crate) in_progress_puts: Counter,
-    pub(crate) aborted_puts: Counter,
-    pub(crate) expired_puts: Counter,
-    pub(crate) sent_bytes: Counter,
-    pub(crate) received_bytes: Counter,
-    pub(crate) epochs: Counter,
+    pub(crate) counters: LiveCounters,
+    pub(crate) same_host_readers: same_host::SameHostReaders,
     pub(crate) connections: Gauge,
     pub(crate) usage: usage::UsageTable,
     refusals: LabelledCounts,
@@ -90,14 +76,14 @@ pub(crate) struct Metrics {
 
 impl Metrics {
     pub(crate) fn record_sent(&self, tenant: &Arc<str>, byte_count: u64) {
-        self.sent_bytes.inc_by(byte_count);
+        self.counters.sent_bytes.inc_by(byte_count);
         self.usage.record_sent(tenant, byte_count, read_clock());
     }
 
     pub(crate) fn record_probe(&self, purpose: Purpose, hit_count: usize, miss_count: usize) {
         let (hits, misses) = match purpose {
-            Purpose::Restore => (&self.probe_hits, &self.probe_misses),
-            Purpose::Lookup => (&self.lookup_hits, &self.lookup_misses),
+            Purpose::Restore => (&self.counters.probe_hits, &self.counters.probe_misses),
+            Purpose::Lookup => (&self.counters.lookup_hits, &self.counters.lookup_misses),
             Purpose::Recheck => return,
         };
         hits.inc_by(hit_count as u64);
@@ -105,6 +91,7 @@ impl Metrics {
     }
 
     pub(crate) fn record_refusal(&self, refusal: Refusal) {
+        self.counters.total_refused_puts.inc();
         self.refusals.increment(match refusal {
             Refusal::OutOfMemory => "out_of_memory",
             Refusal::QuotaExceeded => "quota_exceeded",

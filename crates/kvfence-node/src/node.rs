@@ -136,7 +136,7 @@ impl Node {
             && self.advice_limiter.lock().try_admit(advice, now)
         {
             tracing::debug!(epoch = %advice.epoch, symptom = ?advice.symptom, "relaying a client's advice");
-            self.metrics.relayed_advice.inc();
+            self.metrics.counters.relayed_advice.inc();
             self.push_notice(Reply::Advice(advice));
         }
     }
@@ -151,7 +151,7 @@ impl NodeHooks for Node {
     fn begin_epoch(&self, epoch: Epoch) {
         self.end_epoch();
         self.registration.write().store = Some(BlockStore::new(epoch, self.store_context.clone()));
-        self.metrics.epochs.inc();
+        self.metrics.counters.epochs.inc();
         tracing::debug!(%epoch, "began an epoch with an empty block store");
     }
 

@@ -29,7 +29,8 @@ fn the_file_supplies_values_and_flags_override_it() {
 
 #[test]
 fn a_link_rate_needs_an_unambiguous_unit() {
-    let parse_rate = |text| parse_config(REQUIRED_KEYS, &["--link-rate", text]).map(|config| config.link_rate);
+    let parse_rate =
+        |text| parse_config(REQUIRED_KEYS, &["--link-rate", text]).map(|config| config.link_rate);
     for text in ["25Gbit/s", "25 gbit", "25Gbps", "3.125GB/s", "3125 MB"] {
         assert_eq!(parse_rate(text).unwrap(), Some(25e9 / 8.0), "{text}");
     }

@@ -99,7 +99,8 @@ async fn nodes_join_purge_rotate_their_secret_and_leave() {
         context_count: 0,
         timeout: Duration::from_secs(60),
     };
-    let reply = call(&mut writer, Request::Reserve { batch: batch.clone(), first_position: None }).await;
+    let reply =
+        call(&mut writer, Request::Reserve { batch: batch.clone(), first_position: None, store_id: 1 }).await;
     let Reply::Reserved { outcomes, .. } = reply else { panic!("expected outcomes, not {reply:?}") };
     let mut commits = Vec::new();
     for (key, outcome) in keys.iter().zip(outcomes) {

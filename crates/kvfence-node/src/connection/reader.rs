@@ -62,7 +62,7 @@ impl<'a> Reader<'a> {
     /// Reads until the connection fails, and aborts the open reservations.
     pub(super) async fn run(mut self) -> ConnectionError {
         let Err(error) = self.read_requests().await;
-        self.node.metrics.aborted_puts.inc_by(self.reservations.clear() as u64);
+        self.node.metrics.counters.aborted_puts.inc_by(self.reservations.clear() as u64);
         if matches!(error, ConnectionError::Net(NetError::Frame(_) | NetError::Protocol(_))) {
             self.queue(0, Work::Send(Reply::Rejected(Rejection::Invalid(error.to_string())))).await;
         }
@@ -80,7 +80,7 @@ impl<'a> Reader<'a> {
     }
 
     fn expire_reservations(&mut self) {
-        self.node.metrics.expired_puts.inc_by(self.reservations.expire(read_clock()) as u64);
+        self.node.metrics.counters.expired_puts.inc_by(self.reservations.expire(read_clock()) as u64);
     }
 
     async fn handle_frame(&mut self, frame: Frame<Request>) -> Result<(), ConnectionError> {
@@ -92,7 +92,11 @@ impl<'a> Reader<'a> {
             }
             _ if frame.payload_bytes > 0 => return Err(NetError::Protocol("only Data has a payload").into()),
             Request::Abort { reservation } => {
-                self.node.metrics.aborted_puts.inc_by(self.reservations.remove(reservation).is_some().into());
+                self.node
+                    .metrics
+                    .counters
+                    .aborted_puts
+                    .inc_by(self.reservations.remove(reservation).is_some().into());
                 return Ok(());
             }
             Request::Advise(advice) => {
@@ -182,11 +186,11 @@ impl<'a> Reader<'a> {
         let outcomes = run.results.into_iter().map(|result| match result {
             Ok(reservation) => ReserveOutcome::Granted(self.reservations.insert(reservation)),
             Err(NotReserved::AlreadyPresent) => {
-                self.node.metrics.duplicate_puts.inc();
+                self.node.metrics.counters.duplicate_puts.inc();
                 ReserveOutcome::AlreadyPresent
             }
             Err(NotReserved::InProgress) => {
-                self.node.metrics.in_progress_puts.inc();
+                self.node.metrics.counters.in_progress_puts.inc();
                 ReserveOutcome::InProgress
             }
             Err(NotReserved::Refused(refusal)) => {
@@ -216,7 +220,7 @@ impl<'a> Reader<'a> {
         timeout(compute_transfer_timeout(byte_count), transfer)
             .await
             .map_err(|_| ConnectionError::StalledWriter)??;
-        self.node.metrics.received_bytes.inc_by(byte_count as u64);
+        self.node.metrics.counters.received_bytes.inc_by(byte_count as u64);
         Ok(())
     }
 
@@ -232,8 +236,8 @@ impl<'a> Reader<'a> {
             }
         };
         match outcome {
-            CommitOutcome::Committed => _ = self.node.metrics.committed_puts.inc(),
-            CommitOutcome::AlreadyPresent => _ = self.node.metrics.duplicate_puts.inc(),
+            CommitOutcome::Committed => _ = self.node.metrics.counters.committed_puts.inc(),
+            CommitOutcome::AlreadyPresent => _ = self.node.metrics.counters.duplicate_puts.inc(),
             CommitOutcome::Refused(refusal) => self.node.metrics.record_refusal(refusal),
         }
         Ok(Reply::Committed { grant, outcome })

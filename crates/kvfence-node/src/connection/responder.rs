@@ -275,8 +275,11 @@ impl<'a> Responder<'a> {
         };
         let Decision { wait, block_count, transfer } = self.admit(demand);
         let metrics = &self.node.metrics;
-        metrics.get_misses.inc_by((batch.keys.len() - batch.context_count as usize - indexes.len()) as u64);
-        metrics.refused_gets.inc_by((indexes.len() - block_count) as u64);
+        metrics
+            .counters
+            .get_misses
+            .inc_by((batch.keys.len() - batch.context_count as usize - indexes.len()) as u64);
+        metrics.counters.refused_gets.inc_by((indexes.len() - block_count) as u64);
         indexes.truncate(block_count);
         indexes.iter().for_each(|&index| admissions[index as usize] = Admission::Queued);
         if block_count > 0 {

@@ -13,7 +13,10 @@ use kvfence_core::frame::{HEADER_BYTES, encode_frame, seal_header};
 use kvfence_core::identity::Namespace;
 use kvfence_core::lease::Lease;
 use kvfence_core::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_BLOCKS, MAX_REQUEST_BYTES};
-use kvfence_core::message::{Admission, Batch, Purpose, Rejection, Reply, CommitOutcome, Refusal, Request, ReservationId, ReserveOutcome, Response};
+use kvfence_core::message::{
+    Admission, Batch, CommitOutcome, Purpose, Refusal, Rejection, Reply, Request, ReservationId,
+    ReserveOutcome, Response,
+};
 use kvfence_core::ring::{Epoch, Ring, RingVersion};
 use kvfence_membership::NodeHooks;
 use kvfence_net::clock::read_clock;
@@ -93,7 +96,13 @@ impl TestNode {
 
 fn create_batch(namespace: &Namespace, numbers: &[u64]) -> Batch {
     let keys = numbers.iter().copied().map(create_key).collect();
-    Batch { epoch: EPOCH, namespace: namespace.clone(), keys, context_count: 0, timeout: Duration::from_secs(600) }
+    Batch {
+        epoch: EPOCH,
+        namespace: namespace.clone(),
+        keys,
+        context_count: 0,
+        timeout: Duration::from_secs(600),
+    }
 }
 
 fn create_get(batch: Batch) -> Request {
@@ -105,7 +114,7 @@ fn create_lookup(batch: Batch) -> Request {
 }
 
 fn create_reserve(batch: Batch) -> Request {
-    Request::Reserve { batch, first_position: None }
+    Request::Reserve { batch, first_position: None, store_id: 1 }
 }
 
 struct TestClient(Connection);
@@ -150,7 +159,12 @@ impl TestClient {
     }
 
     /// Receives and checks the block that `frame` begins. Returns the replies that came between its chunks.
-    async fn finish_block(&mut self, frame: Frame<Response>, namespace: &Namespace, number: u64) -> Vec<Reply> {
+    async fn finish_block(
+        &mut self,
+        frame: Frame<Response>,
+        namespace: &Namespace,
+        number: u64,
+    ) -> Vec<Reply> {
         let Reply::Block { key, commit, .. } = frame.message.reply else {
             panic!("expected block {number}, not {frame:?}")
         };
@@ -393,8 +407,7 @@ async fn a_paused_reader_neither_pins_its_page_nor_sees_the_next_tenant() {
     let mut sender = Connection::from_stream(listener.accept().await.unwrap().0).sender;
     // The reader pauses before the last 4 KiB, which stay in the kernel after the connection closes.
     let mut bytes = vec![0; 2 * MIB - 4096];
-    let (sent, read) =
-        tokio::join!(frames.send(&mut sender), reader.read_exact(&mut bytes));
+    let (sent, read) = tokio::join!(frames.send(&mut sender), reader.read_exact(&mut bytes));
     assert!(sent.is_ok() && read.is_ok());
     drop((sender, frames));
 

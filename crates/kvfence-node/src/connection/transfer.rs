@@ -111,7 +111,7 @@ impl Transfer {
 
 impl Get {
     fn drop_queued_blocks(&mut self, node: &Node) {
-        node.metrics.dropped_gets.inc_by(self.indexes.len() as u64);
+        node.metrics.counters.dropped_gets.inc_by(self.indexes.len() as u64);
         self.indexes.clear();
     }
 
@@ -163,10 +163,10 @@ impl Get {
             self.indexes.pop_front();
             let key = self.batch.keys[index as usize];
             if let Some((block, commit)) = store.get(&self.batch.namespace, &key, now) {
-                node.metrics.get_hits.inc();
+                node.metrics.counters.get_hits.inc();
                 return Some((Reply::Block { index, grant, key, commit }, block));
             }
-            node.metrics.get_misses.inc();
+            node.metrics.counters.get_misses.inc();
             writer.queue(request_id, Reply::Missing { index }, None);
         }
     }

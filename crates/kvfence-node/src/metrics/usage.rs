@@ -9,6 +9,8 @@ use kvfence_core::message::{PrefixCounts, Purpose};
 use kvfence_core::time::Timestamp;
 use parking_lot::Mutex;
 
+use crate::status::PrefixStatus;
+
 /// The most rows of each table. Further names are counted under [`OVERFLOW_LABEL`].
 pub(crate) const MAX_ROW_COUNT: usize = 256;
 /// The most rows of one tenant in the table of prefixes, so that it cannot displace the others.
@@ -18,8 +20,8 @@ const OVERFLOW_LABEL: &str = "";
 /// A row without an update for this long makes room for a new one.
 const ROW_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Tenant, model version and purpose.
-pub(crate) type PrefixKey = (Arc<str>, Arc<str>, Purpose);
+/// Tenant and model version.
+type PrefixKey = (Arc<str>, Arc<str>);
 
 struct Table<K, V>(BTreeMap<K, (V, Timestamp)>);
 
@@ -29,7 +31,7 @@ impl<K, V> Default for Table<K, V> {
     }
 }
 
-impl<K: Ord + Clone, V: Default + Copy> Table<K, V> {
+impl<K: Ord, V: Default> Table<K, V> {
     /// Returns the row of `key`, or if `choose_key` replaces a new key, the row of its result.
     fn get_row(&mut self, key: K, now: Timestamp, choose_key: impl FnOnce(&Self, K) -> K) -> &mut V {
         let key = if self.0.contains_key(&key) {
@@ -42,15 +44,11 @@ impl<K: Ord + Clone, V: Default + Copy> Table<K, V> {
         *updated_at = now;
         row
     }
-
-    fn list_rows(&self) -> Vec<(K, V)> {
-        self.0.iter().map(|(key, (row, _))| (key.clone(), *row)).collect()
-    }
 }
 
 #[derive(Default)]
 pub(crate) struct UsageTable {
-    prefixes: Mutex<Table<PrefixKey, PrefixCounts>>,
+    prefixes: Mutex<Table<PrefixKey, PrefixStatus>>,
     sent_bytes: Mutex<Table<Arc<str>, u64>>,
 }
 
@@ -70,18 +68,22 @@ impl UsageTable {
             return;
         }
         let mut table = self.prefixes.lock();
-        let key = (namespace.tenant.clone(), namespace.model_version.clone(), purpose);
+        let key = (namespace.tenant.clone(), namespace.model_version.clone());
         let row = table.get_row(key, now, |table, key| {
             if table.0.len() >= MAX_ROW_COUNT {
-                (OVERFLOW_LABEL.into(), OVERFLOW_LABEL.into(), purpose)
+                (OVERFLOW_LABEL.into(), OVERFLOW_LABEL.into())
             } else if table.0.keys().filter(|other| other.0 == key.0).count() >= MAX_TENANT_ROW_COUNT {
-                (key.0, OVERFLOW_LABEL.into(), purpose)
+                (key.0, OVERFLOW_LABEL.into())
             } else {
                 key
             }
         });
-        row.requested_blocks = row.requested_blocks.wrapping_add(requested_blocks);
-        row.prefix_blocks = row.prefix_blocks.wrapping_add(prefix_blocks);
+        let (requested_total, hit_total) = match purpose {
+            Purpose::Restore => (&mut row.restore_requested_blocks, &mut row.restore_hit_blocks),
+            _ => (&mut row.lookup_requested_blocks, &mut row.lookup_hit_blocks),
+        };
+        *requested_total = requested_total.wrapping_add(requested_blocks);
+        *hit_total = hit_total.wrapping_add(prefix_blocks);
         row.host_cache_blocks = row.host_cache_blocks.wrapping_add(host_cache_blocks);
     }
 
@@ -91,11 +93,22 @@ impl UsageTable {
         }) += byte_count;
     }
 
-    pub(crate) fn list_prefixes(&self) -> Vec<(PrefixKey, PrefixCounts)> {
-        self.prefixes.lock().list_rows()
+    pub(crate) fn list_prefixes(&self) -> Vec<PrefixStatus> {
+        let table = self.prefixes.lock();
+        let rows = table.0.iter().map(|((tenant, model_version), (row, _))| PrefixStatus {
+            tenant: tenant.to_string(),
+            model_version: model_version.to_string(),
+            ..*row
+        });
+        rows.collect()
     }
 
-    pub(crate) fn list_sent_bytes(&self) -> Vec<(Arc<str>, u64)> {
-        self.sent_bytes.lock().list_rows()
+    pub(crate) fn list_sent_bytes(&self) -> BTreeMap<Arc<str>, u64> {
+        self.sent_bytes
+            .lock()
+            .0
+            .iter()
+            .map(|(tenant, &(byte_count, _))| (tenant.clone(), byte_count))
+            .collect()
     }
 }

@@ -66,10 +66,8 @@ async fn reported_block_is_removed_only_if_it_is_corrupt_and_the_reporter_may_re
     owner.put(&namespace, 1).await;
     owner.put(&namespace, 2).await;
     node.node.get_store().unwrap().corrupt_block(&namespace, &create_key(1));
-    let create_report = |number| Request::ReportCorruption {
-        namespace: namespace.clone(),
-        key: create_key(number),
-    };
+    let create_report =
+        |number| Request::ReportCorruption { namespace: namespace.clone(), key: create_key(number) };
 
     other_tenant.send(&create_report(1), &[]).await;
     other_tenant.call(PING).await;

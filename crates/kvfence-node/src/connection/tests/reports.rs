@@ -15,7 +15,8 @@ fn create_report(namespace: &Namespace, purpose: Purpose, counts: [u64; 3]) -> R
 #[tokio::test]
 async fn advice_about_a_member_is_relayed_and_other_advice_is_not() {
     let node = TestNode::start(2 * MIB).await;
-    let member = Member { name: "cache-0".into(), address: node.address.clone(), weight: 1, epoch: EPOCH };
+    let member =
+        Member { name: "cache-0".into(), address: node.address.as_str().into(), weight: 1, epoch: EPOCH };
     node.node.set_ring(Arc::new(Ring { members: vec![member], ..Ring::default() }));
     let (mut reporter, mut listener) = (node.connect().await, node.connect().await);
     let expected = Advice { epoch: EPOCH, symptom: Symptom::Delay };
@@ -43,14 +44,15 @@ async fn prefix_reports_are_authorized_checked_and_exported() {
     }
     client.call(PING).await;
     let page = node.fetch_page("/metrics").await;
-    for (name, purpose, value) in [
-        ("requested", "restore", 20),
-        ("hit", "restore", 7),
-        ("host_cache", "restore", 2),
-        ("requested", "lookup", 32),
+    for (name, last_label, value) in [
+        ("requested", r#",purpose="restore""#, 20),
+        ("hit", r#",purpose="restore""#, 7),
+        ("host_cache", "", 2),
+        ("requested", r#",purpose="lookup""#, 32),
     ] {
-        let labels = format!(r#"tenant="acme",model_version="v1",purpose="{purpose}""#);
-        let line = format!("kvfence_prefix_{name}_blocks_total{{{labels}}} {value}");
+        let line = format!(
+            r#"kvfence_prefix_{name}_blocks_total{{tenant="acme",model_version="v1"{last_label}}} {value}"#
+        );
         assert!(page.lines().any(|actual| actual == line), "{line} is not in {page}");
     }
     assert!(!page.contains(r#""other""#), "{page}");
@@ -68,6 +70,6 @@ async fn prefix_rows_are_bounded_and_lose_no_count() {
     client.call(PING).await;
     let prefixes = NodeStatus::collect(&node.node, &Claims::UNRESTRICTED).prefixes;
     assert_eq!(prefixes.len(), MAX_ROW_COUNT + 1);
-    assert_eq!(prefixes.iter().map(|row| row.requested_blocks).sum::<u64>(), 2000);
+    assert_eq!(prefixes.iter().map(|row| row.restore_requested_blocks).sum::<u64>(), 2000);
     assert!(prefixes.iter().any(|row| row.tenant == "tenant-10"));
 }

@@ -119,7 +119,9 @@ async fn a_connection_with_a_full_queue_has_its_gets_refused() {
     let receive_admissions = async {
         let mut first_admissions = Vec::new();
         while first_admissions.len() < get_count {
-            if let Reply::Admitted { admissions, .. } = receiver.receive::<Response>().await.unwrap().message.reply {
+            if let Reply::Admitted { admissions, .. } =
+                receiver.receive::<Response>().await.unwrap().message.reply
+            {
                 first_admissions.push(admissions[0]);
             }
         }

@@ -20,7 +20,7 @@ fn create_marked_store() -> Arc<BlockStore> {
         put_filled_block(&store, &create_namespace("other", 1000), block_bytes as u64, 1);
     }
     store.run_maintenance(START);
-    assert_eq!(store.context.arena.count_bytes(MARKER), BLOCK_SIZES.iter().sum());
+    assert_eq!(store.context.arena.count_bytes(MARKER), BLOCK_SIZES.iter().sum::<usize>());
     store
 }
 
