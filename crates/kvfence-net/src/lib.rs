@@ -30,6 +30,7 @@ pub use revocation::Access;
 pub use send_queue::SendQueue;
 pub use sender::Sender;
 pub use socket::{Connection, bind_listener, raise_descriptor_limit};
+pub use splice::count_fallback_bytes;
 pub use tls::{ClientTls, ServerTls};
 pub use token_file::TokenFile;
 pub use watched::{Watched, read_text_file};

@@ -17,6 +17,7 @@ mod run;
 pub mod schedule;
 mod security;
 mod shared_scheduler;
+mod snapshot;
 pub mod status;
 pub mod store;
 mod task_window;
