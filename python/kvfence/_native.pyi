@@ -206,7 +206,7 @@ class Client:
         connections_per_node: int | None = None,
         thread_count: int | None = None,
         host_cache_bytes: int | None = None,
-        host_cache_directory: str | os.PathLike[str] | None = None,
+        host_cache_directory: str | PathLike[str] | None = None,
     ) -> Self: ...
     def restore(
         self, keys: KeyChain, buffer: _Memory, timeout: float | None = None, *, allow_holes: bool = False
