@@ -34,7 +34,7 @@ const MIN_TURN_BYTES: u64 = 16 << 10;
 const MAX_TURN_BYTES: u64 = 2 << 20;
 /// A connection with this fraction of the window lets its tenant's later transfers pass. One TCP
 /// connection cannot be relied on to fill the link.
-const CONNECTIONS_PER_WINDOW: u64 = 3;
+const CONNECTIONS_PER_WINDOW: u64 = 2;
 /// A queue that delays fewer hosts may be at their own links.
 const MIN_LINK_HOST_COUNT: usize = 3;
 /// A connection is stalled after this long without an acknowledgement, or after four latencies if that is longer.
@@ -244,6 +244,8 @@ impl Scheduler {
         let interval = if flow.is_stalled { silence / 4 } else { host_latency.min(self.link.latency()) / 16 };
         self.update_flow(connection, now);
         if delivered_bytes > 0 {
+            let host = self.hosts.get_mut(&address).expect("a connection's host exists");
+            host.path.set_upstream(&self.link, now);
             self.update_paths(address, |path| {
                 path.record_delivery(address, delivered_bytes, granted_at, now)
             });
@@ -303,12 +305,11 @@ impl Scheduler {
         }
     }
 
-    /// Returns the window of `flow`, or `None` if it is full. While the link is saturated, its queue
-    /// is all that the routes to the hosts measure, so only its window applies.
+    /// Returns the window of `flow`, or `None` if it is full.
     fn get_open_window(&self, flow: &Flow, now: Timestamp) -> Option<u64> {
         let link_window = self.link.get_window_bytes(now);
         let host = &self.hosts[&flow.host].path;
-        if self.link.is_saturated(now) || !host.is_saturated(now) {
+        if !host.is_saturated(now) {
             return Some(link_window);
         }
         (!host.is_window_full(now)).then(|| link_window.min(host.get_window_bytes(now)))

@@ -190,7 +190,7 @@ impl Scheduler {
     /// Returns the rate of the route to the host of `flow`, if that route is its bottleneck.
     fn get_host_rate(&self, flow: &Flow, now: Timestamp) -> Option<f64> {
         let path = &self.hosts[&flow.host].path;
-        path.bytes_per_second().filter(|_| path.is_saturated(now) && !self.link.is_saturated(now))
+        path.bytes_per_second().filter(|_| path.is_saturated(now))
     }
 
     fn estimate_thread_backlog(&self, thread_index: usize) -> Duration {

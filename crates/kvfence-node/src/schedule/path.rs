@@ -30,8 +30,6 @@ struct Interval {
     busy_time: Duration,
     delivered_bytes: u64,
     min_latency: Option<Duration>,
-    /// Distinct hosts that acknowledged payload, at most [`Path::min_host_count`].
-    hosts: Vec<IpAddr>,
     was_window_full: bool,
 }
 
@@ -39,6 +37,10 @@ struct Interval {
 pub(super) struct Path {
     /// A queue counts as this path's only if it delays this many hosts.
     min_host_count: usize,
+    /// The last `min_host_count` distinct hosts that acknowledged payload since an interval without a queue.
+    recent_hosts: VecDeque<(IpAddr, Timestamp)>,
+    /// The latency of a saturated path before this one, which is not this one's queue.
+    upstream_latency: Duration,
     in_flight_bytes: u64,
     /// `None` until the first saturation.
     window_bytes: Option<u64>,
@@ -61,6 +63,8 @@ impl Path {
     pub(super) fn new(min_host_count: usize) -> Self {
         Self {
             min_host_count,
+            recent_hosts: VecDeque::new(),
+            upstream_latency: Duration::ZERO,
             in_flight_bytes: 0,
             window_bytes: None,
             bytes_per_second: None,
@@ -110,6 +114,10 @@ impl Path {
         self.interval.was_window_full |= self.is_window_full(now);
     }
 
+    pub(super) fn set_upstream(&mut self, upstream: &Self, now: Timestamp) {
+        self.upstream_latency = if upstream.is_saturated(now) { upstream.latency } else { Duration::ZERO };
+    }
+
     /// The first turn after the queue has drained measures the base latency, and the window reopens behind it.
     pub(super) fn record_turn(&mut self, now: Timestamp) {
         if now < self.draining_until {
@@ -135,9 +143,9 @@ impl Path {
         if granted_at >= self.refilled_at {
             lower_to(&mut interval.min_latency, latency);
         }
-        if interval.hosts.len() < self.min_host_count && !interval.hosts.contains(&host) {
-            interval.hosts.push(host);
-        }
+        self.recent_hosts.retain(|&(other, _)| other != host);
+        self.recent_hosts.truncate(self.min_host_count - 1);
+        self.recent_hosts.push_front((host, now));
         if let Some(min_latency) = interval.min_latency
             && interval.busy_time >= min_busy_time
         {
@@ -149,7 +157,7 @@ impl Path {
     }
 
     fn get_base_latency(&self) -> Duration {
-        self.base_latencies.into_iter().flatten().min().unwrap_or_default()
+        self.base_latencies.into_iter().flatten().min().unwrap_or_default().max(self.upstream_latency)
     }
 
     fn compute_target_latency(&self) -> Duration {
@@ -160,10 +168,13 @@ impl Path {
         let sample = interval.delivered_bytes as f64 / interval.busy_time.as_secs_f64();
         let target = self.compute_target_latency();
         let has_queue = self.latency > (self.get_base_latency() + target) / 2;
+        let has_enough_hosts = (self.recent_hosts.get(self.min_host_count - 1))
+            .is_some_and(|&(_, delivered_at)| now < delivered_at + interval.busy_time + 2 * self.latency);
         if !has_queue {
+            self.recent_hosts.clear();
             self.queued_interval_count = 0;
             self.bytes_per_second = self.bytes_per_second.map(|rate| rate.max(sample));
-        } else if interval.hosts.len() >= self.min_host_count {
+        } else if has_enough_hosts {
             self.record_queue(sample, target, now);
         }
         if let Some(window_bytes) = &mut self.window_bytes

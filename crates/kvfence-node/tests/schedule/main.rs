@@ -1,0 +1,188 @@
+//! The scheduler's targets, on a virtual clock. `--nocapture` prints the figures of `journal/link-scheduling.md`.
+
+mod model;
+
+use std::time::Duration;
+
+use kvfence_node::schedule::{ConnectionId, Demand, Route, Scheduler};
+use model::{CONNECTIONS_PER_HOST, Get, Model};
+
+/// 25 Gbit/s.
+const LINK_RATE: f64 = 3.125e9;
+const BLOCK_BYTES: u64 = 2 << 20;
+const HOST_COUNT: usize = 100;
+const CONNECTION_COUNT: usize = HOST_COUNT * CONNECTIONS_PER_HOST;
+
+fn create_model(divisor: u64) -> Model {
+    Model::new(HOST_COUNT, 8, LINK_RATE / divisor as f64, BLOCK_BYTES / divisor)
+}
+
+fn compute_percentile_ms(durations: impl IntoIterator<Item = Duration>, percent: usize) -> f64 {
+    let mut durations = Vec::from_iter(durations);
+    durations.sort();
+    durations[(durations.len() - 1) * percent / 100].as_secs_f64() * 1e3
+}
+
+/// A get that was refused or has not ended counts with its timeout.
+fn compute_p99_ms<'a>(gets: impl IntoIterator<Item = &'a Get>) -> f64 {
+    compute_percentile_ms(gets.into_iter().map(|get| get.get_latency().unwrap_or(Duration::from_secs(1))), 99)
+}
+
+/// Offers three times the link's rate on `connections`. After `settling_seconds` the link must be busy, its
+/// queue short, and each get must end about when it would if gets were sent one by one in arrival order.
+fn expect_good_overload(model: &mut Model, connections: std::ops::Range<usize>, settling_seconds: f64) {
+    let offer = |model: &mut Model| model.offer_load("acme", connections.clone(), 3.0 * model.link_rate);
+    model.run(settling_seconds, offer);
+    let mut gets = model.run(4.0, offer);
+    gets.retain(|get| get.decision.block_count > 0);
+    let busy_share = model.busy_time.as_secs_f64() / 4.0;
+    let queue_ms = compute_percentile_ms(model.queue_delays.iter().copied(), 99);
+    let get_time = Duration::from_secs_f64(8.0 * model.block_bytes as f64 / model.link_rate);
+    let errors = gets.iter().map(|get| get.get_latency().unwrap().abs_diff(get.decision.wait + get_time));
+    let error_ms = compute_percentile_ms(errors, 99);
+    println!(
+        "busy {busy_share:.3}; p99 of the queue {queue_ms:.1} ms, of the forecast's error {error_ms:.1} ms"
+    );
+    let round_trip_ms = model.round_trip.as_secs_f64() * 1e3;
+    assert!(busy_share >= 0.97 && queue_ms <= 10.0 + round_trip_ms);
+    assert!(error_ms <= 15.0 + 3e3 * get_time.as_secs_f64() + 2.0 * round_trip_ms);
+}
+
+#[test]
+fn an_overloaded_link_is_busy_with_a_short_queue_at_every_scale() {
+    for divisor in [1, 8, 64] {
+        expect_good_overload(&mut create_model(divisor), 0..CONNECTION_COUNT, 1.0);
+    }
+}
+
+#[test]
+fn one_client_host_is_served_like_many() {
+    expect_good_overload(&mut create_model(64), 0..CONNECTIONS_PER_HOST, 1.0);
+}
+
+#[test]
+fn the_estimate_follows_a_link_that_changes_a_hundredfold() {
+    let mut model = Model::new(HOST_COUNT, 8, LINK_RATE, BLOCK_BYTES / 16);
+    for (link_rate, settling_seconds) in [(LINK_RATE, 1.0), (LINK_RATE / 100.0, 2.0), (LINK_RATE, 0.5)] {
+        model.link_rate = link_rate;
+        expect_good_overload(&mut model, 0..CONNECTION_COUNT, settling_seconds);
+        let estimate = model.scheduler.collect_load(model.now).link_bytes_per_second.unwrap();
+        assert!((estimate / link_rate - 1.0).abs() < 0.1, "{estimate}");
+        model.run(0.5, |_| ());
+    }
+}
+
+#[test]
+fn the_window_follows_a_round_trip_that_changes() {
+    let mut model = create_model(8);
+    for round_trip_ms in [0, 20, 2] {
+        model.round_trip = Duration::from_millis(round_trip_ms);
+        expect_good_overload(&mut model, 0..CONNECTION_COUNT, 3.0);
+    }
+}
+
+#[test]
+fn below_capacity_nothing_is_refused_and_an_idle_node_reports_no_wait() {
+    let mut model = create_model(1);
+    model.run(1.0, |model| model.offer_load("acme", 0..CONNECTION_COUNT, 2.0 * LINK_RATE));
+    model.run(0.5, |_| ());
+    assert_eq!(model.submit_get("acme", 0).wait, Duration::ZERO);
+    let gets = model.run(10.0, |model| model.offer_load("acme", 0..CONNECTION_COUNT, 0.7 * LINK_RATE));
+    println!("p99 at a load of 0.7: {:.1} ms", compute_p99_ms(&gets));
+    // An ideal M/D/1 queue with this service time has a p99 of 40 ms.
+    assert!(gets.iter().all(|get| get.decision.block_count == 8) && compute_p99_ms(&gets) < 55.0);
+}
+
+#[test]
+fn a_tenant_with_many_connections_does_not_delay_a_light_one() {
+    for (name, link_rate, thread_rate) in
+        [("link", LINK_RATE, f64::INFINITY), ("CPU", 100.0 * LINK_RATE, LINK_RATE)]
+    {
+        let mut model = Model::new(HOST_COUNT, 1, link_rate, BLOCK_BYTES);
+        model.thread_rate = thread_rate;
+        let offer_light = |model: &mut Model| model.offer_load("light", 0..1, 0.03 * LINK_RATE);
+        let alone_ms = compute_p99_ms(&model.run(10.0, offer_light));
+        let offer_both = |model: &mut Model| {
+            offer_light(model);
+            model.offer_load("greedy", 0..CONNECTION_COUNT, 3.0 * LINK_RATE);
+        };
+        model.run(1.0, offer_both);
+        let shared_ms =
+            compute_p99_ms(model.run(10.0, offer_both).iter().filter(|get| get.tenant == "light"));
+        println!("{name}: the light tenant's p99 is {alone_ms:.1} ms alone and {shared_ms:.1} ms shared");
+        assert!(shared_ms <= 2.0 * alone_ms);
+        assert_eq!(model.scheduler.should_shed_writes(ConnectionId(5)), name == "CPU");
+        model.run(0.5, |_| ());
+        assert!(!model.scheduler.should_shed_writes(ConnectionId(5)));
+    }
+}
+
+#[test]
+fn two_greedy_tenants_get_equal_shares_whatever_their_connections() {
+    let mut model = create_model(8);
+    let offer = |model: &mut Model| {
+        model.offer_load("few", 0..2, model.link_rate);
+        model.offer_load("many", 2..CONNECTION_COUNT, 4.0 * model.link_rate);
+    };
+    model.run(1.0, offer);
+    let gets = model.run(5.0, offer);
+    let [few, many] = ["few", "many"].map(|tenant| {
+        gets.iter().filter(|get| get.tenant == tenant && get.finished_at.is_some()).count() as f64
+    });
+    assert!((few / many - 1.0).abs() < 0.1, "{few} and {many} gets");
+}
+
+#[test]
+fn slow_paused_and_dead_readers_neither_idle_the_link_nor_delay_the_others() {
+    const BAD_COUNT: usize = 2 * CONNECTIONS_PER_HOST;
+    for kind in ["slow", "paused", "dead"] {
+        let mut model = create_model(8);
+        let link_rate = model.link_rate;
+        model.run(1.0, |model| model.offer_load("acme", 0..CONNECTION_COUNT, 2.0 * link_rate));
+        model.run(1.5, |_| ());
+        match kind {
+            "slow" => model.host_rates = [(0, link_rate / 50.0), (1, link_rate / 20.0)].into(),
+            "paused" => model.paused_connections = (0..BAD_COUNT).collect(),
+            _ => model.host_rates = [(0, 0.0), (1, 0.0)].into(),
+        }
+        let run_with_load = |model: &mut Model, seconds, load: f64| {
+            let mut gets = model.run(seconds, |model| {
+                model.offer_load("acme", 0..BAD_COUNT, link_rate / 2.0);
+                model.offer_load("acme", BAD_COUNT..CONNECTION_COUNT, load * link_rate);
+            });
+            gets.retain(|get| get.connection >= BAD_COUNT);
+            gets
+        };
+        run_with_load(&mut model, 1.0, 0.0);
+        let gets = run_with_load(&mut model, 10.0, 0.1);
+        let (p99_ms, wait_ms) =
+            (compute_p99_ms(&gets), compute_percentile_ms(gets.iter().map(|get| get.decision.wait), 99));
+        run_with_load(&mut model, 1.0, 2.0);
+        run_with_load(&mut model, 4.0, 2.0);
+        let busy_share = model.busy_time.as_secs_f64() / 4.0;
+        println!(
+            "{kind}: the others' p99 is {p99_ms:.1} ms, of the wait {wait_ms:.1} ms; busy {busy_share:.3}"
+        );
+        assert!(p99_ms < 20.0 && wait_ms < 20.0 && busy_share >= 0.97);
+    }
+}
+
+#[test]
+fn a_configured_rate_admits_the_blocks_that_fit_the_timeout_and_the_wait() {
+    let mut scheduler = Scheduler::new(1, Some(1000.0));
+    let route = Route { thread_index: 0, host: [10, 0, 0, 1].into(), segment_bytes: 1 };
+    let (connection, now) = (scheduler.open_connection(route), Default::default());
+    let mut admit = |tenant: &str, max_wait_ms, timeout_ms| {
+        let [max_wait, timeout] = [max_wait_ms, timeout_ms].map(Duration::from_millis);
+        let demand =
+            Demand { tenant: Some(tenant.into()), block_bytes: 100, block_count: 8, max_wait, timeout };
+        let decision = scheduler.admit(connection, &demand, now);
+        (decision.wait.as_millis(), decision.block_count)
+    };
+    assert_eq!(admit("acme", 0, 550), (0, 5));
+    assert_eq!(admit("acme", 499, 9000), (500, 0));
+    assert_eq!(admit("acme", 500, 750), (500, 2));
+    assert_eq!(admit("other", 0, 650), (0, 3));
+    scheduler.close_connection(connection, now);
+    assert_eq!(scheduler.collect_load(now).queued_bytes, 0);
+}
