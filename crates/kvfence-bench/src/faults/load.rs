@@ -133,6 +133,7 @@ impl Load {
     ) -> Result<Self> {
         workload.validate()?;
         let runtime = Runtime::new(Some(2))?;
+        let config = &ClientConfig { host_cache_bytes: Some(0), ..config.clone() };
         Ok(Self {
             clients: (0..client_count).map(|_| Client::with_runtime(config.clone(), &runtime)).collect(),
             claims: config.token.as_ref().map_or(Claims::UNRESTRICTED, |token| token.claims().clone()),
