@@ -82,6 +82,21 @@ impl Mapping {
         unsafe { ptr::copy_nonoverlapping(source, destination.as_mut_ptr(), destination.len()) };
     }
 
+    pub(crate) fn get_bytes(&self, offset: usize, byte_count: usize) -> &[u8] {
+        // SAFETY: the range is mapped. It is not immutable, so this is only fit for a measurement.
+        unsafe { slice::from_raw_parts(self.get_pointer(offset, byte_count), byte_count) }
+    }
+
+    pub(crate) fn prefetch(&self, offset: usize, byte_count: usize, bytes_per_page: usize) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        for line in (0..bytes_per_page).step_by(64) {
+            for page in (offset..offset + byte_count).step_by(4096) {
+                // SAFETY: a prefetch never faults.
+                unsafe { _mm_prefetch::<_MM_HINT_T1>(self.address.wrapping_add(page + line).cast()) };
+            }
+        }
+    }
+
     pub(crate) fn write(&self, offset: usize, source: &[u8]) {
         // SAFETY: the range is mapped. The slice is only stored to, so other writers cannot affect this process.
         let destination =
