@@ -36,12 +36,20 @@ fn measure_block_size(block_bytes: usize) -> std::io::Result<()> {
     let block_count = TOTAL_BYTES / block_bytes;
     let (source, mut destination) = (vec![1u8; TOTAL_BYTES], vec![2u8; TOTAL_BYTES]);
     let get_range = |index: usize| index * block_bytes..(index + 1) * block_bytes;
-    let keys: Vec<_> = (0..2 * block_count).map(|index| BlockKey(*blake3::hash(&index.to_le_bytes()).as_bytes())).collect();
+    let keys: Vec<_> =
+        (0..2 * block_count).map(|index| BlockKey(*blake3::hash(&index.to_le_bytes()).as_bytes())).collect();
     let get_name = |index: usize| Name { namespace: &namespace, key: &keys[index], epoch: EPOCH };
     let checksums: Vec<_> = keys.iter().map(|key| Checksum::compute(key, &source[..block_bytes])).collect();
-    let get_commit = |index: usize, popularity| Commit { id: CommitId(1), checksum: checksums[index], popularity, remaining_age: None };
+    let get_commit = |index: usize, popularity| Commit {
+        id: CommitId(1),
+        checksum: checksums[index],
+        popularity,
+        remaining_age: None,
+    };
     let insert_block = |index: usize, popularity| {
-        let Some(mut insertion) = cache.begin_insert(get_name(index), &get_commit(index, popularity)) else { return false };
+        let Some(mut insertion) = cache.begin_insert(get_name(index), &get_commit(index, popularity)) else {
+            return false;
+        };
         source[..block_bytes].chunks(256 << 10).for_each(|piece| insertion.write(piece));
         insertion.publish();
         true
@@ -50,7 +58,11 @@ fn measure_block_size(block_bytes: usize) -> std::io::Result<()> {
     let start_time = Instant::now();
     for index in 0..block_count {
         while !insert_block(index, 1) {
-            assert!(start_time.elapsed() < Duration::from_secs(60), "the cache did not fill: {:?}", cache.get_status());
+            assert!(
+                start_time.elapsed() < Duration::from_secs(60),
+                "the cache did not fill: {:?}",
+                cache.get_status()
+            );
             std::thread::sleep(Duration::from_micros(100));
         }
     }
@@ -80,8 +92,10 @@ fn measure_block_size(block_bytes: usize) -> std::io::Result<()> {
     let (mut call_count, mut insertion_count) = (0, 0);
     let replace = measure_microseconds(block_count, |_| {
         call_count += 1;
-        insertion_count += usize::from(insert_block((block_count + call_count) % keys.len(), 1 + call_count as u32));
-    }) * call_count as f64 / insertion_count as f64;
+        insertion_count +=
+            usize::from(insert_block((block_count + call_count) % keys.len(), 1 + call_count as u32));
+    }) * call_count as f64
+        / insertion_count as f64;
     println!(
         "{:>5} KiB: copy {copy:.2} us, read {read:.2} us ({:.2}x), confirm {confirm:.2} us, refuse {refuse:.2} us, \
          replace {replace:.2} us, first fill {fill_rate:.1} GB/s",
@@ -92,5 +106,5 @@ fn measure_block_size(block_bytes: usize) -> std::io::Result<()> {
 }
 
 fn main() -> std::io::Result<()> {
-    [32 << 10, 2 << 20].into_iter().try_for_each(measure_block_size)
+    [32 << 10, 2 << 20, 8 << 20].into_iter().try_for_each(measure_block_size)
 }

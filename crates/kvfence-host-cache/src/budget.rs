@@ -109,6 +109,12 @@ impl<'a> Budget<'a> {
     pub(crate) fn serve_demand(&mut self, table: &Table) -> io::Result<bool> {
         let slot_bytes = table.layout.slot_bytes;
         let mut losses: Vec<_> = table.demand.losses.lock().drain().collect();
+        if table.get_slot_limit() == table.layout.slot_count
+            && table.iterate_slots().all(|slot| slot.state.get_phase() != Phase::Unallocated)
+        {
+            table.demand.threshold.store(UNAVAILABLE, Relaxed);
+            return Ok(false);
+        }
         let room_bytes = self.limit_bytes.saturating_sub(self.allocated_bytes);
         if room_bytes >= slot_bytes as u64 {
             table.demand.threshold.store(0, Relaxed);

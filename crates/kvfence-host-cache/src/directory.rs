@@ -11,7 +11,6 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::Status;
 use crate::bus_error::install_handler;
-use crate::file::Header;
 use crate::maintenance::{MAX_FILE_COUNT, run_maintenance};
 use crate::settings::Settings;
 use crate::table::Table;
@@ -89,10 +88,6 @@ impl Directory {
             *requests.entry((cluster_name.to_owned(), namespace.clone())).or_default() += 1;
             self.wake_maintenance();
         }
-    }
-
-    pub(crate) fn create_header(&self, cluster_name: String, namespace: Namespace) -> Header {
-        Header { cluster_name, namespace, capacity_bytes: self.settings.capacity_bytes }
     }
 
     pub(crate) fn wake_maintenance(&self) {

@@ -19,6 +19,7 @@ mod sweep;
 mod table;
 mod victims;
 
+use std::cell::Cell;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{Ordering, fence};
@@ -34,6 +35,13 @@ pub use settings::{MAX_CAPACITY_BYTES, Settings, Timing, resolve_directory};
 use state::{Phase, read_time_ms};
 use table::{Field, Label, Table, compute_priority};
 
+/// The size of the pieces that [`HostCache::read`] passes. They stay in the second-level cache.
+const READ_PIECE_BYTES: usize = 64 << 10;
+
+thread_local! {
+    /// `consume` gets private memory, so that the bytes that it hashes are the bytes that it copies.
+    static READ_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Names a block on one node.
 #[derive(Clone, Copy, Debug)]
@@ -148,36 +156,17 @@ impl HostCache {
         }
         let (start, block_bytes) =
             (table.layout.get_slot_range(slot.index).start, name.namespace.block_bytes);
-        static METHOD: std::sync::LazyLock<(String, usize)> = std::sync::LazyLock::new(|| {
-            let text = std::env::var("READ_METHOD").unwrap_or("buffer:16".into());
-            let (method, size) = text.split_once(':').expect("READ_METHOD is METHOD:KIB");
-            (method.to_owned(), size.parse::<usize>().expect("KIB is a number") << 10)
+        let mut buffer = READ_BUFFER.take();
+        buffer.resize(READ_PIECE_BYTES + 4096, 0);
+        let page_offset = buffer.as_ptr().addr().wrapping_neg() % 4096;
+        let is_complete = (0..block_bytes).step_by(READ_PIECE_BYTES).all(|offset| {
+            let piece = &mut buffer[page_offset..][..READ_PIECE_BYTES.min(block_bytes - offset)];
+            table.mapping.read(start + offset, piece);
+            fence(Ordering::Acquire);
+            table.is_unchanged(slot) && consume(piece)
         });
-        thread_local! {
-            static BUFFER: std::cell::RefCell<Vec<u8>> = std::cell::RefCell::new(vec![0; 1 << 20]);
-        }
-        let (method, piece_bytes) = (METHOD.0.as_str(), METHOD.1);
-        let file = (method == "pread").then(|| table.open_file().expect("the file exists"));
-        BUFFER.with_borrow_mut(|buffer| {
-            let alignment_offset = buffer.as_ptr().align_offset(4096);
-            (0..block_bytes).step_by(piece_bytes).all(|offset| {
-                let piece = &mut buffer[alignment_offset..][..piece_bytes.min(block_bytes - offset)];
-                if method == "direct" {
-                    return consume(table.mapping.get_bytes(start + offset, piece.len()));
-                } else if let Some(file) = &file {
-                    _ = std::os::unix::fs::FileExt::read_exact_at(file, piece, (start + offset) as u64);
-                } else {
-                    table.mapping.read(start + offset, piece);
-                }
-                if method == "prefetch" {
-                    table.mapping.prefetch(start + offset + piece_bytes, piece_bytes, 4096);
-                } else if method == "prefetch-heads" {
-                    table.mapping.prefetch(start + offset + piece_bytes, piece_bytes, 512);
-                }
-                fence(Ordering::Acquire);
-                table.is_unchanged(slot) && consume(piece)
-            })
-        })
+        READ_BUFFER.set(buffer);
+        is_complete
     }
 
     /// Erases the copy of `name`, whose checksum did not match.

@@ -157,6 +157,12 @@ impl Maintenance {
                 table.header.capacity_bytes < settings.capacity_bytes && table.is_used_locally.load(Relaxed);
             if is_too_small || is_unused(table, unused_timeout) {
                 table.remove_file();
+                if is_too_small {
+                    // Otherwise the client with the smaller capacity could create it again.
+                    let header =
+                        file::Header { capacity_bytes: settings.capacity_bytes, ..table.header.clone() };
+                    _ = file::create_file(&settings.directory, &header);
+                }
                 continue;
             }
             if table.header.capacity_bytes <= settings.capacity_bytes {
@@ -175,7 +181,8 @@ impl Maintenance {
         let requests = mem::take(&mut *directory.requested_files.lock());
         let mut result = Ok(());
         for ((cluster_name, namespace), attempt_count) in requests {
-            let header = directory.create_header(cluster_name, namespace);
+            let header =
+                file::Header { cluster_name, namespace, capacity_bytes: directory.settings.capacity_bytes };
             if directory.find_table(&header.cluster_name, &header.namespace).is_none() {
                 result = result.and(self.create_file(directory, &header));
             }

@@ -12,6 +12,8 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
 
 use crate::bus_error::ProtectedRange;
 
+const PREFAULT_PIECE_BYTES: usize = 512 << 10;
+
 /// Every access requires a preceding [`install_handler`](crate::bus_error::install_handler).
 pub(crate) struct Mapping {
     address: *mut u8,
@@ -82,21 +84,6 @@ impl Mapping {
         unsafe { ptr::copy_nonoverlapping(source, destination.as_mut_ptr(), destination.len()) };
     }
 
-    pub(crate) fn get_bytes(&self, offset: usize, byte_count: usize) -> &[u8] {
-        // SAFETY: the range is mapped. It is not immutable, so this is only fit for a measurement.
-        unsafe { slice::from_raw_parts(self.get_pointer(offset, byte_count), byte_count) }
-    }
-
-    pub(crate) fn prefetch(&self, offset: usize, byte_count: usize, bytes_per_page: usize) {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        for line in (0..bytes_per_page).step_by(64) {
-            for page in (offset..offset + byte_count).step_by(4096) {
-                // SAFETY: a prefetch never faults.
-                unsafe { _mm_prefetch::<_MM_HINT_T1>(self.address.wrapping_add(page + line).cast()) };
-            }
-        }
-    }
-
     pub(crate) fn write(&self, offset: usize, source: &[u8]) {
         // SAFETY: the range is mapped. The slice is only stored to, so other writers cannot affect this process.
         let destination =
@@ -116,7 +103,10 @@ impl Mapping {
 
     /// Creates the page table entries of the page-aligned `range`, if the kernel supports that.
     pub(crate) fn prefault(&self, range: Range<usize>) {
-        _ = self.advise(range, Advice::LinuxPopulateRead);
+        // Each call holds the lock of the address space, for which other threads' `mmap` waits.
+        for start in range.clone().step_by(PREFAULT_PIECE_BYTES) {
+            _ = self.advise(start..range.end.min(start + PREFAULT_PIECE_BYTES), Advice::LinuxPopulateRead);
+        }
     }
 
     fn advise(&self, range: Range<usize>, advice: Advice) -> io::Result<()> {

@@ -56,7 +56,12 @@ pub(crate) fn add_duration(time_ms: u64, duration: Duration) -> u64 {
     time_ms.saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX))
 }
 
-/// Whether `timeout` has passed since `time_ms`. A time in the future is damage, and has expired too.
+/// Whether `time_ms` is damaged or from before a reboot. `now_ms` may be an old reading.
+pub(crate) fn is_in_future(time_ms: u64, now_ms: u64) -> bool {
+    time_ms > now_ms && time_ms > read_time_ms()
+}
+
+/// Whether `timeout` has passed since `time_ms`, or that time is invalid.
 pub(crate) fn has_expired(time_ms: u64, timeout: Duration, now_ms: u64) -> bool {
-    if time_ms > now_ms { time_ms > read_time_ms() } else { add_duration(time_ms, timeout) <= now_ms }
+    add_duration(time_ms, timeout) <= now_ms || is_in_future(time_ms, now_ms)
 }

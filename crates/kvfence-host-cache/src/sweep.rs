@@ -7,7 +7,8 @@ use kvfence_core::keys::BlockKey;
 use kvfence_core::ring::Epoch;
 use rustix::fs::{SeekFrom, seek};
 
-use crate::state::{Phase, has_expired, read_time_ms};
+use crate::file::get_allocated_bytes;
+use crate::state::{Phase, has_expired, is_in_future, read_time_ms};
 use crate::table::{Counter, Field, Slot, Table};
 
 impl Table {
@@ -26,6 +27,7 @@ impl Table {
         for slot in self.iterate_slots().take_while(|_| !self.mapping.has_faulted()) {
             let must_erase = match slot.state.get_phase() {
                 Phase::Unallocated => false,
+                _ if is_in_future(slot.state.get_time_ms(), now_ms) => true,
                 Phase::Free => {
                     // The admission threshold of a slot that was taken from another file decays.
                     let priority = self.get_priority(slot);
@@ -59,6 +61,13 @@ impl Table {
     /// Marks unallocated slots as stale if the file has data there, after damage or a lost claim.
     fn find_unrecorded_data(&self) {
         let Ok(file) = self.open_file() else { return };
+        // A file system that does not report holes has data everywhere.
+        let is_sparse = file.metadata().is_ok_and(|metadata| get_allocated_bytes(&metadata) < metadata.len());
+        if is_sparse
+            && seek(&file, SeekFrom::Hole(0)).is_ok_and(|offset| offset == self.layout.file_bytes as u64)
+        {
+            return;
+        }
         let mut index = 0;
         while index < self.layout.slot_count && !self.mapping.has_faulted() {
             if index < self.get_slot_limit() && self.get_slot(index).state.get_phase() != Phase::Unallocated {

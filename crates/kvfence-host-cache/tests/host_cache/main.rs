@@ -1,4 +1,10 @@
 //! The host cache through its public interface.
 
+mod damage;
+mod erasure;
+mod limits;
+mod processes;
+mod signals;
 mod storage;
 mod support;
+mod worker;

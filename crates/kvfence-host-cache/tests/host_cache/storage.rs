@@ -56,12 +56,7 @@ fn only_a_complete_and_published_insertion_is_readable() {
     let cache = open_cache(&create_settings(directory.path(), 8 * MIB));
     let block = Block::new("a", 5000, 1, 0);
     for (byte_count, is_published) in [(5000, false), (4999, true), (5001, true), (5000, true)] {
-        let mut insertion = None;
-        wait_until("a slot is free", || {
-            insertion = cache.begin_insert(block.get_name(), &block.commit);
-            insertion.is_some()
-        });
-        let mut insertion = insertion.unwrap();
+        let mut insertion = begin_insertion(&cache, &block);
         insertion.write(&vec![1; byte_count]);
         assert!(!block.confirm(&cache) && !block.try_insert(&cache));
         if is_published {

@@ -12,7 +12,7 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::{Epoch, Generation};
-use kvfence_host_cache::{HostCache, Name, Settings, Timing};
+use kvfence_host_cache::{HostCache, Insertion, Name, Settings, Timing};
 use tempfile::TempDir;
 
 pub const EPOCH: Epoch = Epoch { generation: Generation([7; 16]), revision: 3, incarnation: 9 };
@@ -147,4 +147,21 @@ pub fn contains_bytes(directory: &Path, block: &Block) -> bool {
     list_files(directory)
         .iter()
         .any(|path| fs::read(path).unwrap_or_default().chunks(4096).any(|page| page.starts_with(start)))
+}
+
+pub fn begin_insertion(cache: &HostCache, block: &Block) -> Insertion {
+    let mut insertion = None;
+    wait_until("a slot is free", || {
+        insertion = cache.begin_insert(block.get_name(), &block.commit);
+        insertion.is_some()
+    });
+    insertion.unwrap()
+}
+
+#[track_caller]
+pub fn wait_for_problem(cache: &HostCache, block: &Block, expected: &str) {
+    wait_until(expected, || {
+        assert!(!block.restore(cache));
+        cache.get_status().problem.is_some_and(|problem| problem.contains(expected))
+    });
 }

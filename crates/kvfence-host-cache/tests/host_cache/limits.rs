@@ -1,0 +1,112 @@
+//! Settings, and resources that run out.
+
+use std::fs;
+use std::path::Path;
+
+use kvfence_host_cache::Settings;
+
+use crate::support::*;
+use crate::worker::{Worker, get_assignment};
+
+/// Runs the calling test in a mount namespace, after the shell command `setup`.
+fn run_in_mount_namespace(setup: &str) {
+    let script = format!("cd \"$HOST_CACHE_TEST_DIRECTORY\" && {setup} && exec \"$@\"");
+    let prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", &script, "sh"];
+    assert!(
+        Worker::start_with_prefix(create_directory().path(), "client", &prefix).wait_for_exit().success()
+    );
+}
+
+#[test]
+fn small_or_full_file_system_costs_only_misses() {
+    let Some((directory, _)) = get_assignment() else {
+        return run_in_mount_namespace("mount -t tmpfs -o size=16m tmpfs \"$PWD\"");
+    };
+    let cache = open_cache(&create_settings(&directory, 1 << 30));
+    let blocks = create_blocks("a", 64 << 10, 400, 1);
+    wait_until("growth stops", || count_hits(&cache, &blocks) >= 100 && cache.get_status().problem.is_some());
+    assert!(measure_allocated_bytes(&directory) <= 9 * MIB, "half of a small file system must stay free");
+
+    let filler = directory.join("filler");
+    assert!(fs::write(&filler, vec![1; 16 * MIB]).is_err());
+    // These lookups touch index pages that cannot be allocated.
+    for block in create_blocks("a", 64 << 10, 3000, 2).iter().chain(&create_blocks("b", 100, 100, 2)) {
+        block.restore(&cache);
+    }
+    fs::remove_file(filler).unwrap();
+    fill_cache(&cache, &create_blocks("a", 64 << 10, 100, 3));
+}
+
+#[test]
+fn memory_limit_of_the_container_sets_the_default_and_stops_growth() {
+    let Some((directory, _)) = get_assignment() else {
+        return run_in_mount_namespace("mount -t tmpfs tmpfs /sys/fs/cgroup");
+    };
+    let write_bytes = |names: [&str; 2], byte_count: usize| {
+        fs::create_dir_all("/sys/fs/cgroup/memory").unwrap();
+        names.iter().for_each(|name| {
+            fs::write(Path::new("/sys/fs/cgroup").join(name), byte_count.to_string()).unwrap()
+        });
+    };
+    let usage_files = ["memory.current", "memory/memory.usage_in_bytes"];
+    write_bytes(["memory.max", "memory/memory.limit_in_bytes"], 32 * MIB);
+    write_bytes(usage_files, 25 * MIB);
+    assert_eq!(Settings::resolve(None, None).unwrap().unwrap().capacity_bytes, MIB as u64);
+
+    let (cache, blocks) = (open_cache(&create_settings(&directory, 1 << 30)), create_blocks("a", MIB, 40, 1));
+    wait_for_problem(&cache, &blocks[0], "memory has 7.0 MiB of 32.0 MiB free");
+    write_bytes(usage_files, 0);
+    wait_until("growth stops", || count_hits(&cache, &blocks) >= 22 && cache.get_status().problem.is_some());
+    assert!(measure_allocated_bytes(&directory) <= 24 * MIB);
+}
+
+#[test]
+fn unusable_directory_size_or_file_size_limit_is_reported() {
+    let block = Block::new("a", 2 * MIB, 1, 1);
+    if let Some((directory, _)) = get_assignment() {
+        return wait_for_problem(&open_cache(&create_settings(&directory, 1 << 30)), &block, "RLIMIT_FSIZE");
+    }
+    let directory = create_directory();
+    assert!(
+        Worker::start_with_prefix(directory.path(), "client", &["prlimit", "--fsize=100000000"])
+            .wait_for_exit()
+            .success()
+    );
+    wait_for_problem(&open_cache(&create_settings(directory.path(), MIB)), &block, "no room for a block");
+    let file = directory.path().join("file");
+    fs::write(&file, "").unwrap();
+    wait_for_problem(&open_cache(&create_settings(&file.join("cache"), MIB)), &block, "Not a directory");
+}
+
+#[test]
+fn arguments_override_variables_and_only_malformed_values_fail() {
+    let Some((_, expected)) = get_assignment() else {
+        for (value, expected) in [
+            ("4GiB", "4294967296"),
+            (" 4 gib\r\n", "4294967296"),
+            ("0", "off"),
+            ("much", "error"),
+            ("-1", "error"),
+            ("9PiB", "error"),
+        ] {
+            let prefix =
+                ["env", &format!("KVFENCE_HOST_CACHE={value}"), "KVFENCE_HOST_CACHE_DIRECTORY=/variable"];
+            assert!(
+                Worker::start_with_prefix(Path::new("/unused"), expected, &prefix).wait_for_exit().success(),
+                "{value}"
+            );
+        }
+        return;
+    };
+    match Settings::resolve(None, None) {
+        Ok(Some(settings)) => assert_eq!(
+            (settings.capacity_bytes.to_string(), settings.directory),
+            (expected, "/variable".into())
+        ),
+        Ok(None) => assert_eq!(expected, "off"),
+        Err(_) => assert_eq!(expected, "error"),
+    }
+    let settings = Settings::resolve(Some(5), Some("/argument".into())).unwrap().unwrap();
+    assert_eq!((settings.capacity_bytes, settings.directory), (5, "/argument".into()));
+    assert_eq!(Settings::resolve(Some(0), None).unwrap(), None);
+}
