@@ -19,6 +19,7 @@ mod sweep;
 mod table;
 mod victims;
 
+use std::cell::Cell;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{Ordering, fence};
@@ -34,8 +35,13 @@ pub use settings::{MAX_CAPACITY_BYTES, Settings, Timing, resolve_directory};
 use state::{Phase, read_time_ms};
 use table::{Field, Label, Table, compute_priority};
 
-/// The size of the pieces that [`HostCache::read`] passes. They stay in the first-level cache.
-const READ_PIECE_BYTES: usize = 16 << 10;
+/// The size of the pieces that [`HostCache::read`] passes. They stay in the second-level cache.
+const READ_PIECE_BYTES: usize = 64 << 10;
+
+thread_local! {
+    /// `consume` gets private memory, so that the bytes that it hashes are the bytes that it copies.
+    static READ_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Names a block on one node.
 #[derive(Clone, Copy, Debug)]
@@ -150,13 +156,17 @@ impl HostCache {
         }
         let (start, block_bytes) =
             (table.layout.get_slot_range(slot.index).start, name.namespace.block_bytes);
-        let mut buffer = [0; READ_PIECE_BYTES];
-        (0..block_bytes).step_by(READ_PIECE_BYTES).all(|offset| {
-            let piece = &mut buffer[..READ_PIECE_BYTES.min(block_bytes - offset)];
+        let mut buffer = READ_BUFFER.take();
+        buffer.resize(READ_PIECE_BYTES + 4096, 0);
+        let page_offset = buffer.as_ptr().addr().wrapping_neg() % 4096;
+        let is_complete = (0..block_bytes).step_by(READ_PIECE_BYTES).all(|offset| {
+            let piece = &mut buffer[page_offset..][..READ_PIECE_BYTES.min(block_bytes - offset)];
             table.mapping.read(start + offset, piece);
             fence(Ordering::Acquire);
             table.is_unchanged(slot) && consume(piece)
-        })
+        });
+        READ_BUFFER.set(buffer);
+        is_complete
     }
 
     /// Erases the copy of `name`, whose checksum did not match.

@@ -12,6 +12,8 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
 
 use crate::bus_error::ProtectedRange;
 
+const PREFAULT_PIECE_BYTES: usize = 512 << 10;
+
 /// Every access requires a preceding [`install_handler`](crate::bus_error::install_handler).
 pub(crate) struct Mapping {
     address: *mut u8,
@@ -101,7 +103,10 @@ impl Mapping {
 
     /// Creates the page table entries of the page-aligned `range`, if the kernel supports that.
     pub(crate) fn prefault(&self, range: Range<usize>) {
-        _ = self.advise(range, Advice::LinuxPopulateRead);
+        // Each call holds the lock of the address space, for which other threads' `mmap` waits.
+        for start in range.clone().step_by(PREFAULT_PIECE_BYTES) {
+            _ = self.advise(start..range.end.min(start + PREFAULT_PIECE_BYTES), Advice::LinuxPopulateRead);
+        }
     }
 
     fn advise(&self, range: Range<usize>, advice: Advice) -> io::Result<()> {
