@@ -25,6 +25,8 @@ enum Command {
     Micro(micro::MicroOptions),
     /// Estimate hit rate and load balance offline, with the production placement and eviction code
     Simulate(Box<kvfence_bench::simulate::SimulateOptions>),
+    /// Recommend the node count and the run length for a trace, by link rate, host cache and TLS
+    Size(Box<kvfence_bench::simulate::SizeOptions>),
     /// Combine the statistics of `replay --shard` runs into one report
     Merge(shard::MergeOptions),
     /// Measure etcd load, ring propagation and memory on a large local cluster
@@ -38,6 +40,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Faults(options) => faults::run_faults(*options),
         Command::Micro(options) => micro::run_micro(options),
         Command::Simulate(options) => kvfence_bench::simulate::run_simulate(&options),
+        Command::Size(options) => kvfence_bench::simulate::run_size(&options),
         Command::Merge(options) => shard::run_merge(options),
         Command::Scale(options) => scale::run_scale(options),
     }

@@ -3,27 +3,32 @@
 
 mod chains;
 mod cluster;
+mod host_cache;
+mod node;
+mod sizing;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::process::ExitCode;
 use std::thread;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use kvfence_core::eviction::{LruPolicy, create_default_policy};
 use kvfence_core::limits::{MAX_BLOCK_BYTES, MAX_MEMBER_COUNT};
 use kvfence_core::placement::RunLayout;
+use kvfence_node::arena::compute_footprint;
 use kvfence_standin::Pattern;
 use serde::Serialize;
 
-use self::chains::{Chain, build_chains, place_chains};
-use self::cluster::{Counts, Evictor, Scenario};
+use self::chains::{Chain, Router, build_chains};
+use self::cluster::{Counts, Scenario};
+use self::node::PolicyName;
+pub use self::sizing::{SizeOptions, run_size};
 use crate::workload::WorkloadOptions;
 
 /// The number of chains whose keys are compared before and after a ring change.
 const MOVEMENT_CHAIN_COUNT: usize = 5000;
 /// The number of ring changes, each of one node, that are compared.
-const MOVEMENT_NODE_COUNT: usize = 48;
+const MOVEMENT_NODE_COUNT: u16 = 48;
 
 /// The flags of `kvfence-bench simulate`.
 #[derive(Clone, Debug, clap::Args)]
@@ -35,18 +40,6 @@ pub struct SimulateOptions {
     /// Sizes of each node's block memory to simulate
     #[arg(long, value_name = "SIZE,...", value_delimiter = ',', default_value = "1GiB,2GiB,4GiB,8GiB")]
     memory: Vec<ByteSize>,
-    /// Block size; with several, each prompt has one of them
-    #[arg(long, value_name = "SIZE,...", value_delimiter = ',', default_value = "2MiB")]
-    block_bytes: Vec<ByteSize>,
-    /// Varies the workload: scans, shifts, drift, conversations, cycle or system-prompts
-    #[arg(long, value_name = "NAME", conflicts_with = "trace")]
-    pattern: Option<Pattern>,
-    /// Share of the requests that only fill the cache
-    #[arg(long, value_name = "F", default_value_t = 0.2)]
-    warmup: f64,
-    /// Blocks behind the first hole that a restore has already requested
-    #[arg(long, value_name = "N", default_value_t = 16)]
-    read_ahead: usize,
     /// Look up each chain before restoring it, as engine adapters do
     // Off by default, because a plain client does not. It changed no hit rate; see journal/eviction.md.
     #[arg(long)]
@@ -57,6 +50,23 @@ pub struct SimulateOptions {
     /// Print one JSON object for each node count and memory size
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    stream: StreamOptions,
+}
+
+/// The flags that select the simulated requests.
+#[derive(Clone, Debug, clap::Args)]
+struct StreamOptions {
+    /// Block size; with several, each prompt has one of them
+    #[arg(long, value_name = "SIZE,...", value_delimiter = ',', default_value = "2MiB")]
+    block_bytes: Vec<ByteSize>,
+    /// Varies the workload: scans, shifts, drift, conversations, cycle, system-prompts, retries or
+    /// version-change
+    #[arg(long, value_name = "NAME", conflicts_with = "trace")]
+    pattern: Option<Pattern>,
+    /// Share of the requests that only fill the cache
+    #[arg(long, value_name = "F", default_value_t = 0.2)]
+    warmup: f64,
     #[command(flatten)]
     workload: WorkloadOptions,
 }
@@ -75,9 +85,13 @@ pub struct SimulationResult {
     pub lru_prefix_hit_rate: f64,
     /// The same with Belady's rule on each node, which knows all later requests.
     pub offline_prefix_hit_rate: f64,
-    /// The blocks that the busiest node sent and received, over the mean.
+    /// The lowest difference between the default policy's and LRU's prefix hit rate in a window of 30 s.
+    pub worst_window_gain: f64,
+    /// The memory of all nodes over that of all distinct blocks.
+    pub working_set_share: f64,
+    /// The bytes that the busiest node sent and received, over the mean.
     pub busiest_node_ratio: f64,
-    /// The blocks that the busiest node sent, over the mean.
+    /// The bytes that the busiest node sent, without host caches, over the mean.
     pub busiest_node_read_ratio: f64,
     /// The share of prefix blocks that remain usable without one node, averaged over the nodes.
     pub usable_prefix_after_loss: f64,
@@ -101,16 +115,22 @@ impl SimulateOptions {
             .copy_from_slice(leading);
         Ok(RunLayout { leading_run_lengths, run_length })
     }
+}
 
-    fn load_chains(&self) -> anyhow::Result<Vec<Chain>> {
+impl StreamOptions {
+    /// Returns the chains, and the number of them that are warm-up. Each memory size must hold a block.
+    fn load_chains(&self, memory_sizes: &[ByteSize]) -> anyhow::Result<(Vec<Chain>, usize)> {
+        let warmup = self.warmup;
+        ensure!((0.0..1.0).contains(&warmup), "--warmup is {warmup}; expected at least 0 and less than 1");
         for &size in &self.block_bytes {
             let limit = ByteSize(MAX_BLOCK_BYTES as u64);
             ensure!(
                 (ByteSize(1)..=limit).contains(&size),
                 "--block-bytes is {size}; expected 1 B to {limit}"
             );
-            if let Some(memory) = self.memory.iter().find(|&&memory| memory < size) {
-                anyhow::bail!("--memory is {memory}; expected at least one block of {size}");
+            let footprint = ByteSize(compute_footprint(size.0 as usize) as u64);
+            if let Some(memory) = memory_sizes.iter().find(|&&memory| memory < footprint) {
+                anyhow::bail!("--memory is {memory}; expected at least one block of {footprint}");
             }
         }
         let requests = match self.pattern.zip(self.workload.get_tellwick()) {
@@ -120,86 +140,105 @@ impl SimulateOptions {
             )?,
             None => self.workload.load_requests()?,
         };
-        build_chains(requests, &self.block_bytes.iter().map(ByteSize::as_u64).collect::<Vec<_>>())
+        let chains = build_chains(requests, &self.block_bytes.iter().map(ByteSize::as_u64).collect::<Vec<_>>())?;
+        let warmup_chain_count = (chains.len() as f64 * warmup) as usize;
+        Ok((chains, warmup_chain_count))
+    }
+
+    fn print_seed(&self) {
+        if self.workload.trace.is_none() {
+            println!("seed {}", self.workload.seed);
+        }
     }
 }
 
-fn compute_ratio(numerator: usize, denominator: usize) -> f64 {
-    numerator as f64 / denominator as f64
+/// Applies `function` to each item on a thread of its own.
+fn map_in_parallel<T: Sync, R: Send>(items: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = items.iter().map(|item| scope.spawn(|| function(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a replay panicked")).collect()
+    })
 }
 
-fn compute_max_over_mean(values: &[usize]) -> f64 {
-    compute_ratio(values.iter().max().unwrap_or(&0) * values.len(), values.iter().sum())
+fn compute_max_over_mean(values: impl ExactSizeIterator<Item = u64> + Clone) -> f64 {
+    values.clone().max().unwrap_or(0) as f64 * values.len() as f64 / values.sum::<u64>() as f64
 }
 
-/// Compares the owners of distinct keys with those in rings that lack one node each.
-fn measure_moved_keys(chains: &[Chain], owners: &[Vec<u16>], node_numbers: &[u16], layout: RunLayout) -> f64 {
+/// Compares the owners of distinct runs with those in rings that lack one node each.
+fn measure_moved_keys(chains: &[Chain], node_count: u16, layout: RunLayout) -> f64 {
+    let router = Router::new(0..node_count, layout);
+    let runs: Vec<_> = chains.iter().take(MOVEMENT_CHAIN_COUNT).map(|chain| router.find_runs(chain)).collect();
     let (mut moved_count, mut owned_count) = (0, 0);
-    for absent_number in node_numbers.iter().take(MOVEMENT_NODE_COUNT.min(node_numbers.len() - 1)) {
-        let other_numbers: Vec<u16> =
-            node_numbers.iter().copied().filter(|number| number != absent_number).collect();
-        let other_owners = place_chains(chains.iter().take(MOVEMENT_CHAIN_COUNT), &other_numbers, layout);
+    for absent_number in 0..MOVEMENT_NODE_COUNT.min(node_count - 1) {
+        let other_numbers: Vec<u16> = (0..node_count).filter(|&number| number != absent_number).collect();
+        let other_router = Router::new(other_numbers.iter().copied(), layout);
         let mut seen_ids = HashSet::new();
-        for ((chain, owners), other_owners) in chains.iter().zip(owners).zip(&other_owners) {
-            for ((reference, owner), other_owner) in chain.references.iter().zip(owners).zip(other_owners) {
-                if owner != other_owner && seen_ids.insert(reference.id) {
-                    moved_count += 1;
-                    owned_count += usize::from(owner == absent_number);
+        for (chain, runs) in chains.iter().zip(&runs) {
+            for (run, other_run) in runs.iter().zip(other_router.find_runs(chain)) {
+                if run.owner != usize::from(other_numbers[other_run.owner]) && seen_ids.insert(chain.references[run.positions.start].id) {
+                    moved_count += run.positions.len();
+                    owned_count += if run.owner == usize::from(absent_number) { run.positions.len() } else { 0 };
                 }
             }
         }
     }
-    compute_ratio(moved_count, owned_count)
+    moved_count as f64 / owned_count as f64
+}
+
+fn compute_worst_window_gain(counts: &Counts, reference_counts: &Counts) -> f64 {
+    let pairs = counts.windows.values().zip(reference_counts.windows.values());
+    let gains = pairs.map(|(window, reference)| window.compute_hit_rate() - reference.compute_hit_rate());
+    gains.fold(f64::NAN, f64::min)
+}
+
+fn count_distinct_bytes(chains: &[Chain]) -> u64 {
+    let count_bytes = |chain: &Chain| {
+        let last_references = chain.references.iter().filter(|reference| reference.next_request == u32::MAX);
+        last_references.count() as u64 * chain.footprint
+    };
+    chains.iter().map(count_bytes).sum()
 }
 
 fn compare_policies(scenario: &Scenario, moved_key_ratio: f64) -> SimulationResult {
-    let constructors: [fn() -> Evictor; 3] = [
-        || Evictor::Online(create_default_policy()),
-        || Evictor::Online(Box::new(LruPolicy::default())),
-        || Evictor::Offline(BTreeSet::new()),
-    ];
-    let [counts, lru_counts, offline_counts] = thread::scope(|scope| {
-        let threads = constructors.map(|constructor| scope.spawn(move || scenario.replay(constructor)));
-        threads.map(|thread| thread.join().expect("a replay panicked"))
-    });
-    let get_hit_rate = |counts: &Counts| compute_ratio(counts.prefix_blocks, counts.requested_blocks);
-    let dependent_blocks = counts.dependent_blocks.iter().copied();
+    let policy_names = [PolicyName::Default, PolicyName::Lru, PolicyName::Offline];
+    let results = map_in_parallel(&policy_names, |&name| scenario.replay(name));
+    let [counts, lru_counts, offline_counts] = [0, 1, 2].map(|index| &results[index]);
+    let (node_count, sent_bytes) = (scenario.router.node_count, counts.sent_bytes[0].iter().copied());
+    let transferred_bytes = sent_bytes.clone().zip(&counts.received_bytes).map(|(sent, received)| sent + received);
+    let (usable_prefix_after_loss, usable_prefix_after_worst_loss) = counts.compute_usable_prefix();
     SimulationResult {
-        node_count: scenario.node_count as u16,
+        node_count: node_count as u16,
         memory_bytes: scenario.memory_bytes,
-        prefix_hit_rate: get_hit_rate(&counts),
-        lru_prefix_hit_rate: get_hit_rate(&lru_counts),
-        offline_prefix_hit_rate: get_hit_rate(&offline_counts),
-        busiest_node_ratio: compute_max_over_mean(&counts.transferred_blocks),
-        busiest_node_read_ratio: compute_max_over_mean(&counts.read_blocks),
-        usable_prefix_after_loss: 1.0
-            - compute_ratio(dependent_blocks.clone().sum(), counts.prefix_blocks * scenario.node_count),
-        usable_prefix_after_worst_loss: 1.0
-            - compute_ratio(dependent_blocks.max().unwrap_or(0), counts.prefix_blocks),
+        prefix_hit_rate: counts.total.compute_hit_rate(),
+        lru_prefix_hit_rate: lru_counts.total.compute_hit_rate(),
+        offline_prefix_hit_rate: offline_counts.total.compute_hit_rate(),
+        worst_window_gain: compute_worst_window_gain(counts, lru_counts),
+        working_set_share: node_count as f64 * scenario.memory_bytes as f64 / count_distinct_bytes(scenario.chains) as f64,
+        busiest_node_ratio: compute_max_over_mean(transferred_bytes),
+        busiest_node_read_ratio: compute_max_over_mean(sent_bytes),
+        usable_prefix_after_loss,
+        usable_prefix_after_worst_loss,
         moved_key_ratio,
     }
 }
 
 /// Returns one result for each node count and memory size.
 pub fn simulate_clusters(options: &SimulateOptions) -> anyhow::Result<Vec<SimulationResult>> {
-    let warmup = options.warmup;
-    ensure!((0.0..1.0).contains(&warmup), "--warmup is {warmup}; expected at least 0 and less than 1");
     let run_layout = options.get_run_layout()?;
-    let chains = options.load_chains()?;
+    let (chains, warmup_chain_count) = options.stream.load_chains(&options.memory)?;
     let mut results = Vec::new();
     for &node_count in &options.nodes {
-        let node_numbers: Vec<u16> = (0..node_count).collect();
-        let owners = place_chains(chains.iter(), &node_numbers, run_layout);
-        let moved_key_ratio = measure_moved_keys(&chains, &owners, &node_numbers, run_layout);
+        let router = Router::new(0..node_count, run_layout);
+        let moved_key_ratio = measure_moved_keys(&chains, node_count, run_layout);
         for memory in &options.memory {
             let scenario = Scenario {
                 chains: &chains,
-                owners: &owners,
-                node_count: node_count.into(),
+                router: &router,
                 memory_bytes: memory.as_u64(),
-                warmup_chain_count: (chains.len() as f64 * warmup) as usize,
-                read_ahead_blocks: options.read_ahead,
+                warmup_chain_count,
                 lookup_first: options.lookup_first,
+                host_cache_sizes: &[0],
+                clients_per_host: u64::MAX,
             };
             results.push(compare_policies(&scenario, moved_key_ratio));
         }
@@ -216,19 +255,19 @@ pub fn run_simulate(options: &SimulateOptions) -> anyhow::Result<ExitCode> {
         }
         return Ok(ExitCode::SUCCESS);
     }
-    if options.workload.trace.is_none() {
-        println!("seed {}", options.workload.seed);
-    }
-    println!("       memory      prefix hit rate        busiest node/mean  usable after loss  moved keys");
-    println!("nodes  per node    default    LRU offline       all    reads      mean    worst      /share");
+    options.stream.print_seed();
+    println!("       memory     working      prefix hit rate     worst 30 s  busiest node/mean  usable after loss  moved keys");
+    println!("nodes  per node       set  default    LRU offline     vs. LRU       all    reads      mean    worst      /share");
     for result in &results {
         println!(
-            "{:>5}  {:<11} {:>7.3} {:>6.3} {:>7.3} {:>9.2} {:>8.2} {:>9.3} {:>8.3} {:>11.2}",
+            "{:>5}  {:<11} {:>5.1}% {:>8.3} {:>6.3} {:>7.3} {:>+11.3} {:>9.2} {:>8.2} {:>9.3} {:>8.3} {:>11.2}",
             result.node_count,
             ByteSize(result.memory_bytes).to_string(),
+            result.working_set_share * 100.0,
             result.prefix_hit_rate,
             result.lru_prefix_hit_rate,
             result.offline_prefix_hit_rate,
+            result.worst_window_gain,
             result.busiest_node_ratio,
             result.busiest_node_read_ratio,
             result.usable_prefix_after_loss,

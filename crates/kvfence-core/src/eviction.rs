@@ -29,9 +29,8 @@ pub enum UseKind {
 pub struct PutContext {
     /// The block's position, or 0 if that is unknown.
     pub position: u32,
-    /// The block that the same writer stored on this node just before. The two are taken as one
-    /// chain if `position` is the greater.
-    pub predecessor: Option<BlockId>,
+    /// Equal for the blocks of one store call, if that is known.
+    pub store_id: Option<u64>,
     /// The result of [`EvictionPolicy::get_clock`] when the put began, or `None` if it began just now.
     pub reserved_at: Option<u64>,
 }

@@ -14,5 +14,6 @@ pub mod limits;
 pub mod membership;
 pub mod message;
 pub mod placement;
+pub mod popularity;
 pub mod ring;
 pub mod time;

@@ -103,7 +103,7 @@ impl BlockStore {
         let mut state = self.state.lock();
         let block = state.find_block(&name, now)?;
         if purpose == Purpose::Restore {
-            block.record_restore(now);
+            block.mutable.lock().popularity.record_use(now);
         }
         let commit = block.describe_commit(name.max_age, now);
         match purpose {

@@ -1,8 +1,9 @@
-//! Access patterns that stress eviction and placement. Each one keeps the arrivals, the clients and
-//! the identity of a [`Tellwick`] workload, and changes the requests' tokens.
+//! Access patterns that stress eviction and placement. Each one keeps the arrivals and the clients
+//! of a [`Tellwick`] workload, and changes the requests' tokens or identity.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -16,6 +17,9 @@ use crate::tellwick::{Tellwick, WorkloadError};
 const SCAN_PERIOD_SECONDS: u64 = 20;
 const SCAN_SECONDS: u64 = 6;
 const SHIFT_PERIOD_SECONDS: u64 = 30;
+const RETRY_PERIOD_SECONDS: u64 = 60;
+const RETRY_SECONDS: u64 = 20;
+const RETRIED_REQUEST_COUNT: usize = 16;
 const SYSTEM_PROMPT_BLOCKS: [usize; 8] = [4, 12, 2, 24, 7, 16, 1, 9];
 const FIRST_TURN_TOKENS: std::ops::Range<usize> = 2048..24_576;
 const LATER_TURN_TOKENS: std::ops::Range<usize> = 256..4096;
@@ -38,6 +42,11 @@ pub enum Pattern {
     Cycle,
     /// Each prompt starts with one of eight system prompts of 1 to 24 blocks.
     SystemPrompts,
+    /// Conversations in which, for 20 s of every 60 s, three requests in four repeat one of the last
+    /// 16 new ones.
+    Retries,
+    /// The model version changes after half of the duration.
+    VersionChange,
 }
 
 impl FromStr for Pattern {
@@ -51,7 +60,9 @@ impl FromStr for Pattern {
             "conversations" => Ok(Self::Conversations),
             "cycle" => Ok(Self::Cycle),
             "system-prompts" => Ok(Self::SystemPrompts),
-            _ => Err("expected scans, shifts, drift, conversations, cycle or system-prompts"),
+            "retries" => Ok(Self::Retries),
+            "version-change" => Ok(Self::VersionChange),
+            _ => Err("expected scans, shifts, drift, conversations, cycle, system-prompts, retries or version-change"),
         }
     }
 }
@@ -70,6 +81,10 @@ impl Pattern {
         let mut prompts = workload.generate_prefill()?.collect::<Vec<_>>().into_iter().cycle();
         let mut conversations = Conversations::default();
         let system_prompt_seed = mix_word(workload.prompt_seed);
+        let mut recent_segments = VecDeque::<Vec<TokenSegment>>::new();
+        let mut next_identity = workload.identity.clone();
+        next_identity.model_version += "-next";
+        let next_identity = Arc::new(next_identity);
         Ok(Box::new(requests.map(move |mut request| {
             let seconds = request.arrival.as_secs();
             let Some(prompt) = request.segments.get_mut(prompt_index) else { return request };
@@ -90,6 +105,19 @@ impl Pattern {
                     request.segments.truncate(prompt_index);
                     conversations.append_turns(&mut request, &mut random);
                 }
+                Self::Retries => {
+                    let is_burst = seconds % RETRY_PERIOD_SECONDS < RETRY_SECONDS;
+                    if is_burst && !recent_segments.is_empty() && random.random_bool(0.75) {
+                        request.segments.clone_from(&recent_segments[random.random_range(0..recent_segments.len())]);
+                    } else {
+                        request.segments.truncate(prompt_index);
+                        conversations.append_turns(&mut request, &mut random);
+                        recent_segments.truncate(RETRIED_REQUEST_COUNT - 1);
+                        recent_segments.push_front(request.segments.clone());
+                    }
+                }
+                Self::VersionChange if request.arrival >= duration / 2 => request.identity = next_identity.clone(),
+                Self::VersionChange => {}
                 Self::Cycle => {
                     if let Some(&next_prompt) = prompts.next().as_ref().and_then(|next| next.segments.last())
                     {

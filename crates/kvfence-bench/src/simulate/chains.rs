@@ -2,13 +2,15 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::time::Duration;
 
 use anyhow::ensure;
 use kvfence_core::eviction::BlockId;
 use kvfence_core::identity::Identity;
 use kvfence_core::keys::{BlockKey, HashOrder, KeyChain};
-use kvfence_core::placement::{Placement, RunLayout};
+use kvfence_core::placement::{Placement, Run, RunLayout};
 use kvfence_core::ring::{Epoch, Generation, Member, Ring};
+use kvfence_node::arena::compute_footprint;
 use kvfence_standin::{BLOCK_TOKENS, Request, RequestStream};
 
 /// The most requested blocks in one simulation. Each takes about 30 bytes.
@@ -22,11 +24,24 @@ pub struct Reference {
     pub next_request: u32,
 }
 
+impl Reference {
+    /// Returns a key whose short hash is the id.
+    pub fn to_key(self) -> BlockKey {
+        let mut key = [0; 32];
+        key[..8].copy_from_slice(&self.id.to_le_bytes());
+        BlockKey(key)
+    }
+}
+
 /// The blocks of one request.
 #[derive(Debug)]
 pub struct Chain {
     pub references: Vec<Reference>,
     pub block_bytes: u64,
+    /// The memory that a block occupies on a node.
+    pub footprint: u64,
+    pub arrival: Duration,
+    pub client: u64,
 }
 
 fn compute_hash(value: impl Hash) -> u64 {
@@ -61,9 +76,10 @@ pub fn build_chains(requests: RequestStream, block_sizes: &[u64]) -> anyhow::Res
             reference_count <= MAX_REFERENCE_COUNT,
             "the requests have more than {MAX_REFERENCE_COUNT} blocks; pass a shorter --duration"
         );
+        let block_bytes = block_sizes[first_id as usize % block_sizes.len()];
         chains.push(Chain {
             references: ids.into_iter().map(|id| Reference { id, next_request: u32::MAX }).collect(),
-            block_bytes: block_sizes[first_id as usize % block_sizes.len()],
+block_bytes, footprint: compute_footprint(block_bytes as usize) as u64, arrival: request.arrival, client: request.client,
         });
     }
     ensure!(!chains.is_empty(), "no request has a full block of {BLOCK_TOKENS} tokens");
@@ -76,30 +92,32 @@ pub fn build_chains(requests: RequestStream, block_sizes: &[u64]) -> anyhow::Res
     Ok(chains)
 }
 
-/// Returns the number of the node that owns each block of each chain. `node_numbers` is not empty.
-pub fn place_chains<'a>(
-    chains: impl Iterator<Item = &'a Chain>,
-    node_numbers: &[u16],
-    run_layout: RunLayout,
-) -> Vec<Vec<u16>> {
-    let epoch = Epoch { generation: Generation::default(), revision: 0, incarnation: 0 };
-    let members = node_numbers.iter().map(|number| Member {
-        name: format!("cache-{number}").into(),
-        address: "".into(),
-        epoch,
-        weight: 1,
-    });
-    let placement = Placement::new(&Ring { members: members.collect(), run_layout, ..Ring::default() });
-    let identity = Identity::builder("tenant", "model", "layout").build().expect("the fields are valid");
-    let place_chain = |chain: &Chain| {
-        let keys = chain.references.iter().map(|reference| {
-            let mut key = [0; 32];
-            key[..8].copy_from_slice(&reference.id.to_le_bytes());
-            BlockKey(key)
-        });
-        let keys = KeyChain::from_parts(identity.clone(), keys.collect(), HashOrder::FromFirstBlock);
-        let owners = placement.find_owners(&keys).expect("the ring has a member");
-        owners.into_iter().map(|index| node_numbers[index]).collect()
-    };
-    chains.map(place_chain).collect()
+/// The production placement over numbered nodes. Its results are indexes into the list of numbers.
+pub struct Router {
+    pub node_count: usize,
+    placement: Placement,
+    identity: Identity,
+}
+
+impl Router {
+    /// `node_numbers` is not empty.
+    pub fn new(node_numbers: impl Iterator<Item = u16>, run_layout: RunLayout) -> Self {
+        let epoch = Epoch { generation: Generation::default(), revision: 0, incarnation: 0 };
+        let create_member =
+            |number| Member { name: format!("cache-{number}").into(), address: "".into(), epoch, weight: 1 };
+        let ring = Ring { members: node_numbers.map(create_member).collect(), run_layout, ..Ring::default() };
+        let identity = Identity::builder("tenant", "model", "layout").build().expect("the fields are valid");
+        Self { node_count: ring.members.len(), placement: Placement::new(&ring), identity }
+    }
+
+    pub fn find_runs(&self, chain: &Chain) -> Vec<Run> {
+        let keys = chain.references.iter().map(|reference| reference.to_key()).collect();
+        let keys = KeyChain::from_parts(self.identity.clone(), keys, HashOrder::FromFirstBlock);
+        self.placement.find_runs(&keys).expect("the ring has a member")
+    }
+
+    /// Returns the node of a block at which its run splits.
+    pub fn find_owner(&self, chain: &Chain, position: usize) -> usize {
+        self.placement.find_owner(chain.references[position].id).expect("the ring has a member")
+    }
 }

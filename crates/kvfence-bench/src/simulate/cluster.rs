@@ -1,146 +1,154 @@
-//! Replays chains on nodes that hold only block ids.
+//! Replays chains on a cluster, with the probes and reserves that a client sends.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
-use kvfence_core::eviction::{BlockId, EvictionPolicy, PutContext, UseKind};
+use kvfence_core::eviction::UseKind;
+use kvfence_core::placement::Run;
 
-use super::chains::{Chain, Reference};
+use super::chains::{Chain, Router};
+use super::host_cache::HostCache;
+use super::node::{Node, PolicyName};
 
-/// Chooses the victims of one node.
-pub enum Evictor {
-    /// A production policy.
-    Online(Box<dyn EvictionPolicy>),
-    /// Belady's rule: evicts the block whose next request is latest, and among those the deepest.
-    Offline(BTreeSet<OfflineRank>),
-}
-
-/// A block's next request, position and id.
-type OfflineRank = (u32, u32, BlockId);
-
-struct Node {
-    evictor: Evictor,
-    /// The size and the next request of each resident block.
-    blocks: HashMap<BlockId, (u64, u32)>,
-    free_bytes: u64,
-}
-
-impl Node {
-    /// Returns whether the block is resident.
-    fn use_block(&mut self, reference: Reference, position: u32, kind: UseKind) -> bool {
-        let Some((_, next_request)) = self.blocks.get_mut(&reference.id) else { return false };
-        match &mut self.evictor {
-            Evictor::Online(policy) => policy.record_use(reference.id, kind),
-            Evictor::Offline(ranks) => {
-                ranks.remove(&(*next_request, position, reference.id));
-                ranks.insert((reference.next_request, position, reference.id));
-            }
-        }
-        *next_request = reference.next_request;
-        true
-    }
-
-    /// The node's memory must be at least `size_bytes`.
-    fn insert_block(&mut self, reference: Reference, context: PutContext, size_bytes: u64) {
-        while self.free_bytes < size_bytes {
-            let victim = match &mut self.evictor {
-                Evictor::Online(policy) => policy.pop_victim(),
-                Evictor::Offline(ranks) => ranks.pop_last().map(|(_, _, id)| id),
-            };
-            self.free_bytes +=
-                victim.and_then(|id| self.blocks.remove(&id)).expect("the victim is resident").0;
-        }
-        self.free_bytes -= size_bytes;
-        self.blocks.insert(reference.id, (size_bytes, reference.next_request));
-        match &mut self.evictor {
-            Evictor::Online(policy) => policy.insert(reference.id, size_bytes, context),
-            Evictor::Offline(ranks) => {
-                _ = ranks.insert((reference.next_request, context.position, reference.id))
-            }
-        }
-    }
-}
+/// The length of the periods in which hit rates and traffic are compared.
+pub const WINDOW: Duration = Duration::from_secs(30);
 
 /// One cluster and its requests.
+#[derive(Clone, Copy)]
 pub struct Scenario<'a> {
     pub chains: &'a [Chain],
-    /// The node of each block of each chain.
-    pub owners: &'a [Vec<u16>],
-    pub node_count: usize,
+    pub router: &'a Router,
     pub memory_bytes: u64,
     /// The number of leading chains that are not counted.
     pub warmup_chain_count: usize,
-    /// The number of blocks behind the first hole that a restore has already requested.
-    pub read_ahead_blocks: usize,
     /// Whether a lookup of the whole chain precedes each restore.
     pub lookup_first: bool,
+    /// Host caches do not change what nodes hold, so one replay covers several sizes.
+    pub host_cache_sizes: &'a [u64],
+    pub clients_per_host: u64,
 }
 
-/// What happened after the warm-up, in blocks.
+/// Requested blocks, and the leading hits among them.
+#[derive(Clone, Copy, Default)]
+pub struct HitCounts {
+    pub requested_blocks: u64,
+    pub prefix_blocks: u64,
+}
+
+impl HitCounts {
+    pub fn compute_hit_rate(self) -> f64 {
+        self.prefix_blocks as f64 / self.requested_blocks as f64
+    }
+}
+
+/// What happened after the warm-up.
 #[derive(Default)]
 pub struct Counts {
-    pub requested_blocks: usize,
-    pub prefix_blocks: usize,
-    /// The blocks that each node sent.
-    pub read_blocks: Vec<usize>,
-    /// The blocks that each node sent or received.
-    pub transferred_blocks: Vec<usize>,
+    pub total: HitCounts,
+    /// By the number of the [`WINDOW`], which starts at time zero.
+    pub windows: BTreeMap<u64, HitCounts>,
+    /// For each host cache size, the bytes that each node sent.
+    pub sent_bytes: Vec<Vec<u64>>,
+    /// The bytes that each node received.
+    pub received_bytes: Vec<u64>,
     /// For each node, the prefix blocks at or behind its first block in a chain.
-    pub dependent_blocks: Vec<usize>,
+    pub dependent_blocks: Vec<u64>,
+}
+
+impl Counts {
+    /// Returns the share of the prefix blocks that remains without one node: the mean and the lowest.
+    pub fn compute_usable_prefix(&self) -> (f64, f64) {
+        let shares = self.dependent_blocks.iter().map(|&count| 1.0 - count as f64 / self.total.prefix_blocks as f64);
+        (shares.clone().sum::<f64>() / shares.len() as f64, shares.fold(f64::NAN, f64::min))
+    }
+}
+
+/// The node that holds a block, and the popularity that it reported.
+type Location = (usize, u32);
+
+struct Cluster<'a> {
+    nodes: Vec<Node>,
+    router: &'a Router,
+}
+
+impl Cluster<'_> {
+    /// Probes the owners of all `runs`, follows the splits up to the first hole, and locates the prefix.
+    fn locate_prefix(&mut self, chain: &Chain, runs: &[Run], kind: UseKind) -> Vec<Location> {
+        let mut locations = vec![None; chain.references.len()];
+        let mut prefix_blocks = 0;
+        for run in runs {
+            let (mut start, mut probed_nodes) = (run.positions.start, Vec::new());
+            let mut node = run.owner;
+            while !probed_nodes.contains(&node) {
+                probed_nodes.push(node);
+                for (position, location) in (start..).zip(&mut locations[start..run.positions.end]) {
+                    let popularity = self.nodes[node].use_block(chain, position, kind);
+                    *location = location.or(popularity.map(|popularity| (node, popularity)));
+                }
+                prefix_blocks += locations[prefix_blocks..].iter().take_while(|location| location.is_some()).count();
+                if (run.positions.start + 1..run.positions.end).contains(&prefix_blocks) {
+                    (start, node) = (prefix_blocks, self.router.find_owner(chain, prefix_blocks));
+                }
+            }
+        }
+        locations.into_iter().map_while(|location| location).collect()
+    }
+
+    /// Stores the blocks from `start` on, and adds their bytes to the nodes that did not have them.
+    fn store_suffix(&mut self, chain: &Chain, runs: &[Run], start: usize, store_id: u64, received_bytes: &mut [u64]) {
+        for run in runs.iter().filter(|run| run.positions.end > start) {
+            let mut node = run.owner;
+            for position in run.positions.clone() {
+                let is_context = position < start;
+                if position > run.positions.start && !self.nodes[node].try_accept(chain, position, is_context) {
+                    node = self.router.find_owner(chain, position);
+                }
+                if !is_context && self.nodes[node].put_block(chain, position, store_id) {
+                    received_bytes[node] += chain.block_bytes;
+                }
+            }
+        }
+    }
 }
 
 impl Scenario<'_> {
     /// Restores each chain up to its first hole, and then stores all blocks from the hole on.
-    pub fn replay(&self, create_evictor: impl Fn() -> Evictor) -> Counts {
-        let create_node =
-            |_| Node { evictor: create_evictor(), blocks: HashMap::new(), free_bytes: self.memory_bytes };
-        let mut nodes: Vec<Node> = (0..self.node_count).map(create_node).collect();
+    pub fn replay(&self, policy_name: PolicyName) -> Counts {
+        let node_count = self.router.node_count;
+        let nodes = (0..node_count).map(|_| Node::new(policy_name, self.memory_bytes)).collect();
+        let mut cluster = Cluster { nodes, router: self.router };
+        let mut hosts = HashMap::<u64, Vec<HostCache>>::new();
         let mut counts = Counts::default();
-        let mut last_chain_indexes = vec![usize::MAX; self.node_count];
-        for (chain_index, (chain, owners)) in self.chains.iter().zip(self.owners).enumerate() {
+        let mut last_chain_indexes = vec![usize::MAX; node_count];
+        for (chain_index, chain) in self.chains.iter().enumerate() {
             if chain_index == 0 || chain_index == self.warmup_chain_count {
-                let zeros = vec![0; self.node_count];
-                let (read_blocks, transferred_blocks) = (zeros.clone(), zeros.clone());
-                counts =
-                    Counts { read_blocks, transferred_blocks, dependent_blocks: zeros, ..Counts::default() };
+                let zeros = vec![0; node_count];
+                let sent_bytes = vec![zeros.clone(); self.host_cache_sizes.len()];
+                counts = Counts { sent_bytes, received_bytes: zeros.clone(), dependent_blocks: zeros, ..Counts::default() };
             }
-            let blocks = chain.references.iter().zip(owners).zip(0..);
-            let blocks =
-                blocks.map(|((&reference, &owner), position)| (reference, usize::from(owner), position));
-            let is_resident = |&(reference, owner, _): &(Reference, usize, u32)| {
-                nodes[owner].blocks.contains_key(&reference.id)
-            };
-            let prefix_blocks = blocks.clone().take_while(is_resident).count();
-            counts.requested_blocks += chain.references.len();
-            counts.prefix_blocks += prefix_blocks;
-            for (_, owner, position) in blocks.clone().take(prefix_blocks) {
-                if std::mem::replace(&mut last_chain_indexes[owner], chain_index) != chain_index {
-                    counts.dependent_blocks[owner] += prefix_blocks - position as usize;
-                }
-            }
+            let runs = self.router.find_runs(chain);
             if self.lookup_first {
-                for (reference, owner, position) in blocks.clone() {
-                    nodes[owner].use_block(reference, position, UseKind::Lookup);
+                cluster.locate_prefix(chain, &runs, UseKind::Lookup);
+            }
+            let prefix = cluster.locate_prefix(chain, &runs, UseKind::Read);
+            let window = counts.windows.entry(chain.arrival.as_secs() / WINDOW.as_secs()).or_default();
+            for hit_counts in [&mut counts.total, window] {
+                hit_counts.requested_blocks += chain.references.len() as u64;
+                hit_counts.prefix_blocks += prefix.len() as u64;
+            }
+            let create_caches = || self.host_cache_sizes.iter().map(|&size| HostCache::new(size)).collect();
+            let caches = hosts.entry(chain.client / self.clients_per_host).or_insert_with(create_caches);
+            for (position, &(node, popularity)) in prefix.iter().enumerate() {
+                if std::mem::replace(&mut last_chain_indexes[node], chain_index) != chain_index {
+                    counts.dependent_blocks[node] += (prefix.len() - position) as u64;
+                }
+                for (cache, sent_bytes) in caches.iter_mut().zip(&mut counts.sent_bytes) {
+                    if !cache.read_block(chain, position, popularity) {
+                        sent_bytes[node] += chain.block_bytes;
+                    }
                 }
             }
-            let get_count = (prefix_blocks + 1).saturating_add(self.read_ahead_blocks);
-            for (reference, owner, position) in blocks.clone().take(get_count) {
-                if nodes[owner].use_block(reference, position, UseKind::Read) {
-                    counts.read_blocks[owner] += 1;
-                    counts.transferred_blocks[owner] += 1;
-                }
-            }
-            let mut predecessors = vec![None; self.node_count];
-            for (reference, owner, position) in blocks.skip(prefix_blocks) {
-                if !nodes[owner].use_block(reference, position, UseKind::DuplicatePut) {
-                    let context = PutContext {
-                        position,
-                        predecessor: predecessors[owner].replace(reference.id),
-                        reserved_at: None,
-                    };
-                    nodes[owner].insert_block(reference, context, chain.block_bytes);
-                    counts.transferred_blocks[owner] += 1;
-                }
-            }
+            cluster.store_suffix(chain, &runs, prefix.len(), chain_index as u64, &mut counts.received_bytes);
         }
         counts
     }

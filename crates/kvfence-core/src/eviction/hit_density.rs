@@ -57,6 +57,7 @@ pub struct HitDensityPolicy {
     protection: Protection,
     last_used_block: Option<(BlockId, Entry)>,
     sample_draw: u32,
+    last_store: Option<(u64, u64)>,
 }
 
 impl HitDensityPolicy {
@@ -134,14 +135,15 @@ impl EvictionPolicy for HitDensityPolicy {
         // The blocks of a chain get the time of its first reservation, which is about the same on all
         // connections of one store. The deeper blocks are queued in front.
         let mut successor = None;
-        if let Some((queue_index, predecessor)) = context.predecessor.and_then(|id| self.queues.get(id))
+        let predecessor_id = context.store_id.and_then(|s| self.last_store.replace((s, id)).filter(|l| l.0 == s)).map(|l| l.1);
+        if let Some((queue_index, predecessor)) = predecessor_id.and_then(|id| self.queues.get(id))
             && predecessor.position < position
         {
             entry.last_used_at = predecessor.last_used_at;
             successor = match queue_index {
                 // A block behind a hole goes before the blocks of the remaining prefix.
                 GHOST_QUEUE => self.queues.get_front(entry.find_queue()).map(|(id, _)| id),
-                _ => context.predecessor,
+                _ => predecessor_id,
             };
         }
         self.queues.insert_before(entry.find_queue(), successor, id, entry);

@@ -8,9 +8,8 @@ use kvfence_core::eviction::{BlockId, PutContext};
 use kvfence_core::first_child::FirstChild;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::membership::subtract_drift_margin;
-use kvfence_core::message::{
-    Commit, CommitId, CommitOutcome, POPULARITY_HALF_LIFE, POPULARITY_PER_USE, Refusal,
-};
+use kvfence_core::message::{Commit, CommitId, CommitOutcome, Refusal};
+use kvfence_core::popularity::Popularity;
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use kvfence_net::copy::copy_and_hash;
@@ -37,12 +36,7 @@ pub struct CommittedBlock {
 
 pub(super) struct MutableFields {
     pub(super) first_child: FirstChild,
-    /// `log2(restore count) + time / half-life`, which stays constant while the count decays.
-    log_popularity: f64,
-}
-
-fn convert_to_half_lives(time: Timestamp) -> f64 {
-    time.duration_since(Timestamp::ZERO).div_duration_f64(POPULARITY_HALF_LIFE)
+    pub(super) popularity: Popularity,
 }
 
 impl CommittedBlock {
@@ -61,7 +55,7 @@ impl CommittedBlock {
             commit_id,
             checksum,
             committed_at_nanoseconds: now.duration_since(Timestamp::ZERO).as_nanos() as u64,
-            mutable: Mutex::new(MutableFields { first_child, log_popularity: f64::NEG_INFINITY }),
+            mutable: Mutex::new(MutableFields { first_child, popularity: Popularity::default() }),
         }
     }
 
@@ -78,21 +72,12 @@ impl CommittedBlock {
         max_age.is_some_and(|max_age| self.compute_age(now) >= max_age)
     }
 
-    fn compute_restore_count(&self, now: Timestamp) -> f64 {
-        (self.mutable.lock().log_popularity - convert_to_half_lives(now)).exp2()
-    }
-
-    pub(super) fn record_restore(&self, now: Timestamp) {
-        let restore_count = self.compute_restore_count(now) + 1.0;
-        self.mutable.lock().log_popularity = restore_count.log2() + convert_to_half_lives(now);
-    }
-
     pub(super) fn describe_commit(&self, max_age: Option<Duration>, now: Timestamp) -> Commit {
         let remaining_age = max_age.map(|max_age| max_age.saturating_sub(self.compute_age(now)));
         Commit {
             id: self.commit_id,
             checksum: self.checksum,
-            popularity: (self.compute_restore_count(now) * f64::from(POPULARITY_PER_USE)).round() as u32,
+            popularity: self.mutable.lock().popularity.compute_value(now),
             remaining_age: remaining_age.map(subtract_drift_margin),
         }
     }

@@ -68,7 +68,7 @@ impl BlockStore {
             if !is_context {
                 let context = PutContext {
                     position: first_position.map_or(0, |position| position.saturating_add(index)),
-                    predecessor: parent.map(|parent| parent.id),
+                    store_id: None,
                     reserved_at: None,
                 };
                 let result = match refusal {

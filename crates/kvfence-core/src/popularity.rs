@@ -1,0 +1,36 @@
+//! The decaying count of a block's restores, which a node reports as [`Commit::popularity`].
+//!
+//! [`Commit::popularity`]: crate::message::Commit::popularity
+
+use crate::message::{POPULARITY_HALF_LIFE, POPULARITY_PER_USE};
+use crate::time::Timestamp;
+
+/// Holds `log2(use count) + time / half-life`, which stays constant while the count decays.
+#[derive(Clone, Copy, Debug)]
+pub struct Popularity(f64);
+
+impl Default for Popularity {
+    fn default() -> Self {
+        Self(f64::NEG_INFINITY)
+    }
+}
+
+fn convert_to_half_lives(time: Timestamp) -> f64 {
+    time.duration_since(Timestamp::ZERO).div_duration_f64(POPULARITY_HALF_LIFE)
+}
+
+impl Popularity {
+    /// Adds one use at `now`.
+    pub fn record_use(&mut self, now: Timestamp) {
+        self.0 = (self.compute_use_count(now) + 1.0).log2() + convert_to_half_lives(now);
+    }
+
+    /// Returns the use count at `now`, multiplied by [`POPULARITY_PER_USE`].
+    pub fn compute_value(self, now: Timestamp) -> u32 {
+        (self.compute_use_count(now) * f64::from(POPULARITY_PER_USE)).round() as u32
+    }
+
+    fn compute_use_count(self, now: Timestamp) -> f64 {
+        (self.0 - convert_to_half_lives(now)).exp2()
+    }
+}
