@@ -140,7 +140,8 @@ impl StreamOptions {
             )?,
             None => self.workload.load_requests()?,
         };
-        let chains = build_chains(requests, &self.block_bytes.iter().map(ByteSize::as_u64).collect::<Vec<_>>())?;
+        let chains =
+            build_chains(requests, &self.block_bytes.iter().map(ByteSize::as_u64).collect::<Vec<_>>())?;
         let warmup_chain_count = (chains.len() as f64 * warmup) as usize;
         Ok((chains, warmup_chain_count))
     }
@@ -167,7 +168,8 @@ fn compute_max_over_mean(values: impl ExactSizeIterator<Item = u64> + Clone) -> 
 /// Compares the owners of distinct runs with those in rings that lack one node each.
 fn measure_moved_keys(chains: &[Chain], node_count: u16, layout: RunLayout) -> f64 {
     let router = Router::new(0..node_count, layout);
-    let runs: Vec<_> = chains.iter().take(MOVEMENT_CHAIN_COUNT).map(|chain| router.find_runs(chain)).collect();
+    let runs: Vec<_> =
+        chains.iter().take(MOVEMENT_CHAIN_COUNT).map(|chain| router.find_runs(chain)).collect();
     let (mut moved_count, mut owned_count) = (0, 0);
     for absent_number in 0..MOVEMENT_NODE_COUNT.min(node_count - 1) {
         let other_numbers: Vec<u16> = (0..node_count).filter(|&number| number != absent_number).collect();
@@ -175,9 +177,12 @@ fn measure_moved_keys(chains: &[Chain], node_count: u16, layout: RunLayout) -> f
         let mut seen_ids = HashSet::new();
         for (chain, runs) in chains.iter().zip(&runs) {
             for (run, other_run) in runs.iter().zip(other_router.find_runs(chain)) {
-                if run.owner != usize::from(other_numbers[other_run.owner]) && seen_ids.insert(chain.references[run.positions.start].id) {
+                if run.owner != usize::from(other_numbers[other_run.owner])
+                    && seen_ids.insert(chain.references[run.positions.start].id)
+                {
                     moved_count += run.positions.len();
-                    owned_count += if run.owner == usize::from(absent_number) { run.positions.len() } else { 0 };
+                    owned_count +=
+                        if run.owner == usize::from(absent_number) { run.positions.len() } else { 0 };
                 }
             }
         }
@@ -204,7 +209,8 @@ fn compare_policies(scenario: &Scenario, moved_key_ratio: f64) -> SimulationResu
     let results = map_in_parallel(&policy_names, |&name| scenario.replay(name));
     let [counts, lru_counts, offline_counts] = [0, 1, 2].map(|index| &results[index]);
     let (node_count, sent_bytes) = (scenario.router.node_count, counts.sent_bytes[0].iter().copied());
-    let transferred_bytes = sent_bytes.clone().zip(&counts.received_bytes).map(|(sent, received)| sent + received);
+    let transferred_bytes =
+        sent_bytes.clone().zip(&counts.received_bytes).map(|(sent, received)| sent + received);
     let (usable_prefix_after_loss, usable_prefix_after_worst_loss) = counts.compute_usable_prefix();
     SimulationResult {
         node_count: node_count as u16,
@@ -213,7 +219,8 @@ fn compare_policies(scenario: &Scenario, moved_key_ratio: f64) -> SimulationResu
         lru_prefix_hit_rate: lru_counts.total.compute_hit_rate(),
         offline_prefix_hit_rate: offline_counts.total.compute_hit_rate(),
         worst_window_gain: compute_worst_window_gain(counts, lru_counts),
-        working_set_share: node_count as f64 * scenario.memory_bytes as f64 / count_distinct_bytes(scenario.chains) as f64,
+        working_set_share: node_count as f64 * scenario.memory_bytes as f64
+            / count_distinct_bytes(scenario.chains) as f64,
         busiest_node_ratio: compute_max_over_mean(transferred_bytes),
         busiest_node_read_ratio: compute_max_over_mean(sent_bytes),
         usable_prefix_after_loss,
@@ -256,8 +263,12 @@ pub fn run_simulate(options: &SimulateOptions) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     options.stream.print_seed();
-    println!("       memory     working      prefix hit rate     worst 30 s  busiest node/mean  usable after loss  moved keys");
-    println!("nodes  per node       set  default    LRU offline     vs. LRU       all    reads      mean    worst      /share");
+    println!(
+        "       memory     working      prefix hit rate     worst 30 s  busiest node/mean  usable after loss  moved keys"
+    );
+    println!(
+        "nodes  per node       set  default    LRU offline     vs. LRU       all    reads      mean    worst      /share"
+    );
     for result in &results {
         println!(
             "{:>5}  {:<11} {:>5.1}% {:>8.3} {:>6.3} {:>7.3} {:>+11.3} {:>9.2} {:>8.2} {:>9.3} {:>8.3} {:>11.2}",

@@ -3,6 +3,7 @@
 
 mod hit_density;
 mod lru;
+mod open_stores;
 mod protection;
 mod queues;
 mod reuse_model;

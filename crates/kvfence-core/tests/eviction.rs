@@ -8,11 +8,7 @@ use proptest::prelude::*;
 /// Inserts the block at `position` of the chain whose ids start at `first_id`.
 fn insert_chain_block(policy: &mut dyn EvictionPolicy, first_id: u64, position: u32) {
     let id = first_id + u64::from(position);
-    policy.insert(
-        id,
-        2 << 20,
-        PutContext { position, predecessor: (position > 0).then(|| id - 1), ..PutContext::default() },
-    );
+    policy.insert(id, 2 << 20, PutContext { position, store_id: Some(first_id), ..PutContext::default() });
 }
 
 #[test]
@@ -43,14 +39,14 @@ proptest! {
     ) {
         for mut policy in [create_default_policy(), Box::new(LruPolicy::default()) as Box<dyn EvictionPolicy>] {
             let mut resident_ids = HashSet::new();
-            for &(operation, id, size_bytes, position, predecessor) in &operations {
+            for &(operation, id, size_bytes, position, store_id) in &operations {
                 match operation {
                     0 => prop_assert_eq!(policy.remove(id), resident_ids.remove(&id)),
                     1 => prop_assert!(policy.pop_victim().map_or(resident_ids.is_empty(), |id| resident_ids.remove(&id))),
                     2 => policy.record_use(id, UseKind::Read),
                     3 => policy.record_use(id, UseKind::DuplicatePut),
                     _ => {
-                        policy.insert(id, size_bytes, PutContext { position, predecessor, reserved_at: Some(policy.get_clock()).filter(|_| id % 2 == 0) });
+                        policy.insert(id, size_bytes, PutContext { position, store_id, reserved_at: Some(policy.get_clock()).filter(|_| id % 2 == 0) });
                         resident_ids.insert(id);
                     }
                 }

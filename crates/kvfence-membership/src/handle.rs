@@ -64,7 +64,7 @@ impl Membership {
         }
         ensure!(weight > 0, "weight is 0; expected at least 1");
         let timing = options.get_timing();
-        let run_layout = RunLayout::default();
+        let run_layout = RunLayout { run_length: options.run_length, ..RunLayout::default() };
         let config = Config { name: name.into(), address: address.into(), weight, run_layout, timing };
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let security = watch::Sender::new(security);

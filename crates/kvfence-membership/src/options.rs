@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Command, FromArgMatches};
 use kvfence_core::membership::Timing;
+use kvfence_core::placement::RunLayout;
 
 use crate::etcd::EtcdOptions;
 
@@ -60,6 +61,10 @@ pub struct MembershipOptions {
     #[arg(long, env = "KVFENCE_OUTAGE_LIMIT", value_name = "DURATION", default_value = "0s")]
     #[arg(value_parser = parse_outage_limit)]
     pub outage_limit: Duration,
+    /// Consecutive blocks that start on one node; the cluster uses the value of its oldest member
+    #[arg(long, env = "KVFENCE_RUN_LENGTH", value_name = "COUNT", default_value_t = RunLayout::default().run_length)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=64))]
+    pub run_length: u8,
     /// The flags for an `etcd://` URL.
     #[command(flatten)]
     pub etcd: EtcdOptions,

@@ -11,7 +11,7 @@ use kvfence_core::limits::MAX_NAME_BYTES;
 use kvfence_membership::MembershipOptions;
 use kvfence_net::{ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, ServerSecurity, ServerTls};
 
-use crate::store::TenantLimits;
+use crate::policy_options::PolicyOptions;
 
 /// The settings of one node.
 #[derive(Clone, Debug, clap::Args)]
@@ -59,14 +59,9 @@ pub struct NodeConfig {
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=1 << 20))]
     pub max_connections: usize,
 
-    /// Most memory that a tenant without --tenant-quota holds on this node [default: no limit]
-    #[arg(long, env = "KVFENCE_DEFAULT_TENANT_QUOTA", value_name = "SIZE")]
-    pub default_tenant_quota: Option<ByteSize>,
-
-    /// Most memory that one tenant holds on this node; repeat it or separate values with commas
-    #[arg(long, env = "KVFENCE_TENANT_QUOTA", value_name = "TENANT=SIZE", value_delimiter = ',')]
-    #[arg(value_parser = parse_tenant_quota)]
-    pub tenant_quota: Vec<(String, ByteSize)>,
+    /// The tenants' quotas and maximum ages.
+    #[command(flatten)]
+    pub policies: PolicyOptions,
 
     /// Cluster name, secret and TLS.
     #[command(flatten)]
@@ -75,18 +70,6 @@ pub struct NodeConfig {
     /// The membership store and its timing.
     #[command(flatten)]
     pub membership: MembershipOptions,
-}
-
-impl NodeConfig {
-    pub(crate) fn collect_quotas(&self) -> anyhow::Result<TenantLimits<u64>> {
-        let mut quotas =
-            TenantLimits { default: self.default_tenant_quota.map(|size| size.0), ..Default::default() };
-        for (tenant, size) in &self.tenant_quota {
-            let is_first = quotas.tenants.insert(tenant.clone(), size.0).is_none();
-            ensure!(is_first, "--tenant-quota names tenant {tenant:?} twice");
-        }
-        Ok(quotas)
-    }
 }
 
 /// The security flags of a node or coordinator.
@@ -153,7 +136,7 @@ pub fn read_secrets(path: &Path) -> anyhow::Result<Secrets> {
     read().with_context(|| format!("cannot use secret file {}", path.display()))
 }
 
-fn parse_name(text: &str) -> Result<String, RangeError> {
+pub(crate) fn parse_name(text: &str) -> Result<String, RangeError> {
     check_range("the byte length", text.len(), 1, MAX_NAME_BYTES).map(|()| text.to_owned())
 }
 
@@ -177,9 +160,4 @@ fn parse_link_rate(text: &str) -> anyhow::Result<f64> {
     let rate = size.trim().parse::<ByteSize>().map_err(anyhow::Error::msg)?.0 as f64 / divisor;
     ensure!(rate >= 1e5, "the rate is {rate} B/s; expected at least 100 kB/s");
     Ok(rate)
-}
-
-fn parse_tenant_quota(text: &str) -> anyhow::Result<(String, ByteSize)> {
-    let (tenant, size) = text.rsplit_once('=').context("expected TENANT=SIZE")?;
-    Ok((parse_name(tenant.trim())?, size.trim().parse().map_err(anyhow::Error::msg)?))
 }

@@ -13,6 +13,7 @@ mod connection;
 mod listener;
 mod metrics;
 mod node;
+mod policy_options;
 mod run;
 pub mod schedule;
 mod security;
@@ -27,5 +28,6 @@ mod watchdog;
 
 pub use config::{NodeConfig, SecurityOptions, read_secrets};
 pub use config_file::apply_config_file;
+pub use policy_options::PolicyOptions;
 pub use run::{NodeInfo, run_node};
 pub use security::SecurityFiles;

@@ -15,7 +15,7 @@ use tokio::sync::{Notify, broadcast, watch};
 use crate::advice::AdviceLimiter;
 use crate::metrics::Metrics;
 use crate::shared_scheduler::SharedScheduler;
-use crate::store::{BlockStore, StoreContext};
+use crate::store::{BlockStore, MAINTENANCE_INTERVAL, Policies, StoreContext};
 use crate::watchdog::Watchdog;
 
 /// The most notices that wait for a slow connection.
@@ -69,6 +69,29 @@ impl Node {
             registration: RwLock::default(),
             advice_limiter: Mutex::default(),
         })
+    }
+
+    /// Starts the thread that releases and erases memory. It ends after the node is dropped.
+    pub(crate) fn start_maintenance(self: &Arc<Self>) -> std::io::Result<()> {
+        let (node, arena) = (Arc::downgrade(self), self.store_context.arena.clone());
+        let run_maintenance = move || {
+            while let Some(store) = node.upgrade().map(|node| node.get_store()) {
+                match store {
+                    Some(store) => store.run_maintenance(read_clock()),
+                    None => arena.erase_free_memory(),
+                }
+                std::thread::sleep(MAINTENANCE_INTERVAL);
+            }
+        };
+        std::thread::Builder::new().name("kvfence-store".into()).spawn(run_maintenance).map(drop)
+    }
+
+    /// Replaces the tenants' quotas and maximum ages. They apply to committed blocks too.
+    #[allow(dead_code, reason = "the reload of the configuration file calls it")]
+    pub(crate) fn set_policies(&self, policies: Policies) {
+        if self.store_context.set_policies(policies) {
+            tracing::info!("changed the tenants' quotas and maximum ages");
+        }
     }
 
     pub(crate) fn attach_membership(&self, membership: &Arc<Membership>) {

@@ -18,7 +18,7 @@ use crate::config::NodeConfig;
 use crate::listener::{raise_descriptor_limit, serve_clients};
 use crate::node::Node;
 use crate::security::SecurityFiles;
-use crate::store::{Policies, StoreContext};
+use crate::store::StoreContext;
 
 /// Where a running node can be reached.
 #[derive(Clone, Debug, Serialize)]
@@ -42,7 +42,7 @@ pub async fn run_node(
 ) -> anyhow::Result<()> {
     // Log rotation and reload commands send SIGHUP, which would otherwise end the process.
     let _hangups = signal(SignalKind::hangup())?;
-    let quotas = config.collect_quotas()?;
+    let policies = config.policies.collect_policies()?;
     let security_files = SecurityFiles::load(&config.security)?;
     let security = security_files.get_security();
     let client_security = config.security.load_client_security(&security)?;
@@ -61,8 +61,9 @@ pub async fn run_node(
     let arena = tokio::task::spawn_blocking(move || Arena::new(config.memory)).await??;
     let workers = WorkerPool::new("kvfence-io", thread_count).context("cannot start the I/O threads")?;
     let memory_bytes = arena.capacity_bytes();
-    let context = StoreContext::new(arena, Policies { quotas, ..Policies::default() }, rand::random());
+    let context = StoreContext::new(arena, policies, rand::random());
     let node = Node::new(config.name, context, security, thread_count, config.link_rate);
+    node.start_maintenance().context("cannot start the maintenance thread")?;
     let membership = Arc::new(Membership::start(
         config.membership,
         &info.name,

@@ -24,7 +24,20 @@ fn the_file_supplies_values_and_flags_override_it() {
     let config = parse_config(&text, &["--weight", "5"]).unwrap();
     assert_eq!((&*config.name, config.memory), ("cache-0", ByteSize::mib(4)));
     assert_eq!((config.weight, config.max_connections), (5, 9));
-    assert_eq!(config.tenant_quota, [("a=b".into(), ByteSize(4096)), ("acme".into(), ByteSize::gib(1))]);
+    assert_eq!(
+        config.policies.tenant_quota,
+        [("a=b".into(), ByteSize(4096)), ("acme".into(), ByteSize::gib(1))]
+    );
+}
+
+#[test]
+fn a_named_tenant_has_its_own_maximum_age() {
+    let text = format!("{REQUIRED_KEYS}default_tenant_max_age = '1h'\n[tenant_max_age]\nacme = '30 days'");
+    let max_ages = parse_config(&text, &[]).unwrap().policies.collect_policies().unwrap().max_ages;
+    assert_eq!(
+        ["acme", "other"].map(|tenant| max_ages.get_limit(tenant).unwrap().as_secs()),
+        [30 * 86_400, 3600]
+    );
 }
 
 #[test]
@@ -47,6 +60,9 @@ fn an_error_in_the_file_names_its_cause() {
         ("threads = 0", "--threads"),
         ("threads = [1, 2]", "expected one"),
         ("advertise = 'host'", "expected HOST:PORT"),
+        ("tenant_max_age = { acme = 60 }", "time unit needed"),
+        ("default_tenant_max_age = '0s'", "expected at least 1s"),
+        ("run_length = 0", "--run-length"),
         ("weight = ", "line 4"),
     ] {
         let error = parse_config(&format!("{REQUIRED_KEYS}{line}"), &[]).unwrap_err();
@@ -68,6 +84,7 @@ async fn a_node_that_cannot_start_names_the_cause() {
         ("--tls-key-file=key.pem", "must be given together"),
         ("--tls-authority-file=ca.pem", "--tls-authority-file together"),
         ("--tenant-quota=acme=1MiB,acme=2MiB", "twice"),
+        ("--tenant-max-age=acme=1h,acme=2h", "twice"),
     ] {
         let config = parse_config(REQUIRED_KEYS, &["--listen=127.0.0.1:0", flag]).unwrap();
         let error = run_node(config, |_| (), std::future::ready(())).await.unwrap_err();

@@ -62,7 +62,9 @@ impl FromStr for Pattern {
             "system-prompts" => Ok(Self::SystemPrompts),
             "retries" => Ok(Self::Retries),
             "version-change" => Ok(Self::VersionChange),
-            _ => Err("expected scans, shifts, drift, conversations, cycle, system-prompts, retries or version-change"),
+            _ => Err(
+                "expected scans, shifts, drift, conversations, cycle, system-prompts, retries or version-change",
+            ),
         }
     }
 }
@@ -108,7 +110,9 @@ impl Pattern {
                 Self::Retries => {
                     let is_burst = seconds % RETRY_PERIOD_SECONDS < RETRY_SECONDS;
                     if is_burst && !recent_segments.is_empty() && random.random_bool(0.75) {
-                        request.segments.clone_from(&recent_segments[random.random_range(0..recent_segments.len())]);
+                        request
+                            .segments
+                            .clone_from(&recent_segments[random.random_range(0..recent_segments.len())]);
                     } else {
                         request.segments.truncate(prompt_index);
                         conversations.append_turns(&mut request, &mut random);
@@ -116,7 +120,9 @@ impl Pattern {
                         recent_segments.push_front(request.segments.clone());
                     }
                 }
-                Self::VersionChange if request.arrival >= duration / 2 => request.identity = next_identity.clone(),
+                Self::VersionChange if request.arrival >= duration / 2 => {
+                    request.identity = next_identity.clone()
+                }
                 Self::VersionChange => {}
                 Self::Cycle => {
                     if let Some(&next_prompt) = prompts.next().as_ref().and_then(|next| next.segments.last())

@@ -79,7 +79,10 @@ pub fn build_chains(requests: RequestStream, block_sizes: &[u64]) -> anyhow::Res
         let block_bytes = block_sizes[first_id as usize % block_sizes.len()];
         chains.push(Chain {
             references: ids.into_iter().map(|id| Reference { id, next_request: u32::MAX }).collect(),
-block_bytes, footprint: compute_footprint(block_bytes as usize) as u64, arrival: request.arrival, client: request.client,
+            block_bytes,
+            footprint: compute_footprint(block_bytes as usize) as u64,
+            arrival: request.arrival,
+            client: request.client,
         });
     }
     ensure!(!chains.is_empty(), "no request has a full block of {BLOCK_TOKENS} tokens");

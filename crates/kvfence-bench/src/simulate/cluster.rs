@@ -58,7 +58,8 @@ pub struct Counts {
 impl Counts {
     /// Returns the share of the prefix blocks that remains without one node: the mean and the lowest.
     pub fn compute_usable_prefix(&self) -> (f64, f64) {
-        let shares = self.dependent_blocks.iter().map(|&count| 1.0 - count as f64 / self.total.prefix_blocks as f64);
+        let shares =
+            self.dependent_blocks.iter().map(|&count| 1.0 - count as f64 / self.total.prefix_blocks as f64);
         (shares.clone().sum::<f64>() / shares.len() as f64, shares.fold(f64::NAN, f64::min))
     }
 }
@@ -85,7 +86,8 @@ impl Cluster<'_> {
                     let popularity = self.nodes[node].use_block(chain, position, kind);
                     *location = location.or(popularity.map(|popularity| (node, popularity)));
                 }
-                prefix_blocks += locations[prefix_blocks..].iter().take_while(|location| location.is_some()).count();
+                prefix_blocks +=
+                    locations[prefix_blocks..].iter().take_while(|location| location.is_some()).count();
                 if (run.positions.start + 1..run.positions.end).contains(&prefix_blocks) {
                     (start, node) = (prefix_blocks, self.router.find_owner(chain, prefix_blocks));
                 }
@@ -95,12 +97,20 @@ impl Cluster<'_> {
     }
 
     /// Stores the blocks from `start` on, and adds their bytes to the nodes that did not have them.
-    fn store_suffix(&mut self, chain: &Chain, runs: &[Run], start: usize, store_id: u64, received_bytes: &mut [u64]) {
+    fn store_suffix(
+        &mut self,
+        chain: &Chain,
+        runs: &[Run],
+        start: usize,
+        store_id: u64,
+        received_bytes: &mut [u64],
+    ) {
         for run in runs.iter().filter(|run| run.positions.end > start) {
             let mut node = run.owner;
             for position in run.positions.clone() {
                 let is_context = position < start;
-                if position > run.positions.start && !self.nodes[node].try_accept(chain, position, is_context) {
+                if position > run.positions.start && !self.nodes[node].try_accept(chain, position, is_context)
+                {
                     node = self.router.find_owner(chain, position);
                 }
                 if !is_context && self.nodes[node].put_block(chain, position, store_id) {
@@ -124,7 +134,12 @@ impl Scenario<'_> {
             if chain_index == 0 || chain_index == self.warmup_chain_count {
                 let zeros = vec![0; node_count];
                 let sent_bytes = vec![zeros.clone(); self.host_cache_sizes.len()];
-                counts = Counts { sent_bytes, received_bytes: zeros.clone(), dependent_blocks: zeros, ..Counts::default() };
+                counts = Counts {
+                    sent_bytes,
+                    received_bytes: zeros.clone(),
+                    dependent_blocks: zeros,
+                    ..Counts::default()
+                };
             }
             let runs = self.router.find_runs(chain);
             if self.lookup_first {

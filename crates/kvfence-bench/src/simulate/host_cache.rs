@@ -29,7 +29,8 @@ impl HostCache {
 
     /// Returns whether the cache holds the block, which its node has. If not, it may admit the block.
     pub fn read_block(&mut self, chain: &Chain, position: usize, popularity: u32) -> bool {
-        let priority = f64::from(popularity.max(1)).log2() + chain.arrival.div_duration_f64(PRIORITY_HALF_LIFE);
+        let priority =
+            f64::from(popularity.max(1)).log2() + chain.arrival.div_duration_f64(PRIORITY_HALF_LIFE);
         let rank = ((priority * STEPS_PER_DOUBLING) as u64, -(position as isize));
         let id = chain.references[position].id;
         let was_present = self.remove_block(id);

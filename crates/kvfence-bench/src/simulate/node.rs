@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use kvfence_core::eviction::{BlockId, EvictionPolicy, LruPolicy, PutContext, UseKind, create_default_policy};
+use kvfence_core::eviction::{
+    BlockId, EvictionPolicy, LruPolicy, PutContext, UseKind, create_default_policy,
+};
 use kvfence_core::first_child::{FirstChild, LaterKey};
 use kvfence_core::popularity::Popularity;
 use kvfence_core::time::Timestamp;
@@ -93,7 +95,8 @@ impl Node {
         self.blocks.insert(id, Block { footprint, next_request, first_child, popularity });
         match &mut self.evictor {
             Evictor::Online(policy) => {
-                let context = PutContext { position: position as u32, store_id: Some(store_id), reserved_at: None };
+                let context =
+                    PutContext { position: position as u32, store_id: Some(store_id), reserved_at: None };
                 policy.insert(id, footprint, context);
             }
             Evictor::Offline(ranks) => _ = ranks.insert((next_request, position, id)),

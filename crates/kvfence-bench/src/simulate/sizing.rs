@@ -89,7 +89,12 @@ impl SizeOptions {
             ("--cpu-per-gb", self.cpu_per_gb, 0.0..=1000.0),
             ("--tls-cpu-per-gb", self.tls_cpu_per_gb, 0.0..=1000.0),
         ] {
-            ensure!(range.contains(&value), "{flag} is {value}; expected {} to {}", range.start(), range.end());
+            ensure!(
+                range.contains(&value),
+                "{flag} is {value}; expected {} to {}",
+                range.start(),
+                range.end()
+            );
         }
         Ok(())
     }
@@ -136,7 +141,8 @@ fn recommend_clusters(options: &SizeOptions) -> anyhow::Result<(f64, Vec<Recomme
     let mut recommendations = Vec::new();
     for &link_gbit in &options.link_gbit {
         for &host_cache_bytes in &host_cache_sizes {
-            let create = |has_tls| Recommendation { link_gbit, host_cache_bytes, has_tls, cluster: None, limit: None };
+            let create =
+                |has_tls| Recommendation { link_gbit, host_cache_bytes, has_tls, cluster: None, limit: None };
             recommendations.extend([false, true].map(create));
         }
     }
@@ -151,7 +157,9 @@ fn recommend_clusters(options: &SizeOptions) -> anyhow::Result<(f64, Vec<Recomme
             let sent_bytes = &counts.sent_bytes[index.expect("each recommendation has a listed size")];
             let compute_max_gb_rate = |combine: fn(u64, u64) -> u64| {
                 let pairs = sent_bytes.iter().zip(&counts.received_bytes);
-                pairs.map(|(&sent, &received)| combine(sent, received)).max().unwrap_or(0) as f64 / 1e9 / seconds
+                pairs.map(|(&sent, &received)| combine(sent, received)).max().unwrap_or(0) as f64
+                    / 1e9
+                    / seconds
             };
             let cpu_per_gb = if recommendation.has_tls { options.tls_cpu_per_gb } else { options.cpu_per_gb };
             let cluster = ClusterSize {

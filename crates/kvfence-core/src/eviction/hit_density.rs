@@ -4,6 +4,7 @@
 //! the fronts of these queues. Evicted blocks stay in a bounded queue of ghosts, which keeps their use
 //! counts and lets the model observe reuse at ages that the cache does not reach.
 
+use super::open_stores::{OpenStore, OpenStores};
 use super::protection::Protection;
 use super::queues::Queues;
 use super::reuse_model::{CLASS_COUNT, ReuseModel, find_class};
@@ -57,7 +58,7 @@ pub struct HitDensityPolicy {
     protection: Protection,
     last_used_block: Option<(BlockId, Entry)>,
     sample_draw: u32,
-    last_store: Option<(u64, u64)>,
+    open_stores: OpenStores,
 }
 
 impl HitDensityPolicy {
@@ -132,18 +133,18 @@ impl EvictionPolicy for HitDensityPolicy {
             use_count,
             last_use_kind: None,
         };
-        // The blocks of a chain get the time of its first reservation, which is about the same on all
-        // connections of one store. The deeper blocks are queued in front.
+        // The blocks of a store call get the time of its first reservation. Deeper ones are queued in front.
+        let insertion = OpenStore { started_at: entry.last_used_at, deepest_block: (position, id) };
+        let store =
+            context.store_id.and_then(|store_id| self.open_stores.record_insertion(store_id, insertion));
         let mut successor = None;
-        let predecessor_id = context.store_id.and_then(|s| self.last_store.replace((s, id)).filter(|l| l.0 == s)).map(|l| l.1);
-        if let Some((queue_index, predecessor)) = predecessor_id.and_then(|id| self.queues.get(id))
-            && predecessor.position < position
-        {
-            entry.last_used_at = predecessor.last_used_at;
-            successor = match queue_index {
+        if let Some(OpenStore { started_at, deepest_block: (deepest_position, deepest_id) }) = store {
+            entry.last_used_at = started_at;
+            successor = match self.queues.get(deepest_id) {
+                _ if position <= deepest_position => None,
+                Some((0..GHOST_QUEUE, _)) => Some(deepest_id),
                 // A block behind a hole goes before the blocks of the remaining prefix.
-                GHOST_QUEUE => self.queues.get_front(entry.find_queue()).map(|(id, _)| id),
-                _ => predecessor_id,
+                _ => self.queues.get_front(entry.find_queue()).map(|(id, _)| id),
             };
         }
         self.queues.insert_before(entry.find_queue(), successor, id, entry);

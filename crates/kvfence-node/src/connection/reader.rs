@@ -135,8 +135,8 @@ impl<'a> Reader<'a> {
                 .map(|()| Work::Probe { deadline: now + batch.timeout, batch, purpose }),
             Request::Get { batch, max_wait, is_probed } => authorize_batch(&batch, self.claims, Rights::Read)
                 .map(|()| Work::Get { deadline: now + batch.timeout, batch, max_wait, is_probed }),
-            Request::Reserve { batch, first_position, .. } => {
-                self.reserve(&batch, first_position, now).map(Work::Send)
+            Request::Reserve { batch, first_position, store_id } => {
+                self.reserve(&batch, first_position, store_id, now).map(Work::Send)
             }
             Request::Commit { reservation, checksum } => {
                 self.commit(reservation, checksum, now).map(Work::Send)
@@ -170,6 +170,7 @@ impl<'a> Reader<'a> {
         &mut self,
         batch: &Batch,
         first_position: Option<u32>,
+        store_id: u64,
         now: Timestamp,
     ) -> Result<Reply, Rejection> {
         authorize_batch(batch, self.claims, Rights::ReadWrite)?;
@@ -179,7 +180,7 @@ impl<'a> Reader<'a> {
         }
         let should_shed = self.scheduled.update(|scheduler, id, _| scheduler.should_shed_writes(id));
         let mut granted_count = 0;
-        let run = store.reserve_run(batch, first_position, now, || {
+        let run = store.reserve_run(batch, first_position, store_id, now, || {
             granted_count += 1;
             !should_shed && self.reservations.has_room(granted_count - 1, batch.namespace.block_bytes)
         });

@@ -45,9 +45,12 @@ impl BlockStore {
         self: &Arc<Self>,
         batch: &Batch,
         first_position: Option<u32>,
+        store_id: u64,
         now: Timestamp,
         mut may_reserve: impl FnMut() -> bool,
     ) -> ReservedRun {
+        // Blocks with unknown positions have no order to keep.
+        let store_id = first_position.map(|_| self.context.compute_hash((store_id, &batch.namespace.tenant)));
         let mut run = ReservedRun::default();
         let (mut parent, mut refusal) = (None::<BlockName>, None);
         for (index, key) in (0..).zip(&batch.keys) {
@@ -68,7 +71,7 @@ impl BlockStore {
             if !is_context {
                 let context = PutContext {
                     position: first_position.map_or(0, |position| position.saturating_add(index)),
-                    store_id: None,
+                    store_id,
                     reserved_at: None,
                 };
                 let result = match refusal {

@@ -17,7 +17,12 @@ fn reserve_run(
 ) -> Vec<Reservation> {
     let numbers = run.clone().map(|position| first_number + u64::from(position));
     let batch = create_batch(&create_namespace("acme", BLOCK_BYTES), numbers, 0);
-    store.reserve_run(&batch, Some(run.start), now, || true).results.into_iter().map(Result::unwrap).collect()
+    store
+        .reserve_run(&batch, Some(run.start), first_number, now, || true)
+        .results
+        .into_iter()
+        .map(Result::unwrap)
+        .collect()
 }
 
 fn commit_run(reservations: Vec<Reservation>, first_number: u64, run: &Range<u32>) {

@@ -8,7 +8,7 @@ const OVERLOADED: NotReserved = NotReserved::Refused(Refusal::Overloaded);
 
 fn reserve_run(store: &Arc<BlockStore>, numbers: &[u64], context_count: u32) -> ReservedRun {
     let batch = create_batch(&create_namespace("acme", 100), numbers.iter().copied(), context_count);
-    store.reserve_run(&batch, Some(0), START, || true)
+    store.reserve_run(&batch, Some(0), 0, START, || true)
 }
 
 /// Commits the accepted keys, and returns their number with the context keys.
@@ -70,7 +70,7 @@ fn the_keys_after_a_refusal_are_accepted_and_refused_unless_present() {
     put_run(&store, &[4, 15], 0);
     let mut permissions = [true, false].into_iter();
     let batch = create_batch(&namespace, 1..=5, 0);
-    let run = store.reserve_run(&batch, None, START, || permissions.next().unwrap());
+    let run = store.reserve_run(&batch, None, 0, START, || permissions.next().unwrap());
     let errors: Vec<_> = run.results.into_iter().map(Result::err).collect();
     let expected =
         [None, Some(OVERLOADED), Some(OVERLOADED), Some(NotReserved::AlreadyPresent), Some(OVERLOADED)];

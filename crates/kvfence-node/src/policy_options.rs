@@ -1,0 +1,73 @@
+//! The flags for the tenants' quotas and maximum ages.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+
+use crate::config::parse_name;
+use crate::store::{Policies, TenantLimits};
+
+/// A shorter maximum age would end before a restore does.
+const MIN_MAX_AGE: Duration = Duration::from_secs(1);
+
+/// The settings that can change while a node runs.
+#[derive(Clone, Debug, clap::Args)]
+pub struct PolicyOptions {
+    /// Most memory that a tenant without --tenant-quota holds on this node [default: no limit]
+    #[arg(long, env = "KVFENCE_DEFAULT_TENANT_QUOTA", value_name = "SIZE")]
+    pub default_tenant_quota: Option<ByteSize>,
+
+    /// Most memory that one tenant holds on this node; repeat it or separate values with commas
+    #[arg(long, env = "KVFENCE_TENANT_QUOTA", value_name = "TENANT=SIZE", value_delimiter = ',')]
+    #[arg(value_parser = |text: &str| parse_tenant_limit(text, |size| size.parse::<ByteSize>().map_err(anyhow::Error::msg)))]
+    pub tenant_quota: Vec<(String, ByteSize)>,
+
+    /// Time after its commit at which a block of a tenant without --tenant-max-age is erased [default: no limit]
+    #[arg(long, env = "KVFENCE_DEFAULT_TENANT_MAX_AGE", value_name = "DURATION", value_parser = parse_max_age)]
+    pub default_tenant_max_age: Option<Duration>,
+
+    /// Time after its commit at which one tenant's block is erased; repeat it or separate values with commas
+    #[arg(long, env = "KVFENCE_TENANT_MAX_AGE", value_name = "TENANT=DURATION", value_delimiter = ',')]
+    #[arg(value_parser = |text: &str| parse_tenant_limit(text, parse_max_age))]
+    pub tenant_max_age: Vec<(String, Duration)>,
+}
+
+impl PolicyOptions {
+    /// Returns the policies, unless a flag names a tenant twice.
+    pub fn collect_policies(&self) -> anyhow::Result<Policies> {
+        let quotas = self.tenant_quota.iter().map(|(tenant, size)| (tenant.clone(), size.0));
+        let max_ages = self.tenant_max_age.iter().cloned();
+        Ok(Policies {
+            quotas: collect_limits("--tenant-quota", self.default_tenant_quota.map(|size| size.0), quotas)?,
+            max_ages: collect_limits("--tenant-max-age", self.default_tenant_max_age, max_ages)?,
+        })
+    }
+}
+
+fn collect_limits<T>(
+    flag: &str,
+    default: Option<T>,
+    tenant_limits: impl Iterator<Item = (String, T)>,
+) -> anyhow::Result<TenantLimits<T>> {
+    let mut limits = TenantLimits { default, tenants: Default::default() };
+    for (tenant, limit) in tenant_limits {
+        ensure!(!limits.tenants.contains_key(&tenant), "{flag} names tenant {tenant:?} twice");
+        limits.tenants.insert(tenant, limit);
+    }
+    Ok(limits)
+}
+
+fn parse_tenant_limit<T>(
+    text: &str,
+    parse_limit: fn(&str) -> anyhow::Result<T>,
+) -> anyhow::Result<(String, T)> {
+    let (tenant, limit) = text.rsplit_once('=').context("expected a tenant, '=' and a value")?;
+    Ok((parse_name(tenant.trim())?, parse_limit(limit.trim())?))
+}
+
+fn parse_max_age(text: &str) -> anyhow::Result<Duration> {
+    let max_age = humantime::parse_duration(text)?;
+    ensure!(max_age >= MIN_MAX_AGE, "the maximum age is {max_age:?}; expected at least {MIN_MAX_AGE:?}");
+    Ok(max_age)
+}
