@@ -105,6 +105,7 @@ class ProxiedNode:
             default_timeout=LONG_TIMEOUT,
             stall_timeout=LONG_TIMEOUT,
             connections_per_node=1,
+            host_cache_bytes=0,
             **options,
         )
 

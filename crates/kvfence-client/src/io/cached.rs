@@ -11,6 +11,7 @@ use kvfence_net::WorkerPool;
 
 use super::events::EventSink;
 use super::loan::Loan;
+use crate::log::Logger;
 use crate::state::CallId;
 
 /// One task copies about this much, so that a large restore uses several threads and delays no socket for long.
@@ -77,9 +78,16 @@ impl CachedRead {
 }
 
 /// Asks the owners about the cached blocks that are due, until the client is closed.
-pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>) {
+pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, logger: Arc<Logger>) {
+    let mut has_reported_problem = false;
     loop {
         tokio::time::sleep(RECHECK_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+        if let Some(problem) = cache.get_status().problem.filter(|_| !has_reported_problem) {
+            has_reported_problem = true;
+            logger.log(move || {
+                tracing::warn!(?problem, "the host cache cannot attach or grow; nodes send the blocks")
+            });
+        }
         let (sink, cache) = (sink.clone(), cache.clone());
         let recheck = tokio::task::spawn_blocking(move || {
             let ring = sink.apply(|state, _| state.get_ring().clone());

@@ -104,7 +104,9 @@ impl Driver {
             ring_changed: Condvar::new(),
         }));
         let timer = runtime.timers().spawn(driver.clone().run_timer());
-        let rechecks = cache.map(|cache| runtime.control().spawn(run_rechecks(driver.clone(), cache)));
+        let rechecks = cache.map(|cache| {
+            runtime.control().spawn(run_rechecks(driver.clone(), cache, runtime.logger.clone()))
+        });
         let tasks = [Some(timer), rechecks].into_iter().flatten().map(|task| task.abort_handle());
         driver.0.tables.lock().background_tasks.extend(tasks);
         driver
