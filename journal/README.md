@@ -10,6 +10,7 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [Arena](arena.md) | How do mixed block sizes share a hard memory limit, also with stalled writers? |
 | [Placement](placement.md) | Which node holds which blocks of a chain? |
 | [Eviction](eviction.md) | Which block does a full node drop? |
+| [Host cache](host-cache.md) | How do processes share hot blocks without locks, at the speed of a memory copy? |
 | [Failure detection](failure-detection.md) | How soon do clients stop waiting for a bad node? |
 | [Scale](scale.md) | What changes on separate machines, and at 480 nodes? |
 | [Load shedding](load-shedding.md) | When does a node refuse writes? |

@@ -1,5 +1,6 @@
 //! The `kvfence` command.
 
+mod clear_host_cache;
 mod demo;
 mod explain;
 mod log_queue;
@@ -51,6 +52,8 @@ enum Command {
     Token(token::TokenOptions),
     /// Remove the blocks of a tenant, or of one of its model versions
     Purge(purge::PurgeOptions),
+    /// Erase this user's host cache on this machine
+    ClearHostCache(clear_host_cache::ClearOptions),
 }
 
 impl Command {
@@ -86,6 +89,7 @@ fn run_command(command: Command, log_queue: &LogQueue) -> Result<()> {
             Command::Explain(options) => explain::explain_prompt(options).await,
             Command::Token(options) => token::print_token(options),
             Command::Purge(options) => purge::purge_blocks(options).await,
+            Command::ClearHostCache(options) => clear_host_cache::clear_host_cache(options),
         }
     });
     // A blocked name lookup must not delay the exit.

@@ -3,6 +3,7 @@
 mod damage;
 mod erasure;
 mod limits;
+mod popularity;
 mod processes;
 mod signals;
 mod storage;

@@ -4,6 +4,7 @@ mod connection_limit;
 mod demo;
 mod descriptor_limit;
 mod errors;
+mod host_cache;
 mod inspection;
 mod lifecycle;
 mod logging;

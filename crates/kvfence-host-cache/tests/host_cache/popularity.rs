@@ -1,0 +1,62 @@
+//! Admission under Zipf traffic with the nodes' noisy use counts, on a virtual clock.
+
+use kvfence_core::message::{POPULARITY_HALF_LIFE, POPULARITY_PER_USE};
+use kvfence_host_cache::Timing;
+use rand::distr::weighted::WeightedIndex;
+use rand::prelude::*;
+
+use crate::support::*;
+
+const PROMPT_COUNT: usize = 2000;
+const PROMPT_BLOCKS: usize = 80;
+const SLOT_COUNT: usize = 8192;
+const HOST_COUNT: u32 = 100;
+const CLUSTER_REQUESTS_PER_SECOND: usize = 325;
+
+#[test]
+fn one_host_of_many_comes_close_to_the_hit_rate_of_the_hottest_blocks() {
+    let directory = create_directory();
+    let cache = open_cache(&create_settings(directory.path(), SLOT_COUNT * (4096 + 133) + 8192));
+    fill_cache(&cache, &create_blocks("a", 1, SLOT_COUNT, 0));
+    let mut blocks =
+        create_blocks("a", 1, SLOT_COUNT + PROMPT_COUNT * PROMPT_BLOCKS, 0).split_off(SLOT_COUNT);
+    let weights: Vec<_> = (1..=PROMPT_COUNT).map(|rank| 1.0 / rank as f64).collect();
+    let (distribution, mut random) = (WeightedIndex::new(&weights).unwrap(), StdRng::seed_from_u64(1));
+    let get_share =
+        |index: usize| weights[index / PROMPT_BLOCKS] / distribution.total_weight() / PROMPT_BLOCKS as f64;
+    let ideal_hit_rate: f64 = (0..SLOT_COUNT).map(get_share).sum();
+
+    let mut use_counts = vec![0.0; PROMPT_COUNT];
+    let mut cached_indexes = std::collections::BTreeSet::new();
+    let mut hit_rates = Vec::new();
+    for second in 1..=1800 {
+        use_counts
+            .iter_mut()
+            .for_each(|count| *count *= 0.5f64.powf(1.0 / POPULARITY_HALF_LIFE.as_secs_f64()));
+        for _ in 0..CLUSTER_REQUESTS_PER_SECOND {
+            let prompt = distribution.sample(&mut random);
+            use_counts[prompt] += f64::from(POPULARITY_PER_USE);
+            if random.random_ratio(1, HOST_COUNT) {
+                for index in prompt * PROMPT_BLOCKS..(prompt + 1) * PROMPT_BLOCKS {
+                    blocks[index].commit.popularity = use_counts[prompt] as u32;
+                    if !blocks[index].confirm(&cache) && blocks[index].try_insert(&cache) {
+                        cached_indexes.insert(index);
+                    }
+                }
+            }
+        }
+        if second % Timing::default().recheck_interval.as_secs() == 0 {
+            cached_indexes.retain(|index| {
+                blocks[*index].commit.popularity = use_counts[index / PROMPT_BLOCKS] as u32;
+                blocks[*index].confirm(&cache)
+            });
+            hit_rates.push(cached_indexes.iter().copied().map(get_share).sum::<f64>());
+        }
+    }
+    let hit_rate = hit_rates[90..].iter().sum::<f64>() / 90.0;
+    println!(
+        "hit rate {hit_rate:.4}, ideal {ideal_hit_rate:.4}; after 1, 2 and 5 min {:.4?}",
+        [5, 11, 29].map(|index| hit_rates[index])
+    );
+    assert!(hit_rate > 0.98 * ideal_hit_rate, "the hit rate is {hit_rate}; the ideal is {ideal_hit_rate}");
+}
