@@ -26,6 +26,19 @@ groups:
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the nodes serve."
 
+      - alert: KvfenceStoreUnreachable
+        expr: avg by (job) (kvfence_membership_store_unreachable) > 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Most nodes cannot use the membership store.
+
+      - alert: KvfenceNodeUnreachableForPeers
+        expr: max_over_time(kvfence_membership_phase{phase="unreachable"}[5m]) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be reached at its advertised address."
+
       - alert: KvfenceRingDisagreement
         expr: max by (job) (kvfence_ring_revision) != min by (job) (kvfence_ring_revision and kvfence_serving == 1)
         for: 5m
@@ -39,16 +52,63 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} loses its blocks repeatedly."
 
-      - alert: KvfenceHitRateDropped
+      # A restore usually repeats the blocks that a lookup found, so those count once.
+      - record: kvfence:prefix_requested_blocks:rate5m
         expr: |
-          sum by (job) (rate(kvfence_get_blocks_total{result="hit"}[10m]))
-            / (sum by (job) (rate(kvfence_get_blocks_total[10m])) > 10)
-          < 0.75 * sum by (job) (rate(kvfence_get_blocks_total{result="hit"}[1h] offset 1h))
-            / sum by (job) (rate(kvfence_get_blocks_total[1h] offset 1h))
+          sum by (job, tenant, model_version) (rate(kvfence_prefix_requested_blocks_total[5m]))
+            - min by (job, tenant, model_version) (sum by (job, tenant, model_version, purpose) (
+                rate(kvfence_prefix_hit_blocks_total{purpose="lookup"}[5m])
+                or rate(kvfence_prefix_requested_blocks_total{purpose="restore"}[5m])))
+
+      - record: kvfence:prefix_missed_blocks:rate5m
+        expr: |
+          sum by (job, tenant, model_version) (
+            rate(kvfence_prefix_requested_blocks_total[5m]) - rate(kvfence_prefix_hit_blocks_total[5m]))
+
+      - record: kvfence:prefix_hit_rate:rate5m
+        expr: |
+          1 - sum by (job, tenant) (kvfence:prefix_missed_blocks:rate5m)
+            / (sum by (job, tenant) (kvfence:prefix_requested_blocks:rate5m) > 10)
+
+      - alert: KvfenceHitRateDropped
+        expr: kvfence:prefix_hit_rate:rate5m < 0.75 * avg_over_time(kvfence:prefix_hit_rate:rate5m[1h] offset 1h)
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The block hit rate fell to {{ $value | humanizePercentage }}."
+          summary: "The prefix hit rate of {{ $labels.tenant }} fell to {{ $value | humanizePercentage }}."
+
+      - record: kvfence:client_blocks:rate5m
+        expr: |
+          sum by (job, instance) (rate(kvfence_probe_blocks_total[5m]))
+            + sum by (job, instance) (rate(kvfence_lookup_blocks_total[5m]))
+            + sum by (job, instance) (rate(kvfence_get_blocks_total[5m]))
+            + sum by (job, instance) (rate(kvfence_put_blocks_total[5m]))
+
+      # The node's peers reach it, so it stays in the ring, and its share of every prompt misses.
+      - alert: KvfenceNodeUnreachableForClients
+        expr: |
+          kvfence:client_blocks:rate5m < on (job) group_left 0.02 * (avg by (job) (kvfence:client_blocks:rate5m) > 1)
+            and on (job, instance) kvfence_serving == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is in the ring, but clients use only the other nodes."
+
+      - alert: KvfenceGetsRefused
+        expr: |
+          sum by (job, instance) (rate(kvfence_get_blocks_total{result="refused"}[5m]))
+            / sum by (job, instance) (rate(kvfence_get_blocks_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot send {{ $value | humanizePercentage }} of its blocks in time."
+
+      - alert: KvfenceNodeBacklogged
+        expr: avg_over_time(kvfence_backlog_seconds[10m]) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a standing backlog."
 
       - alert: KvfenceWritesRefused
         expr: |
@@ -65,6 +125,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} sheds writes most of the time."
+
+      - alert: KvfenceHugePagesDisabled
+        expr: kvfence_huge_pages_enabled == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no transparent huge pages."
+
+      - alert: KvfenceZeroCopyLost
+        expr: rate(kvfence_zero_copy_fallback_bytes_total[5m]) / rate(kvfence_sent_bytes_total[5m]) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} copies payload that it should send by reference."
 
       - alert: KvfenceChecksumMismatch
         expr: increase(kvfence_refused_puts_total{reason="checksum_mismatch"}[15m]) > 0

@@ -1,4 +1,5 @@
 # promtool test rules deploy/prometheus/alerts_test.yml
+# These check times and texts. crates/kvfence/tests/cli/alerts.rs checks each alert against its real fault.
 # Each test has a time or a series for which the alert fires, and one for which it does not.
 rule_files:
   - alerts.yml
@@ -79,15 +80,18 @@ tests:
   - name: KvfenceHitRateDropped
     interval: 1m
     input_series:
-      - {series: 'kvfence_get_blocks_total{job="kvfence", instance="a", result="hit"}', values: 0+900x120 108500+500x40}
-      - {series: 'kvfence_get_blocks_total{job="kvfence", instance="a", result="miss"}', values: 0+100x120 12500+500x40}
+      # The hit rate of the lookups falls from 90% to 50%. Every restore of the blocks found succeeds.
+      - {series: 'kvfence_prefix_requested_blocks_total{job="kvfence", tenant="acme", purpose="lookup"}', values: 0+1000x160}
+      - {series: 'kvfence_prefix_hit_blocks_total{job="kvfence", tenant="acme", purpose="lookup"}', values: 0+900x120 108500+500x40}
+      - {series: 'kvfence_prefix_requested_blocks_total{job="kvfence", tenant="acme", purpose="restore"}', values: 0+900x120 108500+500x40}
+      - {series: 'kvfence_prefix_hit_blocks_total{job="kvfence", tenant="acme", purpose="restore"}', values: 0+900x120 108500+500x40}
     alert_rule_test:
       - {alertname: KvfenceHitRateDropped, eval_time: 120m, exp_alerts: []}
       - alertname: KvfenceHitRateDropped
         eval_time: 150m
         exp_alerts:
-          - exp_labels: {severity: warning, job: kvfence}
-            exp_annotations: {summary: The block hit rate fell to 50%.}
+          - exp_labels: {severity: warning, job: kvfence, tenant: acme}
+            exp_annotations: {summary: The prefix hit rate of acme fell to 50%.}
 
   - name: KvfenceWritesRefused
     interval: 1m

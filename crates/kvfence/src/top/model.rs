@@ -1,9 +1,9 @@
 //! Rates from consecutive snapshots.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use kvfence_client::Ring;
-use kvfence_node::status::Counters;
+use kvfence_node::status::{Counters, NodeStatus, PrefixStatus};
 
 use crate::snapshot::{MemberSnapshot, format_summary};
 
@@ -13,8 +13,10 @@ const HISTORY_LENGTH: usize = 512;
 /// Blocks or bytes per second.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Rates {
-    pub hits: f64,
-    pub misses: f64,
+    /// Blocks sent.
+    pub reads: f64,
+    /// Blocks that could not have been sent in time.
+    pub refused_reads: f64,
     pub writes: f64,
     pub refusals: f64,
     pub evictions: f64,
@@ -34,8 +36,8 @@ impl Rates {
             get_count(&new.counters).saturating_sub(get_count(&old.counters)) as f64 / seconds
         };
         Some(Self {
-            hits: compute_rate(|counters| counters.get_hits),
-            misses: compute_rate(|counters| counters.get_misses),
+            reads: compute_rate(|counters| counters.get_hits),
+            refused_reads: compute_rate(|counters| counters.refused_gets),
             writes: compute_rate(|counters| counters.committed_puts),
             refusals: compute_rate(|counters| counters.refused_puts.values().sum()),
             evictions: compute_rate(|counters| counters.capacity_evictions + counters.quota_evictions),
@@ -46,8 +48,8 @@ impl Rates {
 
     fn add_rates(self, other: Self) -> Self {
         Self {
-            hits: self.hits + other.hits,
-            misses: self.misses + other.misses,
+            reads: self.reads + other.reads,
+            refused_reads: self.refused_reads + other.refused_reads,
             writes: self.writes + other.writes,
             refusals: self.refusals + other.refusals,
             evictions: self.evictions + other.evictions,
@@ -55,9 +57,46 @@ impl Rates {
             received_bytes: self.received_bytes + other.received_bytes,
         }
     }
+}
 
-    pub fn get_read_rate(&self) -> f64 {
-        self.hits + self.misses
+/// What clients reported during one refresh, by tenant and model version.
+#[derive(Clone, Debug, Default)]
+pub struct PrefixIncreases(BTreeMap<(String, String), [u64; 4]>);
+
+impl PrefixIncreases {
+    fn add_node(&mut self, old: &NodeStatus, new: &NodeStatus) {
+        let list_counts = |row: &PrefixStatus| {
+            [
+                row.lookup_requested_blocks,
+                row.lookup_hit_blocks,
+                row.restore_requested_blocks,
+                row.restore_hit_blocks,
+            ]
+        };
+        for row in &new.prefixes {
+            let is_same = |other: &&PrefixStatus| {
+                (&other.tenant, &other.model_version) == (&row.tenant, &row.model_version)
+            };
+            let old_counts = old.prefixes.iter().find(is_same).map(list_counts).unwrap_or_default();
+            let totals = self.0.entry((row.tenant.clone(), row.model_version.clone())).or_default();
+            for (index, count) in list_counts(row).into_iter().enumerate() {
+                totals[index] += count.saturating_sub(old_counts[index]);
+            }
+        }
+    }
+
+    /// Returns the hit and the requested blocks of each tenant and model version. A restore usually
+    /// repeats the blocks that a lookup found, so those count once.
+    pub fn iter_counts(&self) -> impl Iterator<Item = (&(String, String), [f64; 2])> {
+        self.0.iter().map(|(name, &[lookup_requested, lookup_hits, restore_requested, restore_hits])| {
+            let repeated_count = lookup_hits.min(restore_requested);
+            let counts = [lookup_hits + restore_hits, lookup_requested + restore_requested];
+            (name, counts.map(|count| count.saturating_sub(repeated_count) as f64))
+        })
+    }
+
+    pub fn sum_counts(&self) -> [f64; 2] {
+        self.iter_counts().fold([0.0; 2], |sums, (_, counts)| [sums[0] + counts[0], sums[1] + counts[1]])
     }
 }
 
@@ -72,6 +111,8 @@ pub struct Model {
     pub rows: Vec<NodeRow>,
     /// The sums over all nodes, newest first.
     pub history: VecDeque<Rates>,
+    /// Newest first.
+    pub prefix_history: VecDeque<PrefixIncreases>,
 }
 
 impl Model {
@@ -79,22 +120,29 @@ impl Model {
         self.summary = format_summary(ring, &snapshots);
         let previous: HashMap<_, _> =
             self.rows.drain(..).map(|row| (row.snapshot.member.name.clone(), row.snapshot)).collect();
+        let mut prefixes = PrefixIncreases::default();
         self.rows.extend(snapshots.into_iter().map(|snapshot| {
-            let rates =
-                previous.get(&snapshot.member.name).and_then(|previous| Rates::compute(previous, &snapshot));
+            let previous = previous.get(&snapshot.member.name);
+            let rates = previous.and_then(|previous| Rates::compute(previous, &snapshot));
+            if let (Some(_), Some(Ok(old)), Ok(new)) =
+                (rates, previous.map(|previous| &previous.status), &snapshot.status)
+            {
+                prefixes.add_node(old, new);
+            }
             NodeRow { snapshot, rates }
         }));
         self.history.push_front(
             self.rows.iter().filter_map(|row| row.rates).fold(Rates::default(), Rates::add_rates),
         );
         self.history.truncate(HISTORY_LENGTH);
+        self.prefix_history.push_front(prefixes);
+        self.prefix_history.truncate(HISTORY_LENGTH);
     }
 }
 
 #[cfg(test)]
 pub mod tests {
     use kvfence_core::ring::{Epoch, Generation, Member};
-    use kvfence_node::status::NodeStatus;
 
     use super::*;
 
@@ -105,6 +153,16 @@ pub mod tests {
             epoch: Some(epoch.to_string()),
             lease_remaining_seconds: Some(1.0),
             counters: Counters { get_hits, ..Counters::default() },
+            // Lookups find a tenth of their blocks, and all of those are then restored.
+            prefixes: vec![PrefixStatus {
+                tenant: "acme".into(),
+                model_version: "v1".into(),
+                lookup_requested_blocks: 10 * get_hits,
+                lookup_hit_blocks: get_hits,
+                restore_requested_blocks: get_hits,
+                restore_hit_blocks: get_hits,
+                host_cache_blocks: 0,
+            }],
             ..NodeStatus::default()
         };
         let member = Member { name: name.into(), address: "127.0.0.1:1".into(), epoch, weight: 1 };
@@ -122,8 +180,9 @@ pub mod tests {
             &ring,
             vec![create_snapshot("a", 1, 12.0, 160), create_snapshot("b", 3, 1.5, 900)],
         );
-        let hit_rates: Vec<_> = model.rows.iter().map(|row| row.rates.map(|rates| rates.hits)).collect();
-        assert_eq!(hit_rates, [Some(30.0), None]);
-        assert_eq!(model.history[0].hits, 30.0);
+        let read_rates: Vec<_> = model.rows.iter().map(|row| row.rates.map(|rates| rates.reads)).collect();
+        assert_eq!(read_rates, [Some(30.0), None]);
+        assert_eq!(model.history[0].reads, 30.0);
+        assert_eq!(model.prefix_history[0].sum_counts(), [60.0, 600.0]);
     }
 }

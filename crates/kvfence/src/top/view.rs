@@ -8,13 +8,14 @@ use ratatui::style::{Color, Style, Stylize};
 use ratatui::text::Line;
 use ratatui::widgets::{Block, RenderDirection, Row, Sparkline, Table, TableState};
 
-use super::model::{Model, NodeRow, Rates};
+use super::model::{Model, NodeRow, PrefixIncreases, Rates};
 use crate::output::{escape_control_characters, format_percentage};
 
 /// The title and width of each column after the name, the state and the epoch.
-const VALUE_COLUMNS: [(&str, u16); 10] = [
+const VALUE_COLUMNS: [(&str, u16); 11] = [
     ("READ/s", 7),
-    ("HIT", 6),
+    ("BACKLOG", 7),
+    ("LINK", 6),
     ("WRITE/s", 7),
     ("MEMORY", 6),
     ("OUT/s", 9),
@@ -46,11 +47,18 @@ impl View {
     }
 
     pub fn render_model(&mut self, frame: &mut Frame, model: &Model) {
-        let heights =
-            [Constraint::Length(1), Constraint::Length(5), Constraint::Fill(1), Constraint::Length(1)];
-        let [title_area, history_area, table_area, help_area] = Layout::vertical(heights).areas(frame.area());
+        let heights = [
+            Constraint::Length(1),
+            Constraint::Length(5),
+            Constraint::Length(1),
+            Constraint::Fill(1),
+            Constraint::Length(1),
+        ];
+        let [title_area, history_area, prefix_area, table_area, help_area] =
+            Layout::vertical(heights).areas(frame.area());
         frame.render_widget(model.summary.as_str().bold(), title_area);
         render_history(frame, history_area, model);
+        frame.render_widget(Line::from(format_prefix_hit_rates(model)), prefix_area);
         self.render_table(frame, table_area, model);
         let other_order = if self.is_sorted_by_load { "name" } else { "load" };
         frame.render_widget(
@@ -62,7 +70,7 @@ impl View {
     fn render_table(&mut self, frame: &mut Frame, area: Rect, model: &Model) {
         let mut rows: Vec<_> = model.rows.iter().collect();
         if self.is_sorted_by_load {
-            rows.sort_by_key(|row| std::cmp::Reverse(row.rates.map(|rates| rates.get_read_rate() as u64)));
+            rows.sort_by_key(|row| std::cmp::Reverse(row.rates.map(|rates| (rates.sent_bytes as u64, rates.reads as u64))));
         }
         let measure_column = |title: &str, get_length: fn(&NodeRow) -> usize| {
             model.rows.iter().map(get_length).fold(title.len(), usize::max).min(32) as u16
@@ -92,20 +100,34 @@ impl View {
 fn render_history(frame: &mut Frame, area: Rect, model: &Model) {
     let total = model.history.front().copied().unwrap_or_default();
     let [read_area, hit_area, write_area] = Layout::horizontal([Constraint::Fill(1); 3]).areas(area);
-    let create_chart = |title: String, get_value: fn(&Rates) -> f64| {
-        let values = model.history.iter().map(|rates| get_value(rates) as u64);
+    let create_chart = |title: String, values: Vec<f64>| {
         Sparkline::default()
             .block(Block::bordered().title(title))
-            .data(values)
+            .data(values.into_iter().map(|value| value as u64))
             .direction(RenderDirection::RightToLeft)
     };
-    let title = format!("Read {:.0}/s {}/s", total.get_read_rate(), format_bytes(total.sent_bytes));
-    frame.render_widget(create_chart(title, Rates::get_read_rate).cyan(), read_area);
-    let title = format!("Block hit rate {}", format_percentage(total.hits, total.get_read_rate()));
-    let hit_chart = create_chart(title, |rates| 100.0 * rates.hits / rates.get_read_rate());
+    let list_rates = |get_value: fn(&Rates) -> f64| model.history.iter().map(get_value).collect();
+    let title = format!("Read {:.0}/s {}/s", total.reads, format_bytes(total.sent_bytes));
+    frame.render_widget(create_chart(title, list_rates(|rates| rates.reads)).cyan(), read_area);
+    let counts = model.prefix_history.iter().map(PrefixIncreases::sum_counts);
+    let [hits, requested] = counts.clone().next().unwrap_or_default();
+    let title = format!("Prefix hit rate {}", format_percentage(hits, requested));
+    let hit_chart = create_chart(title, counts.map(|[hits, requested]| 100.0 * hits / requested).collect());
     frame.render_widget(hit_chart.max(100).green(), hit_area);
     let title = format!("Write {:.0}/s {}/s", total.writes, format_bytes(total.received_bytes));
-    frame.render_widget(create_chart(title, |rates| rates.writes).magenta(), write_area);
+    frame.render_widget(create_chart(title, list_rates(|rates| rates.writes)).magenta(), write_area);
+}
+
+/// Lists the tenants and model versions with the most requested blocks first.
+fn format_prefix_hit_rates(model: &Model) -> String {
+    let mut rows: Vec<_> =
+        model.prefix_history.front().into_iter().flat_map(PrefixIncreases::iter_counts).collect();
+    rows.retain(|(_, [_, requested])| *requested > 0.0);
+    rows.sort_by_key(|(_, [_, requested])| std::cmp::Reverse(*requested as u64));
+    let texts = rows.into_iter().map(|((tenant, model_version), [hits, requested])| {
+        format!("{tenant}/{model_version} {}", format_percentage(hits, requested))
+    });
+    escape_control_characters(&texts.collect::<Vec<_>>().join("   "))
 }
 
 fn format_bytes(byte_count: f64) -> String {
@@ -115,23 +137,26 @@ fn format_bytes(byte_count: f64) -> String {
 fn create_node_row(row: &NodeRow) -> Row<'static> {
     let NodeRow { snapshot, rates } = row;
     let format_rate = |format: fn(Rates) -> String| rates.map_or_else(|| "-".into(), format);
-    let [memory, blocks, connections] = match &snapshot.status {
+    let [backlog, link, memory, blocks, connections] = match &snapshot.status {
         Ok(status) => [
+            format!("{:.0}ms", status.link.backlog_seconds * 1e3),
+            format_percentage(rates.map_or(0.0, |rates| rates.sent_bytes), status.link.bytes_per_second),
             format_percentage(status.memory.used_bytes as f64, status.memory.capacity_bytes as f64),
             status.memory.block_count.to_string(),
             status.connection_count.to_string(),
         ],
-        Err(_) => ["-"; 3].map(str::to_owned),
+        Err(_) => ["-"; 5].map(str::to_owned),
     };
     let values = [
-        format_rate(|rates| format!("{:.0}", rates.get_read_rate())),
-        format_rate(|rates| format_percentage(rates.hits, rates.get_read_rate())),
+        format_rate(|rates| format!("{:.0}", rates.reads)),
+        backlog,
+        link,
         format_rate(|rates| format!("{:.0}", rates.writes)),
         memory,
         format_rate(|rates| format_bytes(rates.sent_bytes)),
         format_rate(|rates| format_bytes(rates.received_bytes)),
         format_rate(|rates| format!("{:.0}", rates.evictions)),
-        format_rate(|rates| format!("{:.0}", rates.refusals)),
+        format_rate(|rates| format!("{:.0}", rates.refusals + rates.refused_reads)),
         blocks,
         connections,
     ];
@@ -176,9 +201,15 @@ mod tests {
     }
 
     #[test]
+    fn restoring_the_blocks_that_a_lookup_found_does_not_raise_the_hit_rate() {
+        let screen = render_screen(&mut View::default(), 120, 24);
+        assert!(screen.contains("Prefix hit rate 10.0%") && screen.contains("acme/v1 10.0%"), "{screen}");
+    }
+
+    #[test]
     fn narrow_terminal_omits_whole_columns() {
         let screen = render_screen(&mut View::default(), 50, 24);
-        assert!(screen.contains("1234 100.0%") && !screen.contains("CONNS"), "{screen}");
+        assert!(screen.contains("1234     0ms") && !screen.contains("CONNS"), "{screen}");
         assert!(!render_screen(&mut View::default(), 1, 1).contains("NODE"));
     }
 }

@@ -1,5 +1,6 @@
 //! End-to-end tests of the `kvfence` command, on real processes.
 
+mod alerts;
 mod connection_limit;
 mod demo;
 mod descriptor_limit;

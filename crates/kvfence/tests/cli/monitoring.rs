@@ -7,7 +7,7 @@ use std::time::Duration;
 use kvfence_local::{Process, fetch_page};
 use serde_json::{Value, json};
 
-use crate::support::{expect_success, run_under_load, start_cluster, wait_until, write_file};
+use crate::support::{expect_success, run_under_load, start_cluster_with_flags, wait_until, write_file};
 
 const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
@@ -50,7 +50,8 @@ fn alert_rules_pass_their_tests() {
 
 #[test]
 fn every_dashboard_query_and_alert_selector_has_data_under_load() {
-    let (cluster, directory) = (start_cluster(3), tempfile::tempdir().unwrap());
+    let (cluster, directory) =
+        (start_cluster_with_flags(3, "--link-rate=100Gbit/s"), tempfile::tempdir().unwrap());
     let targets: Vec<_> = cluster.nodes.iter().map(|node| &node.admin_address).collect();
     let config = json!({
         "global": {"scrape_interval": "1s"},

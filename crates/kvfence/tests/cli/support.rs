@@ -60,8 +60,12 @@ pub fn get_seeds(announcement: &Value) -> Vec<String> {
 }
 
 pub fn start_cluster(node_count: usize) -> LocalCluster {
+    start_cluster_with_flags(node_count, "")
+}
+
+pub fn start_cluster_with_flags(node_count: usize, flags: &str) -> LocalCluster {
     let config = ClusterConfig::new(EXECUTABLE, node_count, 64 << 20);
-    let node_arguments = vec![SHORT_MEMBER_TIMEOUT.into()];
+    let node_arguments = flags.split_whitespace().chain([SHORT_MEMBER_TIMEOUT]).map(str::to_owned).collect();
     LocalCluster::start(ClusterConfig { threads_per_node: Some(1), node_arguments, ..config }).unwrap()
 }
 
@@ -105,7 +109,8 @@ pub fn store_blocks(client: &Client, keys: &KeyChain) -> usize {
 pub fn run_under_load(seeds: Vec<String>, duration: Duration, action: impl FnOnce()) -> Report {
     let workload =
         Tellwick { client_count: 8, prompt_count: 20, lookups_per_second: 3000.0, ..Tellwick::new(1.0, 1) };
-    let backend = Arc::new(KvfenceBackend::new(ClientConfig::new(seeds), Some(2)).unwrap());
+    let config = ClientConfig { host_cache_bytes: Some(0), ..ClientConfig::new(seeds) };
+    let backend = Arc::new(KvfenceBackend::new(config, Some(2)).unwrap());
     let replay =
         Replay::new(backend, BufferPool::new(BLOCK_BYTES, 8192, Verification::Full).unwrap()).unwrap();
     replay.run_prefill(&workload.generate_prefill().unwrap().collect::<Vec<_>>()).unwrap();
