@@ -13,6 +13,7 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [Host cache](host-cache.md) | How do processes share hot blocks without locks, at the speed of a memory copy? |
 | [Failure detection](failure-detection.md) | How soon do clients stop waiting for a bad node? |
 | [Scale](scale.md) | What changes on separate machines, and at 480 nodes? |
+| [Link scheduling](link-scheduling.md) | In which order does a node send, and what does it refuse, when its link is full? |
 | [Load shedding](load-shedding.md) | When does a node refuse writes? |
 | [Overload](overload.md) | What happens to goodput at three times the sustainable load? |
 | [Long links](long-links.md) | Do the defaults fill a link with a round trip? |

@@ -76,6 +76,7 @@ fn collect_tenants(node: &Node, claims: &Claims, load: Load) -> Vec<TenantStatus
             block_count: usage.block_count as u64,
             used_bytes: (usage.committed_bytes + usage.reserved_bytes) as u64,
             quota_bytes: node.store_context.get_quota(&name),
+            max_age_seconds: node.store_context.get_max_age(&name).map(|age| age.as_secs_f64()),
             sent_bytes: sent_bytes.get(&name).copied().unwrap_or(0),
             queued_bytes: queued_bytes.get(&Some(name)).copied().unwrap_or(0),
         });

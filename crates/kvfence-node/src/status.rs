@@ -120,6 +120,8 @@ declare_status! {
         used_bytes: u64 => Gauge("tenant_used_bytes"),
         /// The tenant's quota, if it has one.
         quota_bytes: Option<u64> => Gauge("tenant_quota_bytes"),
+        /// The maximum age of the tenant's blocks, if it has one.
+        max_age_seconds: Option<f64> => Gauge("tenant_max_age_seconds"),
         /// The payload of the tenant's admitted gets that is not yet sent.
         queued_bytes: u64 => Gauge("tenant_queued_bytes"),
         /// The payload sent to the tenant.
@@ -196,7 +198,7 @@ declare_counters! {
         /// Blocks evicted because their tenant was at its quota.
         quota_evictions: u64 => Counter("evicted_blocks", reason = "quota"),
         /// Blocks removed at their tenant's maximum age.
-        expired_blocks: u64 => Counter("evicted_blocks", reason = "age"),
+        expired_blocks: u64 => Counter("evicted_blocks", reason = "max_age"),
         /// Blocks removed by purges.
         purged_blocks: u64 => Counter("evicted_blocks", reason = "purge"),
         /// Blocks removed because they changed in memory.

@@ -70,7 +70,9 @@ impl View {
     fn render_table(&mut self, frame: &mut Frame, area: Rect, model: &Model) {
         let mut rows: Vec<_> = model.rows.iter().collect();
         if self.is_sorted_by_load {
-            rows.sort_by_key(|row| std::cmp::Reverse(row.rates.map(|rates| (rates.sent_bytes as u64, rates.reads as u64))));
+            rows.sort_by_key(|row| {
+                std::cmp::Reverse(row.rates.map(|rates| (rates.sent_bytes as u64, rates.reads as u64)))
+            });
         }
         let measure_column = |title: &str, get_length: fn(&NodeRow) -> usize| {
             model.rows.iter().map(get_length).fold(title.len(), usize::max).min(32) as u16
