@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::io::Read;
+use std::os::fd::AsRawFd;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -94,17 +94,19 @@ fn clear_erases_only_cache_files_also_where_they_are_still_open() {
     let (directory, blocks) = (create_directory(), create_blocks("a", 5000, 2, 1));
     let cache = open_cache(&create_settings(directory.path(), 4 * MIB));
     fill_cache(&cache, &blocks);
-    let mut open_file = fs::File::open(&list_files(directory.path())[0]).unwrap();
+    let open_file = fs::File::open(&list_files(directory.path())[0]).unwrap();
+    let count_copies = || {
+        let content = fs::read(format!("/proc/self/fd/{}", open_file.as_raw_fd())).unwrap();
+        blocks.iter().filter(|block| contains_block(&content, block)).count()
+    };
+    assert_eq!(count_copies(), 2);
     let unrelated_path = directory.path().join("notes.cache");
     fs::write(&unrelated_path, "text").unwrap();
 
     let cleared = clear(directory.path()).unwrap();
     assert!(cleared.file_count == 1 && cleared.byte_count >= 10_000, "{cleared:?}");
     assert_eq!(list_files(directory.path()), [unrelated_path]);
-    // The attached client may still store times into the first page.
-    let mut content = Vec::new();
-    open_file.read_to_end(&mut content).unwrap();
-    assert!(content.len() > MIB && content[4096..].iter().all(|byte| *byte == 0));
+    assert_eq!(count_copies(), 0);
     assert!(!blocks[0].confirm(&cache));
     fill_cache(&cache, &blocks);
     assert_eq!(clear(&directory.path().join("absent")).unwrap().file_count, 0);

@@ -141,12 +141,14 @@ pub fn measure_allocated_bytes(directory: &Path) -> usize {
         .sum()
 }
 
-/// Whether a page of a file in `directory` starts as `block` does.
-pub fn contains_bytes(directory: &Path, block: &Block) -> bool {
+/// Whether a page of `content` starts as `block` does.
+pub fn contains_block(content: &[u8], block: &Block) -> bool {
     let start = &block.generate_bytes()[..61];
-    list_files(directory)
-        .iter()
-        .any(|path| fs::read(path).unwrap_or_default().chunks(4096).any(|page| page.starts_with(start)))
+    content.chunks(4096).any(|page| page.starts_with(start))
+}
+
+pub fn contains_bytes(directory: &Path, block: &Block) -> bool {
+    list_files(directory).iter().any(|path| contains_block(&fs::read(path).unwrap_or_default(), block))
 }
 
 pub fn begin_insertion(cache: &HostCache, block: &Block) -> Insertion {
