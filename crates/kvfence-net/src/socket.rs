@@ -1,7 +1,7 @@
 //! Listening, socket options and the two halves of a connection.
 
 use std::io;
-use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
@@ -39,13 +39,14 @@ pub fn raise_descriptor_limit() -> usize {
 }
 
 /// Returns a non-blocking listener. Any address other than loopback needs a cluster secret.
+/// `[::]` means every IPv4 and IPv6 address, also on a kernel without IPv6.
 pub fn bind_listener(address: &str, security: &ServerSecurity) -> io::Result<TcpListener> {
     let bind = |address: SocketAddr| {
         if security.secrets.is_none() && !address.ip().to_canonical().is_loopback() {
             let cause = "an address other than loopback needs a cluster secret (--secret-file)";
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, cause));
         }
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        let (socket, address) = create_listening_socket(address)?;
         socket.set_reuse_address(true)?;
         // Accepted sockets inherit both options, so that they apply from their handshake on.
         select_congestion_control(&socket, address.ip().is_loopback());
@@ -61,6 +62,21 @@ pub fn bind_listener(address: &str, security: &ServerSecurity) -> io::Result<Tcp
         .and_then(|mut addresses| addresses.next().ok_or_else(|| io::Error::other("the name has no address")))
         .and_then(bind)
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
+}
+
+/// Returns a socket and the address to bind it to.
+fn create_listening_socket(address: SocketAddr) -> io::Result<(Socket, SocketAddr)> {
+    let result = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None);
+    match result {
+        Err(error)
+            if address.ip() == Ipv6Addr::UNSPECIFIED && error.raw_os_error() == Some(libc::EAFNOSUPPORT) =>
+        {
+            create_listening_socket((Ipv4Addr::UNSPECIFIED, address.port()).into())
+        }
+        // The default depends on `net.ipv6.bindv6only`.
+        Ok(socket) if address.is_ipv6() => socket.set_only_v6(false).map(|()| (socket, address)),
+        result => Ok((result?, address)),
+    }
 }
 
 #[allow(unsafe_code, reason = "socket2 does not have these options")]

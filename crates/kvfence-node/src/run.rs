@@ -1,6 +1,6 @@
 //! A node's life cycle: start, join, reload and leave.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -121,7 +121,24 @@ fn open_listener(address: &str, security: &ServerSecurity) -> std::io::Result<Tc
 
 fn choose_advertised_address(advertise: Option<String>, bound: SocketAddr) -> anyhow::Result<String> {
     let address = advertise.unwrap_or_else(|| bound.to_string());
+    // A template that serves both address families writes `[HOST]:PORT`.
+    let address =
+        address.replace(['[', ']'], "").parse().map_or(address, |ipv4: SocketAddrV4| ipv4.to_string());
     let is_wildcard = address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified());
     ensure!(!is_wildcard, "clients cannot connect to {address}; set --advertise to this node's HOST:PORT");
     Ok(address)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn advertised_address_may_have_brackets_in_both_families() {
+        let choose =
+            |text: &str| choose_advertised_address(Some(text.into()), "[::]:1".parse().unwrap()).ok();
+        assert_eq!(choose("[192.0.2.1]:7401").unwrap(), "192.0.2.1:7401");
+        assert_eq!(choose("[2001:db8::1]:7401").unwrap(), "[2001:db8::1]:7401");
+        assert_eq!((choose("[0.0.0.0]:7401"), choose("[::]:7401")), (None, None));
+    }
 }

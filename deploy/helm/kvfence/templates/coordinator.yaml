@@ -31,7 +31,7 @@ spec:
           {{- include "kvfence.containerSettings" . | nindent 10 }}
           args:
             - coordinator
-            - --listen=0.0.0.0:7400
+            - "--listen=[::]:7400"
             {{- include "kvfence.securityArguments" . | nindent 12 }}
           ports:
             - {name: membership, containerPort: 7400}

@@ -49,9 +49,10 @@ spec:
           args:
             - node
             - --name=$(POD_NAME)
-            - --listen=0.0.0.0:7401
-            - --advertise=$(POD_IP):7401
-            - --admin-listen=0.0.0.0:7501
+            - "--listen=[::]:7401"
+            # The node removes the brackets from an IPv4 address.
+            - "--advertise=[$(POD_IP)]:7401"
+            - "--admin-listen=[::]:7501"
             - --memory={{ int $node.memoryMiB }}MiB
             - --threads={{ int $node.cores }}
             - {{ printf "--membership=%s" (.Values.membershipUrl | default $coordinator) | quote }}
