@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import subprocess
+import sysconfig
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Self
@@ -15,9 +16,9 @@ _READY_TIMEOUT_SECONDS = 10
 
 
 def find_executable() -> str:
-    """Return `KVFENCE_EXECUTABLE` if it is set, or else the `kvfence` on `PATH`."""
+    """Return `KVFENCE_EXECUTABLE` if it is set, or else the `kvfence` of this environment or on `PATH`."""
     name = os.environ.get("KVFENCE_EXECUTABLE", "kvfence")
-    if path := shutil.which(name):
+    if path := shutil.which(name, path=sysconfig.get_path("scripts")) or shutil.which(name):
         return path
     raise FileNotFoundError(
         f"executable {name!r} not found: run `cargo build --release` and set KVFENCE_EXECUTABLE to "

@@ -81,3 +81,20 @@ impl BlockHasher {
         Checksum(self.digest.finalize())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Wheels are built for a generic processor, so this must not depend on compiler flags.
+    #[test]
+    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+    fn carry_less_multiplication_is_selected_at_run_time() {
+        #[cfg(target_arch = "x86_64")]
+        let is_available = is_x86_feature_detected!("pclmulqdq");
+        #[cfg(target_arch = "aarch64")]
+        let is_available = std::arch::is_aarch64_feature_detected!("aes");
+        let target = crc_fast::get_calculator_target(CrcAlgorithm::Crc64Nvme);
+        assert_eq!(target.contains("pclmulqdq") || target.contains("pmull"), is_available, "{target}");
+    }
+}

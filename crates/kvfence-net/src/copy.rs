@@ -94,7 +94,7 @@ mod x86 {
                     );
                 }
             }
-            _mm_sfence();
+            fence_stores();
             // SAFETY: both types are plain bytes of the same size.
             unsafe { std::mem::transmute::<[__m512i; GROUP_LINE_COUNT], [u8; GROUP_BYTES]>(sums) }
         });
@@ -121,7 +121,14 @@ mod x86 {
                 _mm512_stream_si512(line.0.as_mut_ptr().cast(), _mm512_loadu_si512(bytes.as_ptr().cast()))
             };
         }
-        _mm_sfence();
+        fence_stores();
+    }
+
+    /// Orders earlier non-temporal stores before later stores.
+    #[allow(unused_unsafe, reason = "the intrinsic is unsafe in the minimum Rust version")]
+    fn fence_stores() {
+        // SAFETY: every x86-64 processor has SSE.
+        unsafe { _mm_sfence() }
     }
 
     fn stream_lines_sse2(lines: &mut [Line], source: &[u8]) {
