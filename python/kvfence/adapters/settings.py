@@ -3,7 +3,6 @@
 import os
 from collections.abc import Mapping
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 import kvfence
@@ -51,18 +50,19 @@ class Settings:
         return self.require_text("tenant", "it names the owner of the blocks")
 
     def create_client(self) -> kvfence.Client:
-        """Create a client. The token comes from `token_file` or else from `KVFENCE_TOKEN`.
+        """Create a client. The token comes from `token_file`, `KVFENCE_TOKEN` or `KVFENCE_TOKEN_FILE`.
 
         There is no setting for the token itself, because engines log their configuration.
         """
         seeds = self.values.get("seeds")
         if not isinstance(seeds, list):
             seeds = self.require_text("seeds", "list node addresses as HOST:PORT,HOST:PORT").split(",")
-        token_file = self.values.get("token_file")
-        token = Path(token_file).read_text("utf-8-sig") if token_file else os.environ.get("KVFENCE_TOKEN")
+        token_file = self.values.get("token_file") or None
+        token = None if token_file else os.environ.get("KVFENCE_TOKEN")
         return kvfence.Client(
             [seed.strip() for seed in seeds],
             token.strip() if token else None,
+            token_file=token_file,
             default_timeout=float(self.values.get("timeout", 1.0)),
             **{name: self.values[name] for name in _CLIENT_OPTION_NAMES if name in self.values},
         )

@@ -3,6 +3,7 @@
 import copy
 import threading
 from collections.abc import Sequence
+from contextlib import closing
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -17,7 +18,18 @@ from kvfence.adapters.common import STORED_STATUSES, compute_digest, view_bytes
 from kvfence.adapters.processor import describe_processor
 from kvfence.adapters.weights import WeightsGuard, compute_weights_digest
 
-SUPPORTED_VERSIONS = ("5.19.0",)
+# test_transformers.py and test_model_types.py have passed with each of these.
+SUPPORTED_VERSIONS = (
+    "5.19.0",
+    "5.20.2",
+    "5.21.1",
+    "5.22.2",
+    "5.23.0",
+    "5.24.1",
+    "5.25.1",
+    "5.26.0",
+    "5.27.1",
+)
 _ATTENTION_IMPLEMENTATIONS = ("eager", "sdpa", "flash_attention_2", "flash_attention_3")
 
 
@@ -135,30 +147,33 @@ class PrefixCache:
         """
         if keys.identity != self.identity or keys.start != 0:
             raise ValueError("keys must come from this object's identity and start at the first block")
-        self._check_unchanged()
-        cache = self._create_cache()
-        if not keys:
-            return cache, 0
         token_count = len(keys) * self.identity.block_tokens
-        sizes = [token_count * sample.nbytes for sample in self._samples]
+        if not keys:
+            self._check_unchanged()
+            return self._create_cache(), 0
+        ends = np.cumsum([token_count * sample.nbytes for sample in self._samples])
         if memory is None:
             # Unlike PyTorch, NumPy asks for huge pages.
-            memory = np.empty(sum(sizes), np.uint8)
-        tensors = [
-            part.view(sample.dtype).view(1, sample.shape[1], token_count, sample.shape[3])
-            for part, sample in zip(
-                torch.from_numpy(memory[: sum(sizes)]).split(sizes), self._samples, strict=True
-            )
-        ]
-        block_count = self._client.restore(keys, self._select_blocks(tensors), timeout).prefix_blocks
-        prefixes = [
-            tensor[:, :, : block_count * self.identity.block_tokens].to(sample.device)
-            for tensor, sample in zip(tensors, self._samples, strict=True)
-        ]
-        for layer, layer_keys, layer_values in zip(cache.layers, prefixes[::2], prefixes[1::2], strict=True):
+            memory = np.empty(ends[-1], np.uint8)
+        buffers = np.split(memory, ends)[:-1]
+        # The check and the preparation overlap the transfer.
+        with closing(
+            self._client.submit_restore(keys, self._select_blocks(buffers, len(keys)), timeout)
+        ) as call:
+            self._check_unchanged()
+            tensors = [
+                torch.from_numpy(buffer).view(sample.dtype).view(1, sample.shape[1], token_count, -1)
+                for buffer, sample in zip(buffers, self._samples, strict=True)
+            ]
+            cache = self._create_cache()
+            for layer, *samples in zip(cache.layers, self._samples[::2], self._samples[1::2], strict=True):
+                layer.lazy_initialization(*samples)
+            block_count = call.result().prefix_blocks
+        if block_count < len(keys):
+            tensors = [tensor[:, :, : block_count * self.identity.block_tokens] for tensor in tensors]
+        for layer, layer_keys, layer_values in zip(cache.layers, tensors[::2], tensors[1::2], strict=True):
             # `update` would copy the tensors.
-            layer.lazy_initialization(layer_keys, layer_values)
-            layer.keys, layer.values = layer_keys, layer_values
+            layer.keys, layer.values = layer_keys.to(layer.device), layer_values.to(layer.device)
         return cache, block_count
 
     def store(self, prefill: Prefill, timeout: float | None = None) -> int:
@@ -168,7 +183,8 @@ class PrefixCache:
             raise ValueError("prefill comes from a PrefixCache with another identity")
         if not keys:
             return 0
-        outcome = self._client.store(keys, self._select_blocks([each.cpu() for each in tensors]), timeout)
+        buffers = [view_bytes(tensor.cpu()) for tensor in tensors]
+        outcome = self._client.store(keys, self._select_blocks(buffers, len(keys)), timeout)
         return sum(status in STORED_STATUSES for status in outcome.statuses)
 
     def _check_unchanged(self) -> None:
@@ -192,12 +208,11 @@ class PrefixCache:
             output = self._model(input_ids=input_ids, past_key_values=cache, use_cache=True, logits_to_keep=1)
         return output.logits[0, -1]
 
-    def _select_blocks(self, tensors: Sequence[torch.Tensor]) -> kvfence.Segments:
-        """Select all blocks of `tensors`. A block has one segment for each head of each tensor."""
-        block_count = tensors[0].shape[2] // self.identity.block_tokens
+    def _select_blocks(self, buffers: Sequence[NDArray[np.uint8]], block_count: int) -> kvfence.Segments:
+        """Each of `buffers` holds one tensor. A block has one segment for each head of each tensor."""
         region_indices, head_indices, lengths = self._block_segments
         segment_indices = head_indices * block_count + np.arange(block_count)[:, np.newaxis]
-        return kvfence.Regions([view_bytes(tensor) for tensor in tensors]).select_ranges(
+        return kvfence.Regions(buffers).select_ranges(
             (segment_indices * lengths).ravel(),
             np.tile(lengths, block_count),
             np.tile(region_indices, block_count),
