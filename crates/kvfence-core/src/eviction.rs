@@ -1,12 +1,14 @@
-//! Eviction policies. A policy sees block ids, sizes and chain positions. It reads no clock, and
+//! Eviction policies. A policy sees block ids, sizes, versions and chain positions. It reads no clock, and
 //! measures age in inserted bytes.
 
+mod ghosts;
 mod hit_density;
 mod lru;
 mod open_stores;
 mod protection;
 mod queues;
 mod reuse_model;
+mod versions;
 
 pub use hit_density::HitDensityPolicy;
 pub use lru::LruPolicy;
@@ -14,20 +16,36 @@ pub use lru::LruPolicy;
 /// Identifies a block within one policy. Ids must be uniformly distributed hashes.
 pub type BlockId = u64;
 
+/// Spreads the bits of `id`, so that tables also work with consecutive ids.
+fn mix_id(id: BlockId) -> u64 {
+    id.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+/// The hashes of a block's tenant and model version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct VersionId {
+    /// The hash of the tenant.
+    pub tenant: u64,
+    /// The hash of the model version.
+    pub model_version: u64,
+}
+
 /// The ways in which a client refers to a resident block, in the order of one request's steps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum UseKind {
     /// A lookup reported the block without reading it.
     Lookup,
-    /// A get returned the block, even if it is behind a hole and the client discards it.
+    /// A restore probed the block, even if it is behind a hole or comes from a host cache.
     Read,
     /// A put found the block already present.
     DuplicatePut,
 }
 
-/// Where a new block is in its chain, and when its put began.
+/// Whose a new block is, where it is in its chain, and when its put began.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PutContext {
+    /// The block's tenant and model version.
+    pub version: VersionId,
     /// The block's position, or 0 if that is unknown.
     pub position: u32,
     /// Equal for the blocks of one store call, if that is known.
@@ -38,7 +56,7 @@ pub struct PutContext {
 
 /// Chooses which committed block to evict. Every call takes amortized constant time.
 pub trait EvictionPolicy: Send {
-    /// Adds a committed block of `size_bytes`. Has no effect if `id` is resident.
+    /// Adds a committed block of `size_bytes`, less than 4 GiB. Has no effect if `id` is resident.
     fn insert(&mut self, id: BlockId, size_bytes: u64, context: PutContext);
 
     /// Returns the policy's current time, for [`PutContext::reserved_at`].

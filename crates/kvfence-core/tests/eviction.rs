@@ -2,7 +2,9 @@
 
 use std::collections::HashSet;
 
-use kvfence_core::eviction::{EvictionPolicy, LruPolicy, PutContext, UseKind, create_default_policy};
+use kvfence_core::eviction::{
+    EvictionPolicy, LruPolicy, PutContext, UseKind, VersionId, create_default_policy,
+};
 use proptest::prelude::*;
 
 /// Inserts the block at `position` of the chain whose ids start at `first_id`.
@@ -32,6 +34,66 @@ fn blocks_without_reuse_go_oldest_first() {
     }
 }
 
+/// Requests 100 chains of 16 blocks in turn, from a cache of 2,000 blocks. Returns the prefix blocks.
+fn run_pass(policy: &mut dyn EvictionPolicy, resident_ids: &mut HashSet<u64>, version: VersionId) -> usize {
+    let mut prefix_blocks = 0;
+    for first_id in (0..100).map(|index| version.tenant << 40 | version.model_version << 20 | index << 4) {
+        prefix_blocks += (first_id..first_id + 16).take_while(|id| resident_ids.contains(id)).count();
+        for (position, id) in (0..16).zip(first_id..) {
+            policy.record_use(id, UseKind::Read);
+            if resident_ids.insert(id) && policy.len() == 2000 {
+                resident_ids.remove(&policy.pop_victim().unwrap());
+            }
+            policy.insert(
+                id,
+                4096,
+                PutContext { version, position, store_id: Some(first_id), reserved_at: None },
+            );
+        }
+    }
+    prefix_blocks
+}
+
+#[test]
+fn a_replaced_model_version_keeps_no_block_of_its_successor_out() {
+    let (mut policy, mut resident_ids) = (create_default_policy(), HashSet::new());
+    for (model_version, pass_count) in [(1, 10), (2, 50), (3, 2)] {
+        let version = VersionId { tenant: 1, model_version };
+        let hit_counts: Vec<_> =
+            (0..pass_count).map(|_| run_pass(&mut *policy, &mut resident_ids, version)).collect();
+        assert!(hit_counts[1..].iter().all(|&count| count == 1600), "{version:?}: {hit_counts:?}");
+    }
+}
+
+#[test]
+fn only_a_version_of_the_same_tenant_displaces_the_popular_blocks_of_an_idle_one() {
+    let version = VersionId { tenant: 1, model_version: 1 };
+    let scanners = [VersionId { tenant: 2, model_version: 2 }, VersionId { model_version: 2, ..version }];
+    let hit_counts = scanners.map(|scanner| {
+        let (mut policy, mut resident_ids) = (create_default_policy(), HashSet::new());
+        let versions = [version, version, version, version, version, scanner, version];
+        versions.map(|version| run_pass(&mut *policy, &mut resident_ids, version))[6]
+    });
+    assert!(hit_counts[0] > hit_counts[1] + 200, "{hit_counts:?}");
+}
+
+#[test]
+fn a_chain_that_is_stored_again_is_as_recent_as_a_new_one() {
+    let mut policy = create_default_policy();
+    let mut put_chain = |first_id| {
+        let put_block = |position| {
+            let victim = (policy.len() == 256).then(|| policy.pop_victim().unwrap());
+            insert_chain_block(&mut *policy, first_id, position);
+            victim
+        };
+        (0..8).filter_map(put_block).collect::<Vec<_>>()
+    };
+    let victims: Vec<_> = (0..64).flat_map(|index| put_chain(index * 8)).collect();
+    assert!((0..8).all(|id| victims.contains(&id)));
+    let victims = [0, 1000, 2000].map(put_chain).concat();
+    assert!(victims.iter().all(|&id| id >= 8), "{victims:?}");
+}
+
 proptest! {
     #[test]
     fn exactly_the_resident_blocks_are_evicted(
@@ -46,7 +108,7 @@ proptest! {
                     2 => policy.record_use(id, UseKind::Read),
                     3 => policy.record_use(id, UseKind::DuplicatePut),
                     _ => {
-                        policy.insert(id, size_bytes, PutContext { position, store_id, reserved_at: Some(policy.get_clock()).filter(|_| id % 2 == 0) });
+                        policy.insert(id, size_bytes, PutContext { version: VersionId { tenant: id % 2, model_version: id % 7 }, position, store_id, reserved_at: Some(policy.get_clock()).filter(|_| id % 2 == 0) });
                         resident_ids.insert(id);
                     }
                 }

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::time::Duration;
 
 use anyhow::ensure;
-use kvfence_core::eviction::BlockId;
+use kvfence_core::eviction::{BlockId, VersionId};
 use kvfence_core::identity::Identity;
 use kvfence_core::keys::{BlockKey, HashOrder, KeyChain};
 use kvfence_core::placement::{Placement, Run, RunLayout};
@@ -42,6 +42,7 @@ pub struct Chain {
     pub footprint: u64,
     pub arrival: Duration,
     pub client: u64,
+    pub version: VersionId,
 }
 
 fn compute_hash(value: impl Hash) -> u64 {
@@ -83,6 +84,10 @@ pub fn build_chains(requests: RequestStream, block_sizes: &[u64]) -> anyhow::Res
             footprint: compute_footprint(block_bytes as usize) as u64,
             arrival: request.arrival,
             client: request.client,
+            version: VersionId {
+                tenant: compute_hash(&request.identity.tenant),
+                model_version: compute_hash(&request.identity.model_version),
+            },
         });
     }
     ensure!(!chains.is_empty(), "no request has a full block of {BLOCK_TOKENS} tokens");

@@ -97,14 +97,7 @@ impl Cluster<'_> {
     }
 
     /// Stores the blocks from `start` on, and adds their bytes to the nodes that did not have them.
-    fn store_suffix(
-        &mut self,
-        chain: &Chain,
-        runs: &[Run],
-        start: usize,
-        store_id: u64,
-        received_bytes: &mut [u64],
-    ) {
+    fn store_suffix(&mut self, chain: &Chain, runs: &[Run], start: usize, received_bytes: &mut [u64]) {
         for run in runs.iter().filter(|run| run.positions.end > start) {
             let mut node = run.owner;
             for position in run.positions.clone() {
@@ -113,7 +106,7 @@ impl Cluster<'_> {
                 {
                     node = self.router.find_owner(chain, position);
                 }
-                if !is_context && self.nodes[node].put_block(chain, position, store_id) {
+                if !is_context && self.nodes[node].put_block(chain, position) {
                     received_bytes[node] += chain.block_bytes;
                 }
             }
@@ -163,7 +156,7 @@ impl Scenario<'_> {
                     }
                 }
             }
-            cluster.store_suffix(chain, &runs, prefix.len(), chain_index as u64, &mut counts.received_bytes);
+            cluster.store_suffix(chain, &runs, prefix.len(), &mut counts.received_bytes);
         }
         counts
     }

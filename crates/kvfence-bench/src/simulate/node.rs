@@ -77,7 +77,7 @@ impl Node {
     }
 
     /// Stores a block, and returns whether it was absent.
-    pub fn put_block(&mut self, chain: &Chain, position: usize, store_id: u64) -> bool {
+    pub fn put_block(&mut self, chain: &Chain, position: usize) -> bool {
         if self.use_block(chain, position, UseKind::DuplicatePut).is_some() {
             return false;
         }
@@ -95,8 +95,12 @@ impl Node {
         self.blocks.insert(id, Block { footprint, next_request, first_child, popularity });
         match &mut self.evictor {
             Evictor::Online(policy) => {
-                let context =
-                    PutContext { position: position as u32, store_id: Some(store_id), reserved_at: None };
+                let context = PutContext {
+                    version: chain.version,
+                    position: position as u32,
+                    store_id: chain.references.last().map(|last| last.id),
+                    reserved_at: None,
+                };
                 policy.insert(id, footprint, context);
             }
             Evictor::Offline(ranks) => _ = ranks.insert((next_request, position, id)),

@@ -1,28 +1,38 @@
 //! Evicts the block with the lowest learned hit density.
 //!
 //! Resident blocks are in one LRU queue for each use class and depth range. An eviction compares only
-//! the fronts of these queues. Evicted blocks stay in a bounded queue of ghosts, which keeps their use
+//! the fronts of these queues. Evicted blocks stay in a bounded table of ghosts, which keeps their use
 //! counts and lets the model observe reuse at ages that the cache does not reach.
+//!
+//! No history predicts that a model version is replaced. So each block is also in the LRU queue of its
+//! version, and a version that has been idle for longer than the tenant's next victim goes in its place.
 
+use super::ghosts::Ghosts;
 use super::open_stores::{OpenStore, OpenStores};
 use super::protection::Protection;
 use super::queues::Queues;
 use super::reuse_model::{CLASS_COUNT, ReuseModel, find_class};
+use super::versions::Versions;
 use super::{BlockId, EvictionPolicy, PutContext, UseKind};
 
 /// The density factors of chain positions from 0, 8, 16, 32, 64 and 128. A block is of use only while
 /// all earlier ones are resident, so deeper blocks go first.
 const DEPTH_FACTORS: [f32; 6] = [1.0, 0.87, 0.76, 0.66, 0.57, 0.5];
-const GHOST_QUEUE: usize = CLASS_COUNT * DEPTH_FACTORS.len();
-const GHOSTS_PER_RESIDENT_BLOCK: usize = 6;
-/// The number of blocks whose age is sampled at each insertion.
-const SAMPLE_COUNT: usize = 4;
+const CLASS_QUEUE_COUNT: usize = CLASS_COUNT * DEPTH_FACTORS.len();
+/// The family of the queues by use class and depth range.
+const BY_CLASS: usize = 0;
+/// The family of the queues by model version.
+const BY_VERSION: usize = 1;
+/// The number of blocks, and of ghosts, whose age is sampled at each insertion.
+const SAMPLE_COUNT: usize = 2;
 /// The fewest insertions between two updates of the model, which bounds the cost in a small cache.
 const MIN_UPDATE_INSERTIONS: u64 = 16;
 
 // Durations, in turnovers. A turnover is the insertion of as many bytes as are resident.
 /// Uses within this time can be steps of one request.
 const REQUEST_DURATION: f32 = 1.0 / 8.0;
+/// A store call without an insertion for this long has ended.
+const MAX_STORE_IDLE_TIME: f32 = 1.0 / 16.0;
 const UPDATE_INTERVAL: f32 = 1.0 / 8.0;
 const USE_COUNT_HALF_LIFE: f32 = 32.0;
 const OBSERVATION_HALF_LIFE: f32 = 64.0;
@@ -30,7 +40,7 @@ const OBSERVATION_HALF_LIFE: f32 = 64.0;
 #[derive(Clone, Copy, Debug)]
 struct Entry {
     last_used_at: u64,
-    size_bytes: u64,
+    size_bytes: u32,
     position: u32,
     /// The number of requests for the block, with exponential decay.
     use_count: f32,
@@ -48,12 +58,13 @@ impl Entry {
 /// It values a hit by its bytes, so it prefers no block size.
 #[derive(Debug, Default)]
 pub struct HitDensityPolicy {
-    queues: Queues<Entry>,
+    queues: Queues<Entry, 2>,
+    ghosts: Ghosts,
+    versions: Versions,
     model: ReuseModel,
     /// The number of bytes inserted so far. It may wrap.
     clock: u64,
     model_updated_at: Option<u64>,
-    resident_count: usize,
     resident_bytes: u64,
     protection: Protection,
     last_used_block: Option<(BlockId, Entry)>,
@@ -71,21 +82,24 @@ impl HitDensityPolicy {
     }
 
     /// Reports a reuse to the model and returns the block's new use count.
-    fn count_reuse(&mut self, entry: &Entry) -> f32 {
-        let age = self.compute_age(entry.last_used_at);
-        self.model.record_reuse(find_class(entry.use_count), age);
-        entry.use_count * (-self.convert_to_turnovers(age) / USE_COUNT_HALF_LIFE).exp2() + 1.0
+    fn count_reuse(&mut self, use_count: f32, age: u64) -> f32 {
+        self.model.record_reuse(find_class(use_count), age);
+        use_count * (-self.convert_to_turnovers(age) / USE_COUNT_HALF_LIFE).exp2() + 1.0
     }
 
     /// Ages all blocks and ghosts by `size_bytes`. A sample of them stands for all in the model.
     fn advance_clock(&mut self, size_bytes: u64) {
-        let exposure = self.queues.len() as f32 * size_bytes as f32 / SAMPLE_COUNT as f32;
+        let compute_exposure = |count: usize| count as f32 * size_bytes as f32 / SAMPLE_COUNT as f32;
         for _ in 0..SAMPLE_COUNT {
             // Steps of the golden ratio cover the range evenly.
             self.sample_draw = self.sample_draw.wrapping_add(0x9e37_79b9);
             if let Some(entry) = self.queues.sample(self.sample_draw) {
-                let age = self.compute_age(entry.last_used_at);
-                self.model.record_exposure(find_class(entry.use_count), age, exposure);
+                let (class, age) = (find_class(entry.use_count), self.compute_age(entry.last_used_at));
+                self.model.record_exposure(class, age, compute_exposure(self.queues.len()));
+            }
+            if let Some(ghost) = self.ghosts.sample(self.sample_draw) {
+                let (class, age) = (find_class(ghost.get_use_count()), ghost.compute_age(self.clock));
+                self.model.record_exposure(class, age, compute_exposure(self.ghosts.count_slots()));
             }
         }
         self.clock = self.clock.wrapping_add(size_bytes);
@@ -98,56 +112,65 @@ impl HitDensityPolicy {
         }
     }
 
-    /// Moves a resident block to the ghosts. Returns whether it was resident.
-    fn retire_block(&mut self, id: BlockId) -> bool {
-        let Some((0..GHOST_QUEUE, entry)) = self.queues.get(id) else { return false };
-        self.queues.remove(id);
-        self.queues.push_back(GHOST_QUEUE, id, entry);
-        self.resident_count -= 1;
-        self.resident_bytes -= entry.size_bytes;
-        while self.queues.len() > self.resident_count * (1 + GHOSTS_PER_RESIDENT_BLOCK) {
-            self.queues.pop_front(GHOST_QUEUE);
-        }
-        true
+    /// Returns the successor in each family for a new block of a store call, so that deeper blocks go
+    /// first, and gives `entry` the time of the call's first reservation.
+    fn join_store(
+        &mut self,
+        store_id: u64,
+        id: BlockId,
+        entry: &mut Entry,
+        queues: [usize; 2],
+    ) -> Option<[Option<BlockId>; 2]> {
+        let insertion = OpenStore {
+            started_at: entry.last_used_at,
+            last_inserted_at: self.clock,
+            deepest_block: (entry.position, id),
+        };
+        let max_idle_time =
+            ((self.resident_bytes as f32 * MAX_STORE_IDLE_TIME) as u64).max(entry.size_bytes.into());
+        let store = self.open_stores.record_insertion(store_id, insertion, max_idle_time)?;
+        entry.last_used_at = store.started_at;
+        let (_, deepest_id) = Some(store.deepest_block).filter(|&(position, _)| position < entry.position)?;
+        Some(match self.queues.get(deepest_id) {
+            Some(_) => [Some(deepest_id); 2],
+            // A block behind a hole goes before the blocks of the remaining prefix.
+            None => [BY_CLASS, BY_VERSION]
+                .map(|family| self.queues.get_front(family, queues[family]).map(|(id, _)| id)),
+        })
+    }
+
+    /// Returns the least recently used block of a version that has the tenant of block `id`, and has been
+    /// idle for longer than that block.
+    fn find_block_of_idle_version(&self, id: BlockId) -> Option<BlockId> {
+        let (queues, entry) = self.queues.get(id)?;
+        let (idle_time, version_index) = self.versions.find_least_recent(queues[BY_VERSION], self.clock)?;
+        let (idle_id, _) = self.queues.get_front(BY_VERSION, version_index)?;
+        (idle_time > self.compute_age(entry.last_used_at)).then_some(idle_id)
     }
 }
 
 impl EvictionPolicy for HitDensityPolicy {
     fn insert(&mut self, id: BlockId, size_bytes: u64, context: PutContext) {
-        let use_count = match self.queues.get(id) {
-            None => 1.0,
-            Some((GHOST_QUEUE, ghost)) => {
-                self.queues.remove(id);
-                self.count_reuse(&ghost)
-            }
-            Some(_) => return,
-        };
-        self.resident_count += 1;
+        if self.queues.get(id).is_some() {
+            return;
+        }
+        let ghost = self.ghosts.remove(id);
+        let use_count =
+            ghost.map_or(1.0, |ghost| self.count_reuse(ghost.get_use_count(), ghost.compute_age(self.clock)));
         self.resident_bytes += size_bytes;
         self.advance_clock(size_bytes);
-        let position = context.position;
         let mut entry = Entry {
             last_used_at: context.reserved_at.unwrap_or(self.clock),
-            size_bytes,
-            position,
+            size_bytes: size_bytes.try_into().expect("a block has less than 4 GiB"),
+            position: context.position,
             use_count,
             last_use_kind: None,
         };
-        // The blocks of a store call get the time of its first reservation. Deeper ones are queued in front.
-        let insertion = OpenStore { started_at: entry.last_used_at, deepest_block: (position, id) };
-        let store =
-            context.store_id.and_then(|store_id| self.open_stores.record_insertion(store_id, insertion));
-        let mut successor = None;
-        if let Some(OpenStore { started_at, deepest_block: (deepest_position, deepest_id) }) = store {
-            entry.last_used_at = started_at;
-            successor = match self.queues.get(deepest_id) {
-                _ if position <= deepest_position => None,
-                Some((0..GHOST_QUEUE, _)) => Some(deepest_id),
-                // A block behind a hole goes before the blocks of the remaining prefix.
-                _ => self.queues.get_front(entry.find_queue()).map(|(id, _)| id),
-            };
-        }
-        self.queues.insert_before(entry.find_queue(), successor, id, entry);
+        let queues = [entry.find_queue(), self.versions.assign_index(context.version)];
+        let successors =
+            context.store_id.and_then(|store_id| self.join_store(store_id, id, &mut entry, queues));
+        self.queues.insert(id, entry, queues, successors.unwrap_or_default());
+        self.versions.record_use(queues[BY_VERSION], self.clock);
         self.protection.record_insertion(entry.last_used_at, self.clock, self.resident_bytes);
     }
 
@@ -156,31 +179,41 @@ impl EvictionPolicy for HitDensityPolicy {
     }
 
     fn record_use(&mut self, id: BlockId, kind: UseKind) {
-        let Some((0..GHOST_QUEUE, mut entry)) = self.queues.get(id) else { return };
+        let Some(([_, version_index], mut entry)) = self.queues.get(id) else { return };
         let is_later_step = entry.last_use_kind.is_some_and(|last_kind| last_kind < kind);
-        if !is_later_step
-            || self.convert_to_turnovers(self.compute_age(entry.last_used_at)) > REQUEST_DURATION
-        {
-            entry.use_count = self.count_reuse(&entry);
+        let age = self.compute_age(entry.last_used_at);
+        if !is_later_step || self.convert_to_turnovers(age) > REQUEST_DURATION {
+            entry.use_count = self.count_reuse(entry.use_count, age);
         }
-        self.queues.remove(id);
         // Uses with rising positions are taken as one chain, whose deeper blocks are queued in front.
         let predecessor = self.last_used_block.filter(|(_, previous)| {
             previous.position < entry.position && previous.last_used_at == self.clock
         });
         let entry = Entry { last_used_at: self.clock, last_use_kind: Some(kind), ..entry };
-        self.queues.insert_before(entry.find_queue(), predecessor.map(|(id, _)| id), id, entry);
+        self.queues.insert(
+            id,
+            entry,
+            [entry.find_queue(), version_index],
+            [predecessor.map(|(id, _)| id); 2],
+        );
+        self.versions.record_use(version_index, self.clock);
         self.last_used_block = Some((id, entry));
     }
 
     fn remove(&mut self, id: BlockId) -> bool {
-        self.retire_block(id)
+        let Some(([_, version_index], entry)) = self.queues.remove(id) else { return false };
+        self.resident_bytes -= u64::from(entry.size_bytes);
+        self.ghosts.insert(id, entry.last_used_at, entry.use_count, self.queues.len());
+        if self.queues.get_front(BY_VERSION, version_index).is_none() {
+            self.versions.release_index(version_index);
+        }
+        true
     }
 
     fn pop_victim(&mut self) -> Option<BlockId> {
         let max_protected_age = self.protection.compute_max_age(self.clock, self.resident_bytes);
-        let fronts = (0..GHOST_QUEUE).filter_map(|queue_index| {
-            let (id, entry) = self.queues.get_front(queue_index)?;
+        let fronts = (0..CLASS_QUEUE_COUNT).filter_map(|queue_index| {
+            let (id, entry) = self.queues.get_front(BY_CLASS, queue_index)?;
             let (class, depth) = (queue_index / DEPTH_FACTORS.len(), queue_index % DEPTH_FACTORS.len());
             let age = self.compute_age(entry.last_used_at);
             let density = self.model.estimate_density(class, age) * DEPTH_FACTORS[depth];
@@ -190,11 +223,12 @@ impl EvictionPolicy for HitDensityPolicy {
         });
         let (_, _, id) =
             fronts.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)))?;
-        self.retire_block(id);
+        let id = self.find_block_of_idle_version(id).unwrap_or(id);
+        self.remove(id);
         Some(id)
     }
 
     fn len(&self) -> usize {
-        self.resident_count
+        self.queues.len()
     }
 }

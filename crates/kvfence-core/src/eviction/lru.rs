@@ -6,19 +6,19 @@ use super::{BlockId, EvictionPolicy, PutContext, UseKind};
 /// Evicts the least recently used block. Every kind of use counts.
 #[derive(Debug, Default)]
 pub struct LruPolicy {
-    queues: Queues<()>,
+    queues: Queues<(), 1>,
 }
 
 impl EvictionPolicy for LruPolicy {
     fn insert(&mut self, id: BlockId, _size_bytes: u64, _context: PutContext) {
-        if !self.queues.contains(id) {
-            self.queues.push_back(0, id, ());
+        if self.queues.get(id).is_none() {
+            self.queues.insert(id, (), [0], [None]);
         }
     }
 
     fn record_use(&mut self, id: BlockId, _kind: UseKind) {
-        if self.remove(id) {
-            self.queues.push_back(0, id, ());
+        if self.queues.get(id).is_some() {
+            self.queues.insert(id, (), [0], [None]);
         }
     }
 
@@ -27,7 +27,8 @@ impl EvictionPolicy for LruPolicy {
     }
 
     fn pop_victim(&mut self) -> Option<BlockId> {
-        self.queues.pop_front(0).map(|(id, ())| id)
+        let (id, ()) = self.queues.get_front(0, 0)?;
+        self.remove(id).then_some(id)
     }
 
     fn len(&self) -> usize {

@@ -1,54 +1,55 @@
-//! A set of doubly linked queues over one slab, with constant-time access by block id.
+//! Doubly linked queues over one slab, with constant-time access by block id.
 
-use std::collections::HashMap;
+use hashbrown::HashTable;
 
-use super::BlockId;
+use super::{BlockId, mix_id};
 
 const NO_SLOT: u32 = u32::MAX;
 
-#[derive(Debug)]
-struct Slot<T> {
-    id: BlockId,
+#[derive(Clone, Copy, Debug)]
+struct Link {
     previous: u32,
     next: u32,
     queue_index: u32,
+}
+
+#[derive(Debug)]
+struct Slot<T, const N: usize> {
+    id: BlockId,
+    links: [Link; N],
     value: T,
 }
 
-/// Numbered queues of blocks. A block is in at most one queue.
+/// `N` families of numbered queues. A block is in one queue of each family.
 #[derive(Debug)]
-pub(super) struct Queues<T> {
-    slot_indexes: HashMap<BlockId, u32>,
+pub(super) struct Queues<T, const N: usize> {
+    slot_indexes: HashTable<u32>,
     /// Has no gaps, so that it can be sampled.
-    slots: Vec<Slot<T>>,
+    slots: Vec<Slot<T, N>>,
     /// The front and back slot of each queue.
-    ends: Vec<(u32, u32)>,
+    ends: [Vec<(u32, u32)>; N],
 }
 
-impl<T> Default for Queues<T> {
+impl<T, const N: usize> Default for Queues<T, N> {
     fn default() -> Self {
-        Self { slot_indexes: HashMap::new(), slots: Vec::new(), ends: Vec::new() }
+        Self { slot_indexes: HashTable::new(), slots: Vec::new(), ends: std::array::from_fn(|_| Vec::new()) }
     }
 }
 
-impl<T: Copy> Queues<T> {
+impl<T: Copy, const N: usize> Queues<T, N> {
     pub fn len(&self) -> usize {
-        self.slot_indexes.len()
+        self.slots.len()
     }
 
-    pub fn contains(&self, id: BlockId) -> bool {
-        self.slot_indexes.contains_key(&id)
-    }
-
-    pub fn get_front(&self, queue_index: usize) -> Option<(BlockId, T)> {
-        let slot = self.slots.get(self.ends.get(queue_index)?.0 as usize)?;
+    pub fn get_front(&self, family: usize, queue_index: usize) -> Option<(BlockId, T)> {
+        let slot = self.slots.get(self.ends[family].get(queue_index)?.0 as usize)?;
         Some((slot.id, slot.value))
     }
 
-    /// Returns the queue index and the value of `id`.
-    pub fn get(&self, id: BlockId) -> Option<(usize, T)> {
-        let slot = &self.slots[*self.slot_indexes.get(&id)? as usize];
-        Some((slot.queue_index as usize, slot.value))
+    /// Returns the queue indexes and the value of `id`.
+    pub fn get(&self, id: BlockId) -> Option<([usize; N], T)> {
+        let slot = &self.slots[self.find_slot(id)? as usize];
+        Some((slot.links.map(|link| link.queue_index as usize), slot.value))
     }
 
     /// Returns the value of one block. A uniform `draw` selects each block with equal probability.
@@ -57,63 +58,87 @@ impl<T: Copy> Queues<T> {
         self.slots.get(slot_index as usize).map(|slot| slot.value)
     }
 
-    /// Appends `id`, which must not be in any queue.
-    pub fn push_back(&mut self, queue_index: usize, id: BlockId, value: T) {
-        self.insert_before(queue_index, None, id, value);
-    }
-
-    /// Inserts `id`, which must not be in any queue, in front of `successor`. Appends it if
-    /// `successor` is not in this queue.
-    pub fn insert_before(&mut self, queue_index: usize, successor: Option<BlockId>, id: BlockId, value: T) {
-        if self.ends.len() <= queue_index {
-            self.ends.resize(queue_index + 1, (NO_SLOT, NO_SLOT));
+    /// Inserts or moves `id`. In each family it goes in front of its successor, which is another
+    /// block, or to the back if that is not in the same queue.
+    pub fn insert(
+        &mut self,
+        id: BlockId,
+        value: T,
+        queue_indexes: [usize; N],
+        successors: [Option<BlockId>; N],
+    ) {
+        let slot_index = match self.find_slot(id) {
+            Some(slot_index) => {
+                self.unlink_slot(slot_index);
+                self.slots[slot_index as usize].value = value;
+                slot_index
+            }
+            None => {
+                let slot_index = self.slots.len() as u32;
+                let links = [Link { previous: NO_SLOT, next: NO_SLOT, queue_index: 0 }; N];
+                self.slots.push(Slot { id, links, value });
+                let slots = &self.slots;
+                self.slot_indexes
+                    .insert_unique(mix_id(id), slot_index, |&index| mix_id(slots[index as usize].id));
+                slot_index
+            }
+        };
+        for (family, (queue_index, successor)) in queue_indexes.into_iter().zip(successors).enumerate() {
+            if self.ends[family].len() <= queue_index {
+                self.ends[family].resize(queue_index + 1, (NO_SLOT, NO_SLOT));
+            }
+            let get_link = |index: u32| self.slots[index as usize].links[family];
+            let next = successor.and_then(|successor| self.find_slot(successor));
+            let next =
+                next.filter(|&next| next != slot_index && get_link(next).queue_index as usize == queue_index);
+            let previous = next.map_or(self.ends[family][queue_index].1, |next| get_link(next).previous);
+            self.slots[slot_index as usize].links[family] =
+                Link { previous, next: next.unwrap_or(NO_SLOT), queue_index: queue_index as u32 };
+            self.link_neighbors(family, slot_index, slot_index, slot_index);
         }
-        let next = successor.and_then(|successor| self.slot_indexes.get(&successor).copied());
-        let next = next.filter(|&next| self.slots[next as usize].queue_index as usize == queue_index);
-        let previous = next.map_or(self.ends[queue_index].1, |next| self.slots[next as usize].previous);
-        let slot_index = self.slots.len() as u32;
-        let next = next.unwrap_or(NO_SLOT);
-        self.slots.push(Slot { id, previous, next, queue_index: queue_index as u32, value });
-        self.link_neighbors(slot_index, slot_index, slot_index);
-        let replaced = self.slot_indexes.insert(id, slot_index);
-        debug_assert!(replaced.is_none(), "block {id} is already in a queue");
     }
 
-    /// Removes `id` and returns its queue index and value.
-    pub fn remove(&mut self, id: BlockId) -> Option<(usize, T)> {
-        let slot_index = self.slot_indexes.remove(&id)?;
-        let Slot { previous, next, queue_index, value, .. } = self.slots[slot_index as usize];
-        self.link_neighbors(slot_index, next, previous);
-        self.slots.swap_remove(slot_index as usize);
+    /// Removes `id` and returns its queue indexes and value.
+    pub fn remove(&mut self, id: BlockId) -> Option<([usize; N], T)> {
+        let entry = self.slot_indexes.find_entry(mix_id(id), |&index| self.slots[index as usize].id == id);
+        let (slot_index, _) = entry.ok()?.remove();
+        self.unlink_slot(slot_index);
+        let Slot { links, value, .. } = self.slots.swap_remove(slot_index as usize);
         if let Some(moved) = self.slots.get(slot_index as usize) {
-            self.slot_indexes.insert(moved.id, slot_index);
-            self.link_neighbors(slot_index, slot_index, slot_index);
+            let entry =
+                self.slot_indexes.find_mut(mix_id(moved.id), |&index| index as usize == self.slots.len());
+            *entry.expect("each slot has an index entry") = slot_index;
+            (0..N).for_each(|family| self.link_neighbors(family, slot_index, slot_index, slot_index));
         }
         // A tenant that shrinks must give its metadata back.
         if self.slots.len() < self.slots.capacity() / 4 {
             self.slots.shrink_to(self.slots.len() * 2);
-            self.slot_indexes.shrink_to(self.slots.len() * 2);
+            self.slot_indexes.shrink_to(self.slots.len() * 2, |&index| mix_id(self.slots[index as usize].id));
         }
-        Some((queue_index as usize, value))
+        Some((links.map(|link| link.queue_index as usize), value))
     }
 
-    pub fn pop_front(&mut self, queue_index: usize) -> Option<(BlockId, T)> {
-        let front = self.get_front(queue_index)?;
-        self.remove(front.0);
-        Some(front)
+    fn find_slot(&self, id: BlockId) -> Option<u32> {
+        self.slot_indexes.find(mix_id(id), |&index| self.slots[index as usize].id == id).copied()
+    }
+
+    fn unlink_slot(&mut self, slot_index: u32) {
+        for (family, link) in self.slots[slot_index as usize].links.into_iter().enumerate() {
+            self.link_neighbors(family, slot_index, link.next, link.previous);
+        }
     }
 
     /// Points the predecessor of `slot_index` forward to `forward_target`, and its successor backward
     /// to `backward_target`. The queue's ends stand in for a missing neighbor.
-    fn link_neighbors(&mut self, slot_index: u32, forward_target: u32, backward_target: u32) {
-        let Slot { previous, next, queue_index, .. } = self.slots[slot_index as usize];
-        let ends = &mut self.ends[queue_index as usize];
+    fn link_neighbors(&mut self, family: usize, slot_index: u32, forward_target: u32, backward_target: u32) {
+        let Link { previous, next, queue_index } = self.slots[slot_index as usize].links[family];
+        let ends = &mut self.ends[family][queue_index as usize];
         match self.slots.get_mut(previous as usize) {
-            Some(previous_slot) => previous_slot.next = forward_target,
+            Some(previous_slot) => previous_slot.links[family].next = forward_target,
             None => ends.0 = forward_target,
         }
         match self.slots.get_mut(next as usize) {
-            Some(next_slot) => next_slot.previous = backward_target,
+            Some(next_slot) => next_slot.links[family].previous = backward_target,
             None => ends.1 = backward_target,
         }
     }

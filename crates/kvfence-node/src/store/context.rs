@@ -4,6 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvfence_core::eviction::VersionId;
 use kvfence_core::identity::Namespace;
 use kvfence_core::time::Timestamp;
 use parking_lot::RwLock;
@@ -76,6 +77,12 @@ impl StoreContext {
             .map(|model_version| self.compute_hash((&*namespace.tenant, model_version)));
         let purge_log = self.purge_log.read();
         scopes.into_iter().filter_map(|scope| purge_log.get_purge_time(scope)).max()
+    }
+
+    pub(super) fn compute_version_id(&self, namespace: &Namespace) -> VersionId {
+        let [tenant, model_version] =
+            [&namespace.tenant, &namespace.model_version].map(|name| self.compute_hash(name));
+        VersionId { tenant, model_version }
     }
 
     pub(super) fn compute_hash(&self, value: impl Hash) -> u64 {

@@ -8,8 +8,8 @@ use kvfence_core::eviction::{BlockId, EvictionPolicy, PutContext, UseKind, creat
 use kvfence_core::identity::Namespace;
 use serde::Serialize;
 
-use super::CommittedBlock;
 use super::partition::{Partition, PartitionBlocks, PartitionId};
+use super::{CommittedBlock, StoreContext};
 use crate::arena::{Arena, Evacuation, SharedPage};
 
 /// The memory of one tenant, or of all, in arena bytes.
@@ -115,12 +115,18 @@ impl Index {
     }
 
     /// Counts one reserved block, and returns its partition.
-    pub(super) fn add_reservation(&mut self, namespace: &Namespace) -> Arc<Partition> {
+    pub(super) fn add_reservation(
+        &mut self,
+        namespace: &Namespace,
+        context: &StoreContext,
+    ) -> Arc<Partition> {
         let new_id = self.issue_serial();
         let tenant = self.tenants.entry(namespace.tenant.clone()).or_default();
         let name = (namespace.model_version.clone(), namespace.block_bytes);
         let id = *tenant.partitions.entry(name).or_insert(new_id);
-        let blocks = self.partitions.entry(id).or_insert_with(|| PartitionBlocks::new(id, namespace.clone()));
+        let blocks = self.partitions.entry(id).or_insert_with(|| {
+            PartitionBlocks::new(id, namespace.clone(), context.compute_version_id(namespace))
+        });
         blocks.reservation_count += 1;
         let partition = blocks.partition.clone();
         self.update_usage(&partition, |usage| usage.reserved_bytes += partition.footprint);
@@ -143,6 +149,7 @@ impl Index {
     ) -> Option<Arc<CommittedBlock>> {
         let displaced = self.remove(id);
         let (partition, footprint) = (&block.partition, block.partition.footprint);
+        let context = PutContext { version: partition.version, ..context };
         self.policy.insert(id, footprint as u64, PutContext { reserved_at: reserved_at.node, ..context });
         let tenant = self.update_usage(partition, |usage| {
             usage.block_count += 1;
@@ -263,7 +270,11 @@ impl Index {
             && let Some(blocks) = self.partitions.get_mut(&partition.id)
             && let Some(id) = blocks.pop_block_without_policy()
         {
-            policy.insert(id, partition.footprint as u64, PutContext::default());
+            policy.insert(
+                id,
+                partition.footprint as u64,
+                PutContext { version: partition.version, ..PutContext::default() },
+            );
             return true;
         }
         false

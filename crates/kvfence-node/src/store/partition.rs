@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use kvfence_core::eviction::BlockId;
+use kvfence_core::eviction::{BlockId, VersionId};
 use kvfence_core::identity::Namespace;
 
 use crate::arena::compute_footprint;
@@ -17,6 +17,7 @@ pub(super) type PartitionId = u64;
 pub(super) struct Partition {
     pub(super) id: PartitionId,
     pub(super) namespace: Namespace,
+    pub(super) version: VersionId,
     /// The arena bytes of each block.
     pub(super) footprint: usize,
     /// Changes only under the store's lock.
@@ -43,9 +44,9 @@ pub(super) struct PartitionBlocks {
 }
 
 impl PartitionBlocks {
-    pub(super) fn new(id: PartitionId, namespace: Namespace) -> Self {
+    pub(super) fn new(id: PartitionId, namespace: Namespace, version: VersionId) -> Self {
         let footprint = compute_footprint(namespace.block_bytes);
-        let partition = Arc::new(Partition { id, namespace, footprint, is_purged: false.into() });
+        let partition = Arc::new(Partition { id, namespace, version, footprint, is_purged: false.into() });
         Self { partition, ids_by_commit: BTreeMap::new(), reservation_count: 0, commits_without_policy: 0..0 }
     }
 

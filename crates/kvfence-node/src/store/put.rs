@@ -72,7 +72,7 @@ impl BlockStore {
                 let context = PutContext {
                     position: first_position.map_or(0, |position| position.saturating_add(index)),
                     store_id,
-                    reserved_at: None,
+                    ..PutContext::default()
                 };
                 let result = match refusal {
                     _ if is_present => Err(NotReserved::AlreadyPresent),
@@ -158,7 +158,7 @@ impl BlockStore {
         } else if exceeds_quota(index.get_tenant_usage(tenant).reserved_bytes + footprint) {
             return Err(NotReserved::Refused(Refusal::QuotaExceeded));
         }
-        let partition = index.add_reservation(name.namespace);
+        let partition = index.add_reservation(name.namespace, &self.context);
         index.set_has_quota(tenant, quota.is_some());
         // The excess over a lowered quota is left to the maintenance.
         let mut evicted_bytes = 0;

@@ -67,7 +67,7 @@ impl BlockStore {
     pub(crate) fn corrupt_block(&self, namespace: &Namespace, key: &BlockKey) {
         let index = &mut self.state.lock().index;
         let id = self.create_name(namespace, key).id;
-        index.add_reservation(namespace);
+        index.add_reservation(namespace, &self.context);
         let mut block = Arc::into_inner(index.remove(id).unwrap()).unwrap();
         let first_byte = block.memory.iter_slices().next().unwrap()[0];
         block.memory.write(0, &[!first_byte]);
