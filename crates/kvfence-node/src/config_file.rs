@@ -1,11 +1,54 @@
 //! Turns a TOML file into default values of flags, so that one parser validates all three sources.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use clap::Command;
+use kvfence_net::{Watched, read_text_file};
 use toml::{Table, Value};
+
+use crate::NodeConfig;
+use crate::store::Policies;
+
+/// A running node applies the keys with these endings.
+const RELOADABLE_FLAG_SUFFIXES: [&str; 2] = ["-quota", "-max-age"];
+
+/// Returns policies that follow the configuration file of `config`, if it has one. `parse_config` reads the
+/// flags, the environment and the file again.
+pub fn watch_config_file(
+    config: &NodeConfig,
+    parse_config: impl Fn() -> anyhow::Result<NodeConfig> + Send + Sync + 'static,
+) -> anyhow::Result<Option<Watched<Policies>>> {
+    // A pipe cannot be read again.
+    let Some(path) = config.config.as_deref().filter(|path| path.is_file()) else { return Ok(None) };
+    let initial_table = read_table(path)?;
+    let load = move |path: &Path| {
+        let (policies, table) = (parse_config()?.policies.collect_policies()?, read_table(path)?);
+        let keys = list_restart_keys(&initial_table, &table);
+        if !keys.is_empty() {
+            tracing::warn!(?keys, "these changed keys of the configuration file need a restart");
+        }
+        anyhow::Ok(policies)
+    };
+    let describe_error = |path: &Path, error| io::Error::other(format!("{}: {error:#}", path.display()));
+    let watched = Watched::load(&[path], move |paths| {
+        load(&paths[0]).map_err(|error| describe_error(&paths[0], error))
+    });
+    Ok(Some(watched?))
+}
+
+fn list_restart_keys<'a>(old: &'a Table, new: &'a Table) -> BTreeSet<&'a String> {
+    let is_reloadable =
+        |key: &str| RELOADABLE_FLAG_SUFFIXES.iter().any(|suffix| key.replace('_', "-").ends_with(suffix));
+    old.keys().chain(new.keys()).filter(|&key| old.get(key) != new.get(key) && !is_reloadable(key)).collect()
+}
+
+fn read_table(path: &Path) -> anyhow::Result<Table> {
+    Ok(read_text_file(path)?.parse()?)
+}
 
 /// Returns `command` with the defaults from the file that `arguments` or the environment give as
 /// `--config` of `subcommand_name`. Without such a file, `command` is unchanged.
@@ -29,7 +72,7 @@ pub fn apply_config_file(
 }
 
 fn set_defaults(mut command: Command, path: &Path) -> anyhow::Result<Command> {
-    for (key, value) in std::fs::read_to_string(path)?.parse::<Table>()? {
+    for (key, value) in read_table(path)? {
         let flag = key.replace('_', "-");
         let argument = command.get_arguments().find(|argument| argument.get_long() == Some(&flag));
         let Some(argument) = argument.filter(|_| flag != "config") else {

@@ -27,7 +27,7 @@ mod test_support;
 mod watchdog;
 
 pub use config::{NodeConfig, SecurityOptions, read_secrets};
-pub use config_file::apply_config_file;
+pub use config_file::{apply_config_file, watch_config_file};
 pub use policy_options::PolicyOptions;
-pub use run::{NodeInfo, run_node};
+pub use run::{NodeInfo, run_node, run_reloadable_node};
 pub use security::SecurityFiles;

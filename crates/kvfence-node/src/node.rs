@@ -87,7 +87,6 @@ impl Node {
     }
 
     /// Replaces the tenants' quotas and maximum ages. They apply to committed blocks too.
-    #[allow(dead_code, reason = "the reload of the configuration file calls it")]
     pub(crate) fn set_policies(&self, policies: Policies) {
         if self.store_context.set_policies(policies) {
             tracing::info!("changed the tenants' quotas and maximum ages");

@@ -1,5 +1,6 @@
 //! A node's life cycle: start, join, reload and leave.
 
+use std::convert::Infallible;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::pin::pin;
 use std::sync::Arc;
@@ -7,7 +8,9 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use kvfence_core::credential::Claims;
 use kvfence_membership::Membership;
-use kvfence_net::{ClientSecurity, ServerSecurity, WorkerPool, bind_listener, get_default_thread_count};
+use kvfence_net::{
+    ClientSecurity, ServerSecurity, Watched, WorkerPool, bind_listener, get_default_thread_count,
+};
 use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -18,7 +21,7 @@ use crate::config::NodeConfig;
 use crate::listener::{raise_descriptor_limit, serve_clients};
 use crate::node::Node;
 use crate::security::SecurityFiles;
-use crate::store::StoreContext;
+use crate::store::{Policies, StoreContext};
 
 /// Where a running node can be reached.
 #[derive(Clone, Debug, Serialize)]
@@ -37,6 +40,16 @@ pub struct NodeInfo {
 /// node obtains its first lease. Changes of the secret and TLS files take effect while it runs.
 pub async fn run_node(
     config: NodeConfig,
+    on_ready: impl FnOnce(&NodeInfo),
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    run_reloadable_node(config, None, on_ready, shutdown).await
+}
+
+/// Like [`run_node`], with the policies of [`watch_config_file`](crate::watch_config_file).
+pub async fn run_reloadable_node(
+    config: NodeConfig,
+    watched_policies: Option<Watched<Policies>>,
     on_ready: impl FnOnce(&NodeInfo),
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
@@ -108,8 +121,16 @@ pub async fn run_node(
             None => std::future::pending().await,
         }
     };
+    let follow_policies = async {
+        let Some(policies) = &watched_policies else { return std::future::pending::<Infallible>().await };
+        loop {
+            node.set_policies(Policies::clone(&policies.get()));
+            policies.wait_for_change().await;
+        }
+    };
     tokio::select! {
         () = supervise => Ok(()),
+        never = follow_policies => match never {},
         never = serve_clients(listener, node.clone(), workers, connection_limit) => match never {},
         never = serve_optional_admin => match never {},
     }

@@ -82,7 +82,7 @@ fn run_command(command: Command, log_queue: &LogQueue) -> Result<()> {
             Command::Up(command) => {
                 up::run_cluster(command.options, command.logging.format_arguments()).await
             }
-            Command::Node(command) => serve::run_node(command.options).await,
+            Command::Node(command) => serve::run_node(command.options, parse_node_config).await,
             Command::Coordinator(command) => serve::run_coordinator(command.options).await,
             Command::Status(options) => status::print_status(options).await,
             Command::Top(options) => top::run_top(options).await,
@@ -101,6 +101,13 @@ fn parse_arguments() -> Result<Arguments, clap::Error> {
     let command = kvfence_node::apply_config_file(Arguments::command(), "node", std::env::args_os())
         .map_err(|error| clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n")))?;
     Arguments::from_arg_matches(&command.try_get_matches()?)
+}
+
+fn parse_node_config() -> Result<kvfence_node::NodeConfig> {
+    match parse_arguments()?.command {
+        Command::Node(command) => Ok(command.options),
+        _ => anyhow::bail!("the command is not `node`"),
+    }
 }
 
 fn main() -> ExitCode {

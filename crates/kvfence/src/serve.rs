@@ -26,11 +26,14 @@ fn announce_server(announcement: impl serde::Serialize + Send + 'static) {
 }
 
 /// The first stop signal starts a graceful leave, and the second ends the process at once.
-pub async fn run_node(config: NodeConfig) -> Result<()> {
+pub async fn run_node(config: NodeConfig, parse_config: fn() -> Result<NodeConfig>) -> Result<()> {
+    let policies = kvfence_node::watch_config_file(&config, parse_config)?;
     let mut signals = StopSignals::install()?;
     let (request_shutdown, shutdown) = oneshot::channel();
     let node =
-        kvfence_node::run_node(config, |info| announce_server(info.clone()), async { _ = shutdown.await });
+        kvfence_node::run_reloadable_node(config, policies, |info| announce_server(info.clone()), async {
+            _ = shutdown.await
+        });
     let forward_signals = async {
         signals.wait_for_signal().await;
         _ = request_shutdown.send(());

@@ -1,15 +1,19 @@
-//! Secrets, tokens and TLS files take effect when they change, without a signal.
+//! Secrets, tokens, TLS files and the configuration file take effect when they change, without a signal.
 
 use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use kvfence_client::ClientConfig;
 use kvfence_core::credential::{Claims, Secrets, Token};
 use kvfence_core::message::{Request, Response};
 use kvfence_net::{ClientSecurity, ClientTls, Connection, TokenFile, connect};
 use tokio::runtime::Runtime;
 
-use crate::support::{create_command, expect_success, get_seeds, spawn_server, wait_until, write_file};
+use crate::support::{
+    PROMPT_BLOCKS, TIMEOUT, create_client, create_command, derive_keys, expect_success, fetch_members,
+    get_seeds, spawn_server, store_blocks, wait_until, write_file,
+};
 
 const OLD_SECRET: &str = "the-old-secret-of-this-test";
 const NEW_SECRET: &str = "the-new-secret-of-this-test";
@@ -100,4 +104,30 @@ fn certificates_and_authorities_follow_their_files() {
     let [old, new] = ["old.pem", "new.pem"].map(|name| fs::read_to_string(join(name)).unwrap());
     fs::write(join("authority.pem"), format!("\u{feff}{new}{old}")).unwrap();
     wait_until("the client trusts the new authority", || can_connect(&file_security));
+}
+
+#[test]
+fn quotas_and_maximum_ages_follow_the_configuration_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let write_config = |content| write_file(directory.path(), "node.toml", content);
+    write_config("");
+    let mut up = create_command(&format!("{UP} -- --config node.toml"));
+    up.current_dir(&directory);
+    let (_process, announcement) = spawn_server(up);
+    let seeds = get_seeds(&announcement);
+    let (client, keys) = (create_client(ClientConfig::new(&seeds)), derive_keys("acme", "v1"));
+    assert_eq!(store_blocks(&client, &keys), PROMPT_BLOCKS);
+    let fetch_quota = || fetch_members(&seeds)[0]["status"]["tenants"][0]["quota_bytes"].as_u64();
+
+    write_config("weight = 2\n[tenant_quota]\nacme = '4MiB'");
+    wait_until("the quota applies", || fetch_quota() == Some(4 << 20));
+    wait_for_log(directory.path(), "need a restart keys={\"weight\"}");
+
+    write_config("[tenant_quota]\nacme = 'plenty'");
+    wait_for_log(directory.path(), "acme=plenty");
+    assert_eq!(fetch_quota(), Some(4 << 20));
+    assert_eq!(client.lookup(&keys, TIMEOUT).prefix_blocks, PROMPT_BLOCKS);
+
+    write_config("default_tenant_max_age = '1s'");
+    wait_until("the blocks expire", || client.lookup(&keys, TIMEOUT).prefix_blocks == 0);
 }
