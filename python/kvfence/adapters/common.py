@@ -3,7 +3,6 @@
 import functools
 import hashlib
 import json
-from collections.abc import Mapping
 from typing import Any
 
 STORED_STATUSES = frozenset({"committed", "already_present", "in_progress"})
@@ -31,14 +30,6 @@ class CallCounter:
 def compute_digest(*values: object) -> str:
     """Return a digest of JSON-like `values`, for an identity field. Other objects count as their `str`."""
     return hashlib.sha256(json.dumps(values, default=str).encode()).hexdigest()
-
-
-def raise_refusals(adapter_name: str, refusals: Mapping[str, object]) -> None:
-    """Raise `ValueError` with each reason in `refusals` whose condition is true."""
-    if reasons := [reason for reason, condition in refusals.items() if condition]:
-        raise ValueError(
-            f"the kvfence {adapter_name} adapter refuses this configuration: {'; '.join(reasons)}"
-        )
 
 
 def view_bytes(tensor: Any) -> Any:

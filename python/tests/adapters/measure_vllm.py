@@ -9,13 +9,14 @@ import os
 import statistics
 import time
 from collections import defaultdict
+from types import SimpleNamespace
 
 import numpy as np
 import torch
 from vllm_driver import Engine, create_prompt
 
 import kvfence
-from kvfence.adapters.vllm.messages import StepPlan, Transfer
+from kvfence.adapters.vllm.messages import StepPlan, Transfer, WorkerStatus
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import DirectPages, PageLayout
 from kvfence.adapters.vllm.staging import StagedPages
@@ -28,6 +29,9 @@ SHAPES = {
     "Llama-3-8B, 16-token pages": (32, 16, 65536, 8),
     "Llama-3-70B on 8 ranks, 16-token pages": (80, 16, 8192, 24),
 }
+GUARD = SimpleNamespace(
+    sample_weights=lambda: None, may_load=lambda _: True, may_store=lambda _: True, take_status=WorkerStatus
+)
 
 
 def print_summary(name: str, values: list[float], unit: str) -> None:
@@ -56,8 +60,8 @@ def measure_transfers(client: kvfence.Client, shape: tuple[int, int, int, int], 
     staged_pages = StagedPages(client, torch.from_numpy(memory), layout, identity.block_bytes)
     workers = {
         "plain": None,
-        "direct": Worker(DirectPages(client, memory, layout), identity, options, lambda: False),
-        "staged": Worker(staged_pages, identity, options, lambda: False),
+        "direct": Worker(DirectPages(client, memory, layout), identity, options, GUARD),
+        "staged": Worker(staged_pages, identity, options, GUARD),
     }
     rates = defaultdict(list)
     for _ in range(repeat_count + 1):

@@ -1,6 +1,5 @@
-"""Real vLLM engines and a real cluster. Skipped where vLLM is not installed."""
+"""Real vLLM engines and a real cluster. Skipped without a CPU build of vLLM."""
 
-import importlib.util
 import json
 import os
 import shutil
@@ -10,11 +9,11 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from vllm_driver import MODEL, Engine, Generation, create_prompt
+from vllm_driver import MODEL, Engine, Generation, create_prompt, has_cpu_kernels
 
 from kvfence.testing import LocalCluster
 
-pytestmark = pytest.mark.skipif(importlib.util.find_spec("vllm") is None, reason="vLLM is not installed")
+pytestmark = pytest.mark.skipif(not has_cpu_kernels(), reason="no CPU build of vLLM is installed")
 
 PROMPT = create_prompt(seed=1)
 ALL_HITS = {"load_hit": 8}
@@ -142,11 +141,11 @@ def test_other_weights_miss(cluster: LocalCluster, model_directory: Path) -> Non
     with Engine(create_settings(cluster, model_version="1"), model=str(model_directory)) as engine:
         first_run = store_prompt(engine)
     change_weights(model_directory)
-    with Engine(create_settings(cluster, model_version="2"), model=str(model_directory)) as engine:
+    with Engine(create_settings(cluster, model_version="1"), model=str(model_directory)) as engine:
         assert store_prompt(engine).outputs != first_run.outputs
 
 
-@pytest.mark.parametrize("method", ["reload_weights", "load_checkpoint"])
+@pytest.mark.parametrize("method", ["reload_weights", "load_checkpoint", "write_parameter"])
 def test_weight_reload_without_reset_disables_connector(
     cluster: LocalCluster, writer: Engine, cold_run: Generation, model_directory: Path, method: str
 ) -> None:
@@ -163,17 +162,6 @@ def test_weight_reload_without_reset_disables_connector(
         engine.generate(new_prompt)
         engine.wait_for_stores()
     assert not writer.generate(new_prompt).load_counts
-
-
-def test_unversioned_weights_are_refused(
-    cluster: LocalCluster, model_directory: Path, capfd: pytest.CaptureFixture[str]
-) -> None:
-    with (
-        Engine(create_settings(cluster), model=str(model_directory), revision="0" * 40) as engine,
-        pytest.raises((EOFError, ConnectionError)),
-    ):
-        engine.generate(PROMPT)
-    assert "have no Hub commit: set 'model_version'" in "".join(capfd.readouterr())
 
 
 def test_reset_disables_connector_by_default(cluster: LocalCluster, cold_run: Generation) -> None:

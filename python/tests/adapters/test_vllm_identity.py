@@ -1,212 +1,234 @@
-"""Start-up checks, identities and page layouts, with mocks of vLLM's configuration."""
+"""What the connectors refuse, and what separates two engines, on vLLM's real configuration classes."""
 
-import functools
-from dataclasses import dataclass, replace
+import dataclasses
+import importlib.metadata
+import operator
 from types import SimpleNamespace
-from typing import Any
+from unittest import mock
 
 import pytest
+import vllm_setup as setup
+from vllm_setup import BLOCK_TOKENS, DIRECT, OFFLOADING, ROUTES, requires_offloading
+from vllm_simulation import Engine, create_prompt
 
-import kvfence
-from kvfence.adapters.vllm.identity import check_configuration, derive_identity
+from kvfence.adapters.vllm import acceptance
 from kvfence.adapters.vllm.options import Options
-from kvfence.adapters.vllm.pages import PageLayout
 
-LAYOUT = PageLayout(0, 10, 1024, 2, 10240, 1024)
-
-
-@dataclass
-class FullAttentionSpec:
-    block_size: int = 16
-    sliding_window: int | None = None
-    attention_chunk_size: int | None = None
-    non_causal: bool = False
+PROMPT = create_prompt(1, 4 * BLOCK_TOKENS + 1)
+ALL_TOKENS = 4 * BLOCK_TOKENS
 
 
-class MLAAttentionSpec(FullAttentionSpec):
-    pass
+@pytest.fixture(scope="module")
+def model_directory(tmp_path_factory):
+    return setup.save_model(tmp_path_factory.mktemp("model"))
 
 
-def create_group(spec: FullAttentionSpec) -> SimpleNamespace:
-    return SimpleNamespace(kv_cache_spec=spec, layer_names=["0", "1"])
+@pytest.fixture(params=ROUTES)
+def route(request):
+    return request.param
 
 
-def create_config(changes: dict[str, Any]) -> SimpleNamespace:
-    """Return a mock of both `VllmConfig` and `KVCacheConfig`. The keys of `changes` are dotted paths."""
-    config = SimpleNamespace(
-        model_config=SimpleNamespace(
-            model="org/model",
-            model_weights="",
-            revision=SimpleNamespace(resolved="a" * 40),
-            dtype="bfloat16",
-            hf_config=SimpleNamespace(to_dict=lambda: {"rope_theta": 10000}),
-            compute_hash=lambda: "model",
-            is_mm_prefix_lm=False,
-            runner_type="generate",
-            enable_sleep_mode=False,
-        ),
-        cache_config=SimpleNamespace(
-            prefix_caching_hash_algo="sha256", cache_dtype="auto", kv_sharing_fast_prefill=False
-        ),
-        parallel_config=SimpleNamespace(
-            tensor_parallel_size=1,
-            pipeline_parallel_size=1,
-            decode_context_parallel_size=1,
-            prefill_context_parallel_size=1,
-        ),
-        load_config=SimpleNamespace(load_format="auto", ignore_patterns=[], model_loader_extra_config={}),
-        attention_config=SimpleNamespace(use_non_causal=False, compute_hash=lambda: "attention"),
-        kv_transfer_config=SimpleNamespace(kv_load_failure_policy="recompute"),
-        aux_output_config=SimpleNamespace(enabled=False),
-        additional_config={},
-        diffusion_config=None,
-        speculative_config=None,
-        engram_config=None,
-        weight_transfer_config=None,
-        kv_cache_groups=[create_group(FullAttentionSpec())],
-        kv_cache_layout="LBHNC",
+@pytest.fixture
+def create_config(cluster, tenant, model_directory, route):
+    def create(directory=model_directory, settings=None, **arguments):
+        transfer = setup.create_transfer(cluster, tenant, route, **settings or {})
+        return setup.create_config(directory, transfer, **arguments)
+
+    return create
+
+
+def count_hit_tokens(config, **arguments):
+    with Engine(config, **arguments) as engine:
+        return engine.run_prompt(PROMPT)
+
+
+def test_only_tested_releases_are_accepted(create_config):
+    config = create_config()
+    with (
+        mock.patch.object(importlib.metadata, "version", return_value="0.33.1"),
+        pytest.raises(ValueError, match=r"the version of vllm is '0\.33\.1'"),
+    ):
+        Engine(config)
+
+
+@requires_offloading
+def test_each_restriction_names_a_setting_and_refuses_other_values(cluster, model_directory, monkeypatch):
+    """A misspelled path would restrict nothing."""
+    from vllm.config import MultiModalConfig
+
+    transfer = setup.create_transfer(cluster, "acme", OFFLOADING)
+    config = setup.create_config(
+        model_directory, transfer, speculative_config={"method": "ngram", "num_speculative_tokens": 2}
     )
-    for path, value in changes.items():
-        *parents, name = path.split(".")
-        owner = functools.reduce(getattr, parents, config)
-        assert hasattr(owner, name)
-        setattr(owner, name, value)
-    return config
+    config.model_config.multimodal_config = MultiModalConfig()
+    cache_config, _ = setup.create_caches(config, [["full"]], 64, 32)
+    options, coverage = Options.parse({"tenant": "acme"}), acceptance.OFFLOADING_COVERAGE
+    acceptance.check_configuration(config, cache_config, options, coverage)
+    # This property raises for the invalid methods below.
+    monkeypatch.setattr(type(config), "num_reprefillable_tokens", 0)
+    for path in {**acceptance._RESTRICTIONS, **coverage.restrictions}:
+        parent, _, name = path.rpartition(".")
+        owner = operator.attrgetter(parent)(config) if parent else config
+        is_field = name in {each.name for each in dataclasses.fields(owner)} or name in vars(owner)
+        with (
+            mock.patch.object(owner if is_field else type(owner), name, "other"),
+            pytest.raises(ValueError, match=f"{path} is 'other', expected .*remedy"),
+        ):
+            acceptance.check_configuration(config, cache_config, options, coverage)
 
 
-def create_identity(
-    changes: dict[str, Any], layout: PageLayout = LAYOUT, rank: str = "0", **settings: Any
-) -> kvfence.Identity:
-    config = create_config(changes)
-    return derive_identity(
-        config, config, Options.parse({"tenant": "acme", **settings}), layout, {"rank": rank}
-    )
+@requires_offloading
+def test_each_included_setting_exists(create_config):
+    from kvfence.adapters.vllm.identity import _INCLUDED_SETTINGS
 
-
-def test_only_tested_release_is_accepted() -> None:
-    config = create_config({})
-    check_configuration(config, config, "0.33.0")
-    with pytest.raises(ValueError, match=r"vLLM is 0\.34\.0"):
-        check_configuration(config, config, "0.34.0")
+    assert len(operator.attrgetter(*_INCLUDED_SETTINGS)(create_config())) == len(_INCLUDED_SETTINGS)
 
 
 @pytest.mark.parametrize(
-    ("path", "value", "reason"),
+    ("path", "value"),
     [
-        ("kv_transfer_config.kv_load_failure_policy", "fail", "expected 'recompute'"),
-        ("cache_config.prefix_caching_hash_algo", "xxhash", "collision"),
-        ("cache_config.cache_dtype", "nvfp4", "kv_cache_dtype"),
-        ("cache_config.kv_sharing_fast_prefill", True, "kv_sharing_fast_prefill"),
-        ("kv_cache_groups", [], "expected one FullAttentionSpec"),
-        ("kv_cache_groups", [create_group(FullAttentionSpec())] * 2, "expected one FullAttentionSpec"),
-        ("kv_cache_groups", [create_group(MLAAttentionSpec())], "expected one FullAttentionSpec"),
-        ("kv_cache_groups", [create_group(FullAttentionSpec(sliding_window=512))], "sliding-window"),
-        ("kv_cache_groups", [create_group(FullAttentionSpec(non_causal=True))], "not causal"),
-        ("model_config.is_mm_prefix_lm", True, "not causal"),
-        ("model_config.runner_type", "pooling", "expected 'generate'"),
-        ("model_config.enable_sleep_mode", True, "weights could change"),
-        ("weight_transfer_config", object(), "weights could change"),
-        ("speculative_config", object(), "speculative_config"),
-        ("engram_config", object(), "engram_config"),
-        ("aux_output_config.enabled", True, "routed_experts"),
-        ("parallel_config.pipeline_parallel_size", 2, "pipeline_parallel_size"),
-        ("parallel_config.decode_context_parallel_size", 2, "context_parallel_size"),
-        ("load_config.load_format", "dummy", "random"),
+        ("kv_transfer_config.kv_load_failure_policy", "fail"),
+        ("cache_config.prefix_caching_hash_algo", "xxhash"),
+        ("cache_config.cache_dtype", "nvfp4"),
+        ("cache_config.kv_sharing_fast_prefill", True),
+        ("model_config.runner_type", "pooling"),
+        ("model_config.enable_sleep_mode", True),
+        ("model_config.model_weights", "s3://bucket/weights"),
+        ("load_config.load_format", "dummy"),
+        ("load_config.load_format", "tensorizer"),
+        ("attention_config.use_non_causal", True),
+        ("parallel_config.decode_context_parallel_size", 2),
+        ("weight_transfer_config", "nccl"),
+        ("engram_config", "engram"),
     ],
 )
-def test_unsafe_configuration_is_refused(path: str, value: Any, reason: str) -> None:
-    config = create_config({path: value})
-    with pytest.raises(ValueError, match=reason):
-        check_configuration(config, config, "0.33.0")
+def test_unsafe_setting_is_refused(create_config, path, value):
+    config = create_config()
+    parent, _, name = path.rpartition(".")
+    cache_config, _ = setup.create_caches(config, [["full"]], 64, 32)
+    setattr(operator.attrgetter(parent)(config) if parent else config, name, value)
+    with pytest.raises(ValueError, match=f"{path} is {value!r}"):
+        setup.create_worker_connector(config, cache_config)
 
 
-def test_every_input_changes_identity() -> None:
-    changes = {
-        "model_config.model": "org/other",
-        "model_config.revision": SimpleNamespace(resolved="b" * 40),
-        "model_config.dtype": "float16",
-        "model_config.hf_config.to_dict": lambda: {"rope_theta": 20000},
-        "model_config.compute_hash": lambda: "other",
-        "attention_config.compute_hash": lambda: "other",
-        "cache_config.cache_dtype": "fp8",
-        "parallel_config.tensor_parallel_size": 2,
-        "load_config.ignore_patterns": ["*.bin"],
-        "additional_config": {"name": 1},
-        "kv_cache_layout": "LBNHC",
-        "kv_cache_groups": [create_group(FullAttentionSpec(block_size=32))],
+def test_untested_model_type_needs_the_operators_statement(create_config, tmp_path):
+    directory = setup.save_model(tmp_path, model_type="apertus")
+    with pytest.raises(ValueError, match="set verified_model_type to 'apertus'"):
+        Engine(create_config(directory))
+    assert count_hit_tokens(create_config(directory, {"verified_model_type": "apertus"})) == 0
+
+
+@requires_offloading
+@pytest.mark.parametrize(
+    ("route", "stages", "arguments", "cause"),
+    [
+        (DIRECT, [["mla"]], {}, "'MLA'.*use KvfenceOffloadingConnector"),
+        (DIRECT, [["full"], ["full"]], {"pipeline_parallel_size": 2}, "pipeline_parallel_size is 2"),
+        (DIRECT, [["full"]], {"speculative_config": setup.NGRAM}, "speculative_config.method is 'ngram'"),
+        (OFFLOADING, [["full", "chunked"]], {}, "ChunkedLocalAttentionManager"),
+        (OFFLOADING, [["full", "mamba"]], {"scheduling_policy": "priority"}, "with Mamba layers, scheduling"),
+        (
+            OFFLOADING,
+            [["full", "mamba"]],
+            {"speculative_config": setup.NGRAM},
+            "with Mamba layers, speculative",
+        ),
+    ],
+)
+def test_uncovered_layers_are_refused(create_config, stages, arguments, cause):
+    with pytest.raises(ValueError, match=cause):
+        Engine(create_config(**arguments), stages)
+
+
+@pytest.mark.skipif(setup.HAS_OFFLOADING, reason="vLLM 0.36 has other classes")
+@pytest.mark.parametrize(
+    "changes", [{"sliding_window": 64}, {"attention_chunk_size": 64}, {"non_causal": True}, {}]
+)
+def test_other_attention_is_refused_by_single_spec_release(create_config, changes):
+    config = create_config()
+    cache_config, _ = setup.create_caches(config, [["full"]], 64, 32)
+    (group,) = cache_config.kv_cache_groups
+    shape = {
+        name: getattr(group.kv_cache_spec, name)
+        for name in ("block_size", "num_kv_heads", "head_size", "dtype")
     }
-    # An operator's version does not replace the other inputs.
-    identities = [create_identity({path: value}, model_version="1") for path, value in changes.items()]
-    identities += [
-        create_identity({}),
-        create_identity({}, model_version="1"),
-        create_identity({}, model_version="2"),
-        create_identity({}, tenant="other"),
-        create_identity({}, rank="1"),
-        create_identity({}, block_tokens=512),
-    ]
-    assert len({identity.digest for identity in identities}) == len(identities)
-    assert create_identity({}) == create_identity({})
+    spec_class = setup.interface.FullAttentionSpec if changes else setup.interface.MLAAttentionSpec
+    group.kv_cache_spec = spec_class(**shape, **changes)
+    with pytest.raises(ValueError, match="a KV cache group is"):
+        setup.create_worker_connector(config, cache_config)
 
 
-@pytest.mark.parametrize(
-    "changes",
-    [
-        {"model_config.revision": None},
-        {"model_config.revision": "a" * 40},
-        {"model_config.model_weights": "s3://bucket/weights"},
-        {"load_config.load_format": "tensorizer"},
-    ],
-)
-def test_weights_without_commit_need_model_version(changes: dict[str, Any]) -> None:
-    with pytest.raises(ValueError, match="set 'model_version'"):
-        create_identity(changes)
-    assert create_identity(changes, model_version="7").model_version == "7"
+def test_weights_from_a_second_repository_are_refused():
+    with pytest.raises(ValueError, match="second repository"):
+        acceptance.check_loaded_model(SimpleNamespace(secondary_weights=["source"]))
 
 
-def test_block_size_fits_limit() -> None:
-    assert create_identity({}).block_tokens == 256
-    large_pages = replace(LAYOUT, layer_count=80, layer_bytes=64 << 10)
-    identity = create_identity({}, large_pages)
-    assert (identity.block_tokens, identity.block_bytes) == (128, 40 << 20)
+def test_block_above_the_limit_is_refused(cluster, model_directory):
+    config = setup.create_config(
+        model_directory, setup.create_transfer(cluster, "acme", DIRECT, block_tokens=1 << 20)
+    )
     with pytest.raises(ValueError, match="above the limit"):
-        create_identity({}, large_pages, block_tokens=256)
-    with pytest.raises(ValueError, match="multiple of block_size 16"):
-        create_identity({}, block_tokens=100)
+        Engine(config)
 
 
-@pytest.mark.parametrize(
-    ("name", "value"),
-    [
-        ("tenant", ""),
-        ("model_version", 7),
-        ("block_tokens", 0),
-        ("timeout", float("nan")),
-        ("lookup_timeout", "1s"),
-        ("constant_weights", "false"),
-        ("unknown_name", 1),
-    ],
-)
-def test_invalid_setting_is_refused(name: str, value: Any) -> None:
-    with pytest.raises(ValueError, match=name):
-        Options.parse({"tenant": "acme", name: value})
+def test_engines_share_only_if_their_state_is_equal(create_config, monkeypatch):
+    assert count_hit_tokens(create_config()) == 0
+    equal_arguments = {
+        "max_num_seqs": 2,
+        "max_num_batched_tokens": 64,
+        "seed": 5,
+        "served_model_name": "other",
+    }
+    assert count_hit_tokens(create_config(**equal_arguments), page_count=99) == ALL_TOKENS
+    for arguments in [
+        {"hf_overrides": {"rope_parameters": {"rope_type": "default", "rope_theta": 50000.0}}},
+        {"dtype": "float16"},
+        {"kv_cache_dtype": "fp8"},
+        {"max_model_len": 512},
+        {"ignore_patterns": ["*.bin"]},
+        {"additional_config": {"name": 1}},
+        {"attention_config": {"flash_attn_version": 2}},
+        {"settings": {"model_version": "2"}},
+        {"settings": {"tenant": f"other-{id(monkeypatch)}"}},
+        {"settings": {"block_tokens": 2 * BLOCK_TOKENS}},
+    ]:
+        assert count_hit_tokens(create_config(**arguments)) == 0, arguments
+    assert count_hit_tokens(create_config(), head_size=64) == 0
+    with mock.patch("kvfence.adapters.vllm.identity.describe_processor", return_value="other"):
+        assert count_hit_tokens(create_config()) == 0
+    monkeypatch.setenv("VLLM_NIXL_SIDE_CHANNEL_PORT", "5999")
+    assert count_hit_tokens(create_config()) == ALL_TOKENS
+    monkeypatch.setenv("VLLM_FLOAT32_MATMUL_PRECISION", "medium")
+    assert count_hit_tokens(create_config()) == 0
 
 
-@pytest.mark.parametrize("order", ["LBHNC", "LBNHC", "BLHNC", "BLNHC", "LHBNC", "BHLNC"])
-@pytest.mark.parametrize("split_count", [1, 2])
-def test_layout_locates_each_page_or_is_refused(order: str, split_count: int) -> None:
-    torch = pytest.importorskip("torch")
-    sizes = {"L": 3, "B": 6 * split_count, "H": 2, "N": 4, "C": 8}
-    memory = torch.arange(3 * 6 * split_count * 64, dtype=torch.int16)
-    layers = list(memory.view([sizes[axis] for axis in order]).permute([order.index(axis) for axis in sizes]))
-    layer_bytes = split_count * 128
-    if order in ("LHBNC", "BHLNC") or (order[0] == "B" and split_count > 1):
-        with pytest.raises(ValueError, match="contiguous"):
-            PageLayout.from_tensors(layers, 6, layer_bytes)
-        return
-    layout = PageLayout.from_tensors(layers, 6, layer_bytes)
-    pages = memory.view(torch.uint8).as_strided(layout.shape, layout.strides, layout.offset)
-    for layer_index, layer in enumerate(layers):
-        for page_id, expected in enumerate(layer.split(split_count)):
-            actual = pages[page_id, layer_index].view(torch.int16)
-            assert actual.tolist() == sorted(expected.flatten().tolist())
+def test_replaced_weights_miss_under_the_same_path_and_version(create_config, tmp_path):
+    for seed, expected_tokens in [(1, 0), (1, ALL_TOKENS), (2, 0), (2, ALL_TOKENS)]:
+        directory = setup.save_model(tmp_path, seed)
+        assert count_hit_tokens(create_config(directory, {"model_version": "1"})) == expected_tokens
+
+
+def test_weights_replaced_between_load_and_hash_are_refused(create_config, tmp_path):
+    config = create_config(setup.save_model(tmp_path))
+    setup.save_model(tmp_path, seed=2)
+    with pytest.raises(ValueError, match="changed after the engine started to load the model"):
+        Engine(config)
+
+
+@requires_offloading
+@pytest.mark.parametrize("route", [OFFLOADING])
+def test_replaced_draft_model_misses(create_config, tmp_path):
+    speculation = {"method": "eagle", "model": str(tmp_path), "num_speculative_tokens": 2}
+    for seed, expected_tokens in [(1, 0), (1, ALL_TOKENS), (2, 0)]:
+        setup.save_model(tmp_path, seed, num_hidden_layers=1)
+        assert count_hit_tokens(create_config(speculative_config=dict(speculation))) == expected_tokens
+
+
+@requires_offloading
+@pytest.mark.parametrize("route", [OFFLOADING])
+def test_other_pipeline_split_misses(create_config):
+    config = create_config(pipeline_parallel_size=2)
+    first_split, second_split = [["full"], ["full", "full"]], [["full", "full"], ["full"]]
+    assert count_hit_tokens(config, stages=first_split) == 0
+    assert count_hit_tokens(config, stages=second_split) == 0
+    assert count_hit_tokens(config, stages=first_split) == ALL_TOKENS

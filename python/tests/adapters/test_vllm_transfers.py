@@ -17,10 +17,11 @@ import pytest
 from support import wait_until
 
 import kvfence
-from kvfence.adapters.vllm.messages import StepPlan, StepReport
+from kvfence.adapters.vllm.messages import StepPlan, StepReport, WorkerStatus
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import DirectPages, PageLayout, Pages
 from kvfence.adapters.vllm.planner import Planner
+from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard
 from kvfence.adapters.vllm.worker import StepResult, Worker
 from kvfence.testing import LocalCluster
 
@@ -84,11 +85,20 @@ class MockEngine:
         ]
         self.pool = MockPool()
         self.page_ids = np.random.default_rng(uuid.uuid4().int).permutation(PAGE_COUNT).tolist()
-        manager = SimpleNamespace(block_pool=self.pool, get_block_ids=lambda _: (self.page_ids,))
-        self.planner = Planner(
-            client, self.identities, options, manager, PAGE_TOKENS, may_load=may_load, may_store=may_store
+        manager = SimpleNamespace(
+            block_pool=self.pool, get_block_ids=lambda _: (self.page_ids,), allocate_slots=None
         )
+        self.guard = SchedulerGuard(
+            manager, options, may_load=may_load, may_store=may_store, can_hash_media=False
+        )
+        self.planner = Planner(client, self.identities, options, manager, PAGE_TOKENS, self.guard)
         self.has_reloaded_weights = False
+        worker_guard = SimpleNamespace(
+            sample_weights=lambda: None,
+            may_load=lambda _: not self.has_reloaded_weights,
+            may_store=lambda _: not self.has_reloaded_weights,
+            take_status=lambda: WorkerStatus(self.has_reloaded_weights),
+        )
         self.workers, self.views = [], []
         for identity in self.identities:
             memory = np.full(layout.offset + PAGE_COUNT * layout.page_bytes, UNWRITTEN, np.uint8)
@@ -99,7 +109,7 @@ class MockEngine:
                 from kvfence.adapters.vllm.staging import StagedPages
 
                 pages = StagedPages(client, torch.from_numpy(memory), layout, BLOCK_BYTES)
-            self.workers.append(Worker(pages, identity, options, lambda: self.has_reloaded_weights))
+            self.workers.append(Worker(pages, identity, options, worker_guard))
 
     def add_request(self, token_count: int, **attributes: Any) -> Any:
         defaults = {
@@ -119,6 +129,7 @@ class MockEngine:
             "skip_reading_prefix_cache": False,
         }
         request = SimpleNamespace(**defaults | attributes)
+        self.guard.add_request(request)
         self.planner.add_request(request)
         return request
 
@@ -339,7 +350,12 @@ def test_background_stores_are_bounded_and_continue_later(
 
 @pytest.mark.parametrize(
     "attributes",
-    [{"lora_request": "adapter"}, {"mm_features": ["image"]}, {"prompt_embeds": []}, {"resumable": True}],
+    [
+        {"lora_request": SimpleNamespace(lora_name="name", lora_path="path", lora_int_id=1)},
+        {"mm_features": ["image"]},
+        {"prompt_embeds": []},
+        {"resumable": True},
+    ],
 )
 def test_request_with_unverifiable_input_bypasses_cache(
     create_engine: EngineFactory, client: kvfence.Client, attributes: dict[str, Any]
@@ -347,7 +363,7 @@ def test_request_with_unverifiable_input_bypasses_cache(
     engine = create_engine()
     engine.store_prompt(3 * BLOCK_TOKENS, **attributes)
     assert engine.count_cached_blocks(client) == 0
-    engine.store_prompt(3 * BLOCK_TOKENS)
+    create_engine().store_prompt(3 * BLOCK_TOKENS)
     assert engine.wait_for_lookup(engine.add_request(4 * BLOCK_TOKENS, **attributes)) == 0
     assert engine.wait_for_lookup(engine.add_request(4 * BLOCK_TOKENS)) == 3 * BLOCK_TOKENS
 
@@ -377,7 +393,7 @@ def test_reset_before_a_deferred_load_starts_does_not_fail_the_engine(create_eng
     request = engine.add_request(4 * BLOCK_TOKENS)
     token_count = engine.wait_for_lookup(request)
     other_request = engine.add_request(4 * BLOCK_TOKENS)
-    engine.planner.handle_cache_reset()
+    engine.guard.handle_cache_reset()
     (result,) = engine.load_tokens(request, token_count)
     assert result.ended_loads == {request.request_id}
     assert engine.wait_for_lookup(other_request) == 0

@@ -1,5 +1,6 @@
 """Runs a real vLLM engine in a child process, for tests and measurements."""
 
+import importlib.util
 import multiprocessing
 import os
 import random
@@ -7,6 +8,7 @@ import time
 from collections import Counter
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Any, Self
 
 MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
@@ -18,6 +20,15 @@ _ENVIRONMENT = {
     "VLLM_HOST_IP": "127.0.0.1",
     "GLOO_SOCKET_IFNAME": "lo",
 }
+
+
+def has_cpu_kernels() -> bool:
+    """PyPI's wheels have only GPU kernels."""
+    package = importlib.util.find_spec("vllm")
+    if not package or not package.origin:
+        return False
+    library = Path(package.origin).with_name("_C.abi3.so")
+    return library.exists() and b"cpu_attention_with_kv_cache" in library.read_bytes()
 
 
 def create_prompt(seed: int, token_count: int = 2100) -> list[int]:
@@ -117,6 +128,10 @@ class WorkerExtension:
         initialize_layerwise_reload(model)
         model.load_weights(load_file(f"{weights_path}/model.safetensors").items())
         finalize_layerwise_reload(model, self.model_config)
+
+    def write_parameter(self: Any, weights_path: str) -> None:
+        """Write without any call that kvfence wraps."""
+        self.model_runner.get_model().model.layers[0].input_layernorm.weight.data.mul_(0.5)
 
 
 class _Server:

@@ -1,1 +1,4 @@
-"""The vLLM connector. Only `connector` imports vLLM, and only `connector` and `staging` import PyTorch."""
+"""The vLLM connectors: `connector` transfers pages itself, and `offloading` adds a tier to vLLM's own.
+
+`planner`, `worker`, `scheduler_guard` and the modules that they import need neither vLLM nor PyTorch.
+"""

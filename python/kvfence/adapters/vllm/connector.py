@@ -9,30 +9,39 @@ from dataclasses import dataclass
 from typing import Any, Self
 
 import torch
-import vllm
 from vllm.distributed import get_tensor_model_parallel_rank
-from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorBase_V1,
     KVConnectorHandshakeMetadata,
     KVConnectorMetadata,
+    KVConnectorRole,
     KVConnectorWorkerMetadata,
 )
 from vllm.distributed.kv_transfer.kv_connector.v1.metrics import KVConnectorPromMetrics, KVConnectorStats
-from vllm.model_executor.model_loader.utils import get_model_cls
-from vllm.platforms import current_platform
 
 import kvfence
-from kvfence.adapters.common import CallCounter
-from kvfence.adapters.vllm.identity import check_configuration, derive_identity
+from kvfence.adapters.vllm.acceptance import DIRECT_COVERAGE, check_configuration
+from kvfence.adapters.vllm.groups import list_groups
+from kvfence.adapters.vllm.identity import describe_worker, get_model_version
 from kvfence.adapters.vllm.messages import StepPlan, StepReport
 from kvfence.adapters.vllm.options import Options
-from kvfence.adapters.vllm.pages import DirectPages, PageLayout, Pages
+from kvfence.adapters.vllm.pages import (
+    MAX_BLOCK_BYTES,
+    DirectPages,
+    PageLayout,
+    Pages,
+    choose_pages_per_block,
+)
 from kvfence.adapters.vllm.planner import Planner
+from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard, create_scheduler_guard
 from kvfence.adapters.vllm.staging import StagedPages
 from kvfence.adapters.vllm.worker import StepResult, Worker
+from kvfence.adapters.vllm.worker_guard import WorkerGuard
 
 _logger = logging.getLogger("vllm.kvfence")
+
+# Incremented when the order of bytes within a block changes.
+_BLOCK_FORMAT = 1
 
 
 @dataclass
@@ -93,14 +102,17 @@ class KvfenceConnector(KVConnectorBase_V1):
     """Shares prompt state between engines. vLLM creates one for its scheduler and one for each worker."""
 
     _planner: Planner
+    _scheduler_guard: SchedulerGuard
     _worker: Worker | None = None
 
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        check_configuration(vllm_config, kv_cache_config, vllm.__version__)
-        self._options = Options.parse(vllm_config.kv_transfer_config.kv_connector_extra_config)
+        self._options = Options.parse(self._kv_transfer_config.kv_connector_extra_config, "force_staging")
+        check_configuration(vllm_config, kv_cache_config, self._options, DIRECT_COVERAGE)
         self._client = self._options.settings.create_client()
-        self._spec = kv_cache_config.kv_cache_groups[0].kv_cache_spec
+        (self._group,) = list_groups(kv_cache_config)
+        if role == KVConnectorRole.WORKER:
+            self._worker_guard = WorkerGuard(vllm_config)
         self._step_result = StepResult()
 
     @property
@@ -126,17 +138,24 @@ class KvfenceConnector(KVConnectorBase_V1):
     def set_xfer_handshake_metadata(self, metadata: dict[int, _Handshake]) -> None:
         """Take the identities from the workers: only they know their devices and attention kernels."""
         worker_count = self._vllm_config.parallel_config.tensor_parallel_size
+        if not all(isinstance(metadata.get(rank), _Handshake) for rank in range(worker_count)):
+            raise ValueError(
+                "kvfence received another connector's handshake: MultiConnector needs vLLM 0.36 for that"
+            )
+        self._scheduler_guard = create_scheduler_guard(
+            self._vllm_config, self._kv_cache_manager, self._options
+        )
         self._planner = Planner(
             self._client,
             [metadata[rank].identity for rank in range(worker_count)],
             self._options,
             self._kv_cache_manager,
-            self._spec.block_size,
-            may_load=self._kv_transfer_config.is_kv_consumer,
-            may_store=self._kv_transfer_config.is_kv_producer,
+            self._group.page_tokens,
+            self._scheduler_guard,
         )
 
     def on_new_request(self, request: Any) -> None:
+        self._scheduler_guard.add_request(request)
         self._planner.add_request(request)
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> tuple[int | None, bool]:
@@ -145,10 +164,12 @@ class KvfenceConnector(KVConnectorBase_V1):
         return token_count, bool(token_count)
 
     def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
+        self._scheduler_guard.confirm_load(request, num_external_tokens)
         if num_external_tokens:
             self._planner.plan_load(request, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: Any) -> _PlanMetadata:
+        self._scheduler_guard.finish_schedule(scheduler_output.num_scheduled_tokens)
         return _PlanMetadata(self._planner.take_plan(scheduler_output.num_scheduled_tokens))
 
     def update_connector_output(self, connector_output: Any) -> None:
@@ -157,29 +178,38 @@ class KvfenceConnector(KVConnectorBase_V1):
 
     def request_finished(self, request: Any, block_ids: list[int]) -> tuple[bool, None]:
         self._planner.finish_request(request)
+        self._scheduler_guard.remove_request(request.request_id)
         return False, None
 
     def has_pending_push_work(self) -> bool:
         return self._planner.has_pending_stores()
 
     def reset_cache(self) -> bool:
-        self._planner.handle_cache_reset()
+        self._scheduler_guard.handle_cache_reset()
         return True
 
     # The workers' hooks.
 
     def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
-        tensors = list(kv_caches.values())
-        layout = PageLayout.from_tensors(
-            tensors, self._kv_cache_config.num_blocks, self._spec.page_size_bytes
-        )
-        self._identity = derive_identity(
-            self._vllm_config,
-            self._kv_cache_config,
-            self._options,
-            layout,
-            self._describe_runtime(tensors[0]),
-        )
+        self._kv_caches = kv_caches
+
+    def unregister_kv_caches(self) -> None:
+        """vLLM is about to unmap the pages, for an update after which the guard permits no transfer."""
+        if self._worker:
+            self._worker.wait_for_transfers()
+
+    def get_handshake_metadata(self) -> _Handshake:
+        """Start the worker. vLLM calls this on all ranks at once, after its configuration is final."""
+        if self._worker is None:
+            self._worker = self._create_worker()
+        return _Handshake(self._identity)
+
+    def _create_worker(self) -> Worker:
+        tensors = list(self._kv_caches.values())
+        layer_bytes = self._group.specs[0].page_size_bytes
+        layout = PageLayout.from_tensors(tensors, self._kv_cache_config.num_blocks, layer_bytes)
+        self._worker_guard.install_hooks()
+        self._identity = self._derive_identity(layout)
         memory = torch.empty(0, dtype=torch.uint8, device=tensors[0].device).set_(
             tensors[0].untyped_storage()
         )
@@ -188,46 +218,28 @@ class KvfenceConnector(KVConnectorBase_V1):
             pages = DirectPages(self._client, memory.numpy(), layout)
         else:
             pages = StagedPages(self._client, memory, layout, self._identity.block_bytes)
-        reloads = self._install_reload_hooks()
-        self._worker = Worker(pages, self._identity, self._options, lambda: reloads.call_count > 0)
         _logger.info("kvfence uses %s with %r", type(pages).__name__, self._identity)
+        return Worker(pages, self._identity, self._options, self._worker_guard)
 
-    def _install_reload_hooks(self) -> CallCounter:
-        """vLLM tells a connector nothing about a reload. The initial load has ended by now."""
-        from vllm.v1.worker.gpu_worker import Worker as EngineWorker
-
-        reloads = CallCounter()
-        # The base class of the CPU worker too. In kernel format, this method bypasses `load_weights`.
-        reloads.wrap_method(EngineWorker, "reload_weights")
-        # Worker extensions and `apply_model` call the model directly.
-        reloads.wrap_method(get_model_cls(self._vllm_config.model_config), "load_weights")
-        return reloads
-
-    def _describe_runtime(self, tensor: Any) -> dict[str, str]:
-        if tensor.is_cpu:
-            from vllm.v1.attention.backends.cpu_attn import _get_attn_isa
-
-            # The instruction set selects the kernel that packs keys and values into a page.
-            kernel = _get_attn_isa(
-                self._vllm_config.model_config.dtype,
-                self._spec.block_size,
-                self._spec.head_size,
-                self._vllm_config.cache_config.cache_dtype,
+    def _derive_identity(self, layout: PageLayout) -> kvfence.Identity:
+        page_tokens = self._group.page_tokens
+        page_count = choose_pages_per_block(self._options.block_tokens, page_tokens, layout.page_bytes)
+        if page_count * layout.page_bytes > MAX_BLOCK_BYTES:
+            raise ValueError(
+                f"a block of {page_count * page_tokens} tokens has {page_count * layout.page_bytes} bytes, "
+                f"above the limit of {MAX_BLOCK_BYTES}: reduce block_tokens or vLLM's block_size"
             )
-            device = f"cpu {torch.backends.cpu.get_cpu_capability()} {kernel}"
-        else:
-            device = current_platform.get_device_name(tensor.device.index)
-        backends = get_current_attn_backends(self._vllm_config)
-        return {
-            "vllm": vllm.__version__,
-            "device": device,
-            "backends": ",".join(backend.get_name() for backend in backends),
-            "page_shape": f"{tensor.dtype} {tuple(tensor.shape[1:])} {tensor.stride()[1:]}",
-            "rank": str(get_tensor_model_parallel_rank()),
-        }
-
-    def get_handshake_metadata(self) -> _Handshake:
-        return _Handshake(self._identity)
+        return kvfence.Identity(
+            tenant=self._options.tenant,
+            model_version=get_model_version(self._vllm_config, self._options),
+            layout=f"vllm-{_BLOCK_FORMAT}-{self._kv_cache_config.kv_cache_layout}-{page_tokens}",
+            block_tokens=page_count * page_tokens,
+            block_bytes=page_count * layout.page_bytes,
+            extras={
+                **describe_worker(self._vllm_config, self._kv_cache_config, self._kv_caches),
+                "rank": str(get_tensor_model_parallel_rank()),
+            },
+        )
 
     def start_load_kv(self, forward_context: Any, **keywords: Any) -> None:
         assert self._worker is not None

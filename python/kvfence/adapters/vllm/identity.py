@@ -1,147 +1,206 @@
-"""Decides which vLLM configurations may use the cache, and derives their identity.
+"""Describes everything in a vLLM engine that determines the state of given tokens.
 
 `config` is a `VllmConfig` and `kv_cache_config` a `KVCacheConfig`.
 """
 
-import math
+import dataclasses
+import importlib.metadata
+import os
 import re
+import socket
 from collections.abc import Mapping
 from typing import Any
 
-import kvfence
-from kvfence.adapters.common import compute_digest, raise_refusals
+import torch
+from vllm import envs
+from vllm.distributed import get_tp_group
+from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
+from vllm.model_executor.model_loader.utils import get_model_cls
+
+from kvfence.adapters.common import compute_digest
+from kvfence.adapters.processor import describe_processor
+from kvfence.adapters.vllm.acceptance import get_setting
+from kvfence.adapters.vllm.groups import FULL_ATTENTION, SLIDING_WINDOW, list_groups
 from kvfence.adapters.vllm.options import Options
-from kvfence.adapters.vllm.pages import PageLayout
+from kvfence.adapters.weight_files import compute_files_digest
 
-SUPPORTED_RELEASE = "0.33"
-# Incremented when the order of bytes within a block changes.
-_BLOCK_FORMAT = 1
-_DEFAULT_BLOCK_TOKENS = 256
-_MAX_BLOCK_BYTES = 64 << 20
-_CRYPTOGRAPHIC_HASHES = ("sha256", "sha256_cbor")
-_CACHE_DTYPES = ("auto", "float16", "bfloat16", "fp8", "fp8_e4m3", "fp8_e5m2")
-# These loaders read the files of the Hub commit. Others may read weights from elsewhere.
-_HUB_LOAD_FORMATS = ("auto", "hf", "safetensors", "pt", "mistral")
-
-
-def check_configuration(config: Any, kv_cache_config: Any, vllm_version: str) -> None:
-    """Raise `ValueError` with every reason for which the connector is not known to be safe."""
-    model, cache, parallel = config.model_config, config.cache_config, config.parallel_config
-    policy = config.kv_transfer_config.kv_load_failure_policy
-    specs = [group.kv_cache_spec for group in kv_cache_config.kv_cache_groups]
-    spec_names = [type(spec).__name__ for spec in specs]
-    is_full_attention = spec_names == ["FullAttentionSpec"]
-    refusals = {
-        f"vLLM is {vllm_version}, expected {SUPPORTED_RELEASE}.x": (
-            not vllm_version.startswith(f"{SUPPORTED_RELEASE}.")
-        ),
-        f"kv_load_failure_policy is {policy!r}, expected 'recompute': an eviction would fail a request": (
-            policy != "recompute"
-        ),
-        f"prefix_caching_hash_algo is {cache.prefix_caching_hash_algo!r}, expected one of "
-        f"{_CRYPTOGRAPHIC_HASHES}: a collision would be a wrong hit": (
-            cache.prefix_caching_hash_algo not in _CRYPTOGRAPHIC_HASHES
-        ),
-        f"kv_cache_dtype is {cache.cache_dtype!r}, expected one of {_CACHE_DTYPES}": (
-            cache.cache_dtype not in _CACHE_DTYPES
-        ),
-        f"the KV cache groups are {spec_names}, expected one FullAttentionSpec": not is_full_attention,
-        "the model has sliding-window or chunked attention": (
-            is_full_attention and bool(specs[0].sliding_window or specs[0].attention_chunk_size)
-        ),
-        "attention is not causal: a block would depend on later tokens": (
-            (is_full_attention and specs[0].non_causal)
-            or config.attention_config.use_non_causal
-            or model.is_mm_prefix_lm
-            or config.diffusion_config is not None
-        ),
-        f"the runner is {model.runner_type!r}, expected 'generate'": model.runner_type != "generate",
-        "speculative_config is set: a block could depend on later tokens": (
-            config.speculative_config is not None
-        ),
-        "engram_config is set: the model has state outside the KV cache": config.engram_config is not None,
-        "enable_return_routed_experts is set: the cache holds no routing data": (
-            config.aux_output_config.enabled
-        ),
-        "kv_sharing_fast_prefill is set": cache.kv_sharing_fast_prefill,
-        "pipeline_parallel_size is above 1": parallel.pipeline_parallel_size > 1,
-        "decode_context_parallel_size or prefill_context_parallel_size is above 1": (
-            parallel.decode_context_parallel_size > 1 or parallel.prefill_context_parallel_size > 1
-        ),
-        "weight_transfer_config or enable_sleep_mode is set: weights could change under one identity": (
-            config.weight_transfer_config is not None or model.enable_sleep_mode
-        ),
-        "load_format is 'dummy': the weights are random": config.load_config.load_format == "dummy",
-    }
-    raise_refusals("vLLM", refusals)
+# By path in `VllmConfig`: the fields without effect on the state. All other fields are in the identity.
+_IGNORED_FIELDS = {
+    "model_config": {
+        # The digest of the files replaces their location.
+        *("model", "revision", "hf_config_path", "hf_token", "served_model_name"),
+        # Described separately, in their effective form.
+        *("hf_config", "hf_text_config", "hf_overrides", "multimodal_config"),
+        # These act before the tokens or after the logits.
+        *("tokenizer", "tokenizer_mode", "tokenizer_revision", "skip_tokenizer_init", "renderer_num_workers"),
+        *("allowed_local_media_path", "allowed_media_domains", "io_processor_plugin", "logits_processors"),
+        *("seed", "max_logprobs", "logprobs_mode", "use_fp64_gumbel", "return_sampling_mask"),
+        *("generation_config", "override_generation_config", "enforce_eager"),
+    },
+    "model_config.multimodal_config": {"mm_processor_cache_gb", "mm_shm_cache_buffer_name"},
+    "attention_config": set(),
+    "kernel_config": set(),
+    "mamba_config": set(),
+    "lora_config": {"max_loras", "max_cpu_loras"},
+    "speculative_config": {
+        *("model", "revision", "target_model_config", "target_parallel_config"),
+        *("draft_model_config", "draft_parallel_config", "draft_load_config"),
+    },
+}
+# The other fields of these sections concern capacity, addresses and scheduling, or `acceptance` fixes them.
+_INCLUDED_SETTINGS = (
+    *(f"cache_config.{name}" for name in ("cache_dtype", "kv_cache_dtype_skip_layers", "sliding_window")),
+    *(f"cache_config.{name}" for name in ("sliding_window_cache_dtype", "prefix_caching_hash_algo")),
+    *(f"cache_config.{name}" for name in ("mamba_cache_dtype", "mamba_ssm_cache_dtype")),
+    *(f"parallel_config.{name}" for name in ("tensor_parallel_size", "pipeline_parallel_size")),
+    *(f"parallel_config.{name}" for name in ("enable_expert_parallel", "all2all_backend")),
+    *(f"load_config.{name}" for name in ("load_format", "ignore_patterns", "model_loader_extra_config")),
+    "num_hash_lookahead_tokens",
+    "additional_config",
+)
+# Variables that vLLM's own compilation key includes, but in which replicas differ.
+_DEPLOYMENT_VARIABLE_PATTERN = re.compile(
+    r"(^|_)(PORT|HOST|RANK|DIR|PATH|HOME|TIMEOUT|LOG|THREADS|NIXL|MOONCAKE|RAY|DP|INSECURE|USAGE)(_|$)"
+)
 
 
-def derive_identity(
-    config: Any, kv_cache_config: Any, options: Options, layout: PageLayout, runtime: Mapping[str, str]
-) -> kvfence.Identity:
-    """Return one worker's identity. `runtime` holds what only the worker knows, such as its rank."""
+def get_model_version(config: Any, options: Options) -> str:
+    """Return the name by which `kvfence purge` selects this model's blocks."""
     model = config.model_config
-    commit = _find_hub_commit(config)
-    if commit is None and options.model_version is None:
-        raise ValueError(
-            f"the weights of {model.model!r} have no Hub commit: set 'model_version' in "
-            "kv_connector_extra_config to a value that changes whenever the weights do"
+    commit = _find_hub_commit(model)
+    return options.model_version or (f"{model.model}@{commit}" if commit else model.model)
+
+
+def describe_worker(config: Any, kv_cache_config: Any, kv_caches: Mapping[str, Any]) -> dict[str, str]:
+    """Return the identity fields of this worker. All ranks of its tensor-parallel group must call this.
+
+    A rank's state depends on the results of the other ranks, so the fields describe the whole group.
+    """
+    tensors = [each for each in kv_caches.values() if isinstance(each, torch.Tensor)]
+    fields = {
+        "software": " ".join(importlib.metadata.version(name) for name in ("vllm", "torch", "transformers")),
+        "processor": _describe_kernels(config, kv_cache_config, tensors[0].device),
+        "backends": ",".join(sorted(backend.get_name() for backend in get_current_attn_backends(config))),
+        "weights": _hash_weights(config),
+        "settings": _hash_settings(config),
+        "environment": _hash_environment(),
+        "kv_cache": compute_digest(
+            kv_cache_config.kv_cache_layout,
+            repr(kv_cache_config.kv_cache_groups),
+            # The first dimension counts pages.
+            [(each.dtype, each.shape[1:], _order_dimensions(each)) for each in tensors],
+        ),
+    }
+    ranks = _gather_from_ranks(fields)
+    return {name: merge_values([rank[name] for rank in ranks]) for name in fields}
+
+
+def merge_values(values: list[str]) -> str:
+    """Return one identity field for the `values` of several ranks. It stays readable if they are equal."""
+    return values[0] if len(set(values)) == 1 else compute_digest(values)
+
+
+def _describe_kernels(config: Any, kv_cache_config: Any, device: Any) -> str:
+    if device.type != "cpu":
+        return describe_processor(device)
+    from vllm.v1.attention.backends.cpu_attn import _get_attn_isa
+
+    # The instruction set selects the kernel that packs keys and values into a page.
+    kernels = {
+        _get_attn_isa(
+            config.model_config.dtype, group.page_tokens, spec.head_size, config.cache_config.cache_dtype
         )
-    (group,) = kv_cache_config.kv_cache_groups
-    page_tokens = group.kv_cache_spec.block_size
-    block_tokens = _choose_block_tokens(options.block_tokens, page_tokens, layout.page_bytes)
-    load = config.load_config
-    return kvfence.Identity(
-        tenant=options.tenant,
-        model_version=options.model_version or f"{model.model}@{commit}",
-        layout=f"vllm-{_BLOCK_FORMAT}-{kv_cache_config.kv_cache_layout}-{page_tokens}",
-        block_tokens=block_tokens,
-        block_bytes=block_tokens // page_tokens * layout.page_bytes,
-        extras={
-            **runtime,
-            "weights": compute_digest(
-                model.model,
-                model.model_weights,
-                commit,
-                load.load_format,
-                load.ignore_patterns,
-                load.model_loader_extra_config,
-            ),
-            # compute_hash() covers quantization and max_model_len, which selects LongRoPE's factors.
-            "model": compute_digest(
-                model.compute_hash(), model.hf_config.to_dict(), model.dtype, config.additional_config
-            ),
-            "attention": config.attention_config.compute_hash(),
-            "kv_cache": compute_digest(
-                config.cache_config.cache_dtype, repr(group.kv_cache_spec), group.layer_names
-            ),
-            "tensor_parallel_size": str(config.parallel_config.tensor_parallel_size),
-        },
+        for group in list_groups(kv_cache_config)
+        if group.kind in (FULL_ATTENTION, SLIDING_WINDOW)
+        for spec in group.specs
+    }
+    return " ".join([describe_processor(device), *sorted(kernels)])
+
+
+def _order_dimensions(tensor: Any) -> list[int]:
+    return sorted((index for index in range(tensor.dim()) if tensor.shape[index] > 1), key=tensor.stride)
+
+
+def _gather_from_ranks(value: Any) -> list[Any]:
+    group = get_tp_group()
+    values = [value] * group.world_size
+    if group.world_size > 1:
+        torch.distributed.all_gather_object(values, value, group=group.cpu_group)
+    return values
+
+
+def _list_model_configs(config: Any) -> list[Any]:
+    draft = get_setting(config, "speculative_config.draft_model_config")
+    return [config.model_config, *([draft] if draft and draft is not config.model_config else [])]
+
+
+def _find_hub_commit(model_config: Any) -> str | None:
+    # Only a revision that the Hub resolved has this attribute. A local directory ignores `revision`.
+    return getattr(model_config.revision, "resolved", None)
+
+
+def _hash_weights(config: Any) -> str:
+    """Hash the files, because vLLM moves repacked weights out of `parameters()`. One rank reads each copy."""
+    # vLLM sets `instance_id` to the time at which it created the configuration, which precedes the load.
+    start_time = re.match(r"\d{19}(?!\d)", config.instance_id)
+    if not start_time:
+        raise ValueError(f"vLLM's instance_id is {config.instance_id!r}, expected a time in nanoseconds")
+    sources = {
+        (each.model, _find_hub_commit(each) or each.revision): None for each in _list_model_configs(config)
+    }
+    # Containers on one host can have different files under one path.
+    locations = _gather_from_ranks((socket.gethostname(), os.readlink("/proc/self/ns/mnt")))
+    rank = get_tp_group().rank_in_group
+    result: str | Exception | None = None
+    if locations.index(locations[rank]) == rank:
+        try:
+            directory = config.load_config.download_dir
+            result = compute_digest(
+                [
+                    compute_files_digest(name, int(start_time[0]), revision=revision, hub_directory=directory)
+                    for name, revision in sources
+                ]
+            )
+        except (OSError, ValueError) as error:
+            # The other ranks wait for this one's result.
+            result = error
+    digests = []
+    for each in _gather_from_ranks(result):
+        if isinstance(each, Exception):
+            raise each
+        if each:
+            digests.append(each)
+    return merge_values(digests)
+
+
+def _hash_settings(config: Any) -> str:
+    def describe_section(section: Any, path: str) -> dict[str, Any]:
+        fields = dataclasses.fields(section) if section else ()
+        return {
+            each.name: getattr(section, each.name, None)
+            for each in fields
+            if each.name not in _IGNORED_FIELDS[path]
+        }
+
+    models = [
+        (describe_section(each, "model_config"), each.hf_config.to_dict() | {"_name_or_path": None})
+        for each in _list_model_configs(config)
+    ]
+    model_class = get_model_cls(config.model_config)
+    return compute_digest(
+        f"{model_class.__module__}.{model_class.__qualname__}",
+        models,
+        [describe_section(get_setting(config, path), path) for path in _IGNORED_FIELDS],
+        [get_setting(config, path) for path in _INCLUDED_SETTINGS],
     )
 
 
-def _find_hub_commit(config: Any) -> str | None:
-    model = config.model_config
-    if model.model_weights or config.load_config.load_format not in _HUB_LOAD_FORMATS:
-        return None
-    # Only a revision that the Hub resolved has this attribute. A local directory ignores `revision`.
-    commit = getattr(model.revision, "resolved", None)
-    return commit if isinstance(commit, str) and re.fullmatch("[0-9a-f]{40}", commit) else None
-
-
-def _choose_block_tokens(requested: int | None, page_tokens: int, page_bytes: int) -> int:
-    max_pages = _MAX_BLOCK_BYTES // page_bytes
-    if requested is None:
-        page_count = math.ceil(_DEFAULT_BLOCK_TOKENS / page_tokens)
-        while page_count > max(max_pages, 1):
-            page_count //= 2
-    elif requested % page_tokens:
-        raise ValueError(f"block_tokens is {requested}, expected a multiple of block_size {page_tokens}")
-    else:
-        page_count = requested // page_tokens
-    if page_count > max_pages:
-        raise ValueError(
-            f"a block of {page_count * page_tokens} tokens has {page_count * page_bytes} bytes, above the "
-            f"limit of {_MAX_BLOCK_BYTES}: reduce block_tokens or vLLM's block_size"
-        )
-    return page_count * page_tokens
+def _hash_environment() -> str:
+    """Hash the variables that select kernels, scales and the layers of each pipeline stage."""
+    return compute_digest(
+        {
+            name: value
+            for name, value in sorted(envs.compile_factors().items())
+            if not _DEPLOYMENT_VARIABLE_PATTERN.search(name)
+        }
+    )

@@ -5,9 +5,25 @@ A *page* is one of vLLM's KV cache blocks. A *block* is one cache entry, made of
 
 from collections import Counter
 from dataclasses import dataclass, field
-from typing import Self
+from typing import NamedTuple, Self
 
 import kvfence
+
+
+class Adapter(NamedTuple):
+    """A LoRA adapter: vLLM's id, and the digest of the weights that a worker loaded under it."""
+
+    id: int
+    digest: bytes
+
+
+def derive_keys(
+    identity: kvfence.Identity, hashes: list[bytes], adapter: Adapter | None, *, from_first_block: bool = True
+) -> kvfence.KeyChain:
+    """Bind vLLM's `hashes` to `identity` and to the content of `adapter`."""
+    if adapter:
+        hashes = [each + adapter.digest for each in hashes]
+    return identity.derive_keys_from_hashes(hashes, from_first_block=from_first_block)
 
 
 @dataclass(frozen=True)
@@ -21,10 +37,11 @@ class Transfer:
     # Leading pages of `first_block` that the engine already has. They are absent from `page_ids`,
     # because other requests may be reading them.
     skipped_page_count: int = 0
+    adapter: Adapter | None = None
 
     def derive_keys(self, identity: kvfence.Identity) -> kvfence.KeyChain:
         """Return the keys of the transferred blocks."""
-        return identity.derive_keys_from_hashes(self.hashes, from_first_block=True)[self.first_block :]
+        return derive_keys(identity, self.hashes, self.adapter)[self.first_block :]
 
 
 @dataclass
@@ -36,6 +53,22 @@ class StepPlan:
 
 
 @dataclass
+class WorkerStatus:
+    """What has happened to the weights of one or more workers since they derived their identity."""
+
+    has_changed_weights: bool = False
+    has_replaced_adapter: bool = False
+    loaded_adapters: set[Adapter] = field(default_factory=set)
+
+    def aggregate(self, other: "WorkerStatus") -> Self:
+        """Add another worker's status."""
+        self.has_changed_weights |= other.has_changed_weights
+        self.has_replaced_adapter |= other.has_replaced_adapter
+        self.loaded_adapters |= other.loaded_adapters
+        return self
+
+
+@dataclass
 class StepReport:
     """Transfers that ended on one or more workers."""
 
@@ -43,13 +76,12 @@ class StepReport:
     ended_stores: Counter[int] = field(default_factory=Counter)
     # By request id: the index of the first block that did not load.
     failed_loads: dict[str, int] = field(default_factory=dict)
-    # Whether a worker has reloaded its weights since it derived its identity.
-    has_reloaded_weights: bool = False
+    status: WorkerStatus = field(default_factory=WorkerStatus)
 
     def aggregate(self, other: "StepReport") -> Self:
         """Add another worker's report."""
         self.ended_stores.update(other.ended_stores)
-        self.has_reloaded_weights |= other.has_reloaded_weights
+        self.status.aggregate(other.status)
         for request_id, block_index in other.failed_loads.items():
             self.failed_loads[request_id] = min(block_index, self.failed_loads.get(request_id, block_index))
         return self

@@ -8,7 +8,7 @@ from typing import Any, Self
 from kvfence.adapters.settings import Settings
 
 _GIBIBYTE = 1 << 30
-_ADAPTER_NAMES = ("model_version", "block_tokens", "lookup_timeout", "constant_weights", "force_staging")
+_COMMON_NAMES = ("model_version", "verified_model_type", "block_tokens", "lookup_timeout", "constant_weights")
 
 
 @dataclass(frozen=True)
@@ -18,12 +18,14 @@ class Options:
     settings: Settings
     tenant: str
     model_version: str | None
+    verified_model_type: str | None
     block_tokens: int | None
     lookup_timeout: float
     timeout_per_gibibyte: float
     max_background_bytes: int
-    # Keeps the cache in use after a reset of vLLM's prefix cache. Off by default because a reset is the
-    # only sign of weights that were written in place. Turn it on for an engine that is reset but never
+    host_buffer_bytes: int
+    # Keeps the cache in use after a reset of vLLM's prefix cache. Off by default because a reset can be
+    # the only sign of weights that were written in place. Turn it on for an engine that is reset but never
     # changes its weights, as in a benchmark. See journal/vllm-connector.md.
     constant_weights: bool
     # Runs the code path of GPU tensors on CPU tensors. Off by default because it adds a copy. Turn it on
@@ -31,22 +33,20 @@ class Options:
     force_staging: bool
 
     @classmethod
-    def parse(cls, values: Mapping[str, Any]) -> Self:
-        """Raise `ValueError` for an unknown name, a missing tenant, or a value of the wrong type."""
+    def parse(cls, values: Mapping[str, Any], *own_names: str) -> Self:
+        """Raise `ValueError` for an invalid setting. `own_names` are those of only this connector."""
         settings = Settings("vLLM", values)
-        settings.refuse_unknown_names(*_ADAPTER_NAMES)
+        settings.refuse_unknown_names(*_COMMON_NAMES, *own_names)
         return cls(
             settings=settings,
             tenant=settings.get_tenant(),
-            model_version=(
-                settings.require_text("model_version", "it names the weights")
-                if "model_version" in values
-                else None
-            ),
+            model_version=_get_text(settings, "model_version", "it names the model in a purge"),
+            verified_model_type=_get_text(settings, "verified_model_type", "it names a model_type"),
             block_tokens=_get_positive(values, "block_tokens", None, int),
             lookup_timeout=_get_positive(values, "lookup_timeout", 0.1, int, float),
             timeout_per_gibibyte=_get_positive(values, "timeout", 1.0, int, float),
             max_background_bytes=_get_positive(values, "max_background_bytes", _GIBIBYTE, int),
+            host_buffer_bytes=_get_positive(values, "host_buffer_bytes", 8 * _GIBIBYTE, int),
             constant_weights=_get_flag(values, "constant_weights"),
             force_staging=_get_flag(values, "force_staging"),
         )
@@ -54,6 +54,10 @@ class Options:
     def get_transfer_timeout(self, byte_count: int) -> float:
         """Return the timeout of a load or store of `byte_count` bytes."""
         return self.timeout_per_gibibyte * max(1.0, byte_count / _GIBIBYTE)
+
+
+def _get_text(settings: Settings, name: str, explanation: str) -> str | None:
+    return settings.require_text(name, explanation) if name in settings.values else None
 
 
 def _get_positive(values: Mapping[str, Any], name: str, default: Any, *types: type) -> Any:

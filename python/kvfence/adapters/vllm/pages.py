@@ -4,6 +4,7 @@ A block holds its pages in token order, and each page holds its layers in addres
 of one layer are opaque: attention kernels pack them in their own ways.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol, Self
@@ -13,6 +14,9 @@ from numpy.typing import NDArray
 
 import kvfence
 from kvfence.adapters.vllm.messages import Transfer
+
+DEFAULT_BLOCK_TOKENS = 256
+MAX_BLOCK_BYTES = 64 << 20
 
 
 @dataclass(frozen=True)
@@ -73,6 +77,18 @@ class PageLayout:
             raise ValueError(f"the layers' KV tensors are not evenly spaced: byte offsets {offsets}")
         page_stride = split_count * first.stride()[0] * item_bytes
         return cls(offsets[0], page_count, page_stride, len(offsets), layer_strides.pop(), layer_bytes)
+
+
+def choose_pages_per_block(block_tokens: int | None, page_tokens: int, page_bytes: int) -> int:
+    """Return the pages of `block_tokens`. The default is halved until a block fits or has one page."""
+    if block_tokens is None:
+        page_count = math.ceil(DEFAULT_BLOCK_TOKENS / page_tokens)
+        while page_count > max(MAX_BLOCK_BYTES // page_bytes, 1):
+            page_count //= 2
+        return page_count
+    if block_tokens % page_tokens:
+        raise ValueError(f"block_tokens is {block_tokens}, expected a multiple of block_size {page_tokens}")
+    return block_tokens // page_tokens
 
 
 class PendingTransfer(Protocol):

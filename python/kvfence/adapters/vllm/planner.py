@@ -10,8 +10,9 @@ from dataclasses import dataclass
 from typing import Any
 
 import kvfence
-from kvfence.adapters.vllm.messages import StepPlan, StepReport, Transfer
+from kvfence.adapters.vllm.messages import Adapter, StepPlan, StepReport, Transfer, derive_keys
 from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard
 
 # vLLM configures handlers only for loggers below its own.
 _logger = logging.getLogger("vllm.kvfence")
@@ -23,7 +24,7 @@ class _Admission:
 
     request: Any
     preemption_count: int
-    hashes: list[bytes]
+    adapter: Adapter | None
     lookups: list[kvfence.Handle]
     # Leading blocks that the cache is believed to hold, or that a store was started for.
     cached_blocks: int = 0
@@ -46,7 +47,8 @@ class _Admission:
             return 0
         token_count: int = self.request.num_computed_tokens - self.request.num_in_flight_tokens
         # A local prefix hit may name pages that a step in flight is still computing. Steps end in
-        # order, so those pages are complete once this request has completed a step itself.
+        # order, and `SchedulerGuard` removes the pages of cancelled chunks, so those pages are complete
+        # once this request has completed a step itself.
         return token_count if token_count > self.initial_tokens else 0
 
 
@@ -67,16 +69,14 @@ class Planner:
         options: Options,
         cache_manager: Any,
         page_tokens: int,
-        *,
-        may_load: bool = True,
-        may_store: bool = True,
+        guard: SchedulerGuard,
     ) -> None:
         self._client = client
         self._identities = identities
         self._options = options
         self._cache_manager = cache_manager
         self._pool = cache_manager.block_pool
-        self._local_prefix_index = self._pool.cached_block_hash_to_block
+        self._guard = guard
         self._page_tokens = page_tokens
         self._block_tokens = identities[0].block_tokens
         self._block_bytes = identities[0].block_bytes
@@ -86,9 +86,6 @@ class Planner:
                 f"max_background_bytes is {options.max_background_bytes}, "
                 f"expected at least one block of {self._block_bytes} bytes"
             )
-        self._may_load = may_load
-        self._may_store = may_store
-        self._is_enabled = True
         self._admissions: dict[str, _Admission] = {}
         self._plan = StepPlan()
         self._store_ids = itertools.count()
@@ -97,39 +94,37 @@ class Planner:
 
     def add_request(self, request: Any) -> None:
         """Start the lookup, so that it usually ends before the request is considered for a step."""
-        self._detect_local_reset()
-        if not self._is_enabled or not _is_cacheable(request):
+        if not (self._guard.may_load() or self._guard.may_store()) or not self._guard.is_cacheable(request):
             return
-        page_count = request.num_prompt_tokens // self._page_tokens
-        hashes = list(request.block_hashes[self._pages_per_block - 1 : page_count : self._pages_per_block])
-        if not hashes:
-            return
+        adapter = self._guard.find_adapter(request)
+        hashes = self._list_hashes(request, request.num_tokens // self._block_tokens)
         try:
             lookups = [
                 self._client.submit_lookup(
-                    identity.derive_keys_from_hashes(hashes, from_first_block=True),
-                    self._options.lookup_timeout,
+                    derive_keys(identity, hashes, adapter), self._options.lookup_timeout
                 )
                 for identity in self._identities
+                if hashes
             ]
         except Exception:
             _logger.exception("kvfence lookup failed; request %s bypasses the cache", request.request_id)
             return
-        self._admissions[request.request_id] = _Admission(request, request.num_preemptions, hashes, lookups)
+        self._admissions[request.request_id] = _Admission(request, request.num_preemptions, adapter, lookups)
 
     def count_loadable_tokens(self, request: Any, local_tokens: int) -> int | None:
         """Return how many tokens after `local_tokens` to load, or `None` while the lookup runs."""
-        self._detect_local_reset()
         admission = self._admissions.get(request.request_id)
         if admission and admission.preemption_count != request.num_preemptions:
             del self._admissions[request.request_id]
             self.add_request(request)
             admission = self._admissions.get(request.request_id)
         # vLLM asks again after a load that failed entirely. Another load could repeat without end.
-        if not admission or admission.has_loaded or not self._may_load or request.skip_reading_prefix_cache:
+        if not admission or admission.has_loaded or _skips_loads(request):
+            return 0
+        if not self._guard.may_load() or not self._guard.is_cacheable(request):
             return 0
         # The last token is always computed, and must not be written into a loaded page.
-        block_limit = min(len(admission.hashes), (request.num_tokens - 1) // self._block_tokens)
+        block_limit = (request.num_tokens - 1) // self._block_tokens
         if block_limit * self._block_tokens <= local_tokens:
             return 0
         if not admission.poll_lookups():
@@ -146,15 +141,15 @@ class Planner:
         end_page = first_page + token_count // self._page_tokens
         first_block, skipped_page_count = divmod(first_page, self._pages_per_block)
         self._plan.loads[request.request_id] = Transfer(
-            admission.hashes[: end_page // self._pages_per_block],
+            self._list_hashes(request, end_page // self._pages_per_block),
             first_block,
             self._get_page_ids(request)[first_page:end_page],
             skipped_page_count,
+            admission.adapter,
         )
 
     def take_plan(self, scheduled_request_ids: Iterable[str]) -> StepPlan:
         """Return the transfers of the step in which `scheduled_request_ids` run."""
-        self._detect_local_reset()
         for request_id in scheduled_request_ids:
             if admission := self._admissions.get(request_id):
                 if admission.initial_tokens is None:
@@ -165,14 +160,12 @@ class Planner:
 
     def finish_request(self, request: Any) -> None:
         """Plan the last store of `request` while it still owns its pages."""
-        self._detect_local_reset()
         if admission := self._admissions.pop(request.request_id, None):
             self._plan_store(admission)
 
     def apply_report(self, report: StepReport) -> None:
         """Unpin the pages of ended stores, and arrange to store the blocks that did not load."""
-        if report.has_reloaded_weights:
-            self._disable_cache("a worker reloaded its weights")
+        self._guard.apply_status(report.status)
         for request_id, block_index in report.failed_loads.items():
             if admission := self._admissions.get(request_id):
                 admission.cached_blocks = min(admission.cached_blocks, block_index)
@@ -189,25 +182,9 @@ class Planner:
         """Return whether the engine must keep stepping to start or unpin a store."""
         return bool(self._pending_stores)
 
-    def handle_cache_reset(self) -> None:
-        """Stop using the cache: a reset is the only sign of weights that were written in place."""
-        if not self._options.constant_weights:
-            self._disable_cache(
-                "the prefix cache was reset, so the weights may have changed. "
-                "Set 'constant_weights' to true if this engine never replaces them."
-            )
-
-    def _disable_cache(self, reason: str) -> None:
-        if self._is_enabled:
-            _logger.warning("kvfence is disabled until the engine restarts: %s", reason)
-            # The admissions stay: vLLM can defer `plan_load` for tokens that were offered earlier.
-            self._is_enabled = self._may_load = self._may_store = False
-
-    def _detect_local_reset(self) -> None:
-        # reset_prefix_cache() tells the connector only on request, but always replaces this index.
-        if self._pool.cached_block_hash_to_block is not self._local_prefix_index:
-            self._local_prefix_index = self._pool.cached_block_hash_to_block
-            self.handle_cache_reset()
+    def _list_hashes(self, request: Any, block_count: int) -> list[bytes]:
+        step = self._pages_per_block
+        return list(request.block_hashes[step - 1 : block_count * step : step])
 
     def _get_page_ids(self, request: Any) -> list[int]:
         (page_ids,) = self._cache_manager.get_block_ids(request.request_id)
@@ -215,20 +192,21 @@ class Planner:
 
     def _plan_store(self, admission: _Admission) -> None:
         """Store the confirmed blocks that fit the limit. The others are offered again in later steps."""
-        if not self._may_store or not admission.poll_lookups():
+        request = admission.request
+        if not admission.poll_lookups():
             return
         first_block = admission.cached_blocks
         end_block = min(
-            len(admission.hashes),
+            len(request.block_hashes) // self._pages_per_block,
             admission.count_confirmed_tokens() // self._block_tokens,
             first_block
             + (self._options.max_background_bytes - self._pending_store_bytes) // self._block_bytes,
         )
-        if end_block <= first_block:
+        if end_block <= first_block or not self._guard.may_store() or not self._guard.is_cacheable(request):
             return
         admission.cached_blocks = end_block
         page_range = slice(first_block * self._pages_per_block, end_block * self._pages_per_block)
-        page_ids = self._get_page_ids(admission.request)[page_range]
+        page_ids = self._get_page_ids(request)[page_range]
         # The extra reference keeps the pages from being reused if the request ends or is preempted.
         pages = [self._pool.blocks[page_id] for page_id in page_ids]
         self._pool.touch(pages)
@@ -236,11 +214,12 @@ class Planner:
         byte_count = (end_block - first_block) * self._block_bytes
         self._pending_stores[store_id] = _PendingStore(pages, byte_count, len(self._identities))
         self._pending_store_bytes += byte_count
-        self._plan.stores[store_id] = Transfer(admission.hashes[:end_block], first_block, page_ids)
+        self._plan.stores[store_id] = Transfer(
+            self._list_hashes(request, end_block), first_block, page_ids, adapter=admission.adapter
+        )
 
 
-def _is_cacheable(request: Any) -> bool:
-    """vLLM's hashes cover a LoRA adapter and media only by names that callers can reuse."""
-    return not (
-        request.lora_request or request.mm_features or request.prompt_embeds is not None or request.resumable
-    )
+def _skips_loads(request: Any) -> bool:
+    """Return whether `request` needs the logits of its whole prompt. vLLM 0.36 renamed the attribute."""
+    name = "skip_reading_external_kv"
+    return bool(getattr(request, name) if hasattr(request, name) else request.skip_reading_prefix_cache)

@@ -5,15 +5,25 @@ import logging
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import Protocol
 
 import kvfence
-from kvfence.adapters.vllm.messages import StepPlan, StepReport, Transfer
+from kvfence.adapters.vllm.messages import Adapter, StepPlan, StepReport, Transfer, WorkerStatus
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import Pages, PendingTransfer
 
 _logger = logging.getLogger("vllm.kvfence")
 
 _RELOADED_STATUS = "weights_reloaded"
+
+
+class Guard(Protocol):
+    """The part of `WorkerGuard` that a `Worker` uses."""
+
+    def sample_weights(self) -> None: ...
+    def may_store(self, adapter: Adapter | None) -> bool: ...
+    def may_load(self, adapter: Adapter | None) -> bool: ...
+    def take_status(self) -> WorkerStatus: ...
 
 
 @dataclass
@@ -43,18 +53,12 @@ class _FailedTransfer:
 class Worker:
     """Runs one rank's transfers in the background. No cache failure raises an exception.
 
-    `identity` describes the weights only until `has_reloaded_weights` returns true. From then on every
-    load and every store that has not started fails, including those that the scheduler planned earlier.
+    The scheduler learns of changed weights only with the next report, so this class fails the transfers
+    that it has planned by then.
     """
 
-    def __init__(
-        self,
-        pages: Pages,
-        identity: kvfence.Identity,
-        options: Options,
-        has_reloaded_weights: Callable[[], bool],
-    ) -> None:
-        self._has_reloaded_weights = has_reloaded_weights
+    def __init__(self, pages: Pages, identity: kvfence.Identity, options: Options, guard: Guard) -> None:
+        self._guard = guard
         self._pages = pages
         self._identity = identity
         self._options = options
@@ -64,13 +68,16 @@ class Worker:
 
     def start_plan(self, plan: StepPlan) -> None:
         """Start the loads of `plan` and queue its stores."""
+        if plan.loads or plan.stores:
+            self._guard.sample_weights()
         for request_id, transfer in plan.loads.items():
-            self._loads[request_id] = transfer, self._start_transfer(self._pages.start_load, transfer)
+            pending = self._start_transfer(self._pages.start_load, transfer, self._guard.may_load)
+            self._loads[request_id] = transfer, pending
         self._queued_stores.update(plan.stores)
 
     def finish_step(self) -> StepResult:
         """Collect the ended transfers and start the queued stores, without waiting."""
-        result = StepResult(report=StepReport(has_reloaded_weights=self._has_reloaded_weights()))
+        result = StepResult(report=StepReport(status=self._guard.take_status()))
         for request_id, (transfer, pending) in list(self._loads.items()):
             if pending.done():
                 del self._loads[request_id]
@@ -78,7 +85,9 @@ class Worker:
         # No store starts in a step that reports a failed load. Its pages stay pinned until it does.
         if not result.report.failed_loads:
             for store_id, transfer in self._queued_stores.items():
-                self._stores[store_id] = self._start_transfer(self._pages.start_store, transfer)
+                self._stores[store_id] = self._start_transfer(
+                    self._pages.start_store, transfer, self._guard.may_store
+                )
             self._queued_stores.clear()
         for store_id, pending in list(self._stores.items()):
             if pending.done():
@@ -93,10 +102,13 @@ class Worker:
             pending.wait_for_statuses()
 
     def _start_transfer(
-        self, start: Callable[[kvfence.KeyChain, Transfer, float], PendingTransfer], transfer: Transfer
+        self,
+        start: Callable[[kvfence.KeyChain, Transfer, float], PendingTransfer],
+        transfer: Transfer,
+        is_permitted: Callable[[Adapter | None], bool],
     ) -> PendingTransfer:
         block_count = len(transfer.hashes) - transfer.first_block
-        if self._has_reloaded_weights():
+        if not is_permitted(transfer.adapter):
             return _FailedTransfer(block_count, _RELOADED_STATUS)
         timeout = self._options.get_transfer_timeout(block_count * self._identity.block_bytes)
         try:
@@ -109,7 +121,7 @@ class Worker:
         self, request_id: str, transfer: Transfer, statuses: list[str], result: StepResult
     ) -> None:
         result.ended_loads.add(request_id)
-        if result.report.has_reloaded_weights:
+        if not self._guard.may_load(transfer.adapter):
             statuses = [_RELOADED_STATUS] * len(statuses)
         hit_count = len(list(itertools.takewhile(lambda status: status == "hit", statuses)))
         result.block_counts.update(f"load_{status}" for status in statuses[: hit_count + 1])

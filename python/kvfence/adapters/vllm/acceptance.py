@@ -1,0 +1,156 @@
+"""The releases, models and settings of vLLM that each connector accepts.
+
+Releases are exact, so the set of settings is closed. Each setting is restricted here, or is part of the
+identity, or is listed in `identity` as having no effect on the state.
+"""
+
+import functools
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from kvfence.adapters.allowlist import ROPE_TYPES, Refusals
+from kvfence.adapters.vllm import groups
+from kvfence.adapters.vllm.options import Options
+
+_Restrictions = Mapping[str, tuple[Collection[object], str]]
+
+_UNSET: Collection[object] = (None, False, "", {})
+_UNTESTED = "unset it: the connector has not been tested with it"
+_CHANGES_WEIGHTS = "unset it: it changes the weights while the engine runs"
+_NOT_CAUSAL = "use causal attention: otherwise a block depends on later tokens"
+# vLLM computes the tables of these types once, from `max_model_len`, which is part of the identity.
+_ROPE_TYPES = ROPE_TYPES | {"dynamic", "longrope", "mrope"}
+_WORKER_CLASSES = ("vllm.v1.worker.cpu_worker.CPUWorker", "vllm.v1.worker.gpu_worker.Worker")
+# These read the files that `compute_files_digest` hashes.
+_LOAD_FORMATS = ("auto", "hf", "safetensors", "fastsafetensors", "runai_streamer", "pt", "mistral")
+
+# By path in `VllmConfig`: the accepted values and the remedy. A setting that a release lacks counts as None.
+_RESTRICTIONS: _Restrictions = {
+    "kv_transfer_config.kv_load_failure_policy": (["recompute"], "set it: a miss must not fail a request"),
+    "cache_config.prefix_caching_hash_algo": (
+        ["sha256", "sha256_cbor"],
+        "use a cryptographic hash: a collision would be a wrong hit",
+    ),
+    "cache_config.cache_dtype": (
+        ["auto", "float16", "bfloat16", "fp8", "fp8_e4m3", "fp8_e5m2"],
+        "use one of these KV cache dtypes",
+    ),
+    "cache_config.kv_sharing_fast_prefill": (_UNSET, _UNTESTED),
+    "cache_config.use_replayssm": (_UNSET, _UNTESTED),
+    "cache_config.use_kda_recoverssm": (_UNSET, _UNTESTED),
+    "device_config.device_type": (["cpu", "cuda"], "use a CPU or a CUDA or ROCm device"),
+    "model_config.runner_type": (["generate"], "use a generative model"),
+    "model_config.is_prefix_caching_supported": ([True], "use a model for which vLLM caches prefixes"),
+    "model_config.is_mm_prefix_lm": (_UNSET, _NOT_CAUSAL),
+    "model_config.enable_sleep_mode": (_UNSET, _CHANGES_WEIGHTS),
+    "model_config.checkpoint_prepare_on_startup": (_UNSET, _UNTESTED),
+    "model_config.model_class_overrides": (_UNSET, _UNTESTED),
+    "model_config.model_weights": (_UNSET, "copy the model to a directory, so that kvfence can hash it"),
+    "model_config.multimodal_config.mm_encoder_only": (_UNSET, _UNTESTED),
+    "model_config.multimodal_config.mm_encoder_fp8_scale_path": (_UNSET, _UNTESTED),
+    "model_config.multimodal_config.allow_missing_mm_embeddings": (_UNSET, _UNTESTED),
+    "model_config.multimodal_config.video_pruning_rate": (_UNSET, _UNTESTED),
+    "load_config.load_format": (_LOAD_FORMATS, "use a loader that reads the model's directory"),
+    "attention_config.use_non_causal": (_UNSET, _NOT_CAUSAL),
+    "attention_config.hisparse_config": (_UNSET, _UNTESTED),
+    "parallel_config.decode_context_parallel_size": ([1], _UNTESTED),
+    "parallel_config.prefill_context_parallel_size": ([1], _UNTESTED),
+    "parallel_config.enable_eplb": (_UNSET, _CHANGES_WEIGHTS),
+    "parallel_config.enable_elastic_ep": (_UNSET, _CHANGES_WEIGHTS),
+    "parallel_config.enable_fault_tolerance": (_UNSET, "unset it: a failed step leaves unwritten pages"),
+    "parallel_config.worker_cls": (_WORKER_CLASSES, "use vLLM's worker, with worker_extension_cls if needed"),
+    "scheduler_config.scheduler_cls": (_UNSET, "use vLLM's scheduler"),
+    "aux_output_config.enabled": (_UNSET, "unset enable_return_routed_experts: blocks hold no routing data"),
+    "engram_config": (_UNSET, "use a model whose state is all in the KV cache"),
+    "diffusion_config": (_UNSET, _NOT_CAUSAL),
+    "ec_transfer_config": (_UNSET, "unset it: kvfence cannot verify another engine's encoder outputs"),
+    "model_share_config": (_UNSET, "unset it: kvfence cannot hash another process's weights"),
+    "weight_transfer_config": (_UNSET, _CHANGES_WEIGHTS),
+}
+_USE_OFFLOADING = "use KvfenceOffloadingConnector"
+
+
+@dataclass(frozen=True)
+class Coverage:
+    """What one connector accepts in addition to the common rules."""
+
+    releases: Collection[str]
+    group_kinds: Collection[str]
+    group_remedy: str
+    restrictions: _Restrictions
+
+
+DIRECT_COVERAGE = Coverage(
+    releases=["0.33.0", "0.36.0"],
+    group_kinds=[groups.FULL_ATTENTION],
+    group_remedy=f"{_USE_OFFLOADING}, with vLLM 0.36",
+    restrictions={
+        "speculative_config.method": ([None], _USE_OFFLOADING),
+        "parallel_config.pipeline_parallel_size": ([1], _USE_OFFLOADING),
+    },
+)
+OFFLOADING_COVERAGE = Coverage(
+    releases=["0.36.0"],
+    group_kinds=[groups.FULL_ATTENTION, groups.MLA, groups.SLIDING_WINDOW, groups.MAMBA],
+    group_remedy="use a model with these kinds of layers",
+    restrictions={
+        "cache_config.enable_prefix_caching": ([True], "enable it"),
+        "parallel_config.nnodes_within_dp": ([1], "use KvfenceConnector for an engine on several hosts"),
+        "speculative_config.method": (
+            [None, "ngram", "eagle", "eagle3", "mtp"],
+            "use one of these methods: their state depends only on tokens that vLLM's hashes cover",
+        ),
+        "num_reprefillable_tokens": ([0], "use a drafter that does not rewrite the state of earlier tokens"),
+        **{
+            f"speculative_config.{name}": (_UNSET, _UNTESTED)
+            for name in ("subfolder", "custom_method", "parallel_drafting", "draft_load_config")
+        },
+    },
+)
+
+
+def check_configuration(config: Any, kv_cache_config: Any, options: Options, coverage: Coverage) -> None:
+    """Raise `ValueError` with each reason for which `config`, a `VllmConfig`, is not known to be safe."""
+    refusals = Refusals("vLLM")
+    refusals.require_version("vllm", coverage.releases)
+    # The rules below read the classes of these releases.
+    refusals.raise_if_any()
+    for path, (accepted, remedy) in {**_RESTRICTIONS, **coverage.restrictions}.items():
+        refusals.require_one_of(path, get_setting(config, path), accepted, remedy)
+    refusals.require_model(
+        config.model_config.hf_text_config.to_dict(),
+        rope_types=_ROPE_TYPES,
+        verified_model_type=options.verified_model_type,
+    )
+    kinds = [group.kind for group in groups.list_groups(kv_cache_config) if group.specs]
+    for kind in sorted(set(kinds)):
+        refusals.require_one_of("a KV cache group", kind, coverage.group_kinds, coverage.group_remedy)
+    refusals.refuse_if(
+        coverage is DIRECT_COVERAGE and len(kinds) != 1,
+        f"the model has {len(kinds)} KV cache groups, expected 1",
+        _USE_OFFLOADING,
+    )
+    if groups.MAMBA in kinds:
+        # vLLM moves Mamba states between pages when it allocates a chunk, even if it then cancels the chunk.
+        policy = config.scheduler_config.policy
+        refusals.require_one_of("with Mamba layers, scheduling_policy", policy, ["fcfs"], "use 'fcfs'")
+        method = get_setting(config, "speculative_config.method")
+        refusals.require_one_of("with Mamba layers, speculative_config.method", method, [None], _UNTESTED)
+    refusals.raise_if_any()
+
+
+def check_loaded_model(model: Any) -> None:
+    """Raise `ValueError` if the files of `model` do not determine its weights."""
+    refusals = Refusals("vLLM")
+    refusals.refuse_if(
+        getattr(model, "secondary_weights", None),
+        f"{type(model).__name__} loads weights from a second repository, which kvfence does not hash",
+        "use a checkpoint that holds all weights",
+    )
+    refusals.raise_if_any()
+
+
+def get_setting(config: Any, path: str) -> Any:
+    """Return the attribute at the dotted `path`, or `None` if a part of the path is absent."""
+    return functools.reduce(lambda owner, name: getattr(owner, name, None), path.split("."), config)

@@ -1,0 +1,283 @@
+"""kvfence as a secondary tier of vLLM's host buffer. It runs in the scheduler, under the tiering lock.
+
+A *name* is vLLM's key of a chunk: the hash of its last page and the index of its KV cache group.
+"""
+
+# vLLM's classes are untyped where it is not installed.
+# mypy: allow-subclassing-any
+
+import itertools
+import logging
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from vllm.distributed.kv_transfer.kv_connector.v1.offloading.metrics import OffloadingConnectorStats
+from vllm.v1.kv_offload.base import (
+    Locality,
+    LookupResult,
+    Medium,
+    OffloadingCounterMetadata,
+    OffloadingEvent,
+    OffloadPolicy,
+    get_offload_group_idx,
+    make_offload_key,
+)
+from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager, SecondaryTierRequestContext
+from vllm.v1.metrics.cache_hit_source import CacheHitSource
+
+import kvfence
+from kvfence.adapters.common import STORED_STATUSES
+from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.rows import RowCall, RowClient
+from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard
+
+_logger = logging.getLogger("vllm.kvfence")
+
+_BLOCKS_METRIC = "vllm:kvfence_blocks"
+_SUCCESS_STATUSES = STORED_STATUSES | {"hit"}
+
+
+@dataclass
+class _RequestState:
+    request: Any
+    # By name: whether the cache is believed to hold the chunk, or `None` while that is being looked up.
+    presence: dict[bytes, bool | None] = field(default_factory=dict)
+    lookups: list[RowCall] = field(default_factory=list)
+    # Names that vLLM asked for in this step, and that no lookup has covered.
+    unknown_names: list[bytes] = field(default_factory=list)
+
+    def poll_lookups(self) -> None:
+        for lookup in [each for each in self.lookups if each.handle.done()]:
+            self.lookups.remove(lookup)
+            for name, status in zip(lookup.names, lookup.list_statuses(), strict=True):
+                if self.presence.get(name) is None:
+                    self.presence[name] = status == "hit"
+
+
+@dataclass
+class _Job:
+    transfer: Any
+    calls: list[RowCall] = field(default_factory=list)
+    # The status of each row for which no call started.
+    statuses: dict[bytes, str] = field(default_factory=dict)
+    start_time: float = field(default_factory=time.monotonic)
+
+
+class KvfenceTier(SecondaryTierManager):
+    """Created by `KvfenceOffloadingConnector`, which alone knows the identity and the requests."""
+
+    medium = Medium.STORAGE
+    cache_hit_source = CacheHitSource.EXTERNAL_UNSPECIFIED
+
+    def __init__(
+        self, offloading_spec: Any, parent_ctx: Any, *, is_managed: bool = False, **keywords: Any
+    ) -> None:
+        if not is_managed:
+            raise ValueError(
+                "a tier alone cannot identify the weights: set kv_connector to KvfenceOffloadingConnector "
+                "instead of listing KvfenceTier in secondary_tiers"
+            )
+        super().__init__(offloading_spec, parent_ctx, **keywords)
+        self.locality = Locality.REMOTE
+        self.buffer: memoryview = parent_ctx.kv_view
+        self.offloading_config = offloading_spec.config
+        self._tokens_per_hash = offloading_spec.tokens_per_hash
+        self._chunk_tokens = {
+            group.group_id: group.tokens_per_block * offloading_spec.blocks_per_chunk
+            for group in offloading_spec.config.groups
+        }
+        self._has_events = offloading_spec.kv_events_config.enable_kv_cache_events
+        self._requests: dict[str, _RequestState] = {}
+        self._jobs: list[_Job] = []
+        self._events: list[OffloadingEvent] = []
+        self._row_counts: Counter[tuple[str, str]] = Counter()
+
+    def connect(self, rows: RowClient, guard: SchedulerGuard, options: Options) -> None:
+        """Start to use the cache. The identity is known only after the workers' handshake."""
+        self._rows, self._guard, self._options = rows, guard, options
+
+    def add_request(self, request: Any) -> None:
+        """Start the lookup, so that it usually ends before the request is considered for a step."""
+        state = self._requests[request.request_id] = _RequestState(request)
+        if (self._guard.may_load() or self._guard.may_store()) and self._guard.is_cacheable(request):
+            self._start_lookups(state, set(self._chunk_tokens), [])
+
+    def has_request(self, request_id: str) -> bool:
+        """Return whether the request has not finished yet."""
+        return request_id in self._requests and not self._requests[request_id].request.is_finished()
+
+    # vLLM's interface.
+
+    def on_new_request(self, req_context: Any) -> SecondaryTierRequestContext:
+        """Ask for the chunks of local hits too, so that a request replaces what a lost node held."""
+        return SecondaryTierRequestContext(policy=OffloadPolicy.REQUEST_LEVEL)
+
+    def on_request_finished(self, req_context: Any) -> None:
+        self._requests.pop(req_context.req_id, None)
+        self._guard.remove_request(req_context.req_id)
+
+    def lookup(self, key: bytes, req_context: Any) -> LookupResult:
+        state = self._requests.get(req_context.req_id)
+        if not state or not self._guard.may_load() or not self._guard.is_cacheable(state.request):
+            return LookupResult.MISS
+        if key not in state.presence:
+            state.presence[key] = None
+            state.unknown_names.append(key)
+        elif state.presence[key] is None:
+            state.poll_lookups()
+        if (is_present := state.presence[key]) is None:
+            return LookupResult.RETRY
+        return LookupResult.HIT if is_present else LookupResult.MISS
+
+    def on_schedule_end(self, context: Any) -> None:
+        for state in self._requests.values():
+            if names := state.unknown_names:
+                state.unknown_names = []
+                # Chunks of generated tokens have a position. A Mamba state within a chunk has none.
+                ordered = {name for each in self._chunk_tokens for name in self._list_names(state, each)}
+                group_ids = {get_offload_group_idx(name) for name in names if name in ordered}
+                self._start_lookups(state, group_ids, [name for name in names if name not in ordered])
+
+    def submit_load(self, job_metadata: Any) -> None:
+        job = _Job(job_metadata)
+        self._jobs.append(job)
+        if job_metadata.materialize():
+            self._start_job(job, self._guard.may_load())
+
+    def submit_store(self, job_metadata: Any) -> None:
+        job = _Job(job_metadata)
+        self._jobs.append(job)
+        self._start_job(job, self._guard.may_store())
+
+    def get_finished_jobs(self) -> list[JobResult]:
+        results, running_jobs = [], []
+        for job in self._jobs:
+            if all(call.handle.done() for call in job.calls):
+                results.append(self._finish_job(job))
+            else:
+                running_jobs.append(job)
+        self._jobs = running_jobs
+        return results
+
+    def drain_jobs(self) -> None:
+        for job in self._jobs:
+            for call in job.calls:
+                call.handle.result()
+
+    def shutdown(self) -> None:
+        """Drop the calls too: vLLM cannot unmap its buffer while they refer to it."""
+        self.drain_jobs()
+        self._jobs.clear()
+
+    def take_events(self) -> list[OffloadingEvent]:
+        events, self._events = self._events, []
+        return events
+
+    @classmethod
+    def build_metric_definitions(cls, extra_config: Mapping[str, Any]) -> dict[str, Any]:
+        documentation = "Chunks that were loaded from or stored to kvfence, by status."
+        return {_BLOCKS_METRIC: OffloadingCounterMetadata(documentation, ("operation", "status"))}
+
+    def get_stats(self) -> OffloadingConnectorStats:
+        stats = OffloadingConnectorStats()
+        for labels, row_count in self._row_counts.items():
+            stats.increase_counter(_BLOCKS_METRIC, row_count, labels)
+        self._row_counts.clear()
+        return stats
+
+    def _list_names(self, state: _RequestState, group_id: int) -> list[bytes]:
+        step = self._chunk_tokens[group_id] // self._tokens_per_hash
+        return [make_offload_key(each, group_id) for each in state.request.block_hashes[step - 1 :: step]]
+
+    def _start_lookups(self, state: _RequestState, group_ids: set[int], unordered_names: list[bytes]) -> None:
+        adapter = self._guard.find_adapter(state.request)
+        batches = [(self._list_names(state, group_id), True) for group_id in group_ids]
+        for names, is_ordered in [*batches, (unordered_names, False)]:
+            try:
+                if names:
+                    chain = self._rows.derive_chain(names, adapter, is_ordered=is_ordered)
+                    state.lookups.append(self._rows.start_lookup(chain, names, self._options.lookup_timeout))
+                    state.presence = dict.fromkeys(names) | state.presence
+            except Exception:
+                _logger.exception("kvfence could not look up %d chunks", len(names))
+                state.presence.update(dict.fromkeys(names, False))
+
+    def _start_job(self, job: _Job, is_permitted: bool) -> None:
+        transfer = job.transfer
+        row_ids = dict(zip(transfer.keys, transfer.chunk_ids.tolist(), strict=True))
+        state = self._requests.get(transfer.req_context.req_id)
+        if not (state and is_permitted and self._guard.is_cacheable(state.request)):
+            job.statuses = dict.fromkeys(row_ids, "bypassed")
+            return
+        if not transfer.is_promotion:
+            state.poll_lookups()
+            job.statuses = {name: "already_present" for name in row_ids if state.presence.get(name)}
+        names = [name for name in row_ids if name not in job.statuses]
+        timeout = self._options.get_transfer_timeout(len(names) * self.block_size_bytes)
+        try:
+            for chain, first_index, run in self._split_runs(state, names):
+                run_row_ids = [row_ids[name] for name in run]
+                job.calls.append(
+                    self._rows.start_transfer(
+                        chain, first_index, run, run_row_ids, timeout, is_load=transfer.is_promotion
+                    )
+                )
+        except Exception:
+            _logger.exception("kvfence could not start a transfer of %d chunks", len(names))
+            job.statuses.update(dict.fromkeys(names, "error"))
+
+    def _split_runs(
+        self, state: _RequestState, names: list[bytes]
+    ) -> Iterator[tuple[kvfence.KeyChain, int, list[bytes]]]:
+        """Yield each run of consecutive chunks in `names`, with its chain and its first index."""
+        adapter = self._guard.find_adapter(state.request)
+        names_by_group: defaultdict[int, set[bytes]] = defaultdict(set)
+        for name in names:
+            names_by_group[get_offload_group_idx(name)].add(name)
+        for group_id, selected in names_by_group.items():
+            chain_names = self._list_names(state, group_id)
+            chain = self._rows.derive_chain(chain_names, adapter, is_ordered=True)
+            index = 0
+            for is_selected, members in itertools.groupby(chain_names, selected.__contains__):
+                run = list(members)
+                if is_selected:
+                    yield chain, index, run
+                index += len(run)
+            for name in selected.difference(chain_names):
+                yield self._rows.derive_chain([name], adapter, is_ordered=False), 0, [name]
+
+    def _finish_job(self, job: _Job) -> JobResult:
+        transfer, statuses = job.transfer, job.statuses
+        for call in job.calls:
+            statuses.update(zip(call.names, call.list_statuses(), strict=True))
+        operation = "load" if transfer.is_promotion else "store"
+        self._row_counts.update((operation, status) for status in statuses.values())
+        successful_names = [name for name, status in statuses.items() if status in _SUCCESS_STATUSES]
+        context = transfer.req_context
+        if state := self._requests.get(context.req_id):
+            # A failed load is not repeated, and its chunk is stored again once it is computed.
+            state.presence.update((name, status in _SUCCESS_STATUSES) for name, status in statuses.items())
+        committed_names = [name for name, status in statuses.items() if status == "committed"]
+        if self._has_events and committed_names:
+            positions = [context.get_offload_key_position(name) for name in committed_names]
+            self._events.append(
+                OffloadingEvent(
+                    committed_names,
+                    self.medium,
+                    False,
+                    self.locality,
+                    req_id=context.req_id,
+                    positions=positions,
+                )
+            )
+        return JobResult(
+            transfer.job_id,
+            success=len(successful_names) == len(statuses),
+            successful_keys=successful_names if transfer.is_promotion else None,
+            transfer_time=time.monotonic() - job.start_time,
+            transfer_bytes=sum(status in ("hit", "committed") for status in statuses.values())
+            * self.block_size_bytes,
+        )

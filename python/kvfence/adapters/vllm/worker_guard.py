@@ -1,0 +1,118 @@
+"""Detects, in a worker, that the identity no longer describes the weights."""
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from vllm import envs
+from vllm.lora.model_manager import LoRAModelManager
+from vllm.model_executor.model_loader.utils import get_model_cls
+
+from kvfence.adapters.common import CallCounter
+from kvfence.adapters.vllm.acceptance import check_loaded_model
+from kvfence.adapters.vllm.content import hash_content
+from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
+from kvfence.adapters.weights import WeightsGuard
+
+# Methods of vLLM's worker after which the weights or the configuration may differ.
+_UPDATE_METHODS = (
+    *("load_model", "reload_weights", "reset_weights", "update_config", "update_max_model_len"),
+    *("start_weight_update", "start_draft_weight_update", "update_weights"),
+    *("sleep", "discard", "checkpoint_restore", "elastic_ep_execute"),
+)
+
+
+class WorkerGuard:
+    """vLLM tells a connector nothing about its weights, so this class wraps the methods that change them."""
+
+    def __init__(self, config: Any) -> None:
+        # The base class of the CPU worker too.
+        from vllm.v1.worker.gpu_worker import Worker
+
+        self._config = config
+        self._worker_class = Worker
+        self._updates = CallCounter()
+        self._detect_direct_write: Callable[[], bool] = lambda: False
+        self._has_direct_write = False
+        self._has_replaced_adapter = False
+        self._adapter_digests: dict[int, bytes] = {}
+        self._unreported_adapters: set[Adapter] = set()
+        self._adapter_manager: Any = None
+        # The only call in which vLLM passes through the worker, and so its model, to the connector.
+        _observe_method(Worker, "get_kv_connector_handshake_metadata", self._inspect_worker)
+
+    def install_hooks(self) -> None:
+        """Start to watch. Call it after vLLM's warm-up, which loads the model and dummy LoRA adapters."""
+        for worker_class in (self._worker_class, *self._worker_class.__subclasses__()):
+            for name in set(_UPDATE_METHODS) & set(vars(worker_class)):
+                self._updates.wrap_method(worker_class, name)
+        # Worker extensions and `apply_model` call the model directly.
+        self._updates.wrap_method(get_model_cls(self._config.model_config), "load_weights")
+        _observe_method(LoRAModelManager, "_add_adapter", self._record_adapter)
+
+    def sample_weights(self) -> None:
+        """Look for writes that passed no hook. Call it on the model's thread, in a step with transfers."""
+        self._has_direct_write = self._has_direct_write or self._detect_direct_write()
+
+    def may_store(self, adapter: Adapter | None) -> bool:
+        """Return whether the state that this worker has computed with `adapter` matches its keys."""
+        return not self._has_changed_weights() and not (adapter and self._has_replaced_adapter)
+
+    def may_load(self, adapter: Adapter | None) -> bool:
+        """Also require that `adapter` is in memory: otherwise vLLM reads its files again."""
+        if adapter and not (self._adapter_manager and adapter.id in self._adapter_manager.list_adapters()):
+            return False
+        return self.may_store(adapter)
+
+    def take_status(self) -> WorkerStatus:
+        """Return the status, with the adapters that were loaded since the last call."""
+        adapters, self._unreported_adapters = self._unreported_adapters, set()
+        return WorkerStatus(self._has_changed_weights(), self._has_replaced_adapter, adapters)
+
+    def _has_changed_weights(self) -> bool:
+        return self._updates.call_count > 0 or self._has_direct_write
+
+    def _inspect_worker(self, worker: Any) -> None:
+        models = [each for each in (worker.get_model(), worker.get_draft_model()) if each is not None]
+        for model in models:
+            check_loaded_model(model)
+        # A sample waits for the device, so it is taken only where a user's code can reach the model.
+        parallel = self._config.parallel_config
+        if (
+            parallel.worker_extension_cls
+            or parallel.distributed_executor_backend not in ("mp", "uni")
+            or envs.VLLM_ALLOW_INSECURE_SERIALIZATION
+            or not envs.VLLM_ENABLE_V1_MULTIPROCESSING
+        ):
+            self._detect_direct_write = _watch_parameters(torch.nn.ModuleList(models))
+
+    def _record_adapter(self, manager: Any, adapter: Any) -> None:
+        self._adapter_manager = manager
+        try:
+            digest = hash_content(vars(adapter) | {"id": None})
+        except TypeError:
+            self._has_replaced_adapter = True
+            return
+        if self._adapter_digests.setdefault(adapter.id, digest) != digest:
+            self._has_replaced_adapter = True
+        self._unreported_adapters.add(Adapter(adapter.id, digest))
+
+
+def _watch_parameters(model: Any) -> Callable[[], bool]:
+    """Watch the parameters alone: vLLM's models use buffers as scratch memory."""
+    parameters = torch.nn.ParameterList(model.parameters())
+    guard = WeightsGuard(parameters)
+    return lambda: list(map(id, model.parameters())) != list(map(id, parameters)) or guard.has_changed()
+
+
+def _observe_method(owner: type, name: str, observer: Callable[..., None]) -> None:
+    """Call `observer` with the positional arguments of each call of the method, before it runs."""
+    method = getattr(owner, name)
+
+    @functools.wraps(method)
+    def call_method(*arguments: Any) -> Any:
+        observer(*arguments)
+        return method(*arguments)
+
+    setattr(owner, name, call_method)

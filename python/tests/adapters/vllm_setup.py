@@ -1,0 +1,135 @@
+"""Configurations and KV caches from vLLM's own code, for `vllm_simulation`. Needs none of its kernels."""
+
+import atexit
+import copy
+import importlib.metadata
+import os
+import tempfile
+import uuid
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+os.environ |= {"VLLM_TARGET_DEVICE": "cpu", "VLLM_NO_USAGE_STATS": "1", "DO_NOT_TRACK": "1"}
+os.environ |= {"VLLM_HOST_IP": "127.0.0.1", "GLOO_SOCKET_IFNAME": "lo"}
+os.environ.setdefault("VLLM_LOGGING_LEVEL", "ERROR")
+pytest.importorskip("vllm")
+
+import torch
+from models import create_model
+from vllm.config import KVTransferConfig, VllmConfig, set_current_vllm_config
+from vllm.distributed import init_distributed_environment, initialize_model_parallel, parallel_state
+from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.engine.arg_utils import EngineArgs
+from vllm.v1 import kv_cache_interface as interface
+
+PAGE_TOKENS = 16
+BLOCK_TOKENS = 32
+WINDOW_TOKENS = 40
+DIRECT = {"kv_connector": "KvfenceConnector", "kv_connector_module_path": "kvfence.adapters.vllm.connector"}
+OFFLOADING = {
+    "kv_connector": "KvfenceOffloadingConnector",
+    "kv_connector_module_path": "kvfence.adapters.vllm.offloading",
+}
+NGRAM = {"method": "ngram", "num_speculative_tokens": 3}
+HAS_OFFLOADING = not importlib.metadata.version("vllm").startswith("0.33.")
+requires_offloading = pytest.mark.skipif(not HAS_OFFLOADING, reason="the tier needs vLLM 0.36")
+ROUTES = [pytest.param(DIRECT, id="direct"), pytest.param(OFFLOADING, id="tier", marks=requires_offloading)]
+
+if HAS_OFFLOADING:
+    import vllm_cpu_runtime
+
+    vllm_cpu_runtime.install_runtime()
+
+
+def save_model(directory, seed=1, model_type="llama", **fields):
+    create_model(model_type, seed, **{"head_dim": 32} | fields).bfloat16().save_pretrained(directory)
+    return Path(directory)
+
+
+def create_transfer(cluster, tenant, route, /, **settings):
+    """Return the fields of a `KVTransferConfig`. Long timeouts keep a busy machine from causing a miss."""
+    defaults = {"seeds": cluster.seeds, "tenant": tenant, "timeout": 20, "lookup_timeout": 20}
+    defaults |= {"thread_count": 1, "block_tokens": BLOCK_TOKENS}
+    if route is OFFLOADING:
+        defaults["host_buffer_bytes"] = 8 << 20
+    extra_config = {name: value for name, value in (defaults | settings).items() if value is not None}
+    return {
+        **route,
+        "kv_role": "kv_both",
+        "kv_load_failure_policy": "recompute",
+        "kv_connector_extra_config": extra_config,
+    }
+
+
+def create_config(model_directory, transfer, **arguments):
+    defaults = {"skip_tokenizer_init": True, "enforce_eager": True, "block_size": PAGE_TOKENS}
+    defaults |= {"max_model_len": 576, "max_num_batched_tokens": 128, "max_num_seqs": 4}
+    # The simulation replaces the model runner, which on this platform lacks speculative decoding.
+    with mock.patch.object(VllmConfig, "_validate_model_runner", create=True):
+        config = EngineArgs(
+            model=str(model_directory),
+            kv_transfer_config=KVTransferConfig(**transfer),
+            **defaults | copy.deepcopy(arguments),
+        ).create_engine_config()
+    if not torch.distributed.is_initialized():
+        directory = tempfile.TemporaryDirectory()
+        atexit.register(directory.cleanup)
+        single_rank = copy.copy(config)
+        single_rank.parallel_config = type(config.parallel_config)()
+        with set_current_vllm_config(single_rank):
+            init_distributed_environment(1, 0, f"file://{directory.name}/gloo", 0, "gloo")
+            initialize_model_parallel()
+        atexit.register(parallel_state.destroy_distributed_environment)
+    return config
+
+
+def create_worker_connector(config, cache_config):
+    return KVConnectorFactory.create_connector(config, KVConnectorRole.WORKER, cache_config)
+
+
+def create_caches(config, stages, page_count, head_size):
+    """Return the scheduler's `KVCacheConfig`, and that of each worker with its tensors.
+
+    `stages` has the kinds of the layers of each pipeline stage: "full", "mla", "window" or "mamba".
+    """
+    config.kv_transfer_config.engine_id = uuid.uuid4().hex
+    config.cache_config.num_gpu_blocks = config.cache_config.num_gpu_blocks_override = page_count
+    shape = {"block_size": PAGE_TOKENS, "num_kv_heads": 1, "head_size": head_size, "dtype": torch.bfloat16}
+    if not HAS_OFFLOADING:
+        groups = [interface.KVCacheGroupSpec(["layers.0.full"], interface.FullAttentionSpec(**shape))]
+        cache_config = interface.KVCacheConfig(page_count, [], groups, kv_cache_layout="LBHNC")
+        pages = torch.zeros(page_count, 1, PAGE_TOKENS, 2 * head_size, dtype=torch.bfloat16)
+        return cache_config, [(cache_config, {"layers.0.full": pages})]
+
+    from vllm.v1.core import single_type_kv_cache_manager as managers
+    from vllm.v1.core.kv_cache_planning import get_global_kv_cache_groups, plan_kv_cache
+    from vllm.v1.core.kv_cache_utils import resolve_cache_hit_alignment_tokens, resolve_kv_cache_block_sizes
+    from vllm.v1.worker.utils import allocate_kv_cache
+
+    attention = interface.AttentionSpec(**shape)
+    mamba = interface.MambaSpec(
+        block_size=PAGE_TOKENS, shapes=((PAGE_TOKENS * 2 * head_size,),), dtypes=(torch.bfloat16,)
+    )
+    layers = {
+        "full": managers.FullAttentionManager.layer_config(attention),
+        "mla": managers.FullAttentionManager.layer_config(interface.MLAAttentionSpec(**shape)),
+        "window": managers.SlidingWindowManager.layer_config(attention, sliding_window=WINDOW_TOKENS),
+        "chunked": managers.ChunkedLocalAttentionManager.layer_config(attention, attention_chunk_size=64),
+        "mamba": managers.MambaManager.layer_config(mamba, enable_prefix_caching=True),
+    }
+    indices = iter(range(100))
+    layer_configs = [{f"layers.{next(indices)}.{kind}": layers[kind] for kind in stage} for stage in stages]
+    config.cache_config.kv_cache_layout = "LBHNC"
+    groups = get_global_kv_cache_groups(config, layer_configs)
+    scheduler_config, worker_configs = plan_kv_cache(config, layer_configs, [1 << 40] * len(stages), groups)
+    sizes = resolve_kv_cache_block_sizes(scheduler_config, config)
+    alignment = resolve_cache_hit_alignment_tokens(scheduler_config, config, *sizes)
+    for each in (scheduler_config, *worker_configs):
+        each.hash_block_size, each.cache_hit_alignment_tokens = sizes[1], alignment
+    layout = config.cache_config.get_resolved_kv_cache_layout()
+    return scheduler_config, [
+        (each, allocate_kv_cache(each, torch.device("cpu"), layout)) for each in worker_configs
+    ]
