@@ -1,9 +1,10 @@
 //! A real etcd cluster on loopback, for tests. It needs `etcd`, `etcdctl` and `setpriv` on the `PATH`.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,15 @@ use crate::Process;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Below the kernel's ephemeral range, so that no `bind` to port 0 takes the port of a stopped member.
+static NEXT_PORT: AtomicU16 = AtomicU16::new(23_790);
+
+/// Returns a new address, because etcd cannot listen on port 0. Binding it to reserve it would be a race:
+/// a process that another thread is spawning keeps a copy of the listener until its `exec`.
+fn allocate_address() -> SocketAddr {
+    SocketAddr::from((EtcdCluster::get_host(), NEXT_PORT.fetch_add(1, Ordering::Relaxed)))
+}
 
 /// PEM files with which etcd serves TLS and requires client certificates from the same authority.
 #[derive(Clone, Debug)]
@@ -60,18 +70,9 @@ pub struct EtcdCluster {
 impl EtcdCluster {
     /// Starts the members and returns once they accept requests.
     pub fn start(config: EtcdConfig) -> Result<Self> {
-        // etcd cannot listen on port 0. All listeners stay open until every port is chosen.
-        let listeners = (0..2 * config.member_count).map(|_| TcpListener::bind((Self::get_host(), 0)));
-        let listeners = listeners.collect::<Result<Vec<_>, _>>()?;
-        let members = listeners.chunks(2).map(|pair| {
-            Ok(Member {
-                client_address: pair[0].local_addr()?,
-                peer_address: pair[1].local_addr()?,
-                process: None,
-            })
-        });
-        let members = members.collect::<Result<_>>()?;
-        drop(listeners);
+        let create_member =
+            || Member { client_address: allocate_address(), peer_address: allocate_address(), process: None };
+        let members = std::iter::repeat_with(create_member).take(config.member_count).collect();
         let mut cluster =
             Self { members, tls: config.tls, directory: TempDir::with_prefix("kvfence-etcd-")? };
         cluster.restart_all()?;
@@ -236,7 +237,8 @@ impl EtcdCluster {
         format!("{scheme}://{}", self.members[index].client_address)
     }
 
-    fn get_log_path(&self, index: usize) -> PathBuf {
+    /// Returns the path of member `index`'s log since its last start.
+    pub fn get_log_path(&self, index: usize) -> PathBuf {
         self.directory.path().join(format!("etcd-{index}.log"))
     }
 }

@@ -326,6 +326,25 @@ fn wipe_that_only_new_nodes_see_splits_the_cluster_unless_promises_are_off() {
     }
 }
 
+/// The same limit for a restore: the snapshot has no trace of the nodes that serve.
+#[test]
+fn restore_hides_later_nodes_from_a_purge_unless_promises_are_off() {
+    for (settings, is_split) in [(create_outage_settings(1), true), (Settings::new(1), false)] {
+        let mut cluster = Cluster::start(0, Settings { client_count: 20, ..settings });
+        cluster.world.inject_fault(Fault::SaveSnapshot);
+        (1..5).for_each(|index| cluster.world.inject_fault(Fault::AddNode(format!("cache-{index}"))));
+        cluster.apply_fault(Fault::Leave(cluster.hosts[0]), SECOND * 30);
+        cluster.world.inject_fault(Fault::Cut(cluster.world.list_node_hosts(), vec![STORE_HOST], HOUR));
+        cluster.world.inject_fault(Fault::RestoreSnapshot(0));
+        cluster.apply_fault(Fault::AddNode("fresh".into()), SECOND);
+        cluster.hosts = cluster.world.list_node_hosts();
+        cluster.purge_tenant(5);
+        cluster.world.run_for(SECOND * 30);
+        let counters = cluster.world.get_counters();
+        assert_eq!((counters.purge_count, counters.split_epoch_count > 0), (1, is_split));
+    }
+}
+
 #[test]
 fn idle_load_on_the_store_is_linear_in_the_node_count() {
     let mut cluster = Cluster::start(0, create_outage_settings(480));
