@@ -51,6 +51,7 @@ pub(crate) struct Driver {
     leave_deadline: Option<Timestamp>,
     /// The time of the last warning about the store, while it keeps failing.
     store_warning_at: Option<Timestamp>,
+    compaction_failure_count: u64,
 }
 
 impl Driver {
@@ -76,6 +77,7 @@ impl Driver {
             leave_replies: Vec::new(),
             leave_deadline: None,
             store_warning_at: None,
+            compaction_failure_count: 0,
         }
     }
 
@@ -137,6 +139,7 @@ impl Driver {
         let now = read_clock();
         match completion {
             Completion::Transaction(store, result) => {
+                self.compaction_failure_count = store.count_compaction_failures();
                 let history_id = self.store.insert(store).get_history_id();
                 let result = result.inspect_err(|_| self.machine.handle_store_error(now));
                 let outcome =
@@ -239,7 +242,10 @@ impl Driver {
     }
 
     fn publish_statistics(&self, now: Timestamp) {
-        let statistics = self.machine.get_statistics(now);
+        let statistics = Statistics {
+            compaction_failure_count: self.compaction_failure_count,
+            ..self.machine.get_statistics(now)
+        };
         if self.statistics.send_replace(statistics).phase == statistics.phase {
             return;
         }

@@ -59,6 +59,14 @@ impl StoreClient {
         }
     }
 
+    /// Returns the number of times that this client had to compact the store's history and could not.
+    pub fn count_compaction_failures(&self) -> u64 {
+        match &self.0 {
+            Backend::Embedded(_) => 0,
+            Backend::Etcd(client) => client.count_compaction_failures(),
+        }
+    }
+
     /// Returns the id of the history that the last result came from.
     pub fn get_history_id(&self) -> HistoryId {
         match &self.0 {

@@ -194,8 +194,8 @@ async fn tls_verifies_both_sides() {
     }
 }
 
-#[tokio::test]
-async fn password_is_checked_and_the_token_is_renewed() {
+/// Starts an etcd with the users `root` and `cache`, of which the second has only its cluster's keys.
+fn start_with_authentication() -> EtcdCluster {
     let etcd = start_single_member(None);
     for command in [
         "user add root:root-password",
@@ -208,6 +208,35 @@ async fn password_is_checked_and_the_token_is_renewed() {
     ] {
         etcd.run_etcdctl(0, &Vec::from_iter(command.split(' '))).unwrap();
     }
+    etcd
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn compaction_by_a_user_without_the_root_role_fails_visibly_and_writes_continue() {
+    let etcd = start_with_authentication();
+    let has_revision = |revision: u64| {
+        etcd.run_etcdctl(0, &["get", "x", &format!("--rev={revision}"), "--user=root:root-password"]).is_ok()
+    };
+    let password_file = tempfile::NamedTempFile::new().unwrap();
+    let write_until = async |user: &str, revision| {
+        fs::write(&password_file, format!("{user}-password")).unwrap();
+        let flags = ["--etcd-user", user, "--etcd-password-file", password_file.path().to_str().unwrap()];
+        let mut store = connect_to_etcd(&etcd, "cache", &flags);
+        while store.execute(&build_put("key")).await.unwrap().revision < revision {}
+        store
+    };
+    let store = write_until("cache", 2100).await;
+    wait_until("the failure is counted", || store.count_compaction_failures() == 1).await;
+    assert!(has_revision(2));
+
+    let store = write_until("root", 3100).await;
+    wait_until("the compaction has run", || !has_revision(2047)).await;
+    assert_eq!(store.count_compaction_failures(), 0);
+}
+
+#[tokio::test]
+async fn password_is_checked_and_the_token_is_renewed() {
+    let etcd = start_with_authentication();
     let error = connect_to_etcd(&etcd, "cache", &[]).execute(&build_put("key")).await.unwrap_err();
     assert!(error.to_string().contains("user name is empty"), "{error}");
 

@@ -1,6 +1,6 @@
 //! Keeps etcd's history bounded.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use kvfence_core::membership::store::Selector;
 use tonic::Code;
 
@@ -22,10 +22,16 @@ pub async fn compact_history(
 ) -> Result<()> {
     if mode == CompactionMode::Auto {
         let key_count = count_foreign_keys(session, key_space).await?;
-        ensure!(key_count == 0, "etcd holds {key_count} keys of other applications");
+        ensure!(
+            key_count == 0,
+            "etcd holds {key_count} keys of other applications, and --etcd-compaction is not `always`"
+        );
     }
     let request = CompactionRequest { revision: (revision - COMPACTION_INTERVAL_REVISIONS).try_into()? };
     match session.call::<()>(COMPACT_METHOD, request).await {
+        Err(status) if status.code() == Code::PermissionDenied => {
+            bail!("etcd lets only users with the role root compact")
+        }
         // `OutOfRange` means that the revision is already compacted.
         Err(status) if status.code() != Code::OutOfRange => Err(describe_status(status)),
         _ => Ok(()),
@@ -41,7 +47,12 @@ async fn count_foreign_keys(session: &Session, key_space: &KeySpace) -> Result<i
     // In etcd, the single byte 0 is both the first key and the end of all keys.
     for (key, range_end) in [(vec![0], owned.key), (owned.range_end, vec![0])] {
         let range = KeyRange { key, range_end, count_only: true, ..KeyRange::default() };
-        key_count += session.call::<RangeResponse>(RANGE_METHOD, range).await.map_err(describe_status)?.count;
+        key_count += match session.call::<RangeResponse>(RANGE_METHOD, range).await {
+            Err(status) if status.code() == Code::PermissionDenied => {
+                bail!("the etcd user may not check for keys of other applications");
+            }
+            response => response.map_err(describe_status)?.count,
+        };
     }
     Ok(key_count)
 }

@@ -7,6 +7,8 @@ mod options;
 mod session;
 mod wire;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -27,7 +29,7 @@ use self::wire::{KeyRange, TXN_METHOD};
 /// etcd checks passwords with bcrypt, which is slow when many nodes start together.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(30);
-/// A node repeats the warning about skipped compaction after this many of its turns.
+/// A node repeats the warning about skipped compaction after this many failures.
 const COMPACTION_WARNING_INTERVAL: u64 = 64;
 
 pub(crate) struct EtcdClient {
@@ -42,7 +44,7 @@ pub(crate) struct EtcdClient {
     /// `Some(None)` if etcd needs no token, and `None` before authentication.
     token: Option<Option<AsciiMetadataValue>>,
     continuity: Continuity,
-    compaction_count: u64,
+    compaction_failure_count: Arc<AtomicU64>,
 }
 
 impl EtcdClient {
@@ -67,7 +69,7 @@ impl EtcdClient {
             selected_index: None,
             channel: None,
             token: None,
-            compaction_count: 0,
+            compaction_failure_count: Arc::default(),
         })
     }
 
@@ -96,6 +98,10 @@ impl EtcdClient {
 
     pub fn get_history_id(&self) -> HistoryId {
         self.continuity.get_history_id()
+    }
+
+    pub fn count_compaction_failures(&self) -> u64 {
+        self.compaction_failure_count.load(Ordering::Relaxed)
     }
 
     /// Runs only after a result, so that the standby connections stay idle during an outage.
@@ -167,17 +173,23 @@ impl EtcdClient {
         if mode == CompactionMode::Never || !is_turn {
             return;
         }
-        let is_warning_due = self.compaction_count.is_multiple_of(COMPACTION_WARNING_INTERVAL);
-        self.compaction_count += 1;
+        let failure_count = self.compaction_failure_count.clone();
         let (session, key_space) = (session.clone(), self.key_space.clone());
         tokio::spawn(timeout(COMPACTION_TIMEOUT, async move {
             match compact_history(&session, &key_space, mode, revision).await {
-                Err(error) if is_warning_due => tracing::warn!(
-                    %error,
-                    "did not compact etcd's history; run etcd with --auto-compaction-retention and set \
-                     --etcd-compaction never, or set --etcd-compaction always"
-                ),
-                _ => {}
+                Ok(()) => {}
+                Err(error) => {
+                    if failure_count
+                        .fetch_add(1, Ordering::Relaxed)
+                        .is_multiple_of(COMPACTION_WARNING_INTERVAL)
+                    {
+                        tracing::warn!(
+                            %error,
+                            "did not compact etcd's history, which grows until etcd stops taking writes; run etcd \
+                             with --auto-compaction-retention and set --etcd-compaction never"
+                        );
+                    }
+                }
             }
         }));
     }

@@ -101,6 +101,8 @@ pub struct Statistics {
     pub is_store_unreachable: bool,
     /// Transactions without a usable result.
     pub store_error_count: u64,
+    /// Compactions of etcd's history that were due and not done. The driver counts them.
+    pub compaction_failure_count: u64,
     /// Reads of the whole member list.
     pub ring_read_count: u64,
     /// Epochs that this node began.

@@ -1,4 +1,8 @@
-//! Cases of a restored store that the random schedules of the simulation are unlikely to reach.
+//! Cases that the random schedules of the simulation are unlikely to reach.
+
+mod driver;
+mod restores;
+mod upgrade;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,0 +1,64 @@
+//! One machine on an in-memory store, without peers.
+
+use std::time::Duration;
+
+use crate::membership::records::Snapshot;
+use crate::membership::store::{HistoryId, MemoryStore, Selector, Transaction};
+use crate::membership::{Config, Machine, Output, Timing};
+use crate::placement::RunLayout;
+use crate::time::Timestamp;
+
+const STEP: Duration = Duration::from_millis(10);
+
+pub struct Driver {
+    pub machine: Machine,
+    pub store: MemoryStore,
+    pub history_id: HistoryId,
+    pub now: Timestamp,
+    /// All outputs except transactions.
+    pub outputs: Vec<Output>,
+}
+
+impl Driver {
+    pub fn new(name: &str, store: MemoryStore, seed: u8) -> Self {
+        let (run_layout, timing) = (RunLayout::default(), Timing::default());
+        let config = Config { name: name.into(), address: "node:7401".into(), weight: 1, run_layout, timing };
+        let machine = Machine::new(config, [seed; 32]);
+        Self { machine, store, history_id: HistoryId(1), now: Timestamp::ZERO, outputs: Vec::new() }
+    }
+
+    /// Advances the time until the machine sends a transaction.
+    pub fn take_transaction(&mut self) -> Transaction {
+        loop {
+            self.now = self.now + STEP;
+            self.machine.poll(self.now);
+            while let Some(output) = self.machine.pop_output() {
+                match output {
+                    Output::Transact(transaction) => return transaction,
+                    output => self.outputs.push(output),
+                }
+            }
+        }
+    }
+
+    pub fn execute_transaction(&mut self) {
+        let transaction = self.take_transaction();
+        let result = self.store.execute(&transaction);
+        self.machine.handle_result(&result, self.history_id, self.now).unwrap();
+    }
+
+    /// Executes transactions until the time is `seconds`.
+    pub fn run_until(&mut self, seconds: u64) {
+        while self.now < Timestamp::ZERO + Duration::from_secs(seconds) {
+            self.execute_transaction();
+        }
+    }
+
+    pub fn read_store(&self) -> Snapshot {
+        Snapshot::decode(self.store.select_entries(&Selector::Prefix(String::new()))).unwrap()
+    }
+
+    pub fn count_epochs(&self) -> u64 {
+        self.machine.get_statistics(self.now).epoch_count
+    }
+}

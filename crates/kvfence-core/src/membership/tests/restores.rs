@@ -1,0 +1,57 @@
+//! Timers and join attempts must not span a possible restore of the store.
+
+use super::driver::Driver;
+use crate::membership::records::build_new_cluster_transaction;
+use crate::membership::store::MemoryStore;
+use crate::ring::Generation;
+
+fn create_open_store() -> MemoryStore {
+    let mut store = MemoryStore::default();
+    store.execute(&build_new_cluster_transaction(Generation([1; 16])));
+    store
+}
+
+/// Checks that the join, which is due after 6 s, comes 6 s after an interruption at 4 s.
+fn assert_wait_restarts(store: MemoryStore, interrupt: impl Fn(&mut Driver)) {
+    for (is_interrupted, expected_count) in [(false, 1), (true, 0)] {
+        let mut driver = Driver::new("cache-0", store.clone(), 2);
+        driver.run_until(4);
+        if is_interrupted {
+            interrupt(&mut driver);
+        }
+        driver.run_until(9);
+        assert_eq!(driver.count_epochs(), expected_count);
+        driver.run_until(12);
+        assert_eq!(driver.count_epochs(), 1);
+    }
+}
+
+#[test]
+fn store_error_restarts_the_removal_timers() {
+    let mut predecessor = Driver::new("cache-0", create_open_store(), 1);
+    predecessor.run_until(1);
+    assert_wait_restarts(predecessor.store, |driver| {
+        driver.take_transaction();
+        driver.machine.handle_store_error(driver.now);
+    });
+}
+
+#[test]
+fn new_history_id_restarts_the_quarantine_timer() {
+    assert_wait_restarts(MemoryStore::default(), |driver| driver.history_id.0 += 1);
+}
+
+#[test]
+fn new_history_id_abandons_a_join_without_a_result() {
+    for (history_change_count, expected_count) in [(0, 1), (1, 0)] {
+        let mut driver = Driver::new("cache-0", create_open_store(), 1);
+        driver.execute_transaction();
+        let join = driver.take_transaction();
+        driver.store.execute(&join);
+        assert_eq!(driver.read_store().members.len(), 1);
+        driver.machine.handle_store_error(driver.now);
+        driver.history_id.0 += history_change_count;
+        driver.run_until(3);
+        assert_eq!(driver.count_epochs(), expected_count);
+    }
+}
