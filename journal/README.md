@@ -24,6 +24,7 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [Unreachable addresses](unreachable-addresses.md) | Who decides that a node with heartbeats cannot be reached? |
 | [Store outage](store-outage.md) | How do nodes keep serving while the membership store is down? |
 | [etcd restore](etcd-restore.md) | How does a node know that the store was not rolled back? |
+| [Outage default](outage-default.md) | Can the default serve through an etcd outage and stay strict? |
 | [Fault testing](fault-testing.md) | How are the guarantees checked, and what did the checks find? |
 | [Independent check](independent-check.md) | Do the guarantees hold under a separately written recorder and checker? |
 | [Code review](code-review.md) | Does the code agree with the interfaces that it relies on? |

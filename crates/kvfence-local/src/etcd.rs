@@ -16,6 +16,7 @@ use crate::Process;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const LOG_PATTERNS: [&str; 3] = [" became ", "sync duration", "slow fdatasync"];
 
 /// Below the kernel's ephemeral range, so that no `bind` to port 0 takes the port of a stopped member.
 static NEXT_PORT: AtomicU16 = AtomicU16::new(23_790);
@@ -237,8 +238,18 @@ impl EtcdCluster {
         format!("{scheme}://{}", self.members[index].client_address)
     }
 
-    /// Returns the path of member `index`'s log since its last start.
-    pub fn get_log_path(&self, index: usize) -> PathBuf {
+    fn get_log_path(&self, index: usize) -> PathBuf {
         self.directory.path().join(format!("etcd-{index}.log"))
+    }
+}
+
+impl Drop for EtcdCluster {
+    /// Prints the elections and slow disk writes after a failed test, because either can outlast a lease.
+    fn drop(&mut self) {
+        for index in (0..self.members.len()).filter(|_| thread::panicking()) {
+            let log = fs::read_to_string(self.get_log_path(index)).unwrap_or_default();
+            let lines = log.lines().filter(|line| LOG_PATTERNS.iter().any(|pattern| line.contains(pattern)));
+            lines.for_each(|line| eprintln!("etcd member {index}: {line}"));
+        }
     }
 }

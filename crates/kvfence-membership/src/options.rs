@@ -57,7 +57,7 @@ pub struct MembershipOptions {
     /// The longest outage of the membership store that nodes serve through; 0s stops them when their lease ends
     // 15m keeps the hits through a 10-minute outage. It is off by default because it is not strict if the
     // store is wiped while old nodes are cut off from it. Turn it on where an outage costs more than that
-    // risk, and stop all nodes before replacing the store. See journal/store-outage.md.
+    // risk, and stop all nodes before replacing the store. See journal/outage-default.md.
     #[arg(long, env = "KVFENCE_OUTAGE_LIMIT", value_name = "DURATION", default_value = "0s")]
     #[arg(value_parser = parse_outage_limit)]
     pub outage_limit: Duration,

@@ -62,6 +62,8 @@ declare_status! {
         heartbeat_count: u64 => Counter("membership_heartbeats"),
         /// Failed transactions with the membership store.
         store_error_count: u64 => Counter("membership_store_errors"),
+        /// Compactions of etcd's history that were due and not done.
+        compaction_failure_count: u64 => Counter("membership_compaction_failures"),
         /// Reads of the whole member list.
         ring_read_count: u64 => Counter("membership_ring_reads"),
         /// Registrations of other nodes that this node deleted.

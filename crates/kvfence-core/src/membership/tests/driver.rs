@@ -30,7 +30,7 @@ impl Driver {
     /// Advances the time until the machine sends a transaction.
     pub fn take_transaction(&mut self) -> Transaction {
         loop {
-            self.now = self.now + STEP;
+            self.now += STEP;
             self.machine.poll(self.now);
             while let Some(output) = self.machine.pop_output() {
                 match output {
