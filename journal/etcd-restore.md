@@ -53,6 +53,8 @@ tree.
 
 The random schedules did not reach the last three, so their evidence is the directed tests. The older rule that an error
 restarts the removal timers fails once in 30,000 seeds (24,701), which replaces the three seeds of the earlier schedules.
+Every change to the schedules made such seeds stale, so directed tests in `membership/tests/restores.rs` later replaced them.
+Each of the three fails when its rule is removed.
 
 ## Results
 

@@ -19,18 +19,6 @@ fn no_schedule_breaks_an_invariant() {
     assert!(event_counts.iter().all(|count| *count > 500), "{counters:?}");
 }
 
-/// Each seed fails if one rule is removed. After a change to the schedules, search for such seeds again.
-#[test]
-fn timers_and_join_attempts_do_not_span_a_restore() {
-    for (seed, rule) in [
-        (24_701, "a store error restarts the removal timers"),
-        (14_387, "a new history id restarts the quarantine timer"),
-        (17_910, "a new history id abandons the join attempt"),
-    ] {
-        assert_eq!(run_seed(seed, None).failures, [], "{rule}");
-    }
-}
-
 #[test]
 fn equal_seeds_give_equal_runs() {
     assert_eq!(run_seeds(0..60, 1), run_seeds(0..60, 3));
