@@ -40,6 +40,7 @@ const MIN_LINK_HOST_COUNT: usize = 3;
 /// A connection is stalled after this long without an acknowledgement, or after four latencies if that is longer.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(50);
 const MIN_REPORT_INTERVAL: Duration = Duration::from_micros(100);
+const MIN_STALLED_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Names an open connection. Ids are small and are reused.
@@ -209,12 +210,24 @@ impl Scheduler {
         self.dispatch(now);
     }
 
-    /// Tells that the connection's socket is full. Other connections get its thread, and it gets no further
-    /// turn before its next [`Self::take_turn`] or [`Self::finish_turn`].
+    /// Tells that the connection's socket is full. Other connections get its thread. Within a turn it
+    /// continues with [`Self::resume_turn`], and otherwise with [`Self::take_turn`].
     pub fn block_connection(&mut self, connection: ConnectionId, now: Timestamp) {
         self.mark_inactive(connection);
         self.release_thread(connection);
         self.dispatch(now);
+    }
+
+    /// Asks for the thread again, once the socket of a blocked turn has room. Returns whether the connection
+    /// has it. Otherwise it waits until [`Self::pop_granted`] names it, and asks again.
+    pub fn resume_turn(&mut self, connection: ConnectionId, now: Timestamp) -> bool {
+        let thread_index = self.flows[connection].thread_index;
+        let thread = &mut self.threads[thread_index];
+        if thread.running != Some(connection) && !thread.resuming.contains(&connection) {
+            thread.resuming.push(connection);
+            self.dispatch(now);
+        }
+        self.threads[thread_index].running == Some(connection)
     }
 
     /// Shortens a transfer to `remaining_bytes`, which is 0 unless one of its blocks is open.
@@ -241,7 +254,11 @@ impl Scheduler {
         let stall_timeout = MIN_STALL_TIMEOUT.max(4 * host_latency.max(self.link.latency()));
         let is_in_flight = flow.in_flight_bytes() > 0;
         flow.is_stalled = is_in_flight && (delivery.is_blocked || silence > stall_timeout);
-        let interval = if flow.is_stalled { silence / 4 } else { host_latency.min(self.link.latency()) / 16 };
+        let interval = if flow.is_stalled {
+            MIN_STALLED_REPORT_INTERVAL.max(silence / 4)
+        } else {
+            host_latency.min(self.link.latency()) / 16
+        };
         self.update_flow(connection, now);
         if delivered_bytes > 0 {
             let host = self.hosts.get_mut(&address).expect("a connection's host exists");
@@ -276,7 +293,9 @@ impl Scheduler {
     }
 
     fn release_thread(&mut self, connection: ConnectionId) {
-        self.threads[self.flows[connection].thread_index].running.take_if(|running| *running == connection);
+        let thread = &mut self.threads[self.flows[connection].thread_index];
+        thread.running.take_if(|running| *running == connection);
+        thread.resuming.retain(|&other| other != connection);
     }
 
     fn update_paths(&mut self, host: IpAddr, update: impl Fn(&mut Path)) {
@@ -315,28 +334,47 @@ impl Scheduler {
         (!host.is_window_full(now)).then(|| link_window.min(host.get_window_bytes(now)))
     }
 
-    /// Grants turns until the link's window is full or no idle thread has a connection that may send.
-    fn dispatch(&mut self, now: Timestamp) {
-        while !self.link.is_window_full(now) {
-            let idle_threads = self.threads.iter().filter(|thread| thread.running.is_none());
-            let candidates = idle_threads.flat_map(|thread| &thread.ready).filter_map(|&connection| {
+    /// Returns the connection of an idle thread that goes first. A new turn also needs room in the windows.
+    fn choose_connection(&self, now: Timestamp) -> Option<ConnectionId> {
+        let idle_threads = self.threads.iter().filter(|thread| thread.running.is_none());
+        let resuming = idle_threads.clone().flat_map(|thread| &thread.resuming).filter_map(|&connection| {
+            let flow = &self.flows[connection];
+            let FlowState::Sending(turn) = flow.state else { return None };
+            Some((self.shares.get_virtual_bytes(flow.charged_share?), false, turn.transfer, connection))
+        });
+        let is_link_open = !self.link.is_window_full(now);
+        let ready = idle_threads.filter(|_| is_link_open).flat_map(|thread| &thread.ready).filter_map(
+            |&connection| {
                 let flow = &self.flows[connection];
-                let window_bytes = self.get_open_window(flow, now)?;
-                let (virtual_bytes, transfer, queue_index) = flow.find_first_queue(&self.shares)?;
-                let has_full_share = flow.counted_bytes >= window_bytes / CONNECTIONS_PER_WINDOW;
-                Some((virtual_bytes, has_full_share, transfer, connection, queue_index, window_bytes))
-            });
-            let Some((.., connection, queue_index, window_bytes)) = candidates.min() else { break };
-            let turn_bytes = (window_bytes / TURNS_PER_WINDOW).clamp(MIN_TURN_BYTES, MAX_TURN_BYTES);
-            let flow = &mut self.flows[connection];
-            let (share, byte_count) = flow.grant_turn(queue_index, turn_bytes, now);
-            self.shares.charge(share, byte_count, turn_bytes);
-            self.threads[flow.thread_index].begin_turn(connection, byte_count, now);
-            let host = flow.host;
-            self.update_flow(connection, now);
-            self.update_paths(host, |path| path.record_turn(now));
+                let has_full_share =
+                    flow.counted_bytes >= self.get_open_window(flow, now)? / CONNECTIONS_PER_WINDOW;
+                let (virtual_bytes, transfer, _) = flow.find_first_queue(&self.shares)?;
+                Some((virtual_bytes, has_full_share, transfer, connection))
+            },
+        );
+        resuming.chain(ready).min().map(|(.., connection)| connection)
+    }
+
+    /// Grants turns until no idle thread has a connection that may send.
+    fn dispatch(&mut self, now: Timestamp) {
+        while let Some(connection) = self.choose_connection(now) {
+            let is_new = self.flows[connection].state == FlowState::Ready;
+            let byte_count = if is_new { self.grant_turn(connection, now) } else { 0 };
+            self.threads[self.flows[connection].thread_index].begin_turn(connection, byte_count, now);
             self.granted.push_back(connection);
         }
         self.threads.iter_mut().for_each(Thread::check_idle);
+    }
+
+    /// Returns the turn's size.
+    fn grant_turn(&mut self, connection: ConnectionId, now: Timestamp) -> u64 {
+        let window_bytes = self.get_open_window(&self.flows[connection], now).unwrap_or(0);
+        let turn_bytes = (window_bytes / TURNS_PER_WINDOW).clamp(MIN_TURN_BYTES, MAX_TURN_BYTES);
+        let flow = &mut self.flows[connection];
+        let ((share, byte_count), host) = (flow.grant_turn(&self.shares, turn_bytes, now), flow.host);
+        self.shares.charge(share, byte_count, turn_bytes);
+        self.update_flow(connection, now);
+        self.update_paths(host, |path| path.record_turn(now));
+        byte_count
     }
 }

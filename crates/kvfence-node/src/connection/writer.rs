@@ -1,19 +1,19 @@
 //! Collects a connection's frames, writes them, and tells the scheduler how its socket is doing.
 
 use std::cell::Cell;
-use std::future::poll_fn;
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use kvfence_core::frame::encode_frame;
 use kvfence_core::limits::MAX_PING_BYTES;
 use kvfence_core::message::{Reply, Response};
 use kvfence_net::{SendQueue, Sender};
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
 use super::error::{ConnectionError, compute_transfer_timeout};
 use crate::node::Node;
@@ -109,6 +109,16 @@ thread_local! {
 /// A thread reads new requests and continues blocked writes after this much payload.
 const YIELD_INTERVAL_BYTES: usize = 1 << 20;
 
+/// Notified when a blocked write can continue.
+#[derive(Default)]
+struct Writable(Notify);
+
+impl Wake for Writable {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
 pub(super) struct Writer<'a> {
     sender: Sender,
     send_queue: SendQueue,
@@ -116,6 +126,9 @@ pub(super) struct Writer<'a> {
     scheduled: &'a ScheduledConnection<'a>,
     max_write_bytes: usize,
     frames: Frames,
+    writable: Arc<Writable>,
+    /// Wakes `writable`.
+    waker: Waker,
     /// The time that the client may still block writes before it is disconnected.
     remaining_timeout: Duration,
     /// When the scheduler wants the next report; `None` if no payload is in flight.
@@ -132,7 +145,10 @@ impl<'a> Writer<'a> {
     ) -> Self {
         let max_write_bytes = if is_same_host { MAX_SAME_HOST_WRITE_BYTES } else { MAX_WRITE_BYTES };
         let (frames, remaining_timeout) = (Frames::default(), compute_transfer_timeout(0));
+        let writable = Arc::<Writable>::default();
         Self {
+            waker: writable.clone().into(),
+            writable,
             sender,
             send_queue,
             node,
@@ -179,24 +195,29 @@ impl<'a> Writer<'a> {
         let payload_bytes = self.frames.payload_bytes;
         {
             let mut sending = pin!(self.frames.send(&mut self.sender));
-            if let Poll::Ready(result) = poll_fn(|context| Poll::Ready(sending.as_mut().poll(context))).await
-            {
-                result?;
-            } else {
+            let mut deadline = None;
+            // The socket wakes `writable` and not this task, so that the scheduler decides when the write continues.
+            while sending.as_mut().poll(&mut Context::from_waker(&self.waker))?.is_pending() {
                 self.scheduled.update(Scheduler::block_connection);
-                let deadline = Instant::now() + self.remaining_timeout;
+                let deadline = deadline.get_or_insert_with(|| Instant::now() + self.remaining_timeout);
                 loop {
                     let unwritten_bytes = payload_bytes as u64 + later_bytes;
                     self.report_at = report_delivery(self.send_queue, self.scheduled, unwritten_bytes);
-                    tokio::select! {
-                        biased;
-                        result = &mut sending => break result?,
-                        () = tokio::time::sleep_until(self.report_at.unwrap_or(deadline).min(deadline)) => {}
-                    }
-                    if Instant::now() >= deadline {
+                    let wake_at = self.report_at.unwrap_or(*deadline).min(*deadline);
+                    let is_writable = timeout_at(wake_at, self.writable.0.notified()).await.is_ok();
+                    if Instant::now() >= *deadline {
                         return Err(ConnectionError::StalledReader);
+                    } else if is_writable {
+                        break;
                     }
                 }
+                let writable_at = Instant::now();
+                while payload_bytes > 0 && !self.scheduled.update(Scheduler::resume_turn) {
+                    self.scheduled.wait_for_turn().await;
+                }
+                *deadline += writable_at.elapsed();
+            }
+            if let Some(deadline) = deadline {
                 self.remaining_timeout = deadline.saturating_duration_since(Instant::now());
             }
         }

@@ -102,10 +102,11 @@ impl Flow {
             .min()
     }
 
-    /// Grants at most `turn_bytes` of the open transfer, or else of the first one in the queue at `index`.
-    pub(super) fn grant_turn(&mut self, index: usize, turn_bytes: u64, now: Timestamp) -> (ShareId, u64) {
+    /// Grants at most `turn_bytes` of the open transfer, or else of the one that goes first.
+    pub(super) fn grant_turn(&mut self, shares: &Shares, turn_bytes: u64, now: Timestamp) -> (ShareId, u64) {
         let is_open = |queue: &Queue| Some(queue.transfers[0].0) == self.open_transfer;
-        let index = self.queues.iter().position(is_open).unwrap_or(index);
+        let (.., first_index) = self.find_first_queue(shares).expect("a ready connection has a transfer");
+        let index = self.queues.iter().position(is_open).unwrap_or(first_index);
         let queue = &mut self.queues[index];
         let (transfer, remaining_bytes) = &mut queue.transfers[0];
         let byte_count = turn_bytes.min(*remaining_bytes);

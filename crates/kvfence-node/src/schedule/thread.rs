@@ -24,6 +24,8 @@ pub(super) struct Thread {
     pub(super) running: Option<ConnectionId>,
     /// The connections that have queued payload and can take a turn.
     pub(super) ready: Vec<ConnectionId>,
+    /// The connections whose socket was full during their turn, and has room again.
+    pub(super) resuming: Vec<ConnectionId>,
     busy_period: Option<BusyPeriod>,
 }
 
@@ -31,6 +33,7 @@ impl Thread {
     pub(super) fn begin_turn(&mut self, connection: ConnectionId, byte_count: u64, now: Timestamp) {
         self.running = Some(connection);
         self.ready.retain(|&other| other != connection);
+        self.resuming.retain(|&other| other != connection);
         let period = self.busy_period.get_or_insert(BusyPeriod {
             interval_start: now,
             interval_bytes: 0,
