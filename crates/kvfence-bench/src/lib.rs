@@ -2,6 +2,7 @@
 
 pub mod compare;
 pub mod faults;
+pub mod links;
 pub mod micro;
 mod peers;
 pub mod replay;

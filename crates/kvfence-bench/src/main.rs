@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use kvfence_bench::{compare, faults, micro, replay, scale, shard};
+use kvfence_bench::{compare, faults, links, micro, replay, scale, shard};
 
 /// Load generation, peer comparison, cache simulation and fault injection for kvfence.
 #[derive(Parser)]
@@ -19,6 +19,8 @@ enum Command {
     Replay(Box<replay::ReplayOptions>),
     /// Start kvfence and each installed peer in turn and print the ratios
     Compare(compare::CompareOptions),
+    /// Compare kvfence with memcached behind rate-limited links, one for each node and client host
+    Links(Box<links::LinksOptions>),
     /// Run load with faults on real processes, then check the history
     Faults(Box<faults::FaultsOptions>),
     /// Time single calls of many sizes on an idle local cluster
@@ -34,9 +36,18 @@ enum Command {
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    // These commands measure nodes. The environment also reaches the Python clients that they start.
+    if matches!(command, Command::Compare(_) | Command::Micro(_) | Command::Scale(_)) {
+        #[allow(unsafe_code)]
+        // SAFETY: the process has no other thread yet.
+        unsafe {
+            std::env::set_var("KVFENCE_HOST_CACHE", "0")
+        };
+    }
     match command {
         Command::Replay(options) => replay::run_replay(*options),
         Command::Compare(options) => compare::run_compare(options),
+        Command::Links(options) => links::run_links(&options),
         Command::Faults(options) => faults::run_faults(*options),
         Command::Micro(options) => micro::run_micro(options),
         Command::Simulate(options) => kvfence_bench::simulate::run_simulate(&options),

@@ -1,17 +1,22 @@
 //! Back ends that drive other caches through the replay engine.
 
+mod async_memcached;
 mod mooncake;
 mod protocol;
 mod sharded;
+mod shared_lru;
 
 use kvfence_replay::{BlockResult, Operation};
 
+pub use async_memcached::AsyncMemcached;
 pub use mooncake::{MooncakeBackend, create_mooncake_command};
 pub use protocol::Protocol;
 pub use sharded::ShardedBackend;
+pub use shared_lru::SharedLru;
 
 const HIT: BlockResult = BlockResult { status: "hit", reason: "ok" };
-const MISS: BlockResult = BlockResult { status: "miss", reason: "not_found" };
+const MISS: BlockResult = BlockResult::NOT_FOUND;
+const SKIPPED: BlockResult = BlockResult { status: "skipped", reason: "behind_hole" };
 const COMMITTED: BlockResult = BlockResult { status: "committed", reason: "ok" };
 const REFUSED: BlockResult = BlockResult { status: "refused", reason: "server_error" };
 

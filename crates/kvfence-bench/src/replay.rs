@@ -1,13 +1,14 @@
 //! `kvfence-bench replay`: open-loop load from one or several processes.
 
 use std::collections::{BTreeSet, HashMap};
-use std::io;
+use std::io::{self, BufRead};
 use std::num::NonZero;
+use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use kvfence_client::{Client, ClientConfig, ClusterOptions};
 use kvfence_net::{get_default_thread_count, raise_descriptor_limit};
@@ -18,7 +19,7 @@ use kvfence_replay::{
 use kvfence_standin::Request;
 use serde::{Deserialize, Serialize};
 
-use crate::peers::{Protocol, ShardedBackend};
+use crate::peers::{AsyncMemcached, Protocol, ShardedBackend, SharedLru};
 use crate::shard::{Shard, sleep_until};
 use crate::worker::{WorkerProcess, read_message, write_message};
 use crate::workload::WorkloadOptions;
@@ -36,6 +37,8 @@ const DISCOVERY_CONNECTION_COUNT: usize = 3;
 enum BackendName {
     Kvfence,
     Memcached,
+    /// memcached through an event loop, for many servers behind slow links
+    MemcachedAsync,
     /// Redis or Valkey
     Resp,
 }
@@ -70,9 +73,21 @@ pub struct ReplayOptions {
     /// Client I/O threads of each process [default: the cores, divided among the processes]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<u8>>,
+    /// Threads of each process that derive keys and poll the calls [default: the cores, from 2 to 4]
+    #[arg(long, value_name = "N")]
+    generator_threads: Option<NonZero<u8>>,
     /// Connections from each client to each node; for a peer, from each process to each server
     #[arg(long, value_name = "N")]
     connections: Option<NonZero<u8>>,
+    /// For memcached-async: the most multi-gets in flight in a process [default: no limit]
+    #[arg(long, value_name = "N")]
+    window: Option<NonZero<u16>>,
+    /// Size of one cache that all clients of this command share; for memcached-async, an unverified LRU cache
+    #[arg(long, value_name = "SIZE", default_value = "0")]
+    host_cache: ByteSize,
+    /// Directory of that cache, on tmpfs [default: the client's]
+    #[arg(long, value_name = "DIRECTORY", requires = "host_cache")]
+    host_cache_directory: Option<PathBuf>,
     /// Memory for the blocks of running requests, in all processes together [default: the least of
     /// 6GiB, 32,768 blocks and an eighth of the machine's memory]
     #[arg(long, value_name = "SIZE")]
@@ -86,7 +101,7 @@ pub struct ReplayOptions {
     /// Start the run at this UTC time, such as 2027-01-07T12:00:00Z [default: as soon as possible]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
     start_at: Option<SystemTime>,
-    /// Take a job from the parent process on the standard input
+    /// Take jobs from the parent process on the standard input
     #[arg(long, hide = true)]
     worker: bool,
     #[command(flatten)]
@@ -106,10 +121,20 @@ fn parse_fraction(text: &str) -> anyhow::Result<f64> {
 
 /// The work of one process.
 #[derive(Serialize, Deserialize)]
-struct Job {
-    prefill: Vec<Request>,
-    schedule: Schedule,
-    process_count: usize,
+pub(crate) struct Job {
+    /// Requests that only store.
+    pub prefill: Vec<Request>,
+    pub schedule: Schedule,
+    pub process_count: usize,
+    /// Whether later jobs may need more buffers than this one.
+    pub has_successors: bool,
+}
+
+impl Job {
+    /// Returns the job of a single process that only runs `schedule`.
+    pub fn new(schedule: Schedule) -> Self {
+        Self { prefill: Vec::new(), schedule, process_count: 1, has_successors: false }
+    }
 }
 
 #[derive(Serialize)]
@@ -127,12 +152,7 @@ pub fn run_replay(options: ReplayOptions) -> anyhow::Result<ExitCode> {
     let descriptor_limit = raise_descriptor_limit();
     if options.worker {
         kvfence_local::bind_lifetime_to_parent()?;
-        let job = read_message(io::stdin().lock())?;
-        let statistics = options.run_job(&job, || {
-            write_message(io::stdout(), &"ready")?;
-            read_message::<String>(io::stdin().lock()).map(drop)
-        })?;
-        write_message(io::stdout(), &statistics)?;
+        options.serve_jobs()?;
         return Ok(ExitCode::SUCCESS);
     }
     let job = options.load_job()?;
@@ -144,7 +164,7 @@ pub fn run_replay(options: ReplayOptions) -> anyhow::Result<ExitCode> {
     };
     let wait_for_start = || options.start_at.map_or(Ok(()), sleep_until);
     let statistics = match processes {
-        1 => options.run_job(&job, wait_for_start)?,
+        1 => run_job(&options.create_replay(&job)?, &job, wait_for_start)?,
         _ => run_workers(split_job(job, &client_ids, processes), wait_for_start)?,
     };
     let (seed, block_bytes) = (options.workload.seed, options.block_bytes.0);
@@ -179,12 +199,17 @@ impl ReplayOptions {
                 prefill.extend(workload.generate_prefill()?.filter(is_selected));
             }
         }
-        Ok(Job { prefill, schedule, process_count: 1 })
+        Ok(Job { prefill, ..Job::new(schedule) })
     }
 
     fn build_client_config(&self) -> anyhow::Result<ClientConfig> {
         let connections_per_node = self.connections.map(|count| count.get().into());
-        Ok(ClientConfig { connections_per_node, ..self.cluster.create_client_config()? })
+        Ok(ClientConfig {
+            connections_per_node,
+            host_cache_bytes: Some(self.host_cache.0),
+            host_cache_directory: self.host_cache_directory.clone(),
+            ..self.cluster.create_client_config()?
+        })
     }
 
     /// Returns the fewest processes whose connections stay within `descriptor_limit`.
@@ -207,25 +232,59 @@ impl ReplayOptions {
     }
 
     fn create_backend(&self, process_count: usize) -> anyhow::Result<Arc<dyn Backend>> {
+        ensure!(
+            self.window.is_none() || self.backend == BackendName::MemcachedAsync,
+            "--window needs the backend memcached-async"
+        );
+        let connection_count = self.connections.map(|count| count.get().into());
         let protocol = match self.backend {
             BackendName::Kvfence => {
                 let shared_cores = (process_count > 1).then(|| count_cores().div_ceil(process_count));
                 let thread_count = self.threads.map(|count| count.get().into()).or(shared_cores);
                 return Ok(Arc::new(KvfenceBackend::new(self.build_client_config()?, thread_count)?));
             }
+            BackendName::MemcachedAsync => {
+                let open_cache = || {
+                    let directory = self.host_cache_directory.as_ref();
+                    let directory = directory
+                        .context("memcached-async needs --host-cache-directory with --host-cache")?;
+                    SharedLru::open(directory, self.host_cache.0 as usize, self.block_bytes.0 as usize)
+                };
+                let cache = (self.host_cache.0 > 0).then(open_cache).transpose()?;
+                let window = self.window.map(|count| count.get().into());
+                return Ok(Arc::new(AsyncMemcached::connect(
+                    &self.cluster.seeds,
+                    connection_count,
+                    window,
+                    cache,
+                )?));
+            }
             BackendName::Memcached => Protocol::Memcached,
             BackendName::Resp => Protocol::Resp,
         };
-        let connection_count = self.connections.map(|count| count.get().into());
+        ensure!(self.host_cache.0 == 0, "--host-cache needs the backend kvfence or memcached-async");
         Ok(Arc::new(ShardedBackend::connect(protocol, &self.cluster.seeds, connection_count)?))
     }
 
-    /// Prepares `job`, calls `wait_for_start`, then runs the schedule.
-    fn run_job(
-        &self,
-        job: &Job,
-        wait_for_start: impl FnOnce() -> anyhow::Result<()>,
-    ) -> anyhow::Result<Statistics> {
+    /// Runs the jobs on the standard input until it closes, all with the same clients.
+    fn serve_jobs(&self) -> anyhow::Result<()> {
+        let mut input = io::stdin().lock();
+        let mut job = read_message(&mut input)?;
+        let replay = self.create_replay(&job)?;
+        loop {
+            let statistics = run_job(&replay, &job, || {
+                write_message(io::stdout(), &"ready")?;
+                read_message::<String>(&mut input).map(drop)
+            })?;
+            write_message(io::stdout(), &statistics)?;
+            if input.fill_buf()?.is_empty() {
+                return Ok(());
+            }
+            job = read_message(&mut input)?;
+        }
+    }
+
+    fn create_replay(&self, job: &Job) -> anyhow::Result<Replay> {
         let block_bytes = self.block_bytes.0 as usize;
         let buffer_count = match self.buffer_memory {
             Some(size) => size.0 as usize / block_bytes.max(1),
@@ -236,35 +295,44 @@ impl ReplayOptions {
         };
         let block_counts = || job.prefill.iter().chain(&job.schedule.requests).map(Request::count_blocks);
         let buffer_count = (buffer_count / job.process_count)
-            .min(block_counts().sum())
+            .min(if job.has_successors { usize::MAX } else { block_counts().sum() })
             .max(block_counts().max().unwrap_or(0));
         let backend = self.create_backend(job.process_count)?;
-        let mut replay = Replay::new(backend, BufferPool::new(block_bytes, buffer_count, self.verify)?)?;
+        let pool = BufferPool::new(block_bytes, buffer_count, self.verify)?;
+        let mut replay = match self.generator_threads {
+            Some(count) => Replay::with_thread_count(backend, pool, count.get().into())?,
+            None => Replay::new(backend, pool)?,
+        };
         replay.server_pids.clone_from(&self.server_pids);
-        replay.prepare_clients(&job.schedule.requests)?;
-        let prefill = replay.run_prefill(&job.prefill)?;
-        if prefill.measured.accepted_blocks < prefill.measured.offered_blocks {
-            eprintln!(
-                "warning: the prefill did not store every block: {:?}",
-                prefill.build_report().store_reasons
-            );
-        }
-        wait_for_start()?;
-        let mut statistics = replay.run_schedule(&job.schedule)?;
-        statistics.deadline_violations += prefill.deadline_violations;
-        Ok(statistics)
+        Ok(replay)
     }
+}
+
+/// Prepares `job`, calls `wait_for_start`, then runs the schedule.
+fn run_job(
+    replay: &Replay,
+    job: &Job,
+    wait_for_start: impl FnOnce() -> anyhow::Result<()>,
+) -> anyhow::Result<Statistics> {
+    replay.prepare_clients(&job.schedule.requests)?;
+    let prefill = replay.run_prefill(&job.prefill)?;
+    if prefill.measured.accepted_blocks < prefill.measured.offered_blocks {
+        eprintln!(
+            "warning: the prefill did not store every block: {:?}",
+            prefill.build_report().store_reasons
+        );
+    }
+    wait_for_start()?;
+    let mut statistics = replay.run_schedule(&job.schedule)?;
+    statistics.deadline_violations += prefill.deadline_violations;
+    Ok(statistics)
 }
 
 /// Assigns the clients to the processes in turn.
 fn split_job(job: Job, client_ids: &BTreeSet<u64>, process_count: usize) -> Vec<Job> {
     let process_indexes: HashMap<u64, usize> =
         client_ids.iter().copied().zip((0..process_count).cycle()).collect();
-    let create_job = |_| Job {
-        prefill: Vec::new(),
-        schedule: Schedule { requests: Vec::new(), ..job.schedule },
-        process_count,
-    };
+    let create_job = |_| Job { process_count, ..Job::new(Schedule { requests: Vec::new(), ..job.schedule }) };
     let mut jobs: Vec<Job> = (0..process_count).map(create_job).collect();
     for request in job.prefill {
         jobs[process_indexes[&request.client]].prefill.push(request);

@@ -2,11 +2,11 @@
 
 use std::fs::File;
 use std::io::BufReader;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use kvfence_standin::{Request, RequestStream, Tellwick, TraceFormat, read_trace};
+use kvfence_standin::{BLOCK_TOKENS, Request, RequestStream, Tellwick, TraceFormat, read_trace};
 
 /// A built-in workload.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -26,7 +26,7 @@ pub struct WorkloadOptions {
     ])]
     pub trace: Option<PathBuf>,
     /// Format of the trace: kvfence or mooncake
-    #[arg(long, value_name = "FORMAT", default_value = "kvfence")]
+    #[arg(long, value_name = "FORMAT", default_value = "kvfence", conflicts_with = "workload")]
     pub trace_format: TraceFormat,
     /// Divides the arrival times of the trace
     #[arg(long, value_name = "F", default_value_t = 1.0, conflicts_with = "workload")]
@@ -55,7 +55,7 @@ pub struct WorkloadOptions {
     /// Exponent of the prompts' Zipf popularity; 0 is uniform
     #[arg(long, value_name = "F", default_value_t = 1.0)]
     pub zipf_exponent: f64,
-    /// Leading blocks that all prompts have in common, at most 32
+    /// Leading blocks that all prompts have in common, at most 64
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub shared_leading_blocks: usize,
     /// Selects the prompts, the arrivals and the tails [default: random]
@@ -94,10 +94,7 @@ impl WorkloadOptions {
         let path = self.trace.as_ref().context("expected --trace or --workload")?;
         let speed = self.speed;
         ensure!((1e-3..=1e9).contains(&speed), "--speed is {speed}; expected a value from 0.001 to 1e9");
-        let file = File::open(path).with_context(|| format!("cannot open the trace {}", path.display()))?;
-        let requests = read_trace(BufReader::new(file), self.trace_format)
-            .with_context(|| format!("cannot read the trace {}", path.display()))?;
-        ensure!(!requests.is_empty(), "the trace {} has no request", path.display());
+        let requests = read_trace_file(path, self.trace_format)?;
         let (deadline, duration) = (self.deadline, self.duration.unwrap_or(Duration::MAX));
         let requests = requests.into_iter().map(move |request| Request {
             arrival: request.arrival.div_f64(speed),
@@ -106,4 +103,18 @@ impl WorkloadOptions {
         });
         Ok(Box::new(requests.take_while(move |request| request.arrival < duration)))
     }
+}
+
+/// Reads and validates a whole trace, which must have a full block.
+pub(crate) fn read_trace_file(path: &Path, format: TraceFormat) -> anyhow::Result<Vec<Request>> {
+    let file = File::open(path).with_context(|| format!("cannot open the trace {}", path.display()))?;
+    let requests = read_trace(BufReader::new(file), format)
+        .with_context(|| format!("cannot read the trace {}", path.display()))?;
+    ensure!(!requests.is_empty(), "the trace {} has no request", path.display());
+    ensure!(
+        requests.iter().any(|request| request.count_blocks() > 0),
+        "no request of the trace {} has a full block; lengths are in tokens, and a block has {BLOCK_TOKENS}",
+        path.display()
+    );
+    Ok(requests)
 }

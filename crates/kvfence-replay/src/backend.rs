@@ -49,6 +49,13 @@ pub struct BlockResult {
     pub reason: &'static str,
 }
 
+impl BlockResult {
+    /// A hit that a cache on the client's host served.
+    pub const CACHED_HIT: Self = Self { status: "hit", reason: "host_cache" };
+    /// A block that its server does not hold.
+    pub const NOT_FOUND: Self = Self { status: "miss", reason: "not_found" };
+}
+
 /// The result of a call.
 pub struct CallResult {
     /// One result for each key.

@@ -75,13 +75,22 @@ pub struct Replay {
 impl Replay {
     /// Starts the generator's threads. The pool determines the block size and the verification.
     pub fn new(backend: Arc<dyn Backend>, pool: Arc<BufferPool>) -> anyhow::Result<Self> {
+        Self::with_thread_count(backend, pool, count_cores().clamp(2, 4))
+    }
+
+    /// Like [`Self::new`], with `thread_count` threads that derive keys and poll the calls.
+    pub fn with_thread_count(
+        backend: Arc<dyn Backend>,
+        pool: Arc<BufferPool>,
+        thread_count: usize,
+    ) -> anyhow::Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(count_cores().clamp(2, 4))
+            .worker_threads(thread_count)
             .max_blocking_threads(count_cores())
             .thread_name("replay")
             // Only the threads that poll calls park; the blocking threads keep the default slice.
             .on_thread_park(request_prompt_wakeups)
-            .enable_time()
+            .enable_all()
             .build()?;
         let executor =
             Executor { pool, statistics: Mutex::default(), generator_nanoseconds: AtomicU64::new(0) };

@@ -38,7 +38,8 @@ pub(crate) struct PreparedRequest {
 
 impl PreparedRequest {
     fn derive_keys(&self) -> KeyChain {
-        self.identity.derive_keys(&self.tokens).expect("prepare_clients checked the block count")
+        let keys = self.identity.derive_keys(&self.tokens).expect("prepare_clients checked the block count");
+        keys.slice(self.request.engine_blocks..)
     }
 
     /// Makes one call and records a deadline violation or a cancellation.
@@ -66,7 +67,7 @@ impl Executor {
         let arrival_time = start + arrival;
         let cancel_at = cancel_after.map(|delay| arrival_time + delay);
         let mut record = RequestRecord { dispatch_delay: arrival_time.elapsed(), ..RequestRecord::default() };
-        let block_count = prepared.request.count_blocks();
+        let block_count = prepared.request.count_blocks() - prepared.request.engine_blocks;
         let buffers = tokio::time::timeout(deadline, self.pool.acquire_buffers(block_count)).await;
         record.buffer_wait = arrival_time.elapsed() - record.dispatch_delay;
         if let Ok(buffers) = buffers {
@@ -107,6 +108,7 @@ impl Executor {
         let source = prepared.clone();
         let derive_seeds = move || source.request.identity.derive_seeds(&source.tokens, BLOCK_TOKENS);
         let seeds = join_task(self.spawn_work(derive_seeds)).await;
+        let seeds = seeds.into_iter().skip(prepared.request.engine_blocks);
         let store_start = if record.is_cancelled { keys.len() } else { record.prefix_blocks };
         let mut jobs = buffers.into_iter().zip(seeds).enumerate().map(|(index, (buffer, seed))| BlockJob {
             buffer,

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use kvfence_client::admin::fetch_ring;
-use kvfence_client::{Client, ClientConfig, Destination, KeyChain, Runtime, Segment, Source};
+use kvfence_client::{
+    BlockOutcome, BlockSource, Client, ClientConfig, Destination, KeyChain, Runtime, Segment, Source,
+};
 
 use crate::backend::{Backend, BlockResult, CacheClient, CallFuture, CallLimits, CallResult, Operation};
 use crate::buffers::BlockBuffer;
@@ -102,10 +104,14 @@ impl CacheClient for Client {
             if let Some(task) = canceller {
                 task.abort();
             }
-            let blocks = outcome.blocks.iter();
-            let blocks = blocks
-                .map(|block| BlockResult { status: block.status.as_str(), reason: block.reason.as_str() });
-            CallResult { blocks: blocks.collect(), buffers }
+            CallResult { blocks: outcome.blocks.iter().map(convert_outcome).collect(), buffers }
         })
+    }
+}
+
+fn convert_outcome(block: &BlockOutcome) -> BlockResult {
+    match block.source {
+        Some(BlockSource::HostCache) => BlockResult::CACHED_HIT,
+        _ => BlockResult { status: block.status.as_str(), reason: block.reason.as_str() },
     }
 }

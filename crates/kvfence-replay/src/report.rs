@@ -28,6 +28,9 @@ pub struct Report {
     pub measured_seconds: f64,
     /// Prefix blocks over requested blocks.
     pub prefix_hit_rate: f64,
+    /// Prefix blocks that a host cache served, over all prefix blocks.
+    #[serde(default)]
+    pub host_cache_share: f64,
     /// From the scheduled arrival to the restore's return.
     pub restore_ms: Percentiles,
     /// From the store's entry to its return.
@@ -94,6 +97,11 @@ impl Counts {
         divide(self.prefix_blocks as f64, self.requested_blocks as f64)
     }
 
+    /// Returns the prefix blocks that a host cache served over all prefix blocks, or 0 without any.
+    pub fn compute_host_cache_share(&self) -> f64 {
+        divide(self.cached_blocks as f64, self.prefix_blocks as f64)
+    }
+
     /// Returns accepted blocks over offered blocks, or 1 if none was offered.
     pub fn compute_write_success_rate(&self) -> f64 {
         1.0 - divide((self.offered_blocks - self.accepted_blocks) as f64, self.offered_blocks as f64)
@@ -126,6 +134,7 @@ impl Statistics {
             wrong_hits: self.wrong_hits,
             deadline_violations: self.deadline_violations,
             measured_seconds: seconds,
+            host_cache_share: counts.compute_host_cache_share(),
             prefix_hit_rate: counts.compute_prefix_hit_rate(),
             restore_ms: counts.restore_latency.compute_percentiles(),
             store_ms: self.store_duration.compute_percentiles(),

@@ -38,6 +38,12 @@ pub struct Counts {
     pub requested_blocks: u64,
     /// Leading hits.
     pub prefix_blocks: u64,
+    /// Leading hits that a host cache served.
+    #[serde(default)]
+    pub cached_blocks: u64,
+    /// Restores whose prefix ended for another reason than an absent block.
+    #[serde(default)]
+    pub truncated_restores: u64,
     /// Blocks that stores offered.
     pub offered_blocks: u64,
     /// Offered blocks that were `committed`, `already_present` or `in_progress`.
@@ -53,6 +59,10 @@ impl Counts {
         self.requests += 1;
         self.requested_blocks += record.restore_blocks.len() as u64;
         self.prefix_blocks += record.prefix_blocks as u64;
+        let (prefix, remainder) = record.restore_blocks.split_at(record.prefix_blocks);
+        self.cached_blocks += prefix.iter().filter(|&&block| block == BlockResult::CACHED_HIT).count() as u64;
+        self.truncated_restores +=
+            u64::from(remainder.first().is_some_and(|&block| block != BlockResult::NOT_FOUND));
         for block in &record.store_blocks {
             self.offered_blocks += 1;
             self.accepted_blocks +=
@@ -64,8 +74,11 @@ impl Counts {
         }
     }
 
-    fn merge(&mut self, other: &Self) {
+    /// Adds the totals of other requests.
+    pub fn merge(&mut self, other: &Self) {
         self.requests += other.requests;
+        self.cached_blocks += other.cached_blocks;
+        self.truncated_restores += other.truncated_restores;
         self.requested_blocks += other.requested_blocks;
         self.prefix_blocks += other.prefix_blocks;
         self.offered_blocks += other.offered_blocks;

@@ -72,6 +72,7 @@ fn create_request(arrival_ms: u64, block_count: usize) -> Request {
         segments: vec![TokenSegment { id: 1, token_count: block_count * 256 + 100 }],
         deadline: Duration::from_secs(30),
         cancel_after: None,
+        engine_blocks: 0,
     }
 }
 

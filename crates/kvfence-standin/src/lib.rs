@@ -14,16 +14,20 @@
 //! assert!(seeds[0].matches_block(&block) && !seeds[1].matches_block(&block));
 //! ```
 
+mod lru;
 mod pattern;
 mod request;
 mod state;
+mod streams;
 mod tellwick;
 mod trace;
 
+pub use lru::LruModel;
 pub use pattern::Pattern;
 pub use request::{Request, RequestStream, TokenSegment};
 pub use state::{BlockSeed, StandinIdentity, VOCABULARY_SIZE, generate_tokens};
-pub use tellwick::{Tellwick, WorkloadError};
+pub use streams::{add_engine_caches, generate_conversations, repeat_trace};
+pub use tellwick::{PrefixLevel, Tellwick, WorkloadError};
 pub use trace::{MAX_REQUEST_TOKENS, TraceError, TraceFormat, read_trace};
 
 /// Tokens in a block of the built-in workloads and of traces.

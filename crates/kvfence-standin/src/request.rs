@@ -35,6 +35,9 @@ pub struct Request {
     pub deadline: Duration,
     /// The restore or store is cancelled this long after the request's start.
     pub cancel_after: Option<Duration>,
+    /// Leading blocks that the engine holds itself, and neither restores nor stores.
+    #[serde(default)]
+    pub engine_blocks: usize,
 }
 
 impl Request {

@@ -14,6 +14,7 @@ use crate::request::{Request, RequestStream, TokenSegment};
 use crate::state::{StandinIdentity, mix_word};
 
 const PROMPT_TOKENS: RangeInclusive<usize> = 8192..=32768;
+const MAX_SHARED_BLOCKS: f64 = 64.0;
 const MAX_PROMPT_COUNT: f64 = 1e7;
 const MAX_CLIENT_COUNT: f64 = 1e6;
 const MAX_LOOKUPS_PER_SECOND: f64 = 1e9;
@@ -25,6 +26,15 @@ pub struct WorkloadError {
     name: &'static str,
     value: f64,
     range: RangeInclusive<f64>,
+}
+
+/// One level of a tree of shared prefixes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PrefixLevel {
+    /// The number of children of each prefix of the previous level. A prompt picks one uniformly.
+    pub fanout: u64,
+    /// The range of a child's length.
+    pub block_counts: RangeInclusive<usize>,
 }
 
 /// The parameters of the `tellwick` workload.
@@ -40,8 +50,11 @@ pub struct Tellwick {
     pub unique_fraction: f64,
     /// The popularity of prompt `rank` is proportional to `rank ^ -zipf_exponent`.
     pub zipf_exponent: f64,
-    /// Leading blocks that all prompts have in common, at most 32.
+    /// Leading blocks that all prompts have in common, at most 64.
     pub shared_leading_blocks: usize,
+    /// Shared prefixes that follow those blocks. A prompt that is shorter than its shared prefixes
+    /// is extended to one block more.
+    pub prefix_levels: Vec<PrefixLevel>,
     /// Selects the prompts.
     pub prompt_seed: u64,
     /// Selects the arrivals and the tails. A cache that has seen the same seed holds the tails too.
@@ -63,6 +76,7 @@ impl Tellwick {
             unique_fraction: 4000.0 / 30_000.0,
             zipf_exponent: 1.0,
             shared_leading_blocks: 0,
+            prefix_levels: Vec::new(),
             prompt_seed: seed,
             request_seed: seed,
             deadline: Duration::from_secs(1),
@@ -82,6 +96,7 @@ impl Tellwick {
             segments: workload.get_prompt_segments(index),
             deadline: workload.deadline,
             cancel_after: None,
+            engine_blocks: 0,
         })))
     }
 
@@ -126,6 +141,7 @@ impl Tellwick {
                 segments,
                 deadline: workload.deadline,
                 cancel_after: None,
+                engine_blocks: 0,
             })
         })))
     }
@@ -136,22 +152,26 @@ impl Tellwick {
     }
 
     fn count_prompt_tokens(&self, index: usize) -> usize {
-        let length_count = (PROMPT_TOKENS.end() - PROMPT_TOKENS.start() + 1) as u64;
-        PROMPT_TOKENS.start() + (self.get_prompt_id(index) % length_count) as usize
+        self.get_prompt_segments(index).iter().map(|segment| segment.token_count).sum()
     }
 
     fn get_prompt_segments(&self, index: usize) -> Vec<TokenSegment> {
-        let shared_tokens = self.shared_leading_blocks * BLOCK_TOKENS;
-        let own_tokens = self.count_prompt_tokens(index) - shared_tokens;
-        let segments = [
-            TokenSegment { id: self.get_prompt_id(usize::MAX), token_count: shared_tokens },
-            TokenSegment { id: self.get_prompt_id(index), token_count: own_tokens },
-        ];
-        segments.into_iter().filter(|segment| segment.token_count > 0).collect()
+        let (prompt_id, mut id) = (self.get_prompt_id(index), self.get_prompt_id(usize::MAX));
+        let mut segments = vec![TokenSegment { id, token_count: self.shared_leading_blocks * BLOCK_TOKENS }];
+        for level in &self.prefix_levels {
+            let child_index = mix_word(mix_word(prompt_id ^ id)) % level.fanout.max(1);
+            id = mix_word(mix_word(id).wrapping_add(child_index)) >> 1;
+            segments
+                .push(TokenSegment { id, token_count: select_value(&level.block_counts, id) * BLOCK_TOKENS });
+        }
+        let shared_tokens = segments.iter().map(|segment| segment.token_count).sum();
+        let own_tokens = select_value(&PROMPT_TOKENS, prompt_id).checked_sub(shared_tokens);
+        segments.push(TokenSegment { id: prompt_id, token_count: own_tokens.unwrap_or(BLOCK_TOKENS) });
+        segments.retain(|segment| segment.token_count > 0);
+        segments
     }
 
     fn validate(&self) -> Result<(), WorkloadError> {
-        let max_shared_blocks = (PROMPT_TOKENS.start() / BLOCK_TOKENS) as f64;
         let parameters = [
             ("the number of lookups per second", self.lookups_per_second, 0.001..=MAX_LOOKUPS_PER_SECOND),
             ("the client count", self.client_count as f64, 1.0..=MAX_CLIENT_COUNT),
@@ -161,7 +181,7 @@ impl Tellwick {
             (
                 "the number of shared leading blocks",
                 self.shared_leading_blocks as f64,
-                0.0..=max_shared_blocks,
+                0.0..=MAX_SHARED_BLOCKS,
             ),
         ];
         match parameters.into_iter().find(|(_, value, range)| !range.contains(value)) {
@@ -169,4 +189,8 @@ impl Tellwick {
             None => Ok(()),
         }
     }
+}
+
+fn select_value(range: &RangeInclusive<usize>, hash: u64) -> usize {
+    range.start() + hash as usize % (range.end().saturating_sub(*range.start()) + 1)
 }

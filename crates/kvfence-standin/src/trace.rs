@@ -71,6 +71,8 @@ struct KvfenceLine {
 struct MooncakeLine {
     timestamp: f64,
     input_length: usize,
+    #[serde(default)]
+    output_length: usize,
     hash_ids: Vec<u64>,
 }
 
@@ -165,6 +167,7 @@ fn convert_kvfence_line(
         segments: line.segments.iter().map(|&(id, token_count)| TokenSegment { id, token_count }).collect(),
         deadline: convert_milliseconds("deadline_ms", line.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS))?,
         cancel_after: cancel_after.transpose()?,
+        engine_blocks: 0,
     })
 }
 
@@ -176,6 +179,18 @@ fn convert_mooncake_line(line: MooncakeLine, identity: &Arc<StandinIdentity>) ->
             line.hash_ids.len(),
             line.input_length
         ));
+    }
+    let max_id_count = line.input_length.saturating_add(line.output_length).div_ceil(MOONCAKE_BLOCK_TOKENS);
+    if line.hash_ids.len() > max_id_count {
+        return Err(format!(
+            "hash_ids has {} entries, too many for input_length {} at {MOONCAKE_BLOCK_TOKENS} tokens each; \
+             convert a trace with smaller blocks to the format `kvfence`",
+            line.hash_ids.len(),
+            line.input_length
+        ));
+    }
+    if line.timestamp.fract() != 0.0 {
+        return Err(format!("timestamp is {}; expected whole milliseconds, not seconds", line.timestamp));
     }
     let offsets = (0..line.input_length).step_by(MOONCAKE_BLOCK_TOKENS);
     let segments = line.hash_ids.iter().zip(offsets).map(|(&id, offset)| TokenSegment {
@@ -189,6 +204,7 @@ fn convert_mooncake_line(line: MooncakeLine, identity: &Arc<StandinIdentity>) ->
         segments: segments.collect(),
         deadline: convert_milliseconds("deadline_ms", DEFAULT_DEADLINE_MS)?,
         cancel_after: None,
+        engine_blocks: 0,
     })
 }
 

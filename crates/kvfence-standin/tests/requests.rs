@@ -77,3 +77,12 @@ fn mooncake_batches_are_spread_and_the_last_segment_is_truncated() {
     assert_eq!(arrivals, [0, 1500, 3000, 4500]);
     assert_eq!(requests[0].generate_tokens(), [generate_tokens(4, 512), generate_tokens(9, 288)].concat());
 }
+
+#[test]
+fn a_mooncake_trace_in_other_units_is_refused() {
+    for (timestamp, hash_ids, cause) in [("250", "1, 2, 3", "too many"), ("0.25", "1, 2", "milliseconds")] {
+        let line = format!(r#"{{"timestamp": {timestamp}, "input_length": 800, "hash_ids": [{hash_ids}]}}"#);
+        let error = read_trace(line.as_bytes(), TraceFormat::Mooncake).unwrap_err();
+        assert!(error.cause.contains(cause), "{error}");
+    }
+}

@@ -1,12 +1,20 @@
 //! GET and SET in memcached's text protocol and in RESP, on a blocking connection.
 
 use std::io::{self, BufRead, BufReader, IoSlice, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
+use anyhow::Context;
 use kvfence_core::keys::BlockKey;
 
-const MAX_LINE_BYTES: u64 = 1024;
+pub const MAX_LINE_BYTES: u64 = 1024;
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns the first address of `HOST:PORT`.
+pub fn resolve_address(name: &str) -> anyhow::Result<SocketAddr> {
+    let mut resolved = name.to_socket_addrs().with_context(|| format!("cannot resolve {name}"))?;
+    resolved.next().with_context(|| format!("{name} has no address"))
+}
 
 /// A peer's wire protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,6 +23,16 @@ pub enum Protocol {
     Memcached,
     /// The protocol of Redis and Valkey.
     Resp,
+}
+
+impl Protocol {
+    /// Returns the bytes that precede the value of a SET.
+    pub fn format_set_header(self, key: &BlockKey, block_bytes: usize) -> String {
+        match self {
+            Self::Memcached => format!("set {key} 0 0 {block_bytes}\r\n"),
+            Self::Resp => format!("*3\r\n$3\r\nSET\r\n$64\r\n{key}\r\n${block_bytes}\r\n"),
+        }
+    }
 }
 
 /// Payloads move directly between the socket and the caller's memory: `BufReader` bypasses its
@@ -70,10 +88,7 @@ impl PeerConnection {
 
     /// Sends one SET.
     pub fn send_set(&mut self, key: &BlockKey, block: &[u8]) -> io::Result<()> {
-        let header = match self.protocol {
-            Protocol::Memcached => format!("set {key} 0 0 {}\r\n", block.len()),
-            Protocol::Resp => format!("*3\r\n$3\r\nSET\r\n$64\r\n{key}\r\n${}\r\n", block.len()),
-        };
+        let header = self.protocol.format_set_header(key, block.len());
         let mut slices = &mut [header.as_bytes(), block, b"\r\n"].map(IoSlice::new)[..];
         while !slices.is_empty() {
             let byte_count = self.reader.get_mut().write_vectored(slices)?;

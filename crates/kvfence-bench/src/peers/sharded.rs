@@ -4,11 +4,11 @@
 //! of them. The client instances of a process share these connections, which favors the peer.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Context;
 use crossbeam_channel::{Receiver, Sender};
@@ -20,13 +20,11 @@ use kvfence_replay::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::protocol::{PeerConnection, Protocol};
-use super::{COMMITTED, HIT, MISS, REFUSED, get_expired_result, get_failure_result};
+use super::protocol::{CONNECT_TIMEOUT, PeerConnection, Protocol, resolve_address};
+use super::{COMMITTED, HIT, MISS, REFUSED, SKIPPED, get_expired_result, get_failure_result};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Blocks of one call and server are pipelined on one connection up to this size.
 const BATCH_BYTES: usize = 2 << 20;
-const SKIPPED: BlockResult = BlockResult { status: "skipped", reason: "behind_hole" };
 
 /// The connections of this process to all servers of a peer.
 pub struct ShardedBackend {
@@ -59,8 +57,7 @@ impl ShardedBackend {
     ) -> anyhow::Result<Self> {
         let connection_count = connections_per_server.unwrap_or((count_cores() / addresses.len()).max(2));
         let queues = addresses.iter().map(|name| {
-            let mut resolved = name.to_socket_addrs().with_context(|| format!("cannot resolve {name}"))?;
-            let address = resolved.next().with_context(|| format!("{name} has no address"))?;
+            let address = resolve_address(name)?;
             // The replay's buffer pool bounds this queue.
             let (sender, receiver) = crossbeam_channel::unbounded();
             for _ in 0..connection_count {

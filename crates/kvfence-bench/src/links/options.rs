@@ -1,0 +1,262 @@
+//! The flags of `links`, and the sizes that follow from them.
+
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use clap::ValueEnum;
+use humantime::parse_duration;
+use kvfence_standin::TraceFormat;
+use serde::Serialize;
+
+use super::timeline::Fault;
+use super::traffic::Workload;
+
+const REFERENCE_NODE_COUNT: f64 = 48.0;
+const REFERENCE_HOST_COUNT: f64 = 100.0;
+const FULL_THREAD_COUNT: u64 = 8;
+const FULL_BLOCK_BYTES: u64 = 2 << 20;
+
+/// A cache under test.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum System {
+    Memcached,
+    /// memcached with an unverified LRU cache of --host-cache on each host
+    MemcachedLru,
+    Kvfence,
+    /// kvfence with the host cache off
+    KvfenceUncached,
+}
+
+impl System {
+    pub fn get_name(self) -> String {
+        self.to_possible_value().expect("no variant is hidden").get_name().to_owned()
+    }
+
+    pub fn is_kvfence(self) -> bool {
+        matches!(self, Self::Kvfence | Self::KvfenceUncached)
+    }
+
+    pub fn has_host_cache(self) -> bool {
+        matches!(self, Self::Kvfence | Self::MemcachedLru)
+    }
+}
+
+/// The membership store of kvfence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Membership {
+    Embedded,
+    Etcd,
+}
+
+/// Parses a load, a rate or another positive factor.
+pub fn parse_factor(text: &str) -> anyhow::Result<f64> {
+    let value = text.parse()?;
+    ensure!((0.001..=1000.0).contains(&value), "expected a value from 0.001 to 1000");
+    Ok(value)
+}
+
+fn parse_period(text: &str) -> anyhow::Result<Duration> {
+    let period = parse_duration(text)?;
+    ensure!((1..=3600).contains(&period.as_secs()), "expected a duration from 1s to 1h");
+    Ok(period)
+}
+
+/// The flags of `links`. Sizes and rates are those of the full-size deployment.
+#[derive(Clone, Debug, clap::Args, Serialize)]
+pub struct LinksOptions {
+    /// Systems to measure, in this order; ratios are over the first
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', default_value = "memcached,kvfence")]
+    pub(super) systems: Vec<System>,
+    /// tellwick, shared-N, zipf-F, system-prompts, tree, private-caches, engine-cache, flash-crowd,
+    /// conversations, empty-caches or trace
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', default_value = "tellwick")]
+    #[arg(default_value_if("trace", clap::builder::ArgPredicate::IsPresent, "trace"))]
+    pub(super) workload: Vec<Workload>,
+    /// JSON Lines file of the workload `trace`
+    #[arg(long, value_name = "FILE")]
+    pub(super) trace: Option<PathBuf>,
+    /// Format of the trace: kvfence or mooncake
+    #[arg(long, value_name = "FORMAT", default_value = "kvfence", requires = "trace")]
+    #[serde(skip)]
+    pub(super) trace_format: TraceFormat,
+    /// Copies of the trace that are interleaved
+    #[arg(long, value_name = "N", default_value = "8", requires = "trace")]
+    pub(super) trace_copies: NonZero<u16>,
+    /// Shared prompts or open conversations [default: 2,000 for 48 nodes]
+    #[arg(long, value_name = "N")]
+    pub(super) prompts: Option<usize>,
+    /// Selects the prompts, the arrivals and the node names of the first repeat [default: random]
+    #[arg(long, value_name = "N", default_value_t = rand::random::<u16>().into(), hide_default_value = true)]
+    pub(super) seed: u32,
+    /// Runs of each system, alternately and with consecutive seeds; the summary has their medians
+    #[arg(long, value_name = "N", default_value = "1")]
+    pub(super) repeats: NonZero<u8>,
+    /// Print all results as JSON, and the summary on the standard error
+    #[arg(long)]
+    pub(super) json: bool,
+    /// SVG file for p99 and the hit rate against load
+    #[arg(long, value_name = "FILE")]
+    pub(super) plot: Option<PathBuf>,
+
+    /// Multiples of the peak (30,000 lookups/s for 48 nodes) that are always measured
+    #[arg(long, value_name = "F,...", value_delimiter = ',', num_args = 0.., value_parser = parse_factor)]
+    #[arg(default_value = "1,1.5", help_heading = "Measurements")]
+    pub(super) loads: Vec<f64>,
+    /// Do not search for the highest load
+    #[arg(long, help_heading = "Measurements")]
+    pub(super) no_search: bool,
+    /// Measured time of each load [default: 4s; 10s for flash-crowd and empty-caches]
+    #[arg(long, value_name = "DURATION", value_parser = parse_period, help_heading = "Measurements")]
+    pub(super) step_duration: Option<Duration>,
+    /// Traffic that warms the caches on unthrottled links, as time at the peak
+    #[arg(long, value_name = "DURATION", default_value = "120s", value_parser = parse_period, help_heading = "Measurements")]
+    pub(super) warmup: Duration,
+    /// Also time single restores on idle links
+    #[arg(long, help_heading = "Measurements")]
+    pub(super) idle: bool,
+    /// Finally, record each second of a run of this length
+    #[arg(long, value_name = "DURATION", value_parser = parse_period, help_heading = "Measurements")]
+    pub(super) timeline: Option<Duration>,
+    /// Load of that run
+    #[arg(long, value_name = "F", default_value = "1", value_parser = parse_factor, requires = "timeline", help_heading = "Measurements")]
+    pub(super) timeline_load: f64,
+    /// KIND@START[+DURATION][:NODE] in that run, such as pause@5s+10s. KIND is kill, pause, cut,
+    /// limit=GBIT, store-pause, store-kill or load=F
+    #[arg(
+        long,
+        value_name = "FAULT,...",
+        value_delimiter = ',',
+        requires = "timeline",
+        help_heading = "Measurements"
+    )]
+    pub(super) fault: Vec<Fault>,
+    /// SVG file for that run
+    #[arg(long, value_name = "FILE", requires = "timeline", help_heading = "Measurements")]
+    pub(super) timeline_plot: Option<PathBuf>,
+
+    /// Divides the block size (2MiB), the link rates, the socket buffers and all memory
+    #[arg(long, value_name = "N", default_value_t = 64, value_parser = clap::value_parser!(u64).range(1..=512), help_heading = "Deployment")]
+    pub(super) divisor: u64,
+    /// Cache nodes
+    #[arg(long, value_name = "N", default_value_t = 48, value_parser = clap::value_parser!(u16).range(1..=1000), help_heading = "Deployment")]
+    pub(super) nodes: u16,
+    /// Client hosts [default: 100 for 48 nodes]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4000), help_heading = "Deployment")]
+    pub(super) hosts: Option<u16>,
+    /// Client processes on each host
+    #[arg(long, value_name = "N", default_value = "4", help_heading = "Deployment")]
+    pub(super) clients_per_host: NonZero<u8>,
+    /// Link rate of a node, in each direction
+    #[arg(long, value_name = "GBIT", default_value = "25", value_parser = parse_factor, help_heading = "Deployment")]
+    pub(super) node_gbit: f64,
+    /// Link rate of a client host, in each direction
+    #[arg(long, value_name = "GBIT", default_value = "100", value_parser = parse_factor, help_heading = "Deployment")]
+    pub(super) host_gbit: f64,
+    /// Block memory of a node
+    #[arg(long, value_name = "SIZE", default_value = "16GiB", help_heading = "Deployment")]
+    pub(super) node_memory: ByteSize,
+    /// Cache of each client host
+    #[arg(long, value_name = "SIZE", default_value = "16GiB", help_heading = "Deployment")]
+    pub(super) host_cache: ByteSize,
+    /// Memory of each client for the blocks of running requests
+    #[arg(long, value_name = "SIZE", default_value = "2GiB", help_heading = "Deployment")]
+    pub(super) buffer_memory: ByteSize,
+    /// Maximum of tcp_wmem on all machines
+    #[arg(long, value_name = "SIZE", default_value = "4MiB", help_heading = "Deployment")]
+    pub(super) send_buffer: ByteSize,
+    /// Default TCP congestion control of all machines
+    #[arg(long, value_name = "NAME", default_value = "cubic", value_parser = ["cubic", "bbr", "reno"], help_heading = "Deployment")]
+    pub(super) congestion_control: String,
+    /// I/O threads of each server, and of each client [default: 8, divided by --divisor]
+    #[arg(long, value_name = "N", help_heading = "Deployment")]
+    threads: Option<NonZero<u8>>,
+    /// Membership store of kvfence
+    #[arg(long, value_name = "NAME", default_value = "embedded", help_heading = "Deployment")]
+    pub(super) membership: Membership,
+    /// Further argument of every kvfence node, not divided; repeat it for several
+    #[arg(long, value_name = "ARGUMENT", allow_hyphen_values = true, help_heading = "Deployment")]
+    pub(super) node_argument: Vec<String>,
+    /// Directory with the kvfence and kvfence-bench to measure [default: this program's]
+    #[arg(long, value_name = "DIRECTORY", help_heading = "Deployment")]
+    pub(super) programs: Option<PathBuf>,
+    /// Directory that keeps the servers' logs
+    #[arg(long, value_name = "DIRECTORY", help_heading = "Deployment")]
+    pub(super) log_directory: Option<PathBuf>,
+    /// Connections for gets from each client to each memcached
+    #[arg(long, value_name = "N", default_value = "1", help_heading = "Deployment")]
+    pub(super) memcached_connections: NonZero<u8>,
+    /// The most multi-gets that a memcached client has in flight
+    #[arg(long, value_name = "N", default_value = "1000", help_heading = "Deployment")]
+    pub(super) memcached_window: NonZero<u16>,
+}
+
+impl LinksOptions {
+    /// Returns the size of the deployment, relative to the reference.
+    pub(super) fn get_scale(&self) -> f64 {
+        f64::from(self.nodes) / REFERENCE_NODE_COUNT
+    }
+
+    pub(super) fn count_hosts(&self) -> usize {
+        self.hosts.map_or((REFERENCE_HOST_COUNT * self.get_scale()).round() as usize, usize::from)
+    }
+
+    pub(super) fn count_clients(&self) -> usize {
+        self.count_hosts() * usize::from(self.clients_per_host.get())
+    }
+
+    pub(super) fn count_threads(&self) -> u64 {
+        self.threads.map_or(FULL_THREAD_COUNT.div_ceil(self.divisor), |count| count.get().into())
+    }
+
+    pub(super) fn get_block_bytes(&self) -> u64 {
+        FULL_BLOCK_BYTES / self.divisor
+    }
+
+    /// Returns the number of blocks in the full-size memory `size`.
+    pub(super) fn count_blocks(size: ByteSize) -> usize {
+        (size.0 / FULL_BLOCK_BYTES) as usize
+    }
+
+    /// Converts a full-size link rate to the bytes per second of the testbed.
+    pub(super) fn scale_rate(&self, gbit: f64) -> f64 {
+        gbit * 1e9 / 8.0 / self.divisor as f64
+    }
+
+    /// Refuses combinations that cannot work, before anything is started.
+    pub(super) fn validate(&self) -> anyhow::Result<()> {
+        let has_trace = self.workload.contains(&Workload::Trace);
+        ensure!(has_trace == self.trace.is_some(), "the workload `trace` and --trace need each other");
+        let has_steps = !self.loads.is_empty() || !self.no_search;
+        ensure!(
+            has_steps || self.idle || self.timeline.is_some(),
+            "there is nothing to measure without --loads and the search"
+        );
+        ensure!(has_steps || self.plot.is_none(), "--plot needs --loads or the search");
+        for path in self.plot.iter().chain(&self.timeline_plot) {
+            ensure!(
+                path.extension().is_some_and(|extension| extension == "svg"),
+                "{} must end with .svg",
+                path.display()
+            );
+        }
+        self.fault.iter().try_for_each(|fault| fault.validate(self))?;
+        let has_cache = self.systems.iter().any(|system| system.has_host_cache());
+        let cache_bytes = if has_cache { self.host_cache.0 as f64 } else { 0.0 };
+        let full_bytes = f64::from(self.nodes) * self.node_memory.0 as f64
+            + self.count_hosts() as f64 * cache_bytes
+            + self.count_clients() as f64 * self.buffer_memory.0 as f64;
+        let required = ByteSize((full_bytes / self.divisor as f64) as u64);
+        let installed = ByteSize(kvfence_replay::cpu::read_memory_bytes() as u64);
+        ensure!(
+            required.0 < installed.0 / 10 * 9,
+            "the nodes, host caches and buffers need {required}, and the machine has {installed}; \
+             raise --divisor, or lower --nodes, --node-memory, --host-cache or --buffer-memory"
+        );
+        Ok(())
+    }
+}

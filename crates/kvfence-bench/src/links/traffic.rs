@@ -1,0 +1,205 @@
+//! The workloads of `links`. Each is an endless stream at the peak rate, and a step plays its next
+//! part faster or slower.
+
+use std::fmt;
+use std::iter::Peekable;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use bytesize::ByteSize;
+use kvfence_standin::{
+    BLOCK_TOKENS, LruModel, PrefixLevel, Request, RequestStream, Tellwick, TokenSegment, add_engine_caches,
+    generate_conversations, repeat_trace,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde::{Serialize, Serializer};
+
+use super::LinksOptions;
+
+/// The length of the mean prompt, which the flash crowd and the restores on idle links request.
+pub const MEAN_PROMPT_BLOCKS: usize = 80;
+const FLASH_CROWD_SHARE: f64 = 0.5;
+const ENGINE_CACHE: ByteSize = ByteSize::gib(16);
+/// Traffic that only the engines' caches see, so that they are full.
+const ENGINE_WARMUP: Duration = Duration::from_secs(600);
+
+/// See `docs/benchmarks.md`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Workload {
+    Tellwick,
+    Shared(usize),
+    Zipf(f64),
+    SystemPrompts,
+    Tree,
+    PrivateCaches,
+    EngineCache,
+    FlashCrowd,
+    Conversations,
+    EmptyCaches,
+    Trace,
+}
+
+const WORKLOAD_NAMES: [(&str, Workload); 9] = [
+    ("tellwick", Workload::Tellwick),
+    ("system-prompts", Workload::SystemPrompts),
+    ("tree", Workload::Tree),
+    ("private-caches", Workload::PrivateCaches),
+    ("engine-cache", Workload::EngineCache),
+    ("flash-crowd", Workload::FlashCrowd),
+    ("conversations", Workload::Conversations),
+    ("empty-caches", Workload::EmptyCaches),
+    ("trace", Workload::Trace),
+];
+
+impl FromStr for Workload {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match (text.split_once('-'), WORKLOAD_NAMES.iter().find(|(name, _)| *name == text)) {
+            (_, Some(&(_, workload))) => Ok(workload),
+            (Some(("shared", block_count)), _) => Ok(Self::Shared(block_count.parse()?)),
+            (Some(("zipf", exponent)), _) => Ok(Self::Zipf(exponent.parse()?)),
+            _ => bail!("expected shared-N, zipf-F, {}", WORKLOAD_NAMES.map(|(name, _)| name).join(", ")),
+        }
+    }
+}
+
+impl fmt::Display for Workload {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Shared(block_count) => write!(formatter, "shared-{block_count}"),
+            Self::Zipf(exponent) => write!(formatter, "zipf-{exponent}"),
+            _ => formatter
+                .write_str(WORKLOAD_NAMES.iter().find(|(_, workload)| workload == self).ok_or(fmt::Error)?.0),
+        }
+    }
+}
+
+impl Serialize for Workload {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl Workload {
+    /// Returns the parameters of the prompts and arrivals.
+    pub fn build_parameters(self, options: &LinksOptions, seed: u64) -> Tellwick {
+        let mut parameters = Tellwick::new(options.get_scale(), seed);
+        parameters.client_count = options.count_clients();
+        parameters.prompt_count = options.prompts.unwrap_or(parameters.prompt_count);
+        let create_level = |(fanout, block_counts)| PrefixLevel { fanout, block_counts };
+        match self {
+            Self::Shared(block_count) => parameters.shared_leading_blocks = block_count,
+            Self::Zipf(exponent) => parameters.zipf_exponent = exponent,
+            Self::SystemPrompts => parameters.prefix_levels = vec![create_level((8, 4..=40))],
+            Self::Tree => {
+                parameters.prefix_levels =
+                    [(1, 3..=3), (4, 5..=20), (8, 3..=12), (8, 4..=24)].map(create_level).into()
+            }
+            _ => {}
+        }
+        parameters
+    }
+}
+
+/// Blocks that some requests ask for, and their prefix hits in an LRU cache of the nodes' capacity.
+#[derive(Clone, Copy, Default)]
+pub struct Demand {
+    pub requested_blocks: usize,
+    pub lru_prefix_blocks: usize,
+}
+
+/// The requests of one run. All systems get the same stream for one seed.
+pub struct Traffic {
+    /// What the nodes hold before the warm-up.
+    pub prefill: Vec<Request>,
+    /// The traffic so far, as time at the peak rate.
+    pub position: Duration,
+    /// The arrival time in `requests` of position zero.
+    origin: Duration,
+    requests: Peekable<RequestStream>,
+    parameters: Tellwick,
+    model: LruModel,
+    random: StdRng,
+}
+
+impl Traffic {
+    /// `trace` has the requests of [`Workload::Trace`].
+    pub fn new(options: &LinksOptions, workload: Workload, trace: &[Request], seed: u64) -> Result<Self> {
+        let parameters = workload.build_parameters(options, seed);
+        let (prefill, mut requests) = match workload {
+            Workload::Conversations => generate_conversations(&parameters)?,
+            Workload::Trace => {
+                let requests = repeat_trace(trace.to_vec(), options.trace_copies.get().into(), &parameters);
+                (Vec::new(), requests.context("the trace has no full block")?)
+            }
+            _ => (parameters.generate_prefill()?.collect(), parameters.generate_requests(Duration::MAX)?),
+        };
+        let mut origin = Duration::ZERO;
+        if workload == Workload::EngineCache {
+            origin = ENGINE_WARMUP;
+            let filtered = add_engine_caches(requests, LinksOptions::count_blocks(ENGINE_CACHE));
+            requests = Box::new(filtered.skip_while(|request| request.arrival < ENGINE_WARMUP));
+        }
+        let mut model =
+            LruModel::new(LinksOptions::count_blocks(options.node_memory) * usize::from(options.nodes));
+        prefill.iter().for_each(|request| _ = model.serve_request(request));
+        let (requests, random) = (requests.peekable(), StdRng::seed_from_u64(!seed));
+        Ok(Self { prefill, position: Duration::ZERO, origin, requests, parameters, model, random })
+    }
+
+    /// Returns the next requests, which arrive at `load` times the peak from `start` for `duration`.
+    pub fn take_requests(&mut self, load: f64, start: Duration, duration: Duration) -> Vec<Request> {
+        let first_arrival = self.origin + self.position;
+        self.position += duration.mul_f64(load);
+        let end = self.origin + self.position;
+        let requests = std::iter::from_fn(|| self.requests.next_if(|request| request.arrival < end));
+        requests
+            .map(|request| Request {
+                arrival: start + (request.arrival - first_arrival).div_f64(load),
+                ..request
+            })
+            .collect()
+    }
+
+    /// Returns a request at time zero for a prompt that no other request has.
+    pub fn create_new_prompt(&mut self) -> Request {
+        let segment = TokenSegment {
+            id: self.random.random::<u64>() >> 1,
+            token_count: MEAN_PROMPT_BLOCKS * BLOCK_TOKENS,
+        };
+        Request {
+            arrival: Duration::ZERO,
+            client: self.random.random_range(0..self.parameters.client_count as u64),
+            identity: Arc::new(self.parameters.identity.clone()),
+            segments: vec![segment],
+            deadline: self.parameters.deadline,
+            cancel_after: None,
+            engine_blocks: 0,
+        }
+    }
+
+    /// Gives half of `requests` a new prompt in front of their tails, and returns the request that stores it.
+    pub fn add_flash_crowd(&mut self, requests: &mut [Request]) -> Request {
+        let first_request = self.create_new_prompt();
+        for request in requests {
+            if self.random.random_bool(FLASH_CROWD_SHARE) {
+                request.segments[0] = first_request.segments[0];
+            }
+        }
+        first_request
+    }
+
+    /// Passes `requests` through the LRU model. Call it once for all requests that the nodes get, in order.
+    pub fn record_requests(&mut self, requests: &[Request]) -> Demand {
+        let mut demand = Demand::default();
+        for request in requests {
+            demand.requested_blocks += request.count_blocks() - request.engine_blocks;
+            demand.lru_prefix_blocks += self.model.serve_request(request);
+        }
+        demand
+    }
+}
