@@ -29,5 +29,6 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [Independent check](independent-check.md) | Do the guarantees hold under a separately written recorder and checker? |
 | [Code review](code-review.md) | Does the code agree with the interfaces that it relies on? |
 | [Python bindings](python-bindings.md) | Who owns a buffer, and what do the adapters cost? |
+| [Adapter identity](adapter-identity.md) | What must an adapter know about its engine to rule out a wrong hit? |
 | [vLLM connector](vllm-connector.md) | How does the connector avoid storing or loading the wrong state? |
 | [Load generator](load-generator.md) | How are kvfence and other caches measured on equal terms? |

@@ -1,172 +1,127 @@
-"""Times the LMCache, SGLang and transformers adapters against the plain client, alternately.
+"""Measures the LMCache, SGLang and transformers adapters. Run it with `scripts/test-adapters --measure`.
 
-Run it in the environment of scripts/test-adapters, with python and python/tests in PYTHONPATH and
-KVFENCE_EXECUTABLE set to a release build. Each round stores and restores a new prompt.
+transfers: times each adapter against the plain client, alternately. Each round uses a new prompt.
+identity: times the digests at start and the checks in each call.
+node-loss: reports the part of each prompt that is still usable after one node is killed.
 """
 
 import argparse
 import itertools
-import select
+import os
+import signal
 import statistics
 import tempfile
 import time
+import timeit
 from collections import defaultdict
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
-import numpy as np
-import test_lmcache
-import test_sglang
-import test_transformers
 import torch
+from adapter_subjects import BLOCK_TOKENS, Geometry, create_subjects
+from models import create_model
 
 import kvfence
 from kvfence import standin
-from kvfence.adapters.transformers import Prefill, PrefixCache
+from kvfence.adapters.sglang.weights import count_weight_updates
+from kvfence.adapters.transformers import PrefixCache
+from kvfence.adapters.weight_files import compute_files_digest
+from kvfence.adapters.weights import compute_weights_digest
 from kvfence.testing import LocalCluster
 
-# The geometry of SmolLM2-135M in bfloat16.
-LAYER_COUNT, HEAD_COUNT, HEAD_WIDTH, BLOCK_TOKENS = 30, 3, 64, 256
-BLOCK_BYTES = 2 * LAYER_COUNT * HEAD_COUNT * HEAD_WIDTH * BLOCK_TOKENS * 2
 SEGMENT_IDS = itertools.count()
-
-# A store and a restore of the given tokens. Each returns whether every block succeeded.
-Calls = tuple[Callable[[], bool], Callable[[], bool]]
-Subject = Callable[[list[int]], Calls]
+WARMUP_ROUND_COUNT = 2
 
 
-def create_plain_subject(client: kvfence.Client, block_count: int, allocates: bool) -> Subject:
-    identity = kvfence.Identity("measure", "v1", "plain", BLOCK_TOKENS, BLOCK_BYTES)
-    buffer = torch.ones(block_count * BLOCK_BYTES, dtype=torch.uint8)
-
-    def restore(keys: kvfence.KeyChain) -> bool:
-        destination = torch.empty_like(buffer) if allocates else buffer
-        return client.restore(keys, destination.numpy()).prefix_blocks == block_count
-
-    def prepare_calls(tokens: list[int]) -> Calls:
-        keys = identity.derive_keys(tokens)
-        return lambda: client.store(keys, buffer.numpy()).prefix_blocks == block_count, lambda: restore(keys)
-
-    return prepare_calls
+def generate_prompt(block_count: int) -> list[int]:
+    return standin.generate_tokens(next(SEGMENT_IDS), block_count * BLOCK_TOKENS).tolist()
 
 
-def create_transformers_subject(client: kvfence.Client, block_count: int, allocates: bool) -> Subject:
-    model = test_transformers.create_model(
-        num_hidden_layers=LAYER_COUNT,
-        num_attention_heads=HEAD_COUNT,
-        num_key_value_heads=HEAD_COUNT,
-        hidden_size=HEAD_COUNT * HEAD_WIDTH,
-    )
-    cache = PrefixCache(client, model.bfloat16(), tenant="measure", model_version="v1")
-    state = test_transformers.transformers.DynamicCache(config=model.config)
-    tensor = torch.ones(1, HEAD_COUNT, block_count * BLOCK_TOKENS, HEAD_WIDTH, dtype=torch.bfloat16)
-    for layer_index in range(LAYER_COUNT):
-        state.update(tensor, tensor, layer_index)
-    # `prefill` reuses its memory in the same way.
-    memory = None if allocates else np.ones(block_count * BLOCK_BYTES, np.uint8)
-
-    def prepare_calls(tokens: list[int]) -> Calls:
-        keys = cache.identity.derive_keys(tokens)
-        prefill = Prefill(torch.empty(0), state, keys, 0)
-        return (
-            lambda: cache.store(prefill) == block_count,
-            lambda: cache.restore(keys, memory=memory)[1] == block_count,
-        )
-
-    return prepare_calls
+def format_milliseconds(seconds: list[float]) -> str:
+    return f"{statistics.median(seconds) * 1e3:.2f} ms ({min(seconds) * 1e3:.2f}-{max(seconds) * 1e3:.2f})"
 
 
-def create_lmcache_subject(settings: dict[str, Any], block_count: int) -> Subject:
-    connector = test_lmcache.KvfenceConnector(
-        **settings,
-        model_name="model",
-        layout="bf16",
-        chunk_bytes=BLOCK_BYTES,
-        lora_and_prompt_embeddings="unused",
-    )
-    buffers = [memoryview(row) for row in torch.ones(block_count, BLOCK_BYTES, dtype=torch.uint8).numpy()]
-    hasher = test_lmcache.TokenHasher(BLOCK_TOKENS)
-
-    def run_batch(submit: Callable[..., int], keys: list[str]) -> bool:
-        submit(keys, buffers)
-        select.select([connector.event_fd()], [], [])
-        return all(connector.drain_completions()[0].key_results)
-
-    def prepare_calls(tokens: list[int]) -> Calls:
-        keys = [f"model@0@0@{chunk_hash.hex()}" for chunk_hash in hasher.compute_chunk_hashes(tokens)]
-        return lambda: run_batch(connector.submit_batch_set, keys), lambda: run_batch(
-            connector.submit_batch_get, keys
-        )
-
-    return prepare_calls
-
-
-def create_sglang_subject(stack: ExitStack, settings: dict[str, Any], block_count: int) -> Subject:
-    directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-    stack.enter_context(test_sglang.start_process_group(directory))
-    server = test_sglang.create_server(directory, settings)
-    geometry = (HEAD_COUNT, HEAD_WIDTH, LAYER_COUNT)
-    controller = stack.enter_context(test_sglang.start_controller(server, block_count, geometry))
-    controller.mem_pool_host.kv_buffer.fill_(1)
-    backend, indices = controller.storage_backend, torch.arange(block_count * BLOCK_TOKENS)
-
-    def prepare_calls(tokens: list[int]) -> Calls:
-        prompt = test_sglang.RadixKey(test_sglang.array("q", tokens))
-        keys = test_sglang.get_storage_hash_str(prompt, page_size=BLOCK_TOKENS)
-        return lambda: all(backend.batch_set_v1(keys, indices)), lambda: all(
-            backend.batch_get_v1(keys, indices)
-        )
-
-    return prepare_calls
+def measure_transfers(arguments: argparse.Namespace) -> None:
+    for block_count in arguments.blocks:
+        # SmolLM2-135M: 5.6 MiB a block.
+        geometry = Geometry(block_count, head_count=3, head_width=64, layer_count=30)
+        samples = defaultdict(list)
+        with (
+            LocalCluster(4, arguments.node_memory) as cluster,
+            create_subjects(cluster.seeds, geometry) as subjects,
+        ):
+            for round_index, name in itertools.product(
+                range(-WARMUP_ROUND_COUNT, arguments.rounds), subjects
+            ):
+                for operation, call in subjects[name](generate_prompt(block_count))._asdict().items():
+                    start_time = time.perf_counter()
+                    assert call() == block_count, f"{operation} through {name} failed"
+                    if round_index >= 0:
+                        samples[operation, name].append(time.perf_counter() - start_time)
+        for (operation, name), seconds in sorted(samples.items()):
+            ratio = statistics.median(samples[operation, "plain"]) / statistics.median(seconds)
+            print(
+                f"{block_count} blocks {operation} {name}: {format_milliseconds(seconds)}, speed {ratio:.2f}"
+            )
 
 
-def measure_rounds(
-    subjects: dict[str, Subject], block_count: int, round_count: int
-) -> Iterator[tuple[str, str, float]]:
-    """Yield the subject, the operation and its milliseconds. The first two rounds are a warm-up."""
-    for round_index, name in itertools.product(range(-2, round_count), subjects):
-        calls = subjects[name](
-            standin.generate_tokens(next(SEGMENT_IDS), block_count * BLOCK_TOKENS).tolist()
-        )
-        for operation, call in zip(("store", "restore"), calls, strict=True):
-            start_time = time.perf_counter()
-            assert call(), f"{operation} through {name} failed"
-            if round_index >= 0:
-                yield name, operation, (time.perf_counter() - start_time) * 1000
+def measure_identity(arguments: argparse.Namespace) -> None:
+    def time_call(call: Callable[[], object]) -> list[float]:
+        return timeit.repeat(call, number=1, repeat=arguments.rounds)
+
+    # The layer and tensor counts of Llama-3-8B, with 0.8 GB of weights.
+    model = create_model(num_hidden_layers=32, hidden_size=1024, intermediate_size=3072).bfloat16()
+    byte_count = sum(each.nbytes for each in model.parameters())
+    with tempfile.TemporaryDirectory() as directory:
+        torch.save(model.state_dict(), Path(directory, "model.pt"))
+        for name, call in {
+            "parameters": lambda: compute_weights_digest(model),
+            "files in the page cache": lambda: compute_files_digest(directory, time.time_ns()),
+        }.items():
+            seconds = time_call(call)
+            rate = byte_count / statistics.median(seconds) / 1e9
+            print(f"digest of {name}: {format_milliseconds(seconds)}, {rate:.1f} GB/s")
+    with LocalCluster(1, "64MiB") as cluster, kvfence.Client(cluster.seeds) as client:
+        cache = PrefixCache(client, model, tenant="measure", model_version="v1")
+        print(f"transformers check: {format_milliseconds(time_call(cache._check_unchanged))}")
+    print(f"sglang check: {timeit.timeit(count_weight_updates, number=10_000) * 100:.2f} us")
+    print(f"cores: {len(os.sched_getaffinity(0))}")
+
+
+def measure_node_loss(arguments: argparse.Namespace) -> None:
+    for block_count in arguments.blocks:
+        geometry = Geometry(block_count, head_count=1, head_width=4, layer_count=1)
+        with LocalCluster(48, "64MiB") as cluster, create_subjects(cluster.seeds, geometry) as subjects:
+            calls = {
+                name: [subject(generate_prompt(block_count)) for _ in range(arguments.prompts)]
+                for name, subject in subjects.items()
+            }
+            for each in itertools.chain(*calls.values()):
+                assert each.store() == each.restore() == block_count
+            os.kill(cluster.nodes[-1].pid, signal.SIGKILL)
+            for name, prompts in calls.items():
+                parts = [each.restore() / block_count for each in prompts]
+                mean, error = statistics.mean(parts), statistics.stdev(parts) / len(parts) ** 0.5
+                print(f"{block_count} blocks {name}: {mean:.3f} usable, standard error {error:.3f}")
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--blocks", type=int, nargs="+", default=[4, 32])
-    parser.add_argument("--rounds", type=int, default=21)
+    measurements = {
+        "transfers": measure_transfers,
+        "identity": measure_identity,
+        "node-loss": measure_node_loss,
+    }
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("measurements", nargs="+", choices=measurements)
+    parser.add_argument("--blocks", type=int, nargs="+", default=[4, 128])
+    parser.add_argument("--rounds", type=int, default=11)
+    parser.add_argument("--prompts", type=int, default=400)
+    parser.add_argument("--node-memory", default="2GiB")
     arguments = parser.parse_args()
-    with LocalCluster(4, "1GiB") as cluster, kvfence.Client(cluster.seeds, default_timeout=10) as client:
-        settings = {"seeds": cluster.seeds, "timeout": 10, "tenant": "measure"}
-        for block_count in arguments.blocks:
-            settings["model_version"] = f"blocks-{block_count}"
-            with ExitStack() as stack:
-                subjects = {
-                    "plain": create_plain_subject(client, block_count, allocates=False),
-                    "lmcache": create_lmcache_subject(settings, block_count),
-                    "sglang": create_sglang_subject(stack, settings, block_count),
-                    "transformers": create_transformers_subject(client, block_count, allocates=False),
-                    "transformers, new buffer": create_transformers_subject(
-                        client, block_count, allocates=True
-                    ),
-                    "plain, new buffer": create_plain_subject(client, block_count, allocates=True),
-                }
-                samples = defaultdict(list)
-                for name, operation, milliseconds in measure_rounds(subjects, block_count, arguments.rounds):
-                    samples[operation, name].append(milliseconds)
-            for (operation, name), values in sorted(samples.items()):
-                median = statistics.median(values)
-                print(
-                    f"{block_count:3} blocks {operation:8}{name:25} median {median:6.2f} ms "
-                    f"({min(values):.2f} to {max(values):.2f}), "
-                    f"{median / statistics.median(samples[operation, 'plain']):.2f}x plain"
-                )
+    # Every restore is to reach the nodes.
+    os.environ["KVFENCE_HOST_CACHE"] = "0"
+    for name in arguments.measurements:
+        measurements[name](arguments)
 
 
 if __name__ == "__main__":

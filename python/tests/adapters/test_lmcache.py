@@ -12,6 +12,7 @@ import pytest
 from support import LONG_TIMEOUT, wait_until
 
 from kvfence.adapters.lmcache import KvfenceConnector
+from kvfence.adapters.lmcache.plugin import create_key_model_name
 from kvfence.testing import LocalCluster
 
 os.environ["LMCACHE_TRACK_USAGE"] = "false"
@@ -25,6 +26,7 @@ from lmcache.v1.distributed.storage_manager import StorageManager, l1_owners_of
 from lmcache.v1.multiprocess.token_hasher import TokenHasher
 
 CHUNK_COUNT = 4
+KEY_MODEL_NAME = create_key_model_name("model", "a" * 64)
 CHUNK_SHAPE = torch.Size([2, 4, 256, 64])
 LAYOUT = MemoryLayoutDesc([CHUNK_SHAPE], [torch.bfloat16])
 CHUNKS = torch.randn(CHUNK_COUNT, *CHUNK_SHAPE, generator=torch.Generator().manual_seed(1)).bfloat16()
@@ -38,9 +40,8 @@ def settings(cluster: LocalCluster, tenant: str) -> dict[str, Any]:
         "tenant": tenant,
         "model_name": "model",
         "model_version": "v1",
-        "layout": "bf16",
         "chunk_bytes": CHUNKS[0].nbytes,
-        "lora_and_prompt_embeddings": "unused",
+        "engine_connector": "KvfenceLMCacheConnector",
     }
 
 
@@ -58,7 +59,10 @@ def start_manager(settings: dict[str, Any]) -> Iterator[StorageManager]:
 
 def create_keys(hash_algorithm: str = "blake3", **fields: Any) -> list[ObjectKey]:
     hashes = TokenHasher(256, hash_algorithm).compute_chunk_hashes(list(range(CHUNK_COUNT * 256)))
-    return [ObjectKey(chunk_hash, **{"model_name": "model", "kv_rank": 0} | fields) for chunk_hash in hashes]
+    return [
+        ObjectKey(chunk_hash, **{"model_name": KEY_MODEL_NAME, "kv_rank": 0} | fields)
+        for chunk_hash in hashes
+    ]
 
 
 def write_chunks(settings: dict[str, Any], keys: list[ObjectKey]) -> None:
@@ -86,21 +90,20 @@ def read_chunks(manager: StorageManager, keys: list[ObjectKey]) -> int:
 def test_second_server_loads_the_prefix_and_only_under_the_same_key(settings: dict[str, Any]) -> None:
     write_chunks(settings, create_keys()[:3])
     with start_manager(settings) as manager:
-        for fields in ({"kv_rank": 1}, {"cache_salt": "salt"}, {"object_group_id": 1}):
+        other_engine = {"model_name": create_key_model_name("model", "b" * 64)}
+        for fields in (other_engine, {"kv_rank": 1}, {"cache_salt": "salt"}, {"object_group_id": 1}):
             assert read_chunks(manager, create_keys(**fields)) == 0
         assert read_chunks(manager, create_keys()) == 3
 
 
 def test_other_identity_misses(settings: dict[str, Any]) -> None:
     write_chunks(settings, create_keys())
-    for name in ("tenant", "model_version", "layout"):
+    for name in ("tenant", "model_version"):
         with start_manager(settings | {name: "other"}) as manager:
             assert read_chunks(manager, create_keys()) == 0
 
 
-@pytest.mark.parametrize(
-    "name", ["tenant", "model_name", "model_version", "layout", "chunk_bytes", "lora_and_prompt_embeddings"]
-)
+@pytest.mark.parametrize("name", ["tenant", "model_name", "model_version", "chunk_bytes", "engine_connector"])
 def test_start_is_refused_without_a_required_setting(settings: dict[str, Any], name: str) -> None:
     del settings[name]
     with pytest.raises(ValueError, match=name):
@@ -112,7 +115,8 @@ def test_unsafe_batch_completes_as_failed(settings: dict[str, Any]) -> None:
     chunk = memoryview(bytes(settings["chunk_bytes"]))
     batches = [
         (create_keys("builtin")[0], chunk, "256 bits"),
-        (create_keys(model_name="other")[0], chunk, "model_name"),
+        (create_keys(model_name=f"other-{KEY_MODEL_NAME}")[0], chunk, "model_name"),
+        (create_keys(model_name="model")[0], chunk, "KvfenceLMCacheConnector"),
         (create_keys()[0], chunk[1:], "chunk_bytes"),
     ]
     for key, buffer, message in batches:

@@ -1,10 +1,11 @@
 """A `native_plugin` L2 adapter for the LMCache server.
 
-LMCache's key is `model@rank@group@hash[@salt]`. It omits the weights, the model configuration, the
-dtypes, the layout and a request's LoRA adapter, and the plugin sees none of them, so the operator
-states them in the settings.
+LMCache's key is `model@rank@group@hash[@salt]`. It omits the weights, the model configuration, the dtypes,
+the layout and the parallel sizes, and the plugin sees none of them. It therefore accepts only keys whose
+model name ends in the digest that `connector` computes in the engine.
 """
 
+import importlib.metadata
 import itertools
 import logging
 import re
@@ -13,13 +14,25 @@ from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import kvfence
+from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import STORED_STATUSES
 from kvfence.adapters.settings import Settings
 
 _logger = logging.getLogger(__name__)
 
+SUPPORTED_VERSIONS = ("0.5.7.post1",)
+_ENGINE_CONNECTOR = "KvfenceLMCacheConnector"
+_CONNECTOR_REMEDY = (
+    f"start vLLM with kv_connector {_ENGINE_CONNECTOR!r} and kv_connector_module_path "
+    "'kvfence.adapters.lmcache.connector', which puts a digest of the weights and the shards into each key"
+)
+_DIGEST_SEPARATOR = "#kvfence-"
 _KEY_PATTERN = re.compile(r"(?P<model>[^@]*)@[0-9a-f]+@[0-9a-f]+@[0-9a-f]{64,}(@[^@]*)?")
-_PER_REQUEST_INPUT_POLICIES = ("unused", "salted")
+
+
+def create_key_model_name(model_name: str, engine_digest: str) -> str:
+    """Return the model name for the keys of the engine that `engine_digest` describes."""
+    return f"{model_name}{_DIGEST_SEPARATOR}{engine_digest}"
 
 
 class Completion(NamedTuple):
@@ -43,10 +56,18 @@ class KvfenceConnector:
 
     def __init__(self, **values: Any) -> None:
         settings = Settings("LMCache", values)
-        settings.refuse_unknown_names(
-            "model_name", "model_version", "layout", "chunk_bytes", "lora_and_prompt_embeddings"
+        refusals = Refusals("LMCache")
+        refusals.require_version("lmcache", SUPPORTED_VERSIONS)
+        refusals.require_one_of(
+            "engine_connector",
+            values.get("engine_connector"),
+            [_ENGINE_CONNECTOR],
+            f"{_CONNECTOR_REMEDY}, then set engine_connector to its name",
         )
+        refusals.raise_if_any()
+        settings.refuse_unknown_names("engine_connector", "model_name", "model_version", "chunk_bytes")
         self._model_name = settings.require_text("model_name", "the model that model_version describes")
+        self._model_pattern = re.compile(re.escape(self._model_name + _DIGEST_SEPARATOR) + "[0-9a-f]{64}")
         self._identity = _create_identity(settings)
         self._client = settings.create_client()
         self._queue = kvfence.CompletionQueue()
@@ -124,9 +145,12 @@ class KvfenceConnector:
             match = _KEY_PATTERN.fullmatch(key)
             if match is None:
                 raise ValueError("a key has no hash of 256 bits or more; use --hash-algorithm blake3")
-            if match["model"] != self._model_name:
+            if _DIGEST_SEPARATOR not in match["model"]:
+                raise ValueError(f"a key does not identify its engine: {_CONNECTOR_REMEDY}")
+            if not self._model_pattern.fullmatch(match["model"]):
                 raise ValueError(f"a key is for model {match['model']!r}; model_name is {self._model_name!r}")
-        # The whole string is hashed, which covers the rank, the group and the salt.
+        # The whole string is hashed, which covers the engine, the rank, the group and the salt.
+        # LMCache passes no position, and a batch can start anywhere in a prompt.
         return self._identity.derive_keys_from_hashes([key.encode() for key in keys], from_first_block=False)
 
     def _check_buffers(self, buffers: Sequence[memoryview], key_count: int) -> Sequence[memoryview]:
@@ -140,25 +164,14 @@ class KvfenceConnector:
 
 
 def _create_identity(settings: Settings) -> kvfence.Identity:
-    policy = settings.values.get("lora_and_prompt_embeddings")
-    if policy not in _PER_REQUEST_INPUT_POLICIES:
-        raise ValueError(
-            f"lora_and_prompt_embeddings is {policy!r}; expected 'unused' (the engines accept neither) or "
-            "'salted' (each adapter and each embedding has its own cache_salt): LMCache's key omits both"
-        )
     chunk_bytes = settings.values.get("chunk_bytes")
     if not isinstance(chunk_bytes, int):
         raise ValueError(f"chunk_bytes is {chunk_bytes!r}; expected the byte size of one chunk of one rank")
     return kvfence.Identity(
         tenant=settings.get_tenant(),
-        model_version=settings.require_text(
-            "model_version", "it must change whenever the weights or the model configuration do"
-        ),
-        layout=settings.require_text(
-            "layout", "it must change whenever the engine version, a dtype or the attention backend does"
-        ),
+        model_version=settings.require_text("model_version", "it names the model in a purge"),
+        layout=f"lmcache-{importlib.metadata.version('lmcache')}",
         block_bytes=chunk_bytes,
-        extras={"engine": "lmcache"},
     )
 
 

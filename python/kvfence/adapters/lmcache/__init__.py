@@ -1,0 +1,5 @@
+"""The LMCache adapter: `plugin` runs in the LMCache server, and `connector` in vLLM."""
+
+from kvfence.adapters.lmcache.plugin import KvfenceConnector
+
+__all__ = ["KvfenceConnector"]

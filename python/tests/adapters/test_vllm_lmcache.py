@@ -1,0 +1,235 @@
+"""vLLM's scheduler, a simulated forward pass, the connector, a real LMCache server and the plugin."""
+
+import json
+import os
+import random
+import socket
+import subprocess
+import sys
+from contextlib import contextmanager
+
+import pytest
+from support import LONG_TIMEOUT, wait_until
+
+os.environ["LMCACHE_TRACK_USAGE"] = "false"
+pytest.importorskip("lmcache")
+
+import vllm_setup as setup
+from vllm_simulation import Engine, create_prompt, run_random_workload
+
+# isort: split
+from vllm.lora.request import LoRARequest
+from vllm.v1.worker.gpu_worker import Worker
+
+pytestmark = pytest.mark.skipif(setup.HAS_OFFLOADING, reason="the connector accepts only vLLM 0.33")
+
+CHUNK_TOKENS = 64
+PROMPT = list(range(3, 100)) * 3
+HIT_TOKENS = len(PROMPT) // CHUNK_TOKENS * CHUNK_TOKENS
+
+
+class LMCacheEngine(Engine):
+    """LMCache holds a finished request's pages until it reports that their stores have ended."""
+
+    def _create_workers(self, *arguments):
+        super()._create_workers(*arguments)
+        (worker,) = self.workers
+        get_results = worker.get_transfer_results
+
+        def record_results(request_ids):
+            self._results = get_results(request_ids)
+            return self._results
+
+        worker.get_transfer_results = record_results
+        # LMCache moves CPU tensors into shared memory when it registers them.
+        self._layers = [
+            (name, group_id, tensor.view(setup.torch.int64).view(*words.shape).numpy())
+            for (name, group_id, words), tensor in zip(
+                self._layers, worker.worker_adapter.kv_caches.values(), strict=True
+            )
+        ]
+
+    def _list_lookups(self, request_id):
+        return []
+
+    def _execute_plan(self, plan):
+        # The server copies pages in the background, so a later step could hide a store that came too early.
+        for transfer in plan.kv_connector_metadata.requests:
+            if transfer.direction == "STORE":
+                assert transfer.op.end <= self.scheduler.requests[transfer.request_id].num_computed_tokens
+        output = super()._execute_plan(plan)
+        output.kv_connector_output.finished_sending = self._results.finished_sending
+        return output
+
+
+@contextmanager
+def start_server(cluster, tenant, model_directory):
+    """Yield the port of a server that keeps no chunk in L1, so that every hit comes from the cluster."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    settings = {"seeds": cluster.seeds, "tenant": tenant, "timeout": LONG_TIMEOUT, "model_version": "v1"}
+    settings |= {"engine_connector": "KvfenceLMCacheConnector", "model_name": str(model_directory)}
+    adapter = {"type": "native_plugin", "module_path": "kvfence.adapters.lmcache"}
+    adapter |= {
+        "class_name": "KvfenceConnector",
+        "adapter_params": settings | {"chunk_bytes": CHUNK_TOKENS * 128},
+    }
+    command = [
+        sys.executable,
+        "-m",
+        "lmcache.v1.multiprocess.server",
+        "--host",
+        "127.0.0.1",
+        "--port",
+        str(port),
+    ]
+    command += [
+        "--chunk-size",
+        str(CHUNK_TOKENS),
+        "--supported-transfer-mode",
+        "auto",
+        "--l1-size-gb",
+        "0.05",
+    ]
+    command += ["--no-l1-use-lazy", "--eviction-policy", "LRU", "--l2-store-policy", "skip_l1"]
+    command += ["--disable-observability", "--disable-metrics", "--l2-adapter", json.dumps(adapter)]
+    with subprocess.Popen(command) as process:
+        try:
+            yield port
+        finally:
+            process.terminate()
+
+
+@pytest.fixture(scope="module")
+def model_directory(tmp_path_factory):
+    return setup.save_model(tmp_path_factory.mktemp("model"))
+
+
+@pytest.fixture(scope="module")
+def port(cluster, model_directory):
+    with start_server(cluster, "lmcache-connector", model_directory) as port:
+        yield port
+
+
+def create_config(model_directory, port, settings=None, **arguments):
+    transfer = {"kv_connector": "KvfenceLMCacheConnector", "kv_role": "kv_both"}
+    transfer |= {"kv_connector_module_path": "kvfence.adapters.lmcache.connector"}
+    values = {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port, "lmcache.mp.mq_timeout": 120}
+    transfer |= {
+        "kv_load_failure_policy": "recompute",
+        "kv_connector_extra_config": values | (settings or {}),
+    }
+    config = setup.create_config(model_directory, transfer, **arguments)
+    config.cache_config.kv_cache_layout = "LBHNC"
+    return config
+
+
+def count_hit_tokens(config, **fields):
+    with LMCacheEngine(config) as engine:
+        return engine.run_prompt(PROMPT, **fields)
+
+
+def store_prompt(config, salt):
+    assert count_hit_tokens(config, cache_salt=salt) == 0
+    wait_until(lambda: count_hit_tokens(config, cache_salt=salt) == HIT_TOKENS)
+
+
+def test_other_weights_behind_the_same_server_miss(model_directory, port, tenant):
+    store_prompt(create_config(model_directory, port), tenant)
+    try:
+        setup.save_model(model_directory, seed=2)
+        store_prompt(create_config(model_directory, port), tenant)
+    finally:
+        setup.save_model(model_directory)
+    assert count_hit_tokens(create_config(model_directory, port), cache_salt=tenant) == HIT_TOKENS
+
+
+def test_other_settings_miss(model_directory, port, tenant):
+    store_prompt(create_config(model_directory, port), tenant)
+    for arguments in ({"hf_overrides": {"rms_norm_eps": 0.1}}, {"max_model_len": 512}):
+        assert count_hit_tokens(create_config(model_directory, port, **arguments), cache_salt=tenant) == 0
+
+
+def test_parallel_size_is_in_the_name(model_directory, port):
+    names = set()
+    for size in (1, 2):
+        with LMCacheEngine(create_config(model_directory, port, tensor_parallel_size=size)) as engine:
+            names.add(engine.scheduler.connector.scheduler_adapter.model_name)
+    assert len(names) == 2
+
+
+def test_lora_request_neither_loads_nor_stores(model_directory, port, tenant):
+    config = create_config(model_directory, port)
+    lora = {"lora_request": LoRARequest("adapter", 1, "adapter"), "content": "adapter", "cache_salt": tenant}
+    assert count_hit_tokens(config, **lora) == 0
+    store_prompt(config, tenant)
+    assert count_hit_tokens(config, **lora) == 0
+
+
+def test_weight_update_stops_loads_and_stores(model_directory, port, tenant, monkeypatch):
+    config = create_config(model_directory, port)
+    store_prompt(config, tenant)
+    monkeypatch.setattr(Worker, "reload_weights", lambda _: None)
+    for salt in (tenant, f"{tenant}-new"):
+        with LMCacheEngine(config) as engine:
+            Worker.reload_weights(None)
+            engine.weights += 1
+            assert engine.run_prompt(PROMPT, cache_salt=salt) == 0
+    store_prompt(config, f"{tenant}-new")
+
+
+def test_no_unwritten_page_is_stored_after_a_failed_load(model_directory, port, tenant, monkeypatch):
+    # Behind a local hit of 64 tokens, the second step ends at token 312, in the last page of a chunk.
+    config = create_config(model_directory, port, max_num_batched_tokens=124)
+    store_prompt(config, tenant)
+    long_prompt = PROMPT + PROMPT[:100]
+    with LMCacheEngine(config) as engine:
+        engine.run_prompt(PROMPT[:65], cache_salt=tenant)
+        monkeypatch.setattr(engine.workers[0]._worker_guard, "may_load", lambda _: False)
+        assert engine.run_prompt(long_prompt, cache_salt=tenant) == 64
+
+    def count_long_hit_tokens():
+        with LMCacheEngine(config) as engine:
+            return engine.run_prompt(long_prompt, cache_salt=tenant)
+
+    wait_until(lambda: count_long_hit_tokens() == 6 * CHUNK_TOKENS)
+
+
+def test_pages_of_a_cancelled_chunk_are_not_read(model_directory, port):
+    """With some of these pool sizes, vLLM preempts a request in the step that scheduled its chunk."""
+    arguments = {"scheduling_policy": "priority", "long_prefill_token_threshold": 128}
+    config = create_config(model_directory, port, max_num_batched_tokens=256, max_model_len=1100, **arguments)
+    for page_count in range(84, 100):
+        with LMCacheEngine(config, page_count=page_count) as engine:
+            # An immediate miss makes the schedule deterministic.
+            engine.scheduler.connector.scheduler_adapter.check_lookup_result = lambda _: 0
+            engine.add_request([page_count, *create_prompt(1, 1024)], priority=1)
+            engine.run_step()
+            engine.add_request([page_count, *create_prompt(2, 575)], 40, priority=0)
+            engine.run_until_idle()
+            assert not engine.wrong_reads
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_workload_with_preemption_reads_only_correct_state(model_directory, port, seed):
+    generator = random.Random(seed)
+    prompts = [[generator.randrange(3, 100) for _ in range(400)] for _ in range(3)]
+    config = create_config(
+        model_directory, port, scheduling_policy="priority", long_prefill_token_threshold=48
+    )
+    for _ in range(2):
+        with LMCacheEngine(config, page_count=48) as engine:
+            run_random_workload(engine, prompts, generator)
+            assert not engine.wrong_reads
+    with LMCacheEngine(config) as engine:
+        assert sum(engine.run_prompt(prompt) for prompt in prompts) > 0
+
+
+def test_unsafe_engine_is_refused(model_directory, port):
+    for settings, arguments, message in (
+        ({"lmcache.mp.server_urls": [f"tcp://127.0.0.1:{port}"] * 2}, {"tensor_parallel_size": 2}, "several"),
+        ({"lmcache.mp.lazy_offload": True}, {}, "lazy_offload"),
+        ({}, {"pipeline_parallel_size": 2}, "pipeline_parallel_size"),
+    ):
+        with pytest.raises(ValueError, match=message):
+            LMCacheEngine(create_config(model_directory, port, settings, **arguments))
