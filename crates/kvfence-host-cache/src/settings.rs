@@ -45,8 +45,8 @@ impl Default for Timing {
     fn default() -> Self {
         Self {
             sweep_interval: Duration::from_secs(1),
-            recheck_interval: Duration::from_secs(10),
-            confirmation_timeout: Duration::from_secs(30),
+            recheck_interval: Duration::from_secs(20),
+            confirmation_timeout: Duration::from_secs(60),
             grace_period: Duration::from_secs(15),
             claim_timeout: Duration::from_secs(10),
             unused_file_timeout: Duration::from_secs(60),

@@ -6,9 +6,9 @@ use kvfence_core::message::Advice;
 use kvfence_core::time::Timestamp;
 
 /// The same advice is relayed at most once in this time.
-const INTERVAL: Duration = Duration::from_millis(500);
+const INTERVAL: Duration = Duration::from_secs(4);
 /// The most relays in [`INTERVAL`].
-const MAX_RELAY_COUNT: usize = 8;
+const MAX_RELAY_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct AdviceLimiter {

@@ -16,9 +16,12 @@ use crate::state::CallId;
 
 /// One task copies about this much, so that a large restore uses several threads and delays no socket for long.
 const TASK_BYTES: usize = 2 << 20;
-const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The most blocks that a client rechecks in one interval.
-const MAX_RECHECK_COUNT: usize = 16_384;
+/// The mean time between two rounds of rechecks. A round costs a request to every node.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// The time before the first rounds, which keep a restarted engine's blocks, and after a round that hit its limit.
+const SHORT_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+const SHORT_ROUND_COUNT: usize = 3;
+const MAX_RECHECK_COUNT: usize = 32_768;
 
 /// The blocks of one call that one probe has found.
 pub(super) struct CachedRead {
@@ -79,9 +82,11 @@ impl CachedRead {
 
 /// Asks the owners about the cached blocks that are due, until the client is closed.
 pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, logger: Arc<Logger>) {
-    let mut has_reported_problem = false;
-    loop {
-        tokio::time::sleep(RECHECK_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+    let (mut has_reported_problem, mut has_more) = (false, false);
+    for round_index in 0.. {
+        let is_short = has_more || round_index < SHORT_ROUND_COUNT;
+        let interval = if is_short { SHORT_RECHECK_INTERVAL } else { RECHECK_INTERVAL };
+        tokio::time::sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
         if let Some(problem) = cache.get_status().problem.filter(|_| !has_reported_problem) {
             has_reported_problem = true;
             logger.log(move || {
@@ -91,16 +96,16 @@ pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, lo
         let (sink, cache) = (sink.clone(), cache.clone());
         let recheck = tokio::task::spawn_blocking(move || {
             let ring = sink.apply(|state, _| state.get_ring().clone());
+            let blocks = cache.claim_rechecks(|epoch| ring.contains_epoch(epoch), MAX_RECHECK_COUNT);
             let mut groups = HashMap::<_, Vec<_>>::new();
-            for (namespace, epoch, key) in
-                cache.claim_rechecks(|epoch| ring.contains_epoch(epoch), MAX_RECHECK_COUNT)
-            {
-                groups.entry((namespace, epoch)).or_default().push(key);
-            }
+            blocks.iter().for_each(|(namespace, epoch, key)| {
+                groups.entry((namespace, *epoch)).or_default().push(*key)
+            });
             for ((namespace, epoch), keys) in groups {
-                sink.apply(|state, now| state.handle_recheck(now, &namespace, epoch, &keys));
+                sink.apply(|state, now| state.handle_recheck(now, namespace, epoch, &keys));
             }
+            blocks.len()
         });
-        _ = recheck.await;
+        has_more = recheck.await.is_ok_and(|block_count| block_count == MAX_RECHECK_COUNT);
     }
 }

@@ -183,7 +183,7 @@ impl State {
     fn review_delays(&mut self, id: ConnectionId) {
         let connection = &self.connections[&id];
         let peer = connection.peer;
-        let Some(opened_at) = connection.opened_at.filter(|_| self.can_avoid_as_slow(peer)) else { return };
+        let Some(opened_at) = connection.opened_at else { return };
         let symptom = connection.requests.values().find_map(|request| {
             let age = self.now.duration_since(request.sent_at.max(opened_at));
             let reply_seconds = self.baseline.reply_seconds.0?;
@@ -198,7 +198,7 @@ impl State {
             };
             (age > compute_slow_limit(Duration::from_secs_f64(usual_seconds))).then_some(symptom)
         });
-        if let Some(symptom) = symptom {
+        if let Some(symptom) = symptom.filter(|_| self.can_avoid_as_slow(peer)) {
             self.suspect_peer(peer, symptom, self.now, false);
         }
     }
@@ -206,32 +206,28 @@ impl State {
     /// Schedules a check of the node that another client has found stalled or slow.
     pub(super) fn consider_advice(&mut self, Advice { epoch, symptom }: Advice) {
         let Some(peer) = self.find_peer(epoch) else { return };
-        let is_large = symptom == Symptom::Bandwidth;
-        if is_large && (self.now < self.advice_ignored_until || !self.can_avoid_as_slow(peer)) {
-            return;
-        }
-        let spread = get_rules(symptom).advice_spread;
-        let delay = spread.mul_f64(self.random.random());
-        if self.suspect_peer(peer, symptom, self.now + delay, true) && is_large {
-            self.advice_ignored_until = self.now + spread;
+        if symptom == Symptom::Delay || self.can_avoid_as_slow(peer) {
+            let delay = get_rules(symptom).advice_spread.mul_f64(self.random.random());
+            self.suspect_peer(peer, symptom, self.now + delay, true);
         }
     }
 
-    /// Returns whether a check now begins at `since`.
-    fn suspect_peer(&mut self, id: PeerId, symptom: Symptom, since: Timestamp, is_advised: bool) -> bool {
-        let Some(peer) = self.peers.get_mut(&id) else { return false };
+    /// Makes a check begin at `since`, unless the node is being checked or has just passed.
+    fn suspect_peer(&mut self, id: PeerId, symptom: Symptom, since: Timestamp, is_advised: bool) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
         let is_unchecked = match peer.health {
             Health::Healthy => true,
             Health::Suspected { since: scheduled_at, .. } => peer.check.is_none() && since < scheduled_at,
             Health::Avoided { .. } => false,
         };
-        let is_due = is_unchecked && self.now >= peer.trusted_until[symptom as usize];
-        if is_due {
+        if is_unchecked
+            && self.now >= peer.trusted_until[symptom as usize]
+            && self.suspicion_budgets[usize::from(is_advised)].try_spend(self.now)
+        {
             (peer.health, peer.next_check_at) = (Health::Suspected { symptom, since, is_advised }, since);
             self.notify(Notice::NodeSuspected(symptom));
             self.review_peer(id);
         }
-        is_due
     }
 
     fn can_avoid_as_slow(&self, id: PeerId) -> bool {
@@ -251,6 +247,9 @@ impl State {
             return;
         }
         let is_advised = matches!(peer.health, Health::Suspected { is_advised: true, .. });
+        if let Health::Suspected { is_advised, .. } = peer.health {
+            self.suspicion_budgets[usize::from(is_advised)].refund(self.now);
+        }
         let is_on_probation = peer.readmitted_at.is_some_and(|time| self.now < time + PROBATION);
         let is_slow = reason == Reason::NodeSuspected;
         if !is_on_probation {
@@ -310,7 +309,11 @@ impl State {
         let connection =
             self.list_open_connections(subject).min_by_key(|id| self.connections[id].get_load_bytes());
         let Some(connection) = connection else { return };
-        let rules = get_rules(symptom);
+        let mut rules = get_rules(symptom);
+        // A delay shows without payload. Only a readmission needs evidence that full packets pass.
+        if symptom == Symptom::Delay && matches!(self.peers[&subject].health, Health::Suspected { .. }) {
+            rules.min_bytes = 0;
+        }
         let payload_bytes =
             (rules.block_count * self.baseline.last_block.1).clamp(rules.min_bytes, MAX_PING_BYTES);
         let (check_id, control) = (self.allocate_id(), self.choose_healthy_connection(Some(subject)));

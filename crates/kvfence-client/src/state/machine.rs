@@ -38,6 +38,31 @@ impl Median {
     }
 }
 
+/// Limits the rate of false suspicions. Their checks add load, so an overload must not multiply them.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Budget {
+    /// When the budget is full again.
+    full_at: Timestamp,
+}
+
+impl Budget {
+    const INTERVAL: Duration = Duration::from_secs(2);
+    const CAPACITY: u32 = 4;
+
+    pub(super) fn try_spend(&mut self, now: Timestamp) -> bool {
+        let has_room = self.full_at.duration_since(now) <= Self::INTERVAL * (Self::CAPACITY - 1);
+        if has_room {
+            self.full_at = self.full_at.max(now) + Self::INTERVAL;
+        }
+        has_room
+    }
+
+    /// Returns what a suspicion that proved right has spent.
+    pub(super) fn refund(&mut self, now: Timestamp) {
+        self.full_at = now + self.full_at.duration_since(now).saturating_sub(Self::INTERVAL);
+    }
+}
+
 /// How the nodes usually serve this client. A single node is judged against it.
 #[derive(Default)]
 pub(super) struct Baseline {
@@ -67,8 +92,8 @@ pub struct State {
     pub(super) baseline: Baseline,
     /// Until then, restores start with a small window.
     pub(super) paced_until: Timestamp,
-    /// Until then, advice prompts no check with a large payload.
-    pub(super) advice_ignored_until: Timestamp,
+    /// The suspicions that this client's own observations may still raise, and those that advice may.
+    pub(super) suspicion_budgets: [Budget; 2],
     pub(super) unreported_counts: Vec<(Namespace, Purpose, PrefixCounts)>,
     pub(super) next_report_at: Timestamp,
     pub(super) timers: BTreeSet<(Timestamp, Timer)>,
@@ -94,7 +119,7 @@ impl State {
             peers: BTreeMap::new(),
             connections: BTreeMap::new(),
             paced_until: Timestamp::ZERO,
-            advice_ignored_until: Timestamp::ZERO,
+            suspicion_budgets: Default::default(),
             unreported_counts: Vec::new(),
             next_report_at: Timestamp::ZERO,
             timers: BTreeSet::from([(now, Timer::Refresh)]),

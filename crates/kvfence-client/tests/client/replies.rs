@@ -160,7 +160,7 @@ fn advice_prompts_a_check_and_fails_no_call() {
     let client = node.connect();
     wait_until(|| {
         assert_eq!(restore_blocks(&client, 2).prefix_blocks, 2);
-        node.count_requests(|request| matches!(request, Request::Ping { payload_bytes: 1.. })) > 0
+        node.count_requests(|request| matches!(request, Request::Ping { .. })) > 0
     });
     assert_eq!(restore_blocks(&client, 2).prefix_blocks, 2);
 }
