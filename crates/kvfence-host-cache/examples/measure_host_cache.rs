@@ -106,5 +106,5 @@ fn measure_block_size(block_bytes: usize) -> std::io::Result<()> {
 }
 
 fn main() -> std::io::Result<()> {
-    [32 << 10, 2 << 20].into_iter().try_for_each(measure_block_size)
+    [32 << 10, 2 << 20, 8 << 20].into_iter().try_for_each(measure_block_size)
 }

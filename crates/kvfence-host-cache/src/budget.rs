@@ -12,7 +12,6 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use bytesize::ByteSize;
 use kvfence_net::machine_memory::read_memory_budgets;
-use kvfence_net::pages::HUGE_PAGE_BYTES;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
@@ -208,13 +207,6 @@ impl<'a> Budget<'a> {
         let mut count = 0;
         for (threshold, slot) in thresholds.iter().zip(claims) {
             let range = table.layout.get_slot_range(slot.index);
-            // Huge pages are faster to allocate, to map and to read. Only whole ones can be freed with a slot.
-            if range.len().is_multiple_of(HUGE_PAGE_BYTES) {
-                for offset in range.clone().step_by(HUGE_PAGE_BYTES) {
-                    table.mapping.prefault(offset..offset + rustix::param::page_size());
-                    table.mapping.collapse_huge_page(offset);
-                }
-            }
             if let Err(error) =
                 fallocate(&file, FallocateFlags::KEEP_SIZE, range.start as u64, range.len() as u64)
             {

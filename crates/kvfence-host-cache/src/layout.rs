@@ -3,7 +3,6 @@
 use std::io;
 
 use bytesize::ByteSize;
-use kvfence_net::pages::HUGE_PAGE_BYTES;
 
 use crate::file::Header;
 use crate::victims::count_tree_nodes;
@@ -59,9 +58,7 @@ impl Layout {
         let records_offset = append_array(slot_count * RECORD_WORDS * 8);
         let buckets_offset = append_array(bucket_count * BUCKET_CELLS * 4);
         let tree_offset = append_array(count_tree_nodes(slot_count) * 4);
-        // The padding is a hole, and takes no memory.
-        let alignment = if slot_bytes.is_multiple_of(HUGE_PAGE_BYTES) { HUGE_PAGE_BYTES } else { page_bytes };
-        let data_offset = end.next_multiple_of(alignment);
+        let data_offset = end.next_multiple_of(page_bytes);
         Ok(Self {
             slot_count,
             slot_bytes,

@@ -1,7 +1,6 @@
 //! A shared mapping of a file that other processes change, and may truncate, at any time.
 #![allow(unsafe_code, reason = "accesses shared memory")]
 
-use std::ffi::c_void;
 use std::fs::File;
 use std::mem::ManuallyDrop;
 use std::ops::Range;
@@ -9,13 +8,10 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::{io, ptr, slice};
 
 use kvfence_net::copy::copy_streaming;
-use kvfence_net::pages::HUGE_PAGE_BYTES;
-use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
 
 use crate::bus_error::ProtectedRange;
 
-/// Since Linux 6.1. The `libc` crate lacks it on some targets.
-const MADV_COLLAPSE: i32 = 25;
 const PREFAULT_PIECE_BYTES: usize = 512 << 10;
 
 /// Every access requires a preceding [`install_handler`](crate::bus_error::install_handler).
@@ -36,7 +32,7 @@ impl Mapping {
         // SAFETY: the kernel chooses the address, and all users of the range accept any content.
         unsafe {
             // Under `mlockall(MCL_FUTURE)`, an accessible mapping would allocate the whole file at once.
-            let address = map_aligned(file, byte_count)?;
+            let address = mmap(ptr::null_mut(), byte_count, ProtFlags::empty(), MapFlags::SHARED, file, 0)?;
             let Some(protection) = ProtectedRange::register(address.addr(), byte_count) else {
                 _ = munmap(address, byte_count);
                 return Err(io::Error::other("the process maps too many cache files"));
@@ -113,34 +109,9 @@ impl Mapping {
         }
     }
 
-    /// Backs the huge page at the aligned `offset` by one page, if the kernel can. Part of it must be allocated.
-    pub(crate) fn collapse_huge_page(&self, offset: usize) {
-        // SAFETY: the range is mapped, and the advice does not change its content.
-        unsafe {
-            libc::madvise(self.get_pointer(offset, HUGE_PAGE_BYTES).cast(), HUGE_PAGE_BYTES, MADV_COLLAPSE)
-        };
-    }
-
     fn advise(&self, range: Range<usize>, advice: Advice) -> io::Result<()> {
         // SAFETY: the range is mapped, and all its users accept any content.
         Ok(unsafe { madvise(self.get_pointer(range.start, range.len()).cast(), range.len(), advice) }?)
-    }
-}
-
-/// Maps `file` without access rights, at a multiple of the huge page size.
-fn map_aligned(file: &File, byte_count: usize) -> io::Result<*mut c_void> {
-    // SAFETY: the kernel chooses the reservation's address, and only its parts are replaced or unmapped.
-    unsafe {
-        let reserved_bytes = byte_count + HUGE_PAGE_BYTES;
-        let reservation =
-            mmap_anonymous(ptr::null_mut(), reserved_bytes, ProtFlags::empty(), MapFlags::PRIVATE)?;
-        let padding = reservation.addr().next_multiple_of(HUGE_PAGE_BYTES) - reservation.addr();
-        let flags = MapFlags::SHARED | MapFlags::FIXED;
-        let address = mmap(reservation.byte_add(padding), byte_count, ProtFlags::empty(), flags, file, 0)
-            .inspect_err(|_| _ = munmap(reservation, reserved_bytes))?;
-        _ = munmap(reservation, padding);
-        _ = munmap(address.byte_add(byte_count), HUGE_PAGE_BYTES - padding);
-        Ok(address)
     }
 }
 
