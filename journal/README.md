@@ -16,6 +16,8 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [Link scheduling](link-scheduling.md) | In which order does a node send, and what does it refuse, when its link is full? |
 | [Load shedding](load-shedding.md) | When does a node refuse writes? |
 | [Overload](overload.md) | What happens to goodput at three times the sustainable load? |
+| [Opening connections](connections.md) | How do connections get past BBR, slow name servers and limits? |
+| [Files that change](changing-files.md) | How do secrets, tokens and certificates rotate without a signal? |
 | [Long links](long-links.md) | Do the defaults fill a link with a round trip? |
 | [Shared fetches](shared-fetches.md) | Should concurrent restores of one block share a fetch? |
 | [Operating costs](operating-costs.md) | What do quotas, scrapes and TLS cost? |

@@ -247,3 +247,7 @@ from the CPU's free list. `mincore` skips all this for resident memory. 32 threa
 The reuse is likely, not certain: in the last run of each, about 25 faults were slow, for a reason that was not found. A limit
 of four concurrent faults also shortened the longest, but took three times as long in total. With one spare page, a restore
 into untouched huge pages took 7.0 ms against 5.0 ms into resident ones; before, 5.1 against 4.5. Two were not timed this way.
+
+In a buffer without huge pages, each small block found its page absent and prepared 4 MiB: a restore of 4 KiB blocks took 7 to 8 times
+its page faults plus a restore into resident memory. A fault can take a huge page only if no page of that range is resident, so that is
+now checked first, and the preparation runs at most once for each 2 MiB.
