@@ -4,15 +4,19 @@ import logging
 import os
 import subprocess
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from support import LONG_TIMEOUT, run_python, wait_until
+from support import LONG_TIMEOUT, is_restored, run_python, store_prompt, wait_until
 
 import kvfence
 from kvfence.testing import LocalCluster, find_executable
 
 BAD_FILE_MESSAGE = "cannot use token file"
+# Well above the half second in which a changed file takes effect.
+ROTATION_STEP_SECONDS = 2
 
 
 def issue_token(secret_file: Path, secret: str) -> str:
@@ -88,3 +92,57 @@ def test_unusable_token_file_arguments_raise(token_file: Path) -> None:
     for path in (token_file.with_name("missing"), os.devnull):
         with pytest.raises(OSError, match=BAD_FILE_MESSAGE):
             kvfence.Client(["127.0.0.1:1"], token_file=path)
+
+
+def test_secret_and_authority_rotate_under_load_without_a_miss(
+    identity: kvfence.Identity, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("KVFENCE_HOST_CACHE", "0")
+    for name in ("old", "new"):
+        Path(f"{name}.token").write_text(
+            issue_token(Path(f"{name}.secret"), f"the-{name}-secret-of-this-test\n")
+        )
+        command = (
+            f"openssl req -x509 -newkey ed25519 -nodes -subj /CN={name} -keyout {name}.key -out {name}.pem"
+        )
+        command += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+        subprocess.run(command.split(), check=True, capture_output=True)
+
+    def install_files(**sources: str) -> None:
+        for name, paths in sources.items():
+            Path(name).write_text("".join(Path(path).read_text() for path in paths.split()))
+
+    install_files(
+        secret="old.secret", token="old.token", authority="old.pem", certificate="old.pem", key="old.key"
+    )
+    flags = "--secret-file secret --tls-authority-file authority"
+    flags += " --tls-certificate-file certificate --tls-key-file key"
+    options = {"token_file": "token", "tls_authority_file": "authority", "stall_timeout": LONG_TIMEOUT}
+    with (
+        LocalCluster(3, "64MiB", flags.split()) as cluster,
+        kvfence.Client(cluster.seeds, **options) as client,
+    ):
+        keys, state = store_prompt(client, identity, 64)
+        is_finished = threading.Event()
+
+        def run_restores() -> list[bool]:
+            return [is_restored(client, keys, state) for _ in iter(is_finished.is_set, True)]
+
+        with ThreadPoolExecutor() as executor:
+            futures = [executor.submit(run_restores) for _ in range(2)]
+            try:
+                for step in (
+                    {"secret": "new.secret old.secret", "authority": "old.pem new.pem"},
+                    {"token": "new.token", "certificate": "new.pem", "key": "new.key"},
+                    {"secret": "new.secret", "authority": "new.pem"},
+                ):
+                    install_files(**step)
+                    time.sleep(ROTATION_STEP_SECONDS)
+            finally:
+                is_finished.set()
+        results = [result for future in futures for result in future.result()]
+        assert results.count(False) == 0, f"of {len(results)} restores"
+        assert results
+        with kvfence.Client(cluster.seeds, **options | {"token_file": "old.token"}) as old_client:
+            assert old_client.lookup_blocks(keys[:1], LONG_TIMEOUT).statuses == ["denied"]
