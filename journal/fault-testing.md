@@ -88,13 +88,23 @@ two of the nodes. It looked like a fault in the readmission. Logging the harness
 bind its port again, because the node that it was spawning still held a copy of the closed listener. With several runs at a
 time, 19 of 288 runs failed, exactly those with that error. The proxy now stops the listener first, and 240 of 240 passed.
 
+## Two etcd tests that lost their leases
+
+`leader_pause_fences_no_node_even_without_promises` and the test of a lost quorum once failed together, which looked like a
+stall of the machine. The first failed again in 1 of 24 runs beside other etcd tests, and in none of 185 runs alone. Slow disk
+writes and repeated elections were wrong guesses: alone, every node kept 1.7 s of its lease or more. So was a survivor that
+answers "no leader" too early: no node lost its epoch in 84 losses of quorum.
+
+The harness chose etcd's ports by binding port 0 and closing the listener. With several tests in one process, a member then
+found its port in use in 7 of 224 starts. The other two members elected a leader, so the start succeeded, and the pause
+that the test injected ended the quorum. Killing one member after the start gives both recorded failures. Members now get
+ports below the ephemeral range, with no failed bind in 221 starts, and a start fails if any member has exited. The two tests
+were not seen to fail in the same run again.
+
 ## Failures without a known cause
 
 - At 4a1f164, 285 of 286 short scenarios passed on 2-core virtual machines. One `trickle` run violated no invariant but did not
   reach its situation: no transfer of the slow reader was under way at the sampled time.
-- In one of about 12 rounds of the etcd tests on virtual machines, `leader_pause_fences_no_node_even_without_promises` and
-  `nodes_resume_their_epochs_after_a_loss_of_quorum_but_not_after_a_full_restart` failed together, because nodes lost their leases
-  or epochs. That is the safe direction. Both ran at once on separate etcd clusters, which suggests a stall of that machine.
 
 ## Not covered
 

@@ -137,7 +137,14 @@ impl EtcdCluster {
     pub fn restart_all(&mut self) -> Result<()> {
         self.kill_all();
         (0..self.members.len()).try_for_each(|index| self.restart_member(index))?;
-        self.find_leader().map(drop)
+        self.find_leader()?;
+        // The others elect a leader without a member that failed to start, and lose their quorum later.
+        for index in 0..self.members.len() {
+            let exit_status = self.get_process(index)?.get_exit_status()?;
+            let read_log = || fs::read_to_string(self.get_log_path(index)).unwrap_or_default();
+            ensure!(exit_status.is_none(), "etcd member {index} exited; it logged:\n{}", read_log());
+        }
+        Ok(())
     }
 
     /// Restarts all members without data.
