@@ -37,9 +37,11 @@ fn one_host_of_many_comes_close_to_the_hit_rate_of_the_hottest_blocks() {
             let prompt = distribution.sample(&mut random);
             use_counts[prompt] += f64::from(POPULARITY_PER_USE);
             if random.random_ratio(1, HOST_COUNT) {
-                for index in prompt * PROMPT_BLOCKS..(prompt + 1) * PROMPT_BLOCKS {
-                    blocks[index].commit.popularity = use_counts[prompt] as u32;
-                    if !blocks[index].confirm(&cache) && blocks[index].try_insert(&cache) {
+                for (index, block) in
+                    blocks.iter_mut().enumerate().skip(prompt * PROMPT_BLOCKS).take(PROMPT_BLOCKS)
+                {
+                    block.commit.popularity = use_counts[prompt] as u32;
+                    if !block.confirm(&cache) && block.try_insert(&cache) {
                         cached_indexes.insert(index);
                     }
                 }
