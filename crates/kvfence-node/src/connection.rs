@@ -61,6 +61,7 @@ async fn serve_requests(
     let scheduled = node.scheduler.open_connection(Route {
         thread_index,
         host,
+        is_same_host,
         segment_bytes: send_queue.get_segment_bytes(),
     });
     let writer = Writer::new(sender, send_queue, node, &scheduled, is_same_host);

@@ -10,6 +10,7 @@
 //! Any call may grant turns to other connections, which [`Scheduler::pop_granted`] names.
 
 mod admission;
+mod dispatch;
 mod flow;
 mod path;
 mod shares;
@@ -26,15 +27,13 @@ use kvfence_core::time::Timestamp;
 use path::Path;
 use shares::Shares;
 pub use shares::Tenant;
+use slab::Slab;
 use thread::Thread;
 
-/// A turn has this fraction of the window, within the two limits below.
-const TURNS_PER_WINDOW: u64 = 4;
-const MIN_TURN_BYTES: u64 = 16 << 10;
-const MAX_TURN_BYTES: u64 = 2 << 20;
-/// A connection with this fraction of the window lets its tenant's later transfers pass. One TCP
-/// connection cannot be relied on to fill the link.
-const CONNECTIONS_PER_WINDOW: u64 = 2;
+/// The queueing delay that a window aims for.
+const TARGET_DELAY: Duration = Duration::from_millis(2);
+/// The same on the node's own host, where a shorter delay is the reader waiting for a core.
+const SAME_HOST_TARGET_DELAY: Duration = Duration::from_millis(20);
 /// A queue that delays fewer hosts may be at their own links.
 const MIN_LINK_HOST_COUNT: usize = 3;
 /// A connection is stalled after this long without an acknowledgement, or after four latencies if that is longer.
@@ -58,6 +57,8 @@ pub struct Route {
     pub thread_index: usize,
     /// The client's address.
     pub host: IpAddr,
+    /// Whether the client runs on the node's host.
+    pub is_same_host: bool,
     /// The size of one TCP segment.
     pub segment_bytes: u64,
 }
@@ -92,27 +93,22 @@ pub struct Delivery {
 }
 
 struct Host {
+    address: IpAddr,
     path: Path,
     connection_count: usize,
 }
 
-#[derive(Default)]
-struct Flows {
-    slots: Vec<Option<Flow>>,
-    free_ids: Vec<ConnectionId>,
-}
-
-impl Index<ConnectionId> for Flows {
+impl Index<ConnectionId> for Slab<Flow> {
     type Output = Flow;
 
     fn index(&self, connection: ConnectionId) -> &Flow {
-        self.slots[connection.0].as_ref().expect("the connection is open")
+        &self[connection.0]
     }
 }
 
-impl IndexMut<ConnectionId> for Flows {
+impl IndexMut<ConnectionId> for Slab<Flow> {
     fn index_mut(&mut self, connection: ConnectionId) -> &mut Flow {
-        self.slots[connection.0].as_mut().expect("the connection is open")
+        &mut self[connection.0]
     }
 }
 
@@ -120,10 +116,11 @@ impl IndexMut<ConnectionId> for Flows {
 pub struct Scheduler {
     configured_link_rate: Option<f64>,
     link: Path,
-    hosts: BTreeMap<IpAddr, Host>,
+    hosts: Slab<Host>,
+    host_indexes: BTreeMap<IpAddr, usize>,
     threads: Vec<Thread>,
     shares: Shares,
-    flows: Flows,
+    flows: Slab<Flow>,
     /// The connections with payload that is queued or in flight.
     backlogged: Vec<ConnectionId>,
     granted: VecDeque<ConnectionId>,
@@ -135,11 +132,12 @@ impl Scheduler {
     pub fn new(thread_count: usize, link_bytes_per_second: Option<f64>) -> Self {
         Self {
             configured_link_rate: link_bytes_per_second,
-            link: Path::new(MIN_LINK_HOST_COUNT),
-            hosts: BTreeMap::new(),
+            link: Path::new(MIN_LINK_HOST_COUNT, TARGET_DELAY),
+            hosts: Slab::new(),
+            host_indexes: BTreeMap::new(),
             threads: (0..thread_count).map(|_| Thread::default()).collect(),
             shares: Shares::default(),
-            flows: Flows::default(),
+            flows: Slab::new(),
             backlogged: Vec::new(),
             granted: VecDeque::new(),
             last_transfer: TransferId(0),
@@ -148,36 +146,30 @@ impl Scheduler {
 
     /// Adds a connection.
     pub fn open_connection(&mut self, route: Route) -> ConnectionId {
-        let host = self.hosts.entry(route.host);
-        host.or_insert_with(|| Host { path: Path::new(1), connection_count: 0 }).connection_count += 1;
-        let connection = self.flows.free_ids.pop().unwrap_or_else(|| {
-            self.flows.slots.push(None);
-            ConnectionId(self.flows.slots.len() - 1)
+        let host_index = *self.host_indexes.entry(route.host).or_insert_with(|| {
+            let path = Path::new(1, if route.is_same_host { SAME_HOST_TARGET_DELAY } else { TARGET_DELAY });
+            self.hosts.insert(Host { address: route.host, path, connection_count: 0 })
         });
-        self.flows.slots[connection.0] = Some(Flow::new(route));
-        connection
+        self.hosts[host_index].connection_count += 1;
+        ConnectionId(self.flows.insert(Flow::new(route, host_index)))
     }
 
     /// Removes a connection with all its transfers.
     pub fn close_connection(&mut self, connection: ConnectionId, now: Timestamp) {
+        self.mark_inactive(connection);
         let flow = &mut self.flows[connection];
         for queue in std::mem::take(&mut flow.queues) {
             queue.transfers.iter().for_each(|_| self.shares.remove_transfer(queue.share));
         }
-        if flow.state != FlowState::Ready {
-            flow.state = FlowState::Inactive;
-        }
+        flow.state = FlowState::Inactive;
         flow.acknowledge(0);
-        let address = flow.host;
         self.update_flow(connection, now);
         self.release_thread(connection);
         self.granted.retain(|&other| other != connection);
-        self.flows.slots[connection.0] = None;
-        self.flows.free_ids.push(connection);
-        let host = self.hosts.get_mut(&address).expect("a connection's host exists");
-        host.connection_count -= 1;
-        if host.connection_count == 0 {
-            self.hosts.remove(&address);
+        let host_index = self.flows.remove(connection.0).host_index;
+        self.hosts[host_index].connection_count -= 1;
+        if self.hosts[host_index].connection_count == 0 {
+            self.host_indexes.remove(&self.hosts.remove(host_index).address);
         }
         self.dispatch(now);
     }
@@ -232,8 +224,7 @@ impl Scheduler {
 
     /// Shortens a transfer to `remaining_bytes`, which is 0 unless one of its blocks is open.
     pub fn cancel(&mut self, connection: ConnectionId, id: TransferId, remaining_bytes: u64, now: Timestamp) {
-        self.flows[connection].resize_transfer(id, remaining_bytes, &mut self.shares);
-        self.update_flow(connection, now);
+        self.change_queues(connection, now, |flow, shares| flow.resize_transfer(id, remaining_bytes, shares));
     }
 
     /// Records the state of the connection's socket. Returns the time until the next report is due, or
@@ -249,8 +240,8 @@ impl Scheduler {
         if delivered_bytes > 0 {
             flow.progress_at = now;
         }
-        let (address, silence) = (flow.host, now.duration_since(flow.progress_at));
-        let host_latency = self.hosts[&address].path.latency();
+        let (host_index, silence) = (flow.host_index, now.duration_since(flow.progress_at));
+        let host_latency = self.hosts[host_index].path.latency();
         let stall_timeout = MIN_STALL_TIMEOUT.max(4 * host_latency.max(self.link.latency()));
         let is_in_flight = flow.in_flight_bytes() > 0;
         flow.is_stalled = is_in_flight && (delivery.is_blocked || silence > stall_timeout);
@@ -261,10 +252,9 @@ impl Scheduler {
         };
         self.update_flow(connection, now);
         if delivered_bytes > 0 {
-            let host = self.hosts.get_mut(&address).expect("a connection's host exists");
-            host.path.set_upstream(&self.link, now);
-            self.update_paths(address, |path| {
-                path.record_delivery(address, delivered_bytes, granted_at, now)
+            self.hosts[host_index].path.set_upstream(&self.link, now);
+            self.update_paths(host_index, |path| {
+                path.record_delivery(host_index, delivered_bytes, granted_at, now)
             });
         }
         self.dispatch(now);
@@ -276,105 +266,26 @@ impl Scheduler {
         self.granted.pop_front()
     }
 
-    fn mark_ready(&mut self, connection: ConnectionId) {
-        let flow = &mut self.flows[connection];
-        if !flow.queues.is_empty() {
-            flow.state = FlowState::Ready;
-            self.threads[flow.thread_index].ready.push(connection);
-        }
-    }
-
-    fn mark_inactive(&mut self, connection: ConnectionId) {
-        let flow = &mut self.flows[connection];
-        if flow.state == FlowState::Ready {
-            flow.state = FlowState::Inactive;
-            self.threads[flow.thread_index].ready.retain(|&other| other != connection);
-        }
-    }
-
-    fn release_thread(&mut self, connection: ConnectionId) {
-        let thread = &mut self.threads[self.flows[connection].thread_index];
-        thread.running.take_if(|running| *running == connection);
-        thread.resuming.retain(|&other| other != connection);
-    }
-
-    fn update_paths(&mut self, host: IpAddr, update: impl Fn(&mut Path)) {
+    fn update_paths(&mut self, host_index: usize, update: impl Fn(&mut Path)) {
         update(&mut self.link);
-        update(&mut self.hosts.get_mut(&host).expect("a connection's host exists").path);
+        update(&mut self.hosts[host_index].path);
     }
 
-    /// Brings the windows and the lists up to date with a connection's flow.
+    /// Brings the windows and the list of backlogged connections up to date with a connection's flow.
     fn update_flow(&mut self, connection: ConnectionId, now: Timestamp) {
         let flow = &mut self.flows[connection];
         flow.is_stalled &= flow.in_flight_bytes() > 0;
         let byte_count = if flow.is_stalled { 0 } else { flow.in_flight_bytes() };
-        let previous_bytes = std::mem::replace(&mut flow.counted_bytes, byte_count);
-        let (host, is_empty) = (flow.host, flow.queues.is_empty());
-        let is_backlogged = !is_empty || flow.in_flight_bytes() > 0;
+        let (previous_bytes, host_index) =
+            (std::mem::replace(&mut flow.counted_bytes, byte_count), flow.host_index);
+        let is_backlogged = !flow.queues.is_empty() || flow.in_flight_bytes() > 0;
         match (std::mem::replace(&mut flow.is_listed, is_backlogged), is_backlogged) {
             (false, true) => self.backlogged.push(connection),
             (true, false) => self.backlogged.retain(|&other| other != connection),
             _ => {}
         }
-        if is_empty {
-            self.mark_inactive(connection);
-        }
         if previous_bytes != byte_count {
-            self.update_paths(host, |path| path.update_in_flight(previous_bytes, byte_count, now));
+            self.update_paths(host_index, |path| path.update_in_flight(previous_bytes, byte_count, now));
         }
-    }
-
-    /// Returns the window of `flow`, or `None` if it is full.
-    fn get_open_window(&self, flow: &Flow, now: Timestamp) -> Option<u64> {
-        let link_window = self.link.get_window_bytes(now);
-        let host = &self.hosts[&flow.host].path;
-        if !host.is_saturated(now) {
-            return Some(link_window);
-        }
-        (!host.is_window_full(now)).then(|| link_window.min(host.get_window_bytes(now)))
-    }
-
-    /// Returns the connection of an idle thread that goes first. A new turn also needs room in the windows.
-    fn choose_connection(&self, now: Timestamp) -> Option<ConnectionId> {
-        let idle_threads = self.threads.iter().filter(|thread| thread.running.is_none());
-        let resuming = idle_threads.clone().flat_map(|thread| &thread.resuming).filter_map(|&connection| {
-            let flow = &self.flows[connection];
-            let FlowState::Sending(turn) = flow.state else { return None };
-            Some((self.shares.get_virtual_bytes(flow.charged_share?), false, turn.transfer, connection))
-        });
-        let is_link_open = !self.link.is_window_full(now);
-        let ready = idle_threads.filter(|_| is_link_open).flat_map(|thread| &thread.ready).filter_map(
-            |&connection| {
-                let flow = &self.flows[connection];
-                let has_full_share =
-                    flow.counted_bytes >= self.get_open_window(flow, now)? / CONNECTIONS_PER_WINDOW;
-                let (virtual_bytes, transfer, _) = flow.find_first_queue(&self.shares)?;
-                Some((virtual_bytes, has_full_share, transfer, connection))
-            },
-        );
-        resuming.chain(ready).min().map(|(.., connection)| connection)
-    }
-
-    /// Grants turns until no idle thread has a connection that may send.
-    fn dispatch(&mut self, now: Timestamp) {
-        while let Some(connection) = self.choose_connection(now) {
-            let is_new = self.flows[connection].state == FlowState::Ready;
-            let byte_count = if is_new { self.grant_turn(connection, now) } else { 0 };
-            self.threads[self.flows[connection].thread_index].begin_turn(connection, byte_count, now);
-            self.granted.push_back(connection);
-        }
-        self.threads.iter_mut().for_each(Thread::check_idle);
-    }
-
-    /// Returns the turn's size.
-    fn grant_turn(&mut self, connection: ConnectionId, now: Timestamp) -> u64 {
-        let window_bytes = self.get_open_window(&self.flows[connection], now).unwrap_or(0);
-        let turn_bytes = (window_bytes / TURNS_PER_WINDOW).clamp(MIN_TURN_BYTES, MAX_TURN_BYTES);
-        let flow = &mut self.flows[connection];
-        let ((share, byte_count), host) = (flow.grant_turn(&self.shares, turn_bytes, now), flow.host);
-        self.shares.charge(share, byte_count, turn_bytes);
-        self.update_flow(connection, now);
-        self.update_paths(host, |path| path.record_turn(now));
-        byte_count
     }
 }

@@ -133,9 +133,9 @@ impl Scheduler {
         self.last_transfer.0 += 1;
         let (transfer, byte_count) = (self.last_transfer, block_count as u64 * demand.block_bytes);
         if byte_count > 0 {
-            let share = self.shares.add_transfer(&demand.tenant);
-            self.flows[connection].push_transfer(share, transfer, byte_count);
-            self.update_flow(connection, now);
+            self.change_queues(connection, now, |flow, shares| {
+                flow.push_transfer(shares.add_transfer(&demand.tenant), transfer, byte_count);
+            });
         }
         Decision { wait, block_count, transfer }
     }
@@ -165,7 +165,7 @@ impl Scheduler {
             match self.get_host_rate(flow, now) {
                 _ if flow.is_stalled => {}
                 None => link.add_flow(flow, None),
-                rate => hosts.entry(flow.host).or_insert(Backlog::new(rate)).add_flow(flow, None),
+                rate => hosts.entry(flow.host_index).or_insert(Backlog::new(rate)).add_flow(flow, None),
             }
         }
         let threads: Vec<_> =
@@ -189,7 +189,7 @@ impl Scheduler {
 
     /// Returns the rate of the route to the host of `flow`, if that route is its bottleneck.
     fn get_host_rate(&self, flow: &Flow, now: Timestamp) -> Option<f64> {
-        let path = &self.hosts[&flow.host].path;
+        let path = &self.hosts[flow.host_index].path;
         path.bytes_per_second().filter(|_| path.is_saturated(now))
     }
 
@@ -214,10 +214,10 @@ impl Scheduler {
                 if flow.is_stalled && !std::ptr::eq(flow, own_flow) {
                     continue;
                 }
-                if flow.host == own_flow.host {
+                if flow.host_index == own_flow.host_index {
                     host.add_flow(flow, share);
                 }
-                if flow.host == own_flow.host || self.get_host_rate(flow, now).is_none() {
+                if flow.host_index == own_flow.host_index || self.get_host_rate(flow, now).is_none() {
                     link.add_flow(flow, share);
                 }
                 if flow.thread_index == own_flow.thread_index {

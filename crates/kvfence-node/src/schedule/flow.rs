@@ -1,12 +1,12 @@
 //! One connection's queued transfers and unacknowledged payload.
 
 use std::collections::VecDeque;
-use std::net::IpAddr;
 
 use kvfence_core::time::Timestamp;
 
 use super::shares::{ShareId, Shares};
-use super::{Route, TransferId, Turn};
+use super::thread::Candidate;
+use super::{ConnectionId, Route, TransferId, Turn};
 
 /// The transfers of one tenant, in arrival order, each with the bytes that no turn covers yet.
 pub(super) struct Queue {
@@ -19,7 +19,7 @@ pub(super) struct Queue {
 pub(super) enum FlowState {
     /// It has nothing queued, or its socket is full.
     Inactive,
-    /// It is in its thread's ready list.
+    /// It is among its thread's candidates, so its queues' first transfers must not change.
     Ready,
     /// It has a turn that it has not taken yet.
     Granted(Turn),
@@ -28,7 +28,7 @@ pub(super) enum FlowState {
 
 pub(super) struct Flow {
     pub(super) thread_index: usize,
-    pub(super) host: IpAddr,
+    pub(super) host_index: usize,
     pub(super) state: FlowState,
     pub(super) queues: Vec<Queue>,
     /// The share that was charged for the last turn.
@@ -49,10 +49,10 @@ pub(super) struct Flow {
 }
 
 impl Flow {
-    pub(super) fn new(route: Route) -> Self {
+    pub(super) fn new(route: Route, host_index: usize) -> Self {
         Self {
             thread_index: route.thread_index,
-            host: route.host,
+            host_index,
             state: FlowState::Inactive,
             queues: Vec::new(),
             charged_share: None,
@@ -94,20 +94,25 @@ impl Flow {
         self.queues.retain(|queue| !queue.transfers.is_empty());
     }
 
-    /// Returns the lowest virtual bytes and transfer id among the queues, and that queue's index.
-    pub(super) fn find_first_queue(&self, shares: &Shares) -> Option<(u64, TransferId, usize)> {
-        let queues = self.queues.iter().enumerate();
-        queues
-            .map(|(index, queue)| (shares.get_virtual_bytes(queue.share), queue.transfers[0].0, index))
-            .min()
+    pub(super) fn iter_candidates(&self, connection: ConnectionId) -> impl Iterator<Item = Candidate> {
+        self.queues.iter().map(move |queue| Candidate {
+            share: queue.share,
+            transfer: queue.transfers[0].0,
+            connection,
+            host_index: self.host_index,
+        })
     }
 
-    /// Grants at most `turn_bytes` of the open transfer, or else of the one that goes first.
-    pub(super) fn grant_turn(&mut self, shares: &Shares, turn_bytes: u64, now: Timestamp) -> (ShareId, u64) {
-        let is_open = |queue: &Queue| Some(queue.transfers[0].0) == self.open_transfer;
-        let (.., first_index) = self.find_first_queue(shares).expect("a ready connection has a transfer");
-        let index = self.queues.iter().position(is_open).unwrap_or(first_index);
-        let queue = &mut self.queues[index];
+    /// Grants at most `turn_bytes` of the open transfer, or else of `transfer`, which is first in its queue.
+    pub(super) fn grant_turn(
+        &mut self,
+        transfer: TransferId,
+        turn_bytes: u64,
+        now: Timestamp,
+    ) -> (ShareId, u64) {
+        let transfer = self.open_transfer.unwrap_or(transfer);
+        let queue = self.queues.iter_mut().find(|queue| queue.transfers[0].0 == transfer);
+        let queue = queue.expect("the transfer is first in its queue");
         let (transfer, remaining_bytes) = &mut queue.transfers[0];
         let byte_count = turn_bytes.min(*remaining_bytes);
         *remaining_bytes -= byte_count;

@@ -4,13 +4,10 @@
 //! delays all payload, so the *lowest* latency of an interval shows it, whatever single readers do.
 
 use std::collections::VecDeque;
-use std::net::IpAddr;
 use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 
-/// The queueing delay that the window aims for, on top of 1.5 times the base latency.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(2);
 /// The least busy time of one measurement.
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
 /// This many consecutive intervals with a queue show saturation. A burst or a pause has fewer.
@@ -37,8 +34,10 @@ struct Interval {
 pub(super) struct Path {
     /// A queue counts as this path's only if it delays this many hosts.
     min_host_count: usize,
+    /// The queueing delay that the window aims for, on top of 1.5 times the base latency.
+    target_delay: Duration,
     /// The last `min_host_count` distinct hosts that acknowledged payload since an interval without a queue.
-    recent_hosts: VecDeque<(IpAddr, Timestamp)>,
+    recent_hosts: VecDeque<(usize, Timestamp)>,
     /// The latency of a saturated path before this one, which is not this one's queue.
     upstream_latency: Duration,
     in_flight_bytes: u64,
@@ -60,9 +59,10 @@ pub(super) struct Path {
 }
 
 impl Path {
-    pub(super) fn new(min_host_count: usize) -> Self {
+    pub(super) fn new(min_host_count: usize, target_delay: Duration) -> Self {
         Self {
             min_host_count,
+            target_delay,
             recent_hosts: VecDeque::new(),
             upstream_latency: Duration::ZERO,
             in_flight_bytes: 0,
@@ -129,7 +129,7 @@ impl Path {
     /// Records that `host` acknowledged `byte_count` bytes, the last of them from a turn at `granted_at`.
     pub(super) fn record_delivery(
         &mut self,
-        host: IpAddr,
+        host: usize,
         byte_count: u64,
         granted_at: Option<Timestamp>,
         now: Timestamp,
@@ -161,7 +161,7 @@ impl Path {
     }
 
     fn compute_target_latency(&self) -> Duration {
-        self.get_base_latency() * 3 / 2 + TARGET_QUEUE_DELAY
+        self.get_base_latency() * 3 / 2 + self.target_delay
     }
 
     fn finish_interval(&mut self, interval: &Interval, now: Timestamp) {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 
-use super::ConnectionId;
+use super::shares::ShareId;
+use super::{ConnectionId, TransferId};
 
 const INTERVAL: Duration = Duration::from_millis(20);
 /// The rate is the highest of this many intervals, so a pause of the process does not lower it.
@@ -18,21 +19,47 @@ struct BusyPeriod {
     samples: [f64; SAMPLE_COUNT],
 }
 
+/// The oldest transfer of one tenant on a connection that can take a turn.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Candidate {
+    pub(super) share: ShareId,
+    pub(super) transfer: TransferId,
+    pub(super) connection: ConnectionId,
+    pub(super) host_index: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Thread {
     /// The connection whose turn is running.
     pub(super) running: Option<ConnectionId>,
-    /// The connections that have queued payload and can take a turn.
-    pub(super) ready: Vec<ConnectionId>,
+    /// Sorted.
+    candidates: Vec<Candidate>,
     /// The connections whose socket was full during their turn, and has room again.
     pub(super) resuming: Vec<ConnectionId>,
     busy_period: Option<BusyPeriod>,
 }
 
 impl Thread {
+    pub(super) fn insert_candidate(&mut self, candidate: Candidate) {
+        self.candidates.insert(self.candidates.partition_point(|other| *other < candidate), candidate);
+    }
+
+    pub(super) fn remove_candidate(&mut self, candidate: Candidate) {
+        self.candidates
+            .remove(self.candidates.binary_search(&candidate).expect("the candidate was inserted"));
+    }
+
+    /// Returns the candidates of each tenant, oldest first.
+    pub(super) fn iter_candidates(&self) -> impl Iterator<Item = &[Candidate]> {
+        let mut rest = &self.candidates[..];
+        std::iter::from_fn(move || {
+            let share = rest.first()?.share;
+            rest.split_off(..rest.partition_point(|candidate| candidate.share == share))
+        })
+    }
+
     pub(super) fn begin_turn(&mut self, connection: ConnectionId, byte_count: u64, now: Timestamp) {
         self.running = Some(connection);
-        self.ready.retain(|&other| other != connection);
         self.resuming.retain(|&other| other != connection);
         let period = self.busy_period.get_or_insert(BusyPeriod {
             interval_start: now,

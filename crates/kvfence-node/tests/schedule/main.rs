@@ -170,7 +170,7 @@ fn slow_paused_and_dead_readers_neither_idle_the_link_nor_delay_the_others() {
 #[test]
 fn a_configured_rate_admits_the_blocks_that_fit_the_timeout_and_the_wait() {
     let mut scheduler = Scheduler::new(1, Some(1000.0));
-    let route = Route { thread_index: 0, host: [10, 0, 0, 1].into(), segment_bytes: 1 };
+    let route = Route { thread_index: 0, host: [10, 0, 0, 1].into(), is_same_host: false, segment_bytes: 1 };
     let (connection, now) = (scheduler.open_connection(route), Default::default());
     let mut admit = |tenant: &str, max_wait_ms, timeout_ms| {
         let [max_wait, timeout] = [max_wait_ms, timeout_ms].map(Duration::from_millis);

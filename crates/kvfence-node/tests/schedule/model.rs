@@ -81,6 +81,7 @@ impl Model {
             scheduler.open_connection(Route {
                 thread_index: index % thread_count,
                 host,
+                is_same_host: false,
                 segment_bytes: 1448,
             });
             Socket::default()

@@ -1,0 +1,141 @@
+//! Chooses the connection that gets an idle thread.
+
+use kvfence_core::time::Timestamp;
+
+use super::flow::{Flow, FlowState};
+use super::shares::Shares;
+use super::thread::{Candidate, Thread};
+use super::{ConnectionId, Scheduler, TransferId};
+
+/// A turn has this fraction of the window, within the two limits below.
+const TURNS_PER_WINDOW: u64 = 4;
+const MIN_TURN_BYTES: u64 = 16 << 10;
+const MAX_TURN_BYTES: u64 = 2 << 20;
+/// A connection with this fraction of the window lets its tenant's later transfers pass. One TCP
+/// connection cannot be relied on to fill the link.
+const CONNECTIONS_PER_WINDOW: u64 = 2;
+
+/// The lowest choice goes first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Choice {
+    virtual_bytes: u64,
+    has_full_share: bool,
+    transfer: TransferId,
+    connection: ConnectionId,
+}
+
+impl Scheduler {
+    /// Lets an inactive connection with a transfer wait for a turn.
+    pub(super) fn mark_ready(&mut self, connection: ConnectionId) {
+        let flow = &mut self.flows[connection];
+        if !flow.queues.is_empty() {
+            flow.state = FlowState::Ready;
+            let thread = &mut self.threads[flow.thread_index];
+            flow.iter_candidates(connection).for_each(|candidate| thread.insert_candidate(candidate));
+        }
+    }
+
+    /// Ends a connection's wait for a turn, and returns whether it was waiting.
+    pub(super) fn mark_inactive(&mut self, connection: ConnectionId) -> bool {
+        let flow = &mut self.flows[connection];
+        let is_ready = flow.state == FlowState::Ready;
+        if is_ready {
+            flow.state = FlowState::Inactive;
+            let thread = &mut self.threads[flow.thread_index];
+            flow.iter_candidates(connection).for_each(|candidate| thread.remove_candidate(candidate));
+        }
+        is_ready
+    }
+
+    /// Changes the queues of a connection that may be waiting for a turn.
+    pub(super) fn change_queues(
+        &mut self,
+        connection: ConnectionId,
+        now: Timestamp,
+        change: impl FnOnce(&mut Flow, &mut Shares),
+    ) {
+        let was_ready = self.mark_inactive(connection);
+        change(&mut self.flows[connection], &mut self.shares);
+        self.update_flow(connection, now);
+        if was_ready {
+            self.mark_ready(connection);
+        }
+    }
+
+    pub(super) fn release_thread(&mut self, connection: ConnectionId) {
+        let thread = &mut self.threads[self.flows[connection].thread_index];
+        thread.running.take_if(|running| *running == connection);
+        thread.resuming.retain(|&other| other != connection);
+    }
+
+    /// Grants turns until no idle thread has a connection that may send.
+    pub(super) fn dispatch(&mut self, now: Timestamp) {
+        while let Some(Choice { transfer, connection, .. }) = self.choose_connection(now) {
+            let byte_count =
+                if self.mark_inactive(connection) { self.grant_turn(connection, transfer, now) } else { 0 };
+            self.threads[self.flows[connection].thread_index].begin_turn(connection, byte_count, now);
+            self.granted.push_back(connection);
+        }
+        self.threads.iter_mut().for_each(Thread::check_idle);
+    }
+
+    /// A turn that resumes needs only its thread. A new one also needs room in the windows.
+    fn choose_connection(&self, now: Timestamp) -> Option<Choice> {
+        let idle_threads = self.threads.iter().filter(|thread| thread.running.is_none());
+        let resuming = idle_threads.clone().flat_map(|thread| &thread.resuming).filter_map(|&connection| {
+            let flow = &self.flows[connection];
+            let FlowState::Sending(turn) = flow.state else { return None };
+            let virtual_bytes = self.shares.get_virtual_bytes(flow.charged_share?);
+            Some(Choice { virtual_bytes, has_full_share: false, transfer: turn.transfer, connection })
+        });
+        if self.link.is_window_full(now) {
+            return resuming.min();
+        }
+        let groups = idle_threads.flat_map(Thread::iter_candidates);
+        resuming.chain(groups.filter_map(|candidates| self.choose_candidate(candidates, now))).min()
+    }
+
+    /// Returns the first of one tenant's `candidates`, which are in arrival order.
+    fn choose_candidate(&self, candidates: &[Candidate], now: Timestamp) -> Option<Choice> {
+        let virtual_bytes = self.shares.get_virtual_bytes(candidates[0].share);
+        let (mut fallback, mut full_host_index) = (None, None);
+        for &Candidate { transfer, connection, host_index, .. } in candidates {
+            if full_host_index == Some(host_index) {
+                continue;
+            }
+            let Some(window_bytes) = self.get_open_window(host_index, now) else {
+                full_host_index = Some(host_index);
+                continue;
+            };
+            let has_full_share =
+                self.flows[connection].counted_bytes >= window_bytes / CONNECTIONS_PER_WINDOW;
+            let choice = Choice { virtual_bytes, has_full_share, transfer, connection };
+            if !has_full_share {
+                return Some(choice);
+            }
+            fallback.get_or_insert(choice);
+        }
+        fallback
+    }
+
+    /// Returns the smaller of the link's and the host's window, or `None` if the host's is full.
+    fn get_open_window(&self, host_index: usize, now: Timestamp) -> Option<u64> {
+        let (link_window, host) = (self.link.get_window_bytes(now), &self.hosts[host_index].path);
+        if !host.is_saturated(now) {
+            return Some(link_window);
+        }
+        (!host.is_window_full(now)).then(|| link_window.min(host.get_window_bytes(now)))
+    }
+
+    /// Returns the turn's size.
+    fn grant_turn(&mut self, connection: ConnectionId, transfer: TransferId, now: Timestamp) -> u64 {
+        let host_index = self.flows[connection].host_index;
+        let window_bytes = self.get_open_window(host_index, now).unwrap_or(0);
+        let turn_bytes = (window_bytes / TURNS_PER_WINDOW).clamp(MIN_TURN_BYTES, MAX_TURN_BYTES);
+        let (share, byte_count) = self.flows[connection].grant_turn(transfer, turn_bytes, now);
+        self.shares.charge(share, byte_count, turn_bytes);
+        self.update_flow(connection, now);
+        self.update_paths(host_index, |path| path.record_turn(now));
+        byte_count
+    }
+}
