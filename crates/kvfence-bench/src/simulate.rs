@@ -60,8 +60,8 @@ struct StreamOptions {
     /// Block size; with several, each prompt has one of them
     #[arg(long, value_name = "SIZE,...", value_delimiter = ',', default_value = "2MiB")]
     block_bytes: Vec<ByteSize>,
-    /// Varies the workload: scans, shifts, drift, conversations, cycle, system-prompts, retries or
-    /// version-change
+    /// Varies the workload: scans, shifts, drift, conversations, cycle, system-prompts, tree, retries
+    /// or version-change
     #[arg(long, value_name = "NAME", conflicts_with = "trace")]
     pattern: Option<Pattern>,
     /// Share of the requests that only fill the cache

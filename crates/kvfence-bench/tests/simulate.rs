@@ -1,15 +1,23 @@
-//! The default eviction policy against LRU and the offline rule, through `kvfence-bench simulate`.
+//! Eviction, placement and sizing, through `kvfence-bench simulate` and `kvfence-bench size`.
 
 use std::process::Command;
 
+use serde_json::Value;
+
+/// Runs a subcommand on a tenth of `tellwick`, and returns its results.
+fn run_command(arguments: &str) -> Vec<Value> {
+    let arguments = format!("{arguments} --json --workload tellwick --seed 7 --scale 0.1");
+    let output = Command::new(env!("CARGO_BIN_EXE_kvfence-bench"))
+        .args(arguments.split_whitespace())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect()
+}
+
 /// Returns the share of the distance from LRU's hit rate to the offline rule's that the default gains.
 fn measure_gain(flags: &str) -> f64 {
-    let arguments =
-        "simulate --json --workload tellwick --seed 7 --scale 0.1 --nodes 4 --memory 1GiB --duration 160s";
-    let mut command = Command::new(env!("CARGO_BIN_EXE_kvfence-bench"));
-    let output = command.args(arguments.split(' ')).args(flags.split_whitespace()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let result: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let result = &run_command(&format!("simulate --nodes 4 --memory 1GiB --duration 160s {flags}"))[0];
     let [default, lru, offline] =
         ["", "lru_", "offline_"].map(|prefix| result[format!("{prefix}prefix_hit_rate")].as_f64().unwrap());
     assert!(default <= offline && lru < offline, "{result}");
@@ -29,4 +37,35 @@ fn the_default_policy_beats_lru_on_other_patterns() {
         let gain = measure_gain(flags);
         assert!(gain > 0.0, "the gain with {flags} is {gain}");
     }
+}
+
+#[test]
+fn the_default_policy_keeps_up_with_lru_through_a_version_change() {
+    let flags = "simulate --pattern version-change --nodes 4 --memory 1GiB,4GiB,8GiB --duration 240s";
+    for result in run_command(flags) {
+        assert!(result["worst_window_gain"].as_f64().unwrap() >= -0.01, "{result}");
+    }
+}
+
+#[test]
+fn a_shared_prefix_that_ends_inside_a_run_costs_no_hits() {
+    let [aligned, unaligned] = [8, 9].map(|block_count| {
+        let flags = format!(
+            "simulate --nodes 16 --memory 512MiB --duration 60s --shared-leading-blocks {block_count}"
+        );
+        run_command(&flags)[0]["prefix_hit_rate"].as_f64().unwrap()
+    });
+    assert!(unaligned >= aligned, "the hit rates are {aligned} and {unaligned}");
+}
+
+#[test]
+fn a_host_cache_saves_nodes_and_tls_costs_nodes() {
+    let flags = "size --duration 20s --memory 64GiB --cores 1 --link-gbit 25 --host-cache 0,16GiB";
+    let results = run_command(flags);
+    let [plain, tls, cached, _] =
+        [0, 1, 2, 3].map(|index| results[index]["cluster"]["node_count"].as_u64().unwrap());
+    assert!(cached < plain && plain < tls, "{results:?}");
+    assert_eq!([&results[0]["limit"], &results[1]["limit"]], ["link", "cpu"]);
+    // The stream reads at least 2,000 blocks of 2 MiB a second, and the links must carry twice that.
+    assert!(plain as f64 * 25e9 / 8.0 >= 2.0 * 2000.0 * f64::from(2 << 20), "{results:?}");
 }

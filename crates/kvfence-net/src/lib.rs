@@ -25,7 +25,7 @@ pub use handshake::{
     ClientSecurity, DEFAULT_CLUSTER_NAME, Handshake, HandshakeRefusal, ServerSecurity, accept, connect,
     refuse,
 };
-pub use receiver::{Frame, Receiver};
+pub use receiver::{Frame, Receiver, erase_scratch_buffer};
 pub use revocation::Access;
 pub use send_queue::SendQueue;
 pub use sender::Sender;

@@ -21,6 +21,13 @@ pub fn find_memory_bound(root: &Path) -> Option<(u64, &'static str)> {
     machine.into_iter().chain(cgroups).min()
 }
 
+/// Returns the resident memory of this process.
+pub fn read_resident_bytes() -> Option<u64> {
+    let text = read_to_string("/proc/self/status").ok()?;
+    let value = text.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+    Some(value.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
 /// Returns the budgets of the machine and of each cgroup that limits the process.
 pub fn read_memory_budgets(root: &Path) -> Vec<MemoryBudget> {
     read_machine_budget(root).into_iter().chain(read_cgroup_budgets(root)).collect()

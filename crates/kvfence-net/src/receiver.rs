@@ -23,6 +23,11 @@ thread_local! {
     static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; SCRATCH_BYTES + READ_AHEAD_BYTES].into());
 }
 
+/// Overwrites the payload that last passed through this thread's scratch buffer.
+pub fn erase_scratch_buffer() {
+    SCRATCH.with_borrow_mut(|scratch| scratch.fill(0));
+}
+
 /// A received frame. Its payload is still unread.
 #[derive(Debug)]
 pub struct Frame<M> {

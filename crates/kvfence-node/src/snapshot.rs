@@ -41,6 +41,7 @@ impl NodeStatus {
                 committed_bytes: usage.committed_bytes as u64,
                 reserved_bytes: usage.reserved_bytes as u64,
                 purged_bytes: usage.purged_bytes as u64,
+                resident_bytes: kvfence_net::machine_memory::read_resident_bytes().unwrap_or(0),
                 block_count: usage.block_count as u64,
             },
             link: LinkStatus {

@@ -88,6 +88,8 @@ declare_status! {
         reserved_bytes: u64 => Gauge("memory_reserved_bytes"),
         /// The memory of purged blocks that is not yet released.
         purged_bytes: u64 => Gauge("memory_purged_bytes"),
+        /// The resident memory of the process: the arena, the index and the connections.
+        resident_bytes: u64 => Gauge("memory_resident_bytes"),
         /// The number of committed blocks.
         block_count: u64 => Gauge("blocks"),
     }

@@ -1,6 +1,7 @@
 //! Detects an I/O thread that took a request and then stopped running tasks.
 //!
-//! A request starts a timer on its thread unless one is running, so an idle thread uses no CPU.
+//! A request starts a timer on its thread unless one is running, so an idle thread uses no CPU. The
+//! timer also erases the thread's receive buffer, where a block could otherwise outlast its maximum age.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +27,7 @@ impl Watchdog {
             let watchdog = self.clone();
             tokio::spawn(async move {
                 tokio::time::sleep(TIMER_INTERVAL).await;
+                kvfence_net::erase_scratch_buffer();
                 *watchdog.timer_started_at.lock() = None;
             });
         }

@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use crate::BLOCK_TOKENS;
 use crate::request::{Request, RequestStream, TokenSegment};
 use crate::state::mix_word;
-use crate::tellwick::{Tellwick, WorkloadError};
+use crate::tellwick::{PrefixLevel, Tellwick, WorkloadError};
 
 const SCAN_PERIOD_SECONDS: u64 = 20;
 const SCAN_SECONDS: u64 = 6;
@@ -47,6 +47,8 @@ pub enum Pattern {
     Retries,
     /// The model version changes after half of the duration.
     VersionChange,
+    /// The prompts start with the shared prefixes of [`PrefixLevel::TREE`].
+    Tree,
 }
 
 impl FromStr for Pattern {
@@ -60,10 +62,11 @@ impl FromStr for Pattern {
             "conversations" => Ok(Self::Conversations),
             "cycle" => Ok(Self::Cycle),
             "system-prompts" => Ok(Self::SystemPrompts),
+            "tree" => Ok(Self::Tree),
             "retries" => Ok(Self::Retries),
             "version-change" => Ok(Self::VersionChange),
             _ => Err(
-                "expected scans, shifts, drift, conversations, cycle, system-prompts, retries or version-change",
+                "expected scans, shifts, drift, conversations, cycle, system-prompts, tree, retries or version-change",
             ),
         }
     }
@@ -76,6 +79,10 @@ impl Pattern {
         workload: &Tellwick,
         duration: Duration,
     ) -> Result<RequestStream, WorkloadError> {
+        let mut workload = workload.clone();
+        if self == Self::Tree {
+            workload.prefix_levels = PrefixLevel::TREE.into();
+        }
         let requests = workload.generate_requests(duration)?;
         let mut random = StdRng::seed_from_u64(mix_word(!workload.request_seed));
         // The segment that follows the shared leading blocks identifies the prompt.
@@ -123,7 +130,7 @@ impl Pattern {
                 Self::VersionChange if request.arrival >= duration / 2 => {
                     request.identity = next_identity.clone()
                 }
-                Self::VersionChange => {}
+                Self::VersionChange | Self::Tree => {}
                 Self::Cycle => {
                     if let Some(&next_prompt) = prompts.next().as_ref().and_then(|next| next.segments.last())
                     {

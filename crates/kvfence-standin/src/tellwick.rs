@@ -37,6 +37,16 @@ pub struct PrefixLevel {
     pub block_counts: RangeInclusive<usize>,
 }
 
+impl PrefixLevel {
+    /// A tree of four levels with 256 leaves.
+    pub const TREE: [Self; 4] = [
+        Self { fanout: 1, block_counts: 3..=3 },
+        Self { fanout: 4, block_counts: 5..=20 },
+        Self { fanout: 8, block_counts: 3..=12 },
+        Self { fanout: 8, block_counts: 4..=24 },
+    ];
+}
+
 /// The parameters of the `tellwick` workload.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tellwick {

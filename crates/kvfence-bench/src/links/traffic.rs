@@ -95,10 +95,7 @@ impl Workload {
             Self::Shared(block_count) => parameters.shared_leading_blocks = block_count,
             Self::Zipf(exponent) => parameters.zipf_exponent = exponent,
             Self::SystemPrompts => parameters.prefix_levels = vec![create_level((8, 4..=40))],
-            Self::Tree => {
-                parameters.prefix_levels =
-                    [(1, 3..=3), (4, 5..=20), (8, 3..=12), (8, 4..=24)].map(create_level).into()
-            }
+            Self::Tree => parameters.prefix_levels = PrefixLevel::TREE.into(),
             _ => {}
         }
         parameters

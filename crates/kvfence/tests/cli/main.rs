@@ -9,6 +9,7 @@ mod host_cache;
 mod inspection;
 mod lifecycle;
 mod logging;
+mod max_age;
 mod monitoring;
 mod rotation;
 mod security;

@@ -1,0 +1,50 @@
+//! The memory outside the arena stays within the figures of `docs/configuration.md`. This file has one
+//! test, because it measures the whole process.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use kvfence_core::checksum::Checksum;
+use kvfence_core::identity::Namespace;
+use kvfence_core::keys::BlockKey;
+use kvfence_core::message::{Batch, CommitOutcome};
+use kvfence_core::ring::{Epoch, Generation};
+use kvfence_core::time::Timestamp;
+use kvfence_net::machine_memory::read_resident_bytes;
+use kvfence_node::arena::{Arena, GRANULE_BYTES};
+use kvfence_node::store::{BlockStore, Policies, StoreContext};
+
+const MEMORY: ByteSize = ByteSize::mib(128);
+const BLOCK_COUNT: usize = MEMORY.0 as usize / GRANULE_BYTES;
+
+#[test]
+fn the_index_keeps_its_documented_size_after_many_evictions() {
+    let epoch = Epoch { generation: Generation::default(), revision: 1, incarnation: 1 };
+    let namespace = Namespace { tenant: "acme".into(), model_version: "v1".into(), block_bytes: 8 };
+    // Both stores stay alive, so that the second cannot reuse the memory of the first.
+    let _stores = [(None, 500), (Some(MEMORY.0), 650)].map(|(quota, documented_bytes)| {
+        let mut policies = Policies::default();
+        policies.quotas.default = quota;
+        let store = BlockStore::new(epoch, StoreContext::new(Arena::new(MEMORY).unwrap(), policies, 1));
+        let initial_bytes = read_resident_bytes().unwrap();
+        for store_id in 0..BLOCK_COUNT as u64 {
+            let keys = (0..8).map(|_| BlockKey(rand::random())).collect();
+            let batch =
+                Batch { epoch, namespace: namespace.clone(), keys, context_count: 0, timeout: Duration::MAX };
+            let run = store.reserve_run(&batch, Some(0), store_id, Timestamp::ZERO, || true);
+            for (key, result) in batch.keys.iter().zip(run.results) {
+                let mut reservation = result.unwrap();
+                reservation.write(&[1; 8]);
+                let outcome = reservation.commit(Checksum::compute(key, &[1; 8]), Timestamp::ZERO);
+                assert_eq!(outcome, CommitOutcome::Committed);
+            }
+        }
+        assert_eq!(store.get_usage().block_count, BLOCK_COUNT);
+        let bytes_per_block = (read_resident_bytes().unwrap() - initial_bytes) / BLOCK_COUNT as u64;
+        assert!(
+            (200..=documented_bytes).contains(&bytes_per_block),
+            "quota {quota:?}: {bytes_per_block} bytes"
+        );
+        store
+    });
+}
