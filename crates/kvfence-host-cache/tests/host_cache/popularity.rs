@@ -55,10 +55,11 @@ fn one_host_of_many_comes_close_to_the_hit_rate_of_the_hottest_blocks() {
             hit_rates.push(cached_indexes.iter().copied().map(get_share).sum::<f64>());
         }
     }
-    let hit_rate = hit_rates[90..].iter().sum::<f64>() / 90.0;
+    let second_half = &hit_rates[hit_rates.len() / 2..];
+    let hit_rate = second_half.iter().sum::<f64>() / second_half.len() as f64;
     println!(
         "hit rate {hit_rate:.4}, ideal {ideal_hit_rate:.4}; after 1, 2 and 5 min {:.4?}",
-        [5, 11, 29].map(|index| hit_rates[index])
+        [1, 2, 5].map(|minute| hit_rates[hit_rates.len() * minute / 30 - 1])
     );
     assert!(hit_rate > 0.98 * ideal_hit_rate, "the hit rate is {hit_rate}; the ideal is {ideal_hit_rate}");
 }
