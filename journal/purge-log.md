@@ -34,8 +34,3 @@ pause. The counts therefore have their own key, which the heartbeat that reports
 
 An append without a result may have succeeded, and is repeated under a new nonce. The repeat removes nothing, so the purge
 sums the counts of all its nonces. Reusing the nonce would let two histories share a position after a restore.
-
-## What remains
-
-A grant carries the sequence number of the last purge of any tenant. A transfer that outlasts its lease cannot be renewed
-across a purge, also of another tenant.

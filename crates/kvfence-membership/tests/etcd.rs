@@ -4,6 +4,7 @@ mod support;
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use kvfence_core::membership::store::{Selector, Transaction, Write};
@@ -257,4 +258,20 @@ async fn password_is_checked_and_the_token_is_renewed() {
     fs::write(&password_file, "new-password\n").unwrap();
     assert!(store.execute(&build_put("key")).await.is_err());
     store.execute(&build_put("key")).await.unwrap();
+}
+
+#[tokio::test]
+async fn blocked_password_file_fails_the_transaction_and_does_not_block_the_thread() {
+    let (etcd, directory) = (start_single_member(None), tempfile::tempdir().unwrap());
+    let path = directory.path().join("password");
+    fs::write(&path, "password").unwrap();
+    let flags = ["--etcd-user", "cache", "--etcd-password-file", path.to_str().unwrap()];
+    let mut store = create_store_client(&etcd.get_membership_url(), &flags, ClientSecurity::default());
+    fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    // A read of the FIFO blocks until this writer is dropped.
+    let writer = fs::File::options().read(true).write(true).open(&path).unwrap();
+    let error = store.execute(&build_put("key")).await.unwrap_err();
+    drop(writer);
+    assert!(error.to_string().contains("cannot read the etcd credential files"), "{error}");
 }

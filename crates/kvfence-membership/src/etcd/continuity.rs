@@ -98,7 +98,11 @@ impl Continuity {
     }
 
     /// Opens a connection to member `index` in the background, unless its standby connection answers.
-    pub fn start_refresh(&mut self, index: usize, endpoint: Endpoint) {
+    pub fn start_refresh(
+        &mut self,
+        index: usize,
+        endpoint: impl Future<Output = Result<Endpoint>> + Send + 'static,
+    ) {
         let standby = self.standby_channels.get(&index).cloned();
         let (probe, request_timeout) = (self.probe.clone(), self.request_timeout);
         self.refreshes.spawn(async move {
@@ -107,6 +111,9 @@ impl Continuity {
             {
                 return Ok(None);
             }
+            let endpoint = endpoint
+                .await
+                .inspect_err(|error| tracing::warn!(%error, "cannot open a standby connection to etcd"))?;
             // A paused member accepts a connection too, and must keep the one that it has.
             let open_channel = async {
                 let channel = connect_once(endpoint).await?;

@@ -14,10 +14,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use kvfence_core::membership::records::GENERATION_KEY;
 use kvfence_core::membership::store::{HistoryId, Selector, Transaction, TransactionResult};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tonic::metadata::AsciiMetadataValue;
-use tonic::transport::Channel;
+use tonic::transport::{Channel, Endpoint};
 
 use self::compaction::{COMPACTION_INTERVAL_REVISIONS, compact_history};
 use self::continuity::Continuity;
@@ -110,11 +110,28 @@ impl EtcdClient {
             return;
         }
         for (index, address) in self.addresses.iter().enumerate() {
-            match self.options.create_endpoint(address) {
-                Ok(endpoint) => self.continuity.start_refresh(index, endpoint),
-                Err(error) => tracing::warn!(address, %error, "cannot open a standby connection to etcd"),
-            }
+            self.continuity.start_refresh(index, self.load_endpoint(address));
         }
+    }
+
+    /// Runs `read` on another thread, so that a slow file system does not stop the membership thread.
+    fn read_files<T, F>(&self, read: F) -> impl Future<Output = Result<T>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&EtcdOptions) -> Result<T> + Send + 'static,
+    {
+        let (options, request_timeout) = (self.options.clone(), self.request_timeout);
+        async move {
+            let result = timeout(request_timeout, spawn_blocking(move || read(&options))).await.ok();
+            result.with_context(|| {
+                format!("cannot read the etcd credential files within {request_timeout:?}")
+            })??
+        }
+    }
+
+    fn load_endpoint(&self, address: &str) -> impl Future<Output = Result<Endpoint>> + use<> {
+        let address = address.to_owned();
+        self.read_files(move |options| options.create_endpoint(&address))
     }
 
     /// Takes the connection out of `self`, so that any failure leads to a new selection.
@@ -125,7 +142,7 @@ impl EtcdClient {
         };
         let mut session = Session { channel, token: self.token.clone().flatten() };
         if self.token.is_none() {
-            if let Some(credentials) = self.options.read_credentials()? {
+            if let Some(credentials) = self.read_files(EtcdOptions::read_credentials).await? {
                 let token = timeout(AUTHENTICATION_TIMEOUT, session.fetch_token(credentials)).await;
                 session.token = token.context("etcd did not answer the authentication request")??;
             }
@@ -140,13 +157,13 @@ impl EtcdClient {
         let probe = build_probe(&self.key_space);
         let mut attempts = JoinSet::new();
         for (index, address) in self.addresses.iter().enumerate() {
-            let (endpoint, probe) = (self.options.create_endpoint(address)?, probe.clone());
+            let (endpoint, probe) = (self.load_endpoint(address), probe.clone());
             // The member that failed may answer local reads and still be unable to commit.
             let is_delayed = self.selected_index == Some(index) && self.addresses.len() > 1;
             let delay = if is_delayed { self.request_timeout / 8 } else { Duration::ZERO };
             let attempt = timeout(self.request_timeout, async move {
                 sleep(delay).await;
-                let channel = connect_once(endpoint).await?;
+                let channel = connect_once(endpoint.await?).await?;
                 probe_member(channel.clone(), probe).await.map(|()| channel)
             });
             attempts.spawn(async move { (index, attempt.await.context("no answer").flatten()) });
