@@ -36,7 +36,7 @@ const IDLE_RESTORE_COUNT: u32 = 25;
 pub struct IdleRestores {
     #[serde(flatten)]
     pub figures: Figures,
-    /// The time of the payload on the host's link.
+    /// The time of the payload on the host's link, or on all nodes' links together if they are slower.
     pub link_ms: f64,
 }
 
@@ -249,7 +249,8 @@ impl<'a> Run<'a> {
         let get_restore_time = |link_rate| {
             Duration::from_secs_f64(MEAN_PROMPT_BLOCKS as f64 * self.get_block_seconds(link_rate))
         };
-        let link_time = get_restore_time(self.network.hosts[0].link_rate);
+        let node_rate: f64 = self.network.nodes.iter().map(|node| node.link_rate).sum();
+        let link_time = get_restore_time(self.network.hosts[0].link_rate.min(node_rate));
         let spacing = link_time.max(get_restore_time(self.network.nodes[0].link_rate)) * 2;
         let prefill: Vec<Request> =
             (0..IDLE_RESTORE_COUNT).map(|_| self.traffic.create_new_prompt()).collect();
