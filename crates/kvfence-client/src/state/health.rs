@@ -165,13 +165,18 @@ impl State {
             && (is_dead || self.has_waiting_read(connection));
         let is_admitted = |pending: &Pending| matches!(pending, Pending::Get(get) if get.admission.is_some());
         let mut requests = connection.requests.values().map(|request| &request.pending);
-        // A get may wait long in a busy node's queue, but a ping does not.
-        let needs_keepalive = connection.silent_ticks > 1
+        // A get may wait long in a busy node's queue, but a ping does not. One answer speaks for all connections
+        // to the node, so a connection needs its own ping only before its timeout.
+        let is_node_ping_due =
+            connection.node_silent_ticks > 1 && self.now >= self.peers[&peer].next_keepalive_at;
+        let needs_keepalive = (is_node_ping_due
+            || TICK * connection.silent_ticks >= self.get_connection_timeout() / 2)
             && requests.clone().any(is_admitted)
             && !requests.any(|pending| matches!(pending, Pending::Keepalive));
         if is_stalled && self.find_failure(peer).is_none_or(|reason| reason == Reason::QueueFull) {
             self.avoid_peer(peer, Reason::NodeStalled, Some(Symptom::Delay));
         } else if needs_keepalive {
+            self.peers.get_mut(&peer).expect("the peer exists").next_keepalive_at = self.now + 2 * TICK;
             self.send_request(id, Request::Ping { payload_bytes: 0 }, Pending::Keepalive);
         }
         if is_dead {

@@ -70,6 +70,7 @@ pub(super) struct Peer {
     pub(super) health: Health,
     pub(super) check: Option<Check>,
     pub(super) next_check_at: Timestamp,
+    pub(super) next_keepalive_at: Timestamp,
     pub(super) failed_check_count: u32,
     /// For each symptom, until when it prompts no check because the node has passed one.
     pub(super) trusted_until: [Timestamp; 2],
@@ -91,6 +92,7 @@ impl Peer {
             health: Health::Healthy,
             check: None,
             next_check_at: Timestamp::ZERO,
+            next_keepalive_at: Timestamp::ZERO,
             failed_check_count: 0,
             trusted_until: [Timestamp::ZERO; 2],
             readmitted_at: None,
