@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use kvfence_core::checksum::BlockHasher;
-use kvfence_net::copy::copy_and_hash;
+use kvfence_net::copy::{Piece, copy_and_hash};
 use kvfence_net::pages::{HUGE_PAGE_BYTES, is_resident, may_fault_huge_page, prepare_huge_page};
 use rustix::mm::{Advice, madvise};
 
@@ -147,11 +147,13 @@ impl CallerMemory {
         }
     }
 
-    /// Copies `bytes` to `offset` of a restore's memory and adds them to `hasher`. `false` if access is revoked.
-    pub(crate) fn write(&self, offset: usize, mut bytes: &[u8], hasher: &mut BlockHasher) -> bool {
+    /// Copies `source` to `offset` of a restore's memory and adds it to `hasher`. `false` if access is revoked.
+    pub(crate) fn write(&self, offset: usize, source: Piece<'_>, hasher: &mut BlockHasher) -> bool {
         let Some(segments) = &*self.segments.read() else { return false };
-        for piece in find_pieces(segments, offset..offset + bytes.len()) {
-            let source = bytes.split_off(..piece.length).expect("the pieces cover at most `bytes`");
+        let mut start = 0;
+        for piece in find_pieces(segments, offset..offset + source.byte_count()) {
+            let source = source.slice(start..start + piece.length);
+            start += piece.length;
             // SAFETY: the read lock excludes `revoke`, so the contract of `new` holds. A block has one
             // source at a time, and gets another only after that one has stopped, so no other thread writes
             // this range.
@@ -218,10 +220,10 @@ mod tests {
         let memory =
             unsafe { CallerMemory::new(buffers.iter_mut().map(|buffer| Segment::from(&mut buffer[..]))) };
         let mut hasher = BlockHasher::new(&KEY);
-        memory.write(1, &[1, 2, 3, 4, 5], &mut hasher);
+        memory.write(1, [1, 2, 3, 4, 5][..].into(), &mut hasher);
         assert_eq!(memory.read(2..7, |pieces| pieces.concat()), Some(vec![2, 3, 4, 5, 0]));
         memory.revoke();
-        memory.write(0, &[9; 8], &mut hasher);
+        memory.write(0, [9; 8][..].into(), &mut hasher);
         assert_eq!(hasher.finish(), Checksum::compute(&KEY, &[1, 2, 3, 4, 5]));
         assert_eq!(memory.read(0..1, |_| ()), None);
         assert_eq!(buffers.concat(), [0, 1, 2, 3, 4, 5, 0, 0]);
@@ -235,7 +237,9 @@ mod tests {
         let memory = unsafe { CallerMemory::new(buffer.get_segments_mut()) };
         std::thread::scope(|scope| {
             scope.spawn(|| {
-                (1..=20).for_each(|value| _ = memory.write(0, &[value; 64], &mut BlockHasher::new(&KEY)))
+                (1..=20).for_each(|value| {
+                    _ = memory.write(0, [value; 64][..].into(), &mut BlockHasher::new(&KEY))
+                })
             });
             let moved = std::hint::black_box(buffer);
             std::thread::yield_now();

@@ -251,7 +251,7 @@ impl From<&NetError> for Reason {
     fn from(error: &NetError) -> Self {
         match error {
             _ if error.is_descriptor_limit() => Self::DescriptorLimit,
-            NetError::Refused(HandshakeRefusal::ConnectionLimit { .. }) => Self::ConnectionLimit,
+            NetError::Refused(HandshakeRefusal::ConnectionLimit) => Self::ConnectionLimit,
             NetError::Closed | NetError::Io(_) => Self::ConnectionFailed,
             NetError::Frame(FrameError::VersionMismatch(_)) => Self::VersionMismatch,
             NetError::Frame(_) | NetError::Protocol(_) => Self::BadFrame,

@@ -78,7 +78,7 @@ fn measure_block_size(block_bytes: usize) -> std::io::Result<()> {
         let (name, target) = (get_name(shuffle(index)), &mut destination[get_range(index)]);
         let mut hasher = BlockHasher::new(name.key);
         assert!(cache.read(name, CommitId(1), |piece| {
-            copy_and_hash(&mut target[hasher.byte_count()..][..piece.len()], piece, &mut hasher);
+            copy_and_hash(&mut target[hasher.byte_count()..][..piece.byte_count()], piece, &mut hasher);
             true
         }));
         assert_eq!(hasher.finish(), checksums[shuffle(index)]);

@@ -19,7 +19,6 @@ mod sweep;
 mod table;
 mod victims;
 
-use std::cell::Cell;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{Ordering, fence};
@@ -31,17 +30,13 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::Epoch;
+use kvfence_net::copy::Piece;
 pub use settings::{MAX_CAPACITY_BYTES, Settings, Timing, resolve_directory};
 use state::{Phase, read_time_ms};
 use table::{Field, Label, Table, compute_priority};
 
-/// The size of the pieces that [`HostCache::read`] passes. They stay in the second-level cache.
+/// The size of the pieces that [`HostCache::read`] passes. A reader stops after the one in which its slot is replaced.
 const READ_PIECE_BYTES: usize = 64 << 10;
-
-thread_local! {
-    /// `consume` gets private memory, so that the bytes that it hashes are the bytes that it copies.
-    static READ_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
-}
 
 /// Names a block on one node.
 #[derive(Clone, Copy, Debug)]
@@ -143,9 +138,9 @@ impl HostCache {
 
     /// Passes the copy of `name` and `id` to `consume`, in order and in pieces, until that returns false.
     ///
-    /// Returns whether the whole block was consumed. The pieces are private memory, and are never bytes
-    /// of another namespace. They can be damaged, so the caller must verify the owner's checksum.
-    pub fn read(&self, name: Name<'_>, id: CommitId, mut consume: impl FnMut(&[u8]) -> bool) -> bool {
+    /// Returns whether the whole block was consumed. The pieces are never bytes of another namespace,
+    /// which has its own file. They can be damaged or change, so the caller must verify the owner's checksum.
+    pub fn read(&self, name: Name<'_>, id: CommitId, mut consume: impl FnMut(Piece<'_>) -> bool) -> bool {
         let Some(table) = self.find_table(name.namespace) else { return false };
         let Some(slot) = table.find_copies(&name.to_label()).find(|slot| table.holds_commit(*slot, id))
         else {
@@ -156,17 +151,12 @@ impl HostCache {
         }
         let (start, block_bytes) =
             (table.layout.get_slot_range(slot.index).start, name.namespace.block_bytes);
-        let mut buffer = READ_BUFFER.take();
-        buffer.resize(READ_PIECE_BYTES + 4096, 0);
-        let page_offset = buffer.as_ptr().addr().wrapping_neg() % 4096;
-        let is_complete = (0..block_bytes).step_by(READ_PIECE_BYTES).all(|offset| {
-            let piece = &mut buffer[page_offset..][..READ_PIECE_BYTES.min(block_bytes - offset)];
-            table.mapping.read(start + offset, piece);
+        (0..block_bytes).step_by(READ_PIECE_BYTES).all(|offset| {
+            let piece = table.mapping.get_piece(start + offset, READ_PIECE_BYTES.min(block_bytes - offset));
+            let is_consumed = table.is_unchanged(slot) && consume(piece);
             fence(Ordering::Acquire);
-            table.is_unchanged(slot) && consume(piece)
-        });
-        READ_BUFFER.set(buffer);
-        is_complete
+            is_consumed && table.is_unchanged(slot)
+        })
     }
 
     /// Erases the copy of `name`, whose checksum did not match.

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::{io, ptr, slice};
 
-use kvfence_net::copy::copy_streaming;
+use kvfence_net::copy::{Piece, copy_streaming};
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
 
 use crate::bus_error::ProtectedRange;
@@ -77,11 +77,10 @@ impl Mapping {
         unsafe { slice::from_raw_parts(self.get_pointer(offset, count * 4).cast(), count) }
     }
 
-    /// Copies into `destination`. A concurrent write gives a mix of old and new bytes.
-    pub(crate) fn read(&self, offset: usize, destination: &mut [u8]) {
-        let source = self.get_pointer(offset, destination.len());
-        // SAFETY: the range is mapped, and `destination` is private memory.
-        unsafe { ptr::copy_nonoverlapping(source, destination.as_mut_ptr(), destination.len()) };
+    /// A concurrent write gives the piece a mix of old and new bytes.
+    pub(crate) fn get_piece(&self, offset: usize, byte_count: usize) -> Piece<'_> {
+        // SAFETY: the range is mapped while `self` lives, and the handler replaces a page that the file has lost.
+        unsafe { Piece::from_shared(self.get_pointer(offset, byte_count), byte_count) }
     }
 
     pub(crate) fn write(&self, offset: usize, source: &[u8]) {

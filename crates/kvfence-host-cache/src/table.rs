@@ -127,9 +127,8 @@ impl Table {
     }
 
     pub(crate) fn is_intact(&self) -> bool {
-        let mut bytes = [0; HEADER_BYTES];
-        self.mapping.read(0, &mut bytes);
-        !self.mapping.has_faulted() && self.header.encode().is_ok_and(|expected| expected == bytes)
+        let bytes = self.mapping.get_piece(0, HEADER_BYTES).to_vec();
+        !self.mapping.has_faulted() && self.header.encode().is_ok_and(|expected| bytes == expected)
     }
 
     pub(crate) fn get_counter(&self, counter: Counter) -> &AtomicU64 {

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use kvfence_core::checksum::BlockHasher;
 use kvfence_core::keys::KeyChain;
+use kvfence_net::copy::Piece;
 
 use crate::memory::CallerMemory;
 use crate::outcome::{Operation, Outcome};
@@ -88,8 +89,8 @@ impl Loan {
     }
 
     /// Appends `piece` to block `index`. `false` if the call has ended or the block has no room for it.
-    pub(super) fn write_piece(&self, index: usize, piece: &[u8], hasher: &mut BlockHasher) -> bool {
-        hasher.byte_count() + piece.len() <= self.block_bytes()
+    pub(super) fn write_piece(&self, index: usize, piece: Piece<'_>, hasher: &mut BlockHasher) -> bool {
+        hasher.byte_count() + piece.byte_count() <= self.block_bytes()
             && self.memory.write(self.get_block_range(index).start + hasher.byte_count(), piece, hasher)
     }
 }

@@ -88,7 +88,7 @@ impl Arrival {
     fn write_piece(&mut self, piece: &[u8]) {
         let is_in_order = self.received_bytes == self.block.hasher.byte_count();
         self.received_bytes += piece.len();
-        if is_in_order && self.loan.write_piece(self.index, piece, &mut self.block.hasher) {
+        if is_in_order && self.loan.write_piece(self.index, piece.into(), &mut self.block.hasher) {
             self.insertion.iter_mut().for_each(|insertion| insertion.write(piece));
         }
     }

@@ -191,10 +191,10 @@ impl Call {
             Step::Unlocated => _ = self.changed_runs.insert(self.find_run(index)),
             Step::Located => _ = self.located_indexes.insert(index),
             Step::Fetching => self.fetching_count += 1,
-            Step::Settled(status, _) if status != Status::Hit && index >= self.context_count => {
-                if self.stops_at_hole() {
-                    self.needed_count = self.needed_count.min(index + 1);
-                }
+            Step::Settled(status, _)
+                if status != Status::Hit && index >= self.context_count && self.stops_at_hole() =>
+            {
+                self.needed_count = self.needed_count.min(index + 1);
             }
             _ => {}
         }

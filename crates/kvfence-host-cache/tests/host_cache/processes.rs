@@ -32,7 +32,10 @@ pub fn run_churn(cache: &HostCache, duration: Duration) -> usize {
         cache.read(block.get_name(), block.commit.id, |piece| {
             // Erased bytes are zeros, and damage is 0xff.
             let is_foreign = |byte: &u8| ![block.get_tenant_bits(), 0, 0xf0].contains(&(byte & 0xf0));
-            assert!(!piece.iter().step_by(509).any(is_foreign), "a read passed another tenant's bytes");
+            assert!(
+                !piece.to_vec().iter().step_by(509).any(is_foreign),
+                "a read passed another tenant's bytes"
+            );
             true
         });
         hit_count += usize::from(block.restore(cache));
@@ -117,10 +120,10 @@ fn reader_that_resumes_after_its_slot_was_replaced_gets_no_further_byte() {
         fill_cache(&cache, std::slice::from_ref(&block));
         let mut bytes = Vec::new();
         let is_complete = cache.read(block.get_name(), block.commit.id, |piece| {
-            if bytes.is_empty() {
+            bytes.extend(piece.to_vec());
+            if bytes.len() == piece.byte_count() {
                 stop_process();
             }
-            bytes.extend_from_slice(piece);
             true
         });
         return assert!(!is_complete && block.generate_bytes().starts_with(&bytes));

@@ -43,8 +43,9 @@ fn truncation_during_a_read_is_a_miss_despite_a_later_handler_and_a_blocked_sign
             libc::pthread_sigmask(libc::SIG_BLOCK, &signals, ptr::null_mut());
         }
         let mut piece_count = 0;
-        let is_complete = cache.read(blocks[0].get_name(), blocks[0].commit.id, |_| {
+        let is_complete = cache.read(blocks[0].get_name(), blocks[0].commit.id, |piece| {
             File::options().write(true).open(&list_files(&directory)[0]).unwrap().set_len(8192).unwrap();
+            std::hint::black_box(piece.to_vec());
             piece_count += 1;
             true
         });

@@ -68,7 +68,7 @@ impl Block {
     pub fn read(&self, cache: &HostCache) -> Option<Vec<u8>> {
         let mut bytes = Vec::new();
         let is_complete = cache.read(self.get_name(), self.commit.id, |piece| {
-            bytes.extend_from_slice(piece);
+            bytes.extend(piece.to_vec());
             true
         });
         is_complete.then_some(bytes)
