@@ -7,7 +7,7 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 |---|---|
 | [Baseline](baseline.md) | What did the first working version achieve? |
 | [Data path](data-path.md) | How do verified bytes get from a node to the caller at the lowest cost? |
-| [Arena](arena.md) | How do mixed block sizes share a hard memory limit, also with stalled writers? |
+| [Arena](arena.md) | How do mixed block sizes share a hard memory limit, and how are they purged and erased? |
 | [Placement](placement.md) | Which node holds which blocks of a chain? |
 | [Eviction](eviction.md) | Which block does a full node drop? |
 | [Host cache](host-cache.md) | How do processes share hot blocks without locks, at the speed of a memory copy? |

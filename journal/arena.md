@@ -70,3 +70,37 @@ expired after 5 s, although the claims allowed a third writer after 0.5 s. One s
 No I/O refers to a reservation's memory: a write copies from the connection's buffer. It holds a lock of the reservation
 while it copies, and the abort takes the memory under that lock. A receive straight into the arena would have to hold
 it too. A purge now releases the memory of open puts in the same way.
+
+## Large blocks beside small ones
+
+Beside 4 KiB writes, 11 to 18 of 80 blocks of 32 and 64 MiB were refused: other writers took the memory between the eviction and the
+allocation. Allocations now share a lock. One that fails twice takes it exclusively for one page at a time, and keeps each page. None of
+80 is refused. One mutex for all allocations was not built, because it would serialize the unmapping of every evicted page. Compaction also
+no longer stops after 16 pages, because new reservations land in the emptiest ones.
+
+## Tails of nearly a page
+
+Only whole pages are sent by reference, so blocks of 2,000,000 bytes were copied, at twice the CPU of 2 MiB. A tail above seven eighths of a page now
+takes a page of its own, which costs that size 4.9% of memory and any size at most 14.3%. Shorter tails are still copied. Sending them by
+reference was not built: a page that the kernel may refer to must be replaced whole, so each eviction would copy its neighbours.
+
+## Purges
+
+A purge visited every block on the membership thread, and 1.2 million blocks cost the node its lease. Blocks now belong to a partition for their
+namespace, and a purge sets its flag. The partition lists its blocks in commit order, which serves both the release in the background and the maximum
+age. Flagged blocks are evicted first, so their memory costs no other tenant a block in the meantime.
+
+One time of the last purge for all tenants failed the others' stores. A log now has it for each tenant and version, for 65,536 of them. The newest forgotten
+entry stands for all, which is safe and affects only a call that spans that many purges.
+
+## Erasure
+
+| Where bytes remained | Remedy |
+|---|---|
+| Free extents, also after an eviction long before the purge | A dirty flag for each page; the maintenance zeroes its free memory |
+| The padding of the next block | Zeroed at its commit |
+| A put that took dirty memory and was aborted, possibly again and again | Zeroed at the abort |
+| Pages that were sent by reference | Unmapped as before. Zeroing them would corrupt a response that is still in a socket. |
+| The receive buffer of an idle I/O thread | Zeroed 50 ms after a request |
+
+Zeroing at every release was not built. On a full node nearly all released memory is overwritten at once, so it would double the writes to memory.

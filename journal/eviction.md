@@ -131,3 +131,70 @@ Before / after / LRU with the fresh seed 9101, scaled down:
 | Blocks of 1, 2 and 8 MiB | 315 / 300 / 193 | 545 / 543 / 426 | 769 / 768 / 691 |
 
 At full scale, `tellwick` seeds 9101 to 9103 gain 55% to 65% of the distance from LRU to the offline rule.
+
+## Runs without a link between them
+
+With protocol version 2 a reserve names one run, so the connection's timing heuristic went. The test of a new 512-block chain then
+kept a prefix of 0: each run looked like a chain of its own. `Reserve` now has a store id, which joins the runs. The id is the hash of the
+chain's last key, so that slices join too. A later store of an evicted chain would then inherit its old time and go first, so a store
+ends after a sixteenth of a turnover without an insertion.
+
+## A new model version
+
+Popular blocks of the old version kept out the new one: 0.50 in the second pass over a set that fits, where LRU has 1.00. Until a new
+block is read again, a new version and a scan produce the same requests.
+
+Thousandths over LRU: the whole run, then the worst period of 30 s. Seed 1, `--scale 0.25`, 12 nodes, 300 s; capacity as a share
+of the distinct blocks. The rejected variant was ten lines and is not committed.
+
+| Design | Version change, 10% | Scans, 5% | `tellwick`, 1% | Trace, 1% |
+|---|---|---|---|---|
+| Before | +51, -52 | +116, +2 | +115, +111 | +31, -13 |
+| LRU whenever no block as old as the oldest resident one was reused in an eighth of a turnover | +56, +2 | +12, 0 | +78, +74 | +2, -12 |
+| The same with a quarter of a turnover, and four times the credit for a reuse | +57, -6 | +42, 0 | +93, +90 | +4, -14 |
+| **A tenant's idle version goes in place of its newer victim** (with the ghost table below) | +59, +6 | +116, +2 | +113, +109 | +31, -17 |
+
+The wrong guess was that one rule for all stale content would do: it gives up scan resistance. The chosen rule uses the version's name
+and has no threshold. It compares only versions of one tenant, because among many rarely active tenants it would otherwise be LRU. A shift
+of popularity within one version stays with the model; on `shifts` the worst period is 0.001 below LRU.
+
+## Ghosts
+
+A ghost in the linked queues took about 100 bytes. A node had 1,010 bytes for each block outside the arena, and 1,693 with a quota.
+
+| Ghosts | `tellwick`, 1% | Scans, 1% |
+|---|---|---|
+| In the queues | 531 | 458 |
+| 12 bytes in buckets of 16, each forgetting its own oldest | 515 | 448 |
+| **12 bytes in buckets of 32 that are three quarters full, forgotten by generation** | 529 | 457 |
+
+Independent buckets forget the blocks of one chain at different times, and the block with the lowest count then ends the prefix.
+With smaller slots and inline extents, a node now has 469 bytes for each block, and 632 with a quota.
+
+## Every period of 30 s
+
+The goal was at most 0.01 below LRU in any period. Default / LRU / worst period, in thousandths, on 48 nodes. The synthetic rows are at full
+scale with the fresh seed 9201 and `--duration 300s`; the first fifth of each run is warm-up.
+
+| Capacity | 1% | 2% | 5% | 10% | 20% | 50% | 100% |
+|---|---|---|---|---|---|---|---|
+| `tellwick` | 572 / 470 / +56 | 649 / 557 / +80 | 747 / 673 / +54 | 831 / 758 / +67 | 856 / 826 / +7 | 863 / 862 / 0 | 864 / 864 / 0 |
+| Version change | 580 / 482 / +66 | 651 / 569 / +62 | 747 / 683 / +31 | 819 / 763 / +5 | 834 / 821 / 0 | 842 / 842 / 0 | 842 / 842 / 0 |
+| Conversations | 55 / 0 / +46 | 125 / 105 / +16 | 338 / 335 / +1 | 528 / 528 / -5 | 698 / 698 / 0 | 698 / 698 / 0 | 698 / 698 / 0 |
+| Retry bursts | 292 / 270 / -2 | 329 / 301 / +11 | 463 / 458 / -4 | 628 / 628 / **-17** | 771 / 771 / -2 | 779 / 779 / 0 | 779 / 779 / 0 |
+| Trace | 80 / 49 / **-17** | 122 / 68 / -4 | 204 / 179 / **-45** | 292 / 273 / **-36** | 359 / 354 / **-33** | 392 / 394 / **-77** | 399 / 399 / 0 |
+| Trace, `--speed 20` | 80 / 49 / +25 | 122 / 68 / +39 | 204 / 179 / +18 | 292 / 273 / +12 | 359 / 354 / 0 | 392 / 394 / -7 | 399 / 399 / 0 |
+
+The bold cells miss it. A period of the trace has about 100 requests, and one long conversation decides it. As a control, LRU on nodes
+with other names is up to 0.056 below LRU in a period of the trace, and up to 0.017 on scaled-down retry bursts. At 50% that control
+has 0.006, so there the loss is the policy's own. Scaled down, conversations and retry bursts also have periods of -14 to -18.
+
+None of these closed the gap (scaled down; whole run, worst period):
+
+| Variant | Trace, 2% | Trace, 50% | Retry bursts, 10% | `tellwick`, 1% |
+|---|---|---|---|---|
+| **Default** | +54, -4 | -2, -77 | -1, -12 | +113 |
+| The oldest block goes unless another has 0.7 of its density | +46, -35 | -2, -75 | -1, -8 | +108 |
+| The same with 0.5 | +33, -54 | -2, -74 | -1, -5 | +101 |
+| Recency bias with exponent 1.5 | +41, -31 | -1, -77 | +2, -4 | +105 |
+| A reuse within an eighth of a turnover counts down to a quarter | +54, -4 | -2, -77 | -1, -11 | +113 |

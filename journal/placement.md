@@ -109,3 +109,25 @@ requests of 92, so the mean node carries 92 / 48 = 1.92 blocks of each request.
 
 The three goals thus cannot all hold for every shared length up to 32. The bound is optimistic: collisions between popular
 prompts already bring runs of 9 to 1.75.
+
+## Runs that split
+
+The first-child rule replaced the leading runs, and host caches take the load of hot runs. The simulator applies the node's own rule.
+Usable prefix after the loss of 1 node of 48, and the busiest node's reads over the mean without host caches; means of seeds 9301 to 9303,
+`--workload tellwick --memory 64GiB --warmup 0.5 --run-lengths N`:
+
+| Prompts | 1 | 4 | **8** | 16 |
+|---|---|---|---|---|
+| No shared blocks | 0.511, 1.5 | 0.778, 1.7 | 0.874, 1.9 | 0.931, 2.6 |
+| 2 shared | 0.510, 1.5 | 0.763, 1.9 | 0.857, 1.7 | 0.912, 2.4 |
+| 8 shared | 0.510, 1.8 | 0.779, 3.1 | 0.875, 5.4 | 0.914, 5.3 |
+| 12 shared | 0.513, 1.8 | 0.779, 3.1 | 0.860, 5.3 | 0.916, 7.9 |
+| 32 shared | 0.500, 2.6 | 0.781, 3.1 | 0.878, 5.5 | 0.933, 10.2 |
+| 64 shared | 0.485, 3.3 | 0.780, 4.8 | 0.875, 4.7 | 0.932, 9.2 |
+| Eight system prompts | 0.511, 1.7 | 0.773, 1.8 | 0.866, 2.0 | 0.921, 3.0 |
+| Tree of four levels | 0.517, 1.8 | 0.754, 2.6 | 0.842, 2.7 | 0.894, 3.9 |
+| Conversations | 0.553, 1.1 | 0.812, 1.1 | 0.896, 1.1 | 0.942, 1.2 |
+
+With runs of 8, every shared length from 0 to 64 leaves 0.863 to 0.884 (seed 9301). Each split adds a node to a prefix, so the tree misses the goal
+of 0.85. Eight stays the default: it is the shortest length that meets the goal elsewhere, and 16 doubles the skew of long shared prefixes.
+On Mooncake's trace with 1.6 GiB, runs of 8 now reach 0.303, where they had 0.135 without splits and the fitted leading runs had 0.301.

@@ -151,6 +151,7 @@ fn recommend_clusters(options: &SizeOptions) -> anyhow::Result<(f64, Vec<Recomme
         if pending.peek().is_none() {
             break;
         }
+        eprintln!("simulating a node count of {node_count}");
         let (run_length, counts) = select_run_length(scenario, node_count);
         for recommendation in pending {
             let index = host_cache_sizes.iter().position(|&size| size == recommendation.host_cache_bytes);
