@@ -10,6 +10,7 @@ from kvfence._native import (
     Outcome,
     Regions,
     Segments,
+    SlotRing,
     __version__,
 )
 
@@ -23,5 +24,6 @@ __all__ = [
     "Outcome",
     "Regions",
     "Segments",
+    "SlotRing",
     "__version__",
 ]

@@ -1,6 +1,6 @@
 from collections.abc import Coroutine, Generator, Mapping, Sequence
 from os import PathLike
-from typing import Any, Protocol, Self, TypeAlias, final
+from typing import Any, Literal, Protocol, Self, TypeAlias, final
 
 from typing_extensions import Buffer
 
@@ -14,6 +14,7 @@ __all__ = [
     "Outcome",
     "Regions",
     "Segments",
+    "SlotRing",
     "__version__",
 ]
 __version__: str
@@ -182,6 +183,33 @@ class CompletionQueue:
 
     def __len__(self) -> int:
         """Return the number of handles that were submitted and not yet drained."""
+
+@final
+class SlotRing:
+    """Restores or stores through a bounded ring of slots, for memory that the client cannot address.
+
+    Slot `i` starts at offset `i * slot_bytes` of `buffer`. The caller may use a slot only between `receive`
+    and `release`. Dropping the ring cancels its streams.
+    """
+
+    def __new__(
+        cls, client: Client, operation: Literal["restore", "store"], buffer: _Buffer, slot_bytes: int
+    ) -> Self: ...
+    def submit(self, keys: KeyChain, timeout: float) -> int:
+        """Start a stream and return its id. `timeout` elapses only while one of its calls runs."""
+
+    def receive(self, timeout: float) -> tuple[list[tuple[int, int, int, int]], list[tuple[int, Outcome]]]:
+        """Wait up to `timeout` for an event. Return the new batches, and the ended streams with outcomes.
+
+        A batch is `(stream, slot_index, first_block, block_count)`, and a stream's batches are in order.
+        In a restore the slot holds verified hits. In a store the caller must fill it.
+        """
+
+    def release(self, slot_indices: Sequence[int]) -> None:
+        """Return received slots. In a store this stores their bytes, unless their stream was cancelled."""
+
+    def cancel(self, stream: int) -> None:
+        """End the stream's calls and start no more. Its batches must still be received and released."""
 
 @final
 class Client:

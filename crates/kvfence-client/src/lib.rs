@@ -35,6 +35,7 @@ mod pending;
 // Public for the simulation, without any promise of stability.
 #[doc(hidden)]
 pub mod state;
+pub mod stream;
 mod sync;
 
 pub use client::{Client, UsageError};

@@ -41,7 +41,7 @@ pub(crate) struct Client {
 
 impl Client {
     /// Returns this process's session. The first call in a forked child starts one.
-    fn get_session(&self) -> PyResult<Arc<Session>> {
+    pub(crate) fn get_session(&self) -> PyResult<Arc<Session>> {
         let mut guard = acquire_lock(&self.session);
         let slot = guard.as_mut().ok_or_else(|| create_value_error("the client is closed"))?;
         if let Some(session) = slot.get() {

@@ -21,6 +21,7 @@ mod outcome;
 mod process;
 mod regions;
 mod session;
+mod stream;
 
 use pyo3::prelude::*;
 
@@ -35,6 +36,7 @@ fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<outcome::BlockOutcome>()?;
     module.add_class::<outcome::Outcome>()?;
     module.add_class::<regions::Regions>()?;
+    module.add_class::<stream::SlotRing>()?;
     module.add_function(wrap_pyfunction!(logging::set_log_socket, module)?)?;
     module.add("__version__", env!("CARGO_PKG_VERSION"))
 }

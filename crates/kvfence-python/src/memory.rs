@@ -4,6 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use kvfence_client::stream::Slot;
 use kvfence_client::{Destination, Segment, Source};
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::prelude::*;
@@ -170,5 +171,51 @@ unsafe impl Source for Addresses {
 unsafe impl Destination for WritableAddresses {
     fn get_segments_mut(&mut self) -> Vec<Segment> {
         self.0.get_segments()
+    }
+}
+
+/// The used part of one slot of a ring, whose `SlotRing` keeps the buffer exported.
+pub(crate) struct SlotAddresses {
+    slot: Range<usize>,
+    length: usize,
+}
+
+impl Segments {
+    /// Splits one writable buffer into slots of `slot_bytes`.
+    pub(crate) fn split_slots(&self, slot_bytes: usize) -> PyResult<Vec<SlotAddresses>> {
+        self.to_destination()?;
+        match &self.ranges[..] {
+            [range] if !range.is_empty() && range.len().checked_rem(slot_bytes) == Some(0) => {
+                let create_slot = |start| SlotAddresses { slot: start..start + slot_bytes, length: 0 };
+                Ok(range.clone().step_by(slot_bytes).map(create_slot).collect())
+            }
+            _ => Err(create_value_error(format!(
+                "buffer has {} bytes in {} parts; expected one part with a multiple of slot_bytes {slot_bytes}",
+                self.byte_count,
+                self.ranges.len()
+            ))),
+        }
+    }
+}
+
+// SAFETY: the range lies inside a buffer that stays exported until the ring has ended its calls. The Python
+// interface forbids using a slot that the caller has not received.
+unsafe impl Source for SlotAddresses {
+    fn get_segments(&self) -> Vec<Segment> {
+        let address = std::ptr::with_exposed_provenance_mut(self.slot.start);
+        vec![Segment { address, length: self.length }]
+    }
+}
+
+// SAFETY: as for `Source`; `split_slots` has checked that the buffer is writable, and slots are disjoint.
+unsafe impl Destination for SlotAddresses {
+    fn get_segments_mut(&mut self) -> Vec<Segment> {
+        self.get_segments()
+    }
+}
+
+impl Slot for SlotAddresses {
+    fn set_length(&mut self, byte_count: usize) {
+        self.length = byte_count.min(self.slot.len());
     }
 }

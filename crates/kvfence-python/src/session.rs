@@ -14,7 +14,7 @@ use crate::background::BackgroundUsage;
 use crate::process::{ProcessLocal, acquire_lock};
 
 pub(crate) struct Session {
-    pub(crate) client: Client,
+    pub(crate) client: Arc<Client>,
     pub(crate) background: Arc<BackgroundUsage>,
     /// All running calls, and some that have ended.
     calls: Mutex<Vec<Call>>,
@@ -40,7 +40,7 @@ impl Session {
     pub(crate) fn start(config: &ClientConfig, thread_count: Option<usize>) -> io::Result<Arc<Self>> {
         let runtime =
             if thread_count.is_some() { Runtime::new(thread_count)? } else { get_shared_runtime()? };
-        let client = Client::with_runtime(config.clone(), &runtime);
+        let client = Arc::new(Client::with_runtime(config.clone(), &runtime));
         Ok(Arc::new(Self { client, background: Arc::default(), calls: Mutex::default() }))
     }
 

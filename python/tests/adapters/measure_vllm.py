@@ -1,37 +1,35 @@
 """Measures the vLLM connector on a local cluster.
 
-`transfers` compares the connector's worker with the plain client, and needs only PyTorch.
+`transfers` compares each path of the connectors with the plain client, and needs only PyTorch.
+`node-loss` counts the usable prefix after the loss of one node.
 `first-token` measures the time to first token of a real engine.
 """
 
 import argparse
+import itertools
 import os
+import signal
 import statistics
+import tempfile
 import time
 from collections import defaultdict
-from types import SimpleNamespace
+from functools import partial
 
 import numpy as np
 import torch
 from vllm_driver import Engine, create_prompt
 
 import kvfence
-from kvfence.adapters.vllm.messages import StepPlan, Transfer, WorkerStatus
-from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.messages import Transfer
 from kvfence.adapters.vllm.pages import DirectPages, PageLayout
+from kvfence.adapters.vllm.rows import RowClient, RowFormat
 from kvfence.adapters.vllm.staging import StagedPages
-from kvfence.adapters.vllm.worker import Worker
 from kvfence.testing import LocalCluster
 
-# Name: layers, tokens per page, bytes per page and layer, blocks per transfer.
-SHAPES = {
-    "SmolLM2-135M, 128-token pages": (30, 128, 98304, 32),
-    "Llama-3-8B, 16-token pages": (32, 16, 65536, 8),
-    "Llama-3-70B on 8 ranks, 16-token pages": (80, 16, 8192, 24),
-}
-GUARD = SimpleNamespace(
-    sample_weights=lambda: None, may_load=lambda _: True, may_store=lambda _: True, take_status=WorkerStatus
-)
+# Llama-3-8B: 32 layers, and pages of 16 tokens and 2 MiB.
+LAYER_COUNT, LAYER_BYTES = 32, 64 << 10
+TIMEOUT = 60
+RING_BYTES = 512 << 20
 
 
 def print_summary(name: str, values: list[float], unit: str) -> None:
@@ -40,54 +38,101 @@ def print_summary(name: str, values: list[float], unit: str) -> None:
     )
 
 
-def run_plan(worker: Worker, plan: StepPlan) -> list[str]:
-    worker.start_plan(plan)
-    block_counts = worker.finish_step().block_counts
-    worker.wait_for_transfers()
-    block_counts += worker.finish_step().block_counts
-    return [name.split("_", 1)[1] for name in block_counts.elements()]
+def create_paths(client, identity, layout, memory, device):
+    """Return, by name, functions that start a transfer and return `done` and a function for its statuses."""
+    device_memory = torch.from_numpy(memory).to(device)
+    direct = DirectPages(client, memory, layout)
+    staged = StagedPages(client, device_memory, layout, identity.block_bytes, RING_BYTES)
+    rows = RowClient(client, identity, RowFormat(identity.block_bytes, 1), memory.data)
+
+    def start_plain(transfer, is_load):
+        submit = client.submit_restore if is_load else client.submit_store
+        handle = submit(transfer.derive_keys(identity), memory, TIMEOUT)
+        return handle.done, lambda: handle.result().statuses
+
+    def start_tier(transfer, is_load):
+        chain = rows.derive_chain(transfer.hashes, None, is_ordered=True)
+        row_ids = [each for each in transfer.page_ids if each < len(chain)]
+        call = rows.start_transfer(chain, 0, transfer.hashes, row_ids, TIMEOUT, is_load=is_load)
+        return call.handle.done, call.list_statuses
+
+    def start_pages(pages, transfer, is_load):
+        pending = (pages.start_load if is_load else pages.start_store)(
+            transfer.derive_keys(identity), transfer, TIMEOUT
+        )
+        return pending.done, pending.wait_for_statuses
+
+    paths = {"plain": start_plain, "tier": start_tier}
+    paths |= {"direct": partial(start_pages, direct), "staged": partial(start_pages, staged)}
+    return paths, staged, device_memory
 
 
-def measure_transfers(client: kvfence.Client, shape: tuple[int, int, int, int], repeat_count: int) -> None:
-    layer_count, page_tokens, layer_bytes, block_count = shape
-    page_count = block_count * 256 // page_tokens
-    layout = PageLayout(0, page_count, layer_bytes, layer_count, page_count * layer_bytes, layer_bytes)
-    identity = kvfence.Identity("acme", "model", "layout", 256, 256 // page_tokens * layout.page_bytes)
+def time_transfer(start_transfer, transfer, is_load, is_busy):
+    # PyTorch's copy threads spin for a while, which would slow this measurement.
+    time.sleep(0.03)
+    start_time = time.perf_counter()
+    is_done, wait_for_statuses = start_transfer(transfer, is_load)
+    # This loop never releases the GIL by itself, which is the worst case for another Python thread.
+    while is_busy and not is_done():
+        sum(range(1000))
+    statuses = wait_for_statuses()
+    seconds = time.perf_counter() - start_time
+    assert set(statuses) == {"hit" if is_load else "committed"}, statuses
+    return seconds
+
+
+def measure_transfers(client, block_mebibytes, block_count, arguments):
+    page_count = block_count * block_mebibytes // 2
+    layout = PageLayout(0, page_count, LAYER_BYTES, LAYER_COUNT, page_count * LAYER_BYTES, LAYER_BYTES)
+    identity = kvfence.Identity("acme", "model", "layout", 256, block_mebibytes << 20)
     generator = np.random.default_rng(0)
-    expected = generator.integers(0, 256, page_count * layout.page_bytes, np.uint8)
-    memory = expected.copy()
-    options = Options.parse({"tenant": "acme", "timeout": 10})
-    staged_pages = StagedPages(client, torch.from_numpy(memory), layout, identity.block_bytes)
-    workers = {
-        "plain": None,
-        "direct": Worker(DirectPages(client, memory, layout), identity, options, GUARD),
-        "staged": Worker(staged_pages, identity, options, GUARD),
-    }
-    rates = defaultdict(list)
-    for _ in range(repeat_count + 1):
-        for name in generator.permutation(list(workers)):
-            worker = workers[name]
+    memory = generator.integers(0, 1 << 63, page_count * layout.page_bytes // 8).view(np.uint8)
+    paths, staged, device_memory = create_paths(client, identity, layout, memory, arguments.device)
+    seconds = defaultdict(list)
+    for repeat in range(arguments.repeats + 1):
+        for is_busy, name in itertools.product((False, True), generator.permutation(list(paths))):
             hashes = [os.urandom(32) for _ in range(block_count)]
             transfer = Transfer(hashes, 0, generator.permutation(page_count).tolist())
-            keys = transfer.derive_keys(identity)
-            for operation, plan, status in [
-                ("store", StepPlan(stores={0: transfer}), "committed"),
-                ("restore", StepPlan(loads={"request": transfer}), "hit"),
-            ]:
-                # PyTorch's copy threads spin for a while, which would slow the next measurement.
-                time.sleep(0.05)
-                start = time.perf_counter()
-                if worker:
-                    statuses = run_plan(worker, plan)
-                else:
-                    statuses = getattr(client, operation)(keys, memory, 10).statuses
-                rates[f"{operation} {name}"].append(memory.size / (time.perf_counter() - start) / 1e9)
-                assert statuses == [status] * block_count, statuses
-                if operation == "store":
-                    memory.fill(0)
-            assert np.array_equal(memory, expected)
-    for name, values in sorted(rates.items()):
-        print_summary(name, values[1:], "GB/s")
+            # One word of each 4 KiB shows that the restore wrote the right bytes to the right pages.
+            words = (device_memory if name == "staged" else torch.from_numpy(memory)).view(torch.int64)[::512]
+            expected = words.clone()
+            store_seconds = time_transfer(paths[name], transfer, False, is_busy)
+            words.zero_()
+            load_seconds = time_transfer(paths[name], transfer, True, is_busy)
+            assert torch.equal(words, expected)
+            if repeat:
+                seconds["store", is_busy, name].append(store_seconds)
+                seconds["restore", is_busy, name].append(load_seconds)
+    staged.close()
+    for operation, is_busy in itertools.product(("restore", "store"), (False, True)):
+        medians = {name: statistics.median(seconds[operation, is_busy, name]) for name in paths}
+        plain = medians.pop("plain")
+        ratios = " ".join(f"{name} {plain / median:.2f}" for name, median in medians.items())
+        load = "busy" if is_busy else "idle"
+        rate = memory.size / plain / 1e9
+        print(f"{block_count}x{block_mebibytes}MiB {operation} {load}: plain {rate:.1f} GB/s, {ratios}")
+
+
+def measure_node_loss():
+    """Both connectors and their simulated engine run as in the tests."""
+    import vllm_setup as setup
+    from vllm_simulation import Engine, create_prompt
+
+    prompts = [create_prompt(seed, 32 * setup.BLOCK_TOKENS + 1) for seed in range(200)]
+    for route in (setup.DIRECT, setup.OFFLOADING):
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            LocalCluster(node_count=12, memory="64MiB") as cluster,
+        ):
+            transfer = setup.create_transfer(cluster, "acme", route)
+            config = setup.create_config(setup.save_model(directory), transfer, max_model_len=1100)
+            with Engine(config) as writer:
+                for prompt in prompts:
+                    writer.run_prompt(prompt)
+            os.kill(cluster.nodes[0].pid, signal.SIGKILL)
+            with Engine(config) as reader:
+                fraction = statistics.mean(reader.run_prompt(each) / (len(each) - 1) for each in prompts)
+        print(f"{route['kv_connector']}: {fraction:.2f} of 32 blocks usable with 1 of 12 nodes lost")
 
 
 def measure_first_token(cluster: LocalCluster, token_count: int, repeat_count: int) -> None:
@@ -109,17 +154,22 @@ def measure_first_token(cluster: LocalCluster, token_count: int, repeat_count: i
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("measurement", choices=["transfers", "first-token"])
+    parser.add_argument("measurement", choices=["transfers", "node-loss", "first-token"])
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--tokens", type=int, default=8000)
+    parser.add_argument("--device", default="cpu", help="where the staged path's pages are")
+    parser.add_argument("--node-memory", default="3GiB")
     arguments = parser.parse_args()
-    with LocalCluster(node_count=3, memory="2GiB") as cluster, cluster.create_client() as client:
+    if arguments.measurement == "node-loss":
+        measure_node_loss()
+        return
+    with LocalCluster(node_count=3, memory=arguments.node_memory) as cluster:
         if arguments.measurement == "first-token":
             measure_first_token(cluster, arguments.tokens, arguments.repeats)
             return
-        for name, shape in SHAPES.items():
-            print(name)
-            measure_transfers(client, shape, arguments.repeats)
+        with kvfence.Client(cluster.seeds, host_cache_bytes=0) as client:
+            for block_mebibytes, block_count in itertools.product((2, 32), (4, 128)):
+                measure_transfers(client, block_mebibytes, block_count, arguments)
 
 
 if __name__ == "__main__":

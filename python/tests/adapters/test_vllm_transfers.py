@@ -43,7 +43,6 @@ class MockPage:
 class MockPool:
     def __init__(self) -> None:
         self.blocks = [MockPage() for _ in range(PAGE_COUNT)]
-        self.cached_block_hash_to_block = object()
         self.peak_pin_count = 0
 
     def touch(self, pages: list[MockPage]) -> None:
@@ -54,6 +53,9 @@ class MockPool:
     def free_blocks(self, pages: Iterator[MockPage]) -> None:
         for page in pages:
             page.reference_count -= 1
+
+    def reset_prefix_cache(self) -> bool:
+        return True
 
     def count_pins(self) -> int:
         return sum(page.reference_count for page in self.blocks)
@@ -108,7 +110,7 @@ class MockEngine:
                 torch = pytest.importorskip("torch")
                 from kvfence.adapters.vllm.staging import StagedPages
 
-                pages = StagedPages(client, torch.from_numpy(memory), layout, BLOCK_BYTES)
+                pages = StagedPages(client, torch.from_numpy(memory), layout, BLOCK_BYTES, 12 * BLOCK_BYTES)
             self.workers.append(Worker(pages, identity, options, worker_guard))
 
     def add_request(self, token_count: int, **attributes: Any) -> Any:
@@ -382,7 +384,7 @@ def test_local_reset_disables_cache_unless_weights_are_constant(
     create_engine: EngineFactory, client: kvfence.Client, constant_weights: bool, expected_blocks: int
 ) -> None:
     engine = create_engine(constant_weights=constant_weights)
-    engine.pool.cached_block_hash_to_block = object()
+    assert engine.pool.reset_prefix_cache()
     engine.store_prompt(3 * BLOCK_TOKENS)
     assert create_engine().count_cached_blocks(client) == expected_blocks
 

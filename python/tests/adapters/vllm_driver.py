@@ -1,9 +1,12 @@
 """Runs a real vLLM engine in a child process, for tests and measurements."""
 
+import importlib.metadata
 import importlib.util
 import multiprocessing
 import os
 import random
+import sys
+import tempfile
 import time
 from collections import Counter
 from dataclasses import dataclass
@@ -20,6 +23,10 @@ _ENVIRONMENT = {
     "VLLM_HOST_IP": "127.0.0.1",
     "GLOO_SOCKET_IFNAME": "lo",
 }
+
+
+def has_offloading() -> bool:
+    return not importlib.metadata.version("vllm").startswith("0.33.")
 
 
 def has_cpu_kernels() -> bool:
@@ -77,10 +84,18 @@ class Engine:
         self._process.start()
         child_connection.close()
 
-    def generate(self, *prompts: list[int], salt: str | None = None, **sampling: Any) -> Generation:
+    def generate(
+        self,
+        *prompts: list[int],
+        salt: str | None = None,
+        inputs: dict[str, Any] | None = None,
+        **sampling: Any,
+    ) -> Generation:
         """Generate greedily. Raise `EOFError` if the engine did not start or has died."""
         counts_before = self.get_block_counts()
-        outputs, seconds = self._call("generate", prompts, salt, sampling)
+        outputs, seconds = self._call(
+            "generate", prompts, (inputs or {}) | ({"cache_salt": salt} if salt else {}), sampling
+        )
         counts = self.get_block_counts() - counts_before
         load_counts = Counter({name: count for name, count in counts.items() if name.startswith("load_")})
         return Generation(outputs, load_counts, seconds)
@@ -94,6 +109,8 @@ class Engine:
 
     def wait_for_stores(self) -> None:
         """Wait until no store pins a page, and empty the local prefix cache."""
+        # A step reports the copies into the host buffer, which starts the tier's stores.
+        self.get_block_counts()
         deadline = time.monotonic() + _STORE_TIMEOUT_SECONDS
         while not self._call("reset_prefix_cache"):
             assert time.monotonic() < deadline, "pages are still pinned"
@@ -141,14 +158,21 @@ class _Server:
         self.llm = vllm.LLM(**arguments)
 
     def generate(
-        self, prompts: list[list[int]], salt: str | None, sampling: dict[str, Any]
+        self, prompts: list[list[int]], fields: dict[str, Any], sampling: dict[str, Any]
     ) -> tuple[list[list[tuple[int, float]]], float]:
         import vllm
+        from vllm.lora.request import LoRARequest
 
         defaults = {"temperature": 0, "max_tokens": 8, "logprobs": 0, "ignore_eos": True}
-        inputs = [{"prompt_token_ids": each, **({"cache_salt": salt} if salt else {})} for each in prompts]
+        adapter = fields.pop("lora_request", None)
+        inputs = [{"prompt_token_ids": each, **fields} for each in prompts]
         start = time.perf_counter()
-        results = self.llm.generate(inputs, vllm.SamplingParams(**defaults | sampling), use_tqdm=False)
+        results = self.llm.generate(
+            inputs,
+            vllm.SamplingParams(**defaults | sampling),
+            use_tqdm=False,
+            lora_request=adapter and LoRARequest(**adapter),
+        )
         seconds = time.perf_counter() - start
         completions = [result.outputs[0] for result in results]
         return [
@@ -158,7 +182,7 @@ class _Server:
 
     def get_block_counts(self) -> Counter[str]:
         # The front end reads the engine's statistics only while it waits for an output.
-        self.generate([[1]], None, {"max_tokens": 1})
+        self.generate([[1]], {}, {"max_tokens": 1})
         metrics = [metric for metric in self.llm.get_metrics() if metric.name.startswith("vllm:")]
         counts = Counter(
             {
@@ -174,11 +198,26 @@ class _Server:
         self.llm.collective_rpc(method, kwargs=keywords)
 
     def reset_prefix_cache(self) -> bool:
-        return self.llm.reset_prefix_cache()
+        # The tier's stores end before it empties its host buffer.
+        return self.llm.reset_prefix_cache(reset_connector=True)
+
+
+def _register_runtime_plugin(directory: Path) -> None:
+    """vLLM loads a plugin in each of its processes."""
+    metadata = directory / "cpu_runtime-1.dist-info"
+    metadata.mkdir()
+    (metadata / "METADATA").write_text("Name: cpu_runtime\nVersion: 1\n")
+    (metadata / "entry_points.txt").write_text(
+        "[vllm.general_plugins]\ncpu = vllm_cpu_runtime:install_runtime\n"
+    )
+    sys.path.append(str(directory))
 
 
 def _serve(connection: Connection, arguments: dict[str, Any]) -> None:
     os.environ.update(_ENVIRONMENT)
+    plugin_directory = tempfile.TemporaryDirectory()
+    if has_offloading():
+        _register_runtime_plugin(Path(plugin_directory.name))
     server = _Server(arguments)
     try:
         while True:

@@ -2,7 +2,6 @@
 
 import atexit
 import copy
-import importlib.metadata
 import os
 import tempfile
 import uuid
@@ -10,6 +9,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from vllm_driver import has_offloading
 
 os.environ |= {"VLLM_TARGET_DEVICE": "cpu", "VLLM_NO_USAGE_STATS": "1", "DO_NOT_TRACK": "1"}
 os.environ |= {"VLLM_HOST_IP": "127.0.0.1", "GLOO_SOCKET_IFNAME": "lo"}
@@ -34,7 +34,7 @@ OFFLOADING = {
     "kv_connector_module_path": "kvfence.adapters.vllm.offloading",
 }
 NGRAM = {"method": "ngram", "num_speculative_tokens": 3}
-HAS_OFFLOADING = not importlib.metadata.version("vllm").startswith("0.33.")
+HAS_OFFLOADING = has_offloading()
 requires_offloading = pytest.mark.skipif(not HAS_OFFLOADING, reason="the tier needs vLLM 0.36")
 ROUTES = [pytest.param(DIRECT, id="direct"), pytest.param(OFFLOADING, id="tier", marks=requires_offloading)]
 

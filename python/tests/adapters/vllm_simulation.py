@@ -60,7 +60,7 @@ class Engine:
         self.config = config = copy.deepcopy(config)
         self.weights = zlib.crc32(Path(config.model_config.model, "model.safetensors").read_bytes())
         self.wrong_reads = []
-        self.events = []
+        self.events, self.stats = [], []
         # So that the step in which a request is admitted depends only on the workload.
         self.waits_for_lookups = True
         self._overlap = overlap
@@ -72,12 +72,14 @@ class Engine:
         self._create_workers(stages, page_count, head_size)
         scheduler_class = config.scheduler_config.get_scheduler_cls()
         hash_tokens = getattr(self._cache_config, "hash_block_size", None) or PAGE_TOKENS
+        stats_argument = {"collect_stats" if setup.HAS_OFFLOADING else "log_stats": True}
         self.scheduler = scheduler_class(
             config,
             self._cache_config,
             StructuredOutputManager(config),
             PAGE_TOKENS,
             hash_block_size=hash_tokens,
+            **stats_argument,
         )
         self.scheduler.kv_event_publisher.publish = lambda batch: self.events.extend(batch.events)
         self.scheduler.connector.set_xfer_handshake_metadata_pp_aware(
@@ -148,7 +150,9 @@ class Engine:
                 return
         if self._outputs:
             plan, output = self._outputs.popleft()
-            self.scheduler.update_from_output(plan, output)
+            for each in self.scheduler.update_from_output(plan, output).values():
+                if each.scheduler_stats and each.scheduler_stats.kv_connector_stats:
+                    self.stats.append(each.scheduler_stats.kv_connector_stats)
             if self.config.speculative_config and not self.config.scheduler_config.async_scheduling:
                 self._propose_drafts(plan)
 
@@ -199,6 +203,7 @@ class Engine:
                 finished_recving=results.finished_recving,
                 failed_recving=results.failed_recving,
                 invalid_block_ids=worker.get_block_ids_with_load_errors(),
+                kv_connector_stats=worker.get_kv_connector_stats(),
                 kv_connector_worker_meta=pickle.loads(pickle.dumps(worker.build_connector_worker_meta())),
             )
             worker.clear_connector_metadata()

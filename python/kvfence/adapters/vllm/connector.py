@@ -4,7 +4,6 @@
 # mypy: allow-subclassing-any
 
 import logging
-from collections import Counter
 from dataclasses import dataclass
 from typing import Any, Self
 
@@ -17,13 +16,13 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorRole,
     KVConnectorWorkerMetadata,
 )
-from vllm.distributed.kv_transfer.kv_connector.v1.metrics import KVConnectorPromMetrics, KVConnectorStats
 
 import kvfence
 from kvfence.adapters.vllm.acceptance import DIRECT_COVERAGE, check_configuration
 from kvfence.adapters.vllm.groups import list_groups
 from kvfence.adapters.vllm.identity import describe_worker, get_model_version
 from kvfence.adapters.vllm.messages import StepPlan, StepReport
+from kvfence.adapters.vllm.metrics import ClientSampler, DirectMetrics, DirectStats
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import (
     MAX_BLOCK_BYTES,
@@ -63,41 +62,6 @@ class _ReportMetadata(KVConnectorWorkerMetadata):
         return self
 
 
-class _BlockCounts(KVConnectorStats):
-    """`StepResult.block_counts`, summed over steps and workers."""
-
-    data: dict[str, int]
-
-    def reset(self) -> None:
-        self.data = {}
-
-    def aggregate(self, other: Self) -> Self:
-        self.data = dict(Counter(self.data) + Counter(other.data))
-        return self
-
-    def reduce(self) -> dict[str, int]:
-        return self.data
-
-    def is_empty(self) -> bool:
-        return not self.data
-
-
-class _PrometheusMetrics(KVConnectorPromMetrics):
-    def __init__(self, *arguments: Any) -> None:
-        super().__init__(*arguments)
-        self._blocks = self._counter_cls(
-            name="vllm:kvfence_blocks",
-            documentation="Blocks that workers loaded from or stored to kvfence, by status.",
-            labelnames=[*self._labelnames, "operation", "status"],
-        )
-
-    def observe(self, transfer_stats_data: dict[str, int], engine_idx: int = 0) -> None:
-        for name, block_count in transfer_stats_data.items():
-            self._blocks.labels(*self.per_engine_labelvalues[engine_idx], *name.split("_", 1)).inc(
-                block_count
-            )
-
-
 class KvfenceConnector(KVConnectorBase_V1):
     """Shares prompt state between engines. vLLM creates one for its scheduler and one for each worker."""
 
@@ -107,12 +71,17 @@ class KvfenceConnector(KVConnectorBase_V1):
 
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        self._options = Options.parse(self._kv_transfer_config.kv_connector_extra_config, "force_staging")
+        self._options = Options.parse(
+            self._kv_transfer_config.kv_connector_extra_config, "force_staging", "staging_bytes"
+        )
         check_configuration(vllm_config, kv_cache_config, self._options, DIRECT_COVERAGE)
         self._client = self._options.settings.create_client()
         (self._group,) = list_groups(kv_cache_config)
+        client_name = "scheduler"
         if role == KVConnectorRole.WORKER:
             self._worker_guard = WorkerGuard(vllm_config)
+            client_name = f"worker-{get_tensor_model_parallel_rank()}"
+        self._sampler = ClientSampler(self._client, client_name)
         self._step_result = StepResult()
 
     @property
@@ -122,16 +91,19 @@ class KvfenceConnector(KVConnectorBase_V1):
 
     def shutdown(self) -> None:
         if self._worker:
-            self._worker.wait_for_transfers()
+            self._worker.close()
         self._client.close()
 
     @classmethod
-    def build_kv_connector_stats(cls, data: dict[str, int] | None = None) -> _BlockCounts:
-        return _BlockCounts(data or {})
+    def build_kv_connector_stats(cls, data: dict[str, Any] | None = None) -> DirectStats:
+        return DirectStats(data or {})
 
     @classmethod
-    def build_prom_metrics(cls, *arguments: Any) -> _PrometheusMetrics:
-        return _PrometheusMetrics(*arguments)
+    def build_prom_metrics(cls, *arguments: Any) -> DirectMetrics:
+        return DirectMetrics(*arguments)
+
+    def get_kv_connector_stats(self) -> DirectStats | None:
+        return DirectStats.create(self._step_result.block_counts, self._sampler.take_sample())
 
     # The scheduler's hooks.
 
@@ -217,7 +189,9 @@ class KvfenceConnector(KVConnectorBase_V1):
         if memory.is_cpu and not self._options.force_staging:
             pages = DirectPages(self._client, memory.numpy(), layout)
         else:
-            pages = StagedPages(self._client, memory, layout, self._identity.block_bytes)
+            pages = StagedPages(
+                self._client, memory, layout, self._identity.block_bytes, self._options.staging_bytes
+            )
         _logger.info("kvfence uses %s with %r", type(pages).__name__, self._identity)
         return Worker(pages, self._identity, self._options, self._worker_guard)
 
@@ -255,17 +229,13 @@ class KvfenceConnector(KVConnectorBase_V1):
         """Do nothing. vLLM also calls this after a forward pass that raised, when pages are incomplete."""
 
     def get_finished(self, finished_req_ids: set[str]) -> tuple[None, set[str]]:
-        """End the step. vLLM calls the next three hooks after this one."""
+        """End the step. vLLM calls the hooks that read its result after this one."""
         assert self._worker is not None
         self._step_result = self._worker.finish_step()
         return None, self._step_result.ended_loads
 
     def get_block_ids_with_load_errors(self) -> set[int]:
         return self._step_result.invalid_page_ids
-
-    def get_kv_connector_stats(self) -> _BlockCounts | None:
-        block_counts = self._step_result.block_counts
-        return _BlockCounts(dict(block_counts)) if block_counts else None
 
     def build_connector_worker_meta(self) -> _ReportMetadata | None:
         report = self._step_result.report

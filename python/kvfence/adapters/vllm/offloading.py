@@ -17,6 +17,10 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorWorkerMetadata,
 )
 from vllm.distributed.kv_transfer.kv_connector.v1.offloading.common import OffloadingConnectorMetadata
+from vllm.distributed.kv_transfer.kv_connector.v1.offloading.metrics import (
+    OffloadingConnectorStats,
+    OffloadPromMetrics,
+)
 from vllm.distributed.kv_transfer.kv_connector.v1.offloading_connector import OffloadingConnector
 
 import kvfence
@@ -25,6 +29,7 @@ from kvfence.adapters.vllm.acceptance import OFFLOADING_COVERAGE, check_configur
 from kvfence.adapters.vllm.groups import MAMBA, list_groups
 from kvfence.adapters.vllm.identity import describe_worker, get_model_version, merge_values
 from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
+from kvfence.adapters.vllm.metrics import CLIENTS_KEY, ClientSampler, export_client_samples
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import choose_pages_per_block
 from kvfence.adapters.vllm.rows import RowClient, RowFormat
@@ -64,6 +69,17 @@ class _Report(KVConnectorWorkerMetadata):
         return _Report(copies, self.status.aggregate(other.status))
 
 
+class _Metrics(OffloadPromMetrics):
+    def observe(self, transfer_stats_data: dict[str, Any], engine_idx: int = 0) -> None:
+        super().observe(transfer_stats_data, engine_idx)
+        export_client_samples(self, transfer_stats_data, engine_idx)
+
+
+class _Stats(OffloadingConnectorStats):
+    def is_empty(self) -> bool:
+        return CLIENTS_KEY not in self.data and bool(super().is_empty())
+
+
 class KvfenceOffloadingConnector(OffloadingConnector):
     """Shares state between engines. vLLM creates one for its scheduler and one for each worker."""
 
@@ -91,7 +107,18 @@ class KvfenceOffloadingConnector(OffloadingConnector):
 
     @classmethod
     def build_prom_metrics(cls, vllm_config: Any, *arguments: Any) -> Any:
-        return super().build_prom_metrics(_translate_config(vllm_config, 1), *arguments)
+        return _Metrics(_translate_config(vllm_config, 1), *arguments)
+
+    @classmethod
+    def build_kv_connector_stats(cls, data: dict[str, Any] | None = None) -> _Stats:
+        return _Stats(data or {})
+
+    def get_kv_connector_stats(self) -> Any:
+        stats = super().get_kv_connector_stats()
+        if self._client and (samples := self._sampler.take_sample()):
+            stats = _Stats((stats or _Stats()).data)
+            stats.data[CLIENTS_KEY] = samples
+        return stats
 
     # The scheduler's hooks.
 
@@ -118,6 +145,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         )
         _logger.info("kvfence is a tier of the host buffer, with %r", identity)
         self._client = self._options.settings.create_client()
+        self._sampler = ClientSampler(self._client, "scheduler")
         self._scheduler_guard = create_scheduler_guard(config, self._kv_cache_manager, self._options)
         rows = RowClient(self._client, identity, row_format, self._tier.buffer)
         self._tier.connect(rows, self._scheduler_guard, self._options)

@@ -24,6 +24,7 @@ class Options:
     timeout_per_gibibyte: float
     max_background_bytes: int
     host_buffer_bytes: int
+    staging_bytes: int
     # Keeps the cache in use after a reset of vLLM's prefix cache. Off by default because a reset can be
     # the only sign of weights that were written in place. Turn it on for an engine that is reset but never
     # changes its weights, as in a benchmark. See journal/vllm-connector.md.
@@ -47,6 +48,7 @@ class Options:
             timeout_per_gibibyte=_get_positive(values, "timeout", 1.0, int, float),
             max_background_bytes=_get_positive(values, "max_background_bytes", _GIBIBYTE, int),
             host_buffer_bytes=_get_positive(values, "host_buffer_bytes", 8 * _GIBIBYTE, int),
+            staging_bytes=_get_positive(values, "staging_bytes", 512 << 20, int),
             constant_weights=_get_flag(values, "constant_weights"),
             force_staging=_get_flag(values, "force_staging"),
         )

@@ -113,6 +113,9 @@ class Pages(Protocol):
     def discard_pages(self, page_ids: Sequence[int]) -> None:
         """Remove any unverified bytes that a failed load left in `page_ids`."""
 
+    def close(self) -> None:
+        """Stop any threads, after the transfers have ended."""
+
 
 @dataclass(frozen=True)
 class _DirectTransfer:
@@ -149,6 +152,9 @@ class DirectPages:
     def discard_pages(self, page_ids: Sequence[int]) -> None:
         """Zero the pages. Torn bytes can form a NaN, which survives a kernel's multiplication by a mask."""
         self._pages[list(page_ids)] = 0
+
+    def close(self) -> None:
+        """Do nothing: there is no thread."""
 
     def _select_segments(self, transfer: Transfer) -> kvfence.Segments:
         page_offsets = np.array(transfer.page_ids, np.int64) * self._layout.page_stride

@@ -30,8 +30,6 @@ class SchedulerGuard:
         can_hash_media: bool = True,
     ) -> None:
         self._cache_manager = cache_manager
-        self._pool = cache_manager.block_pool
-        self._local_prefix_index = self._pool.cached_block_hash_to_block
         self._options = options
         self._may_load = may_load
         self._may_store = may_store
@@ -44,15 +42,16 @@ class SchedulerGuard:
         self._external_token_counts: dict[str, int] = {}
         self._allocate_slots = cache_manager.allocate_slots
         cache_manager.allocate_slots = self._record_allocation
+        # vLLM tells a connector of a reset only on request.
+        self._reset_prefix_cache = cache_manager.block_pool.reset_prefix_cache
+        cache_manager.block_pool.reset_prefix_cache = self._record_reset
 
     def may_load(self) -> bool:
         """Return whether the cache's blocks are still valid in this engine."""
-        self._detect_local_reset()
         return self._may_load
 
     def may_store(self) -> bool:
         """Return whether each page that a finished step has read or written is valid under the identity."""
-        self._detect_local_reset()
         return self._may_store
 
     def add_request(self, request: Any) -> None:
@@ -135,11 +134,9 @@ class SchedulerGuard:
                 self._allocations[request.request_id] = request.num_computed_tokens, page_tables
         return new_pages
 
-    def _detect_local_reset(self) -> None:
-        # reset_prefix_cache() tells the connector only on request, but always replaces this index.
-        if self._pool.cached_block_hash_to_block is not self._local_prefix_index:
-            self._local_prefix_index = self._pool.cached_block_hash_to_block
-            self.handle_cache_reset()
+    def _record_reset(self) -> bool:
+        self.handle_cache_reset()
+        return bool(self._reset_prefix_cache())
 
     def _stop_stores(self, reason: str) -> None:
         if self._may_store:

@@ -1,17 +1,18 @@
-"""Transfers pages in device memory through pinned host buffers.
+"""Transfers pages in device memory through rings of pinned host memory.
 
-The same code runs for every device type. It has run only on CPU tensors, where streams and events
-do nothing, and never on a GPU.
+`kvfence.SlotRing` runs the calls. One thread for each direction copies all slots that are ready at once,
+because each PyTorch operation releases the GIL and regaining it from a busy engine takes milliseconds.
+
+The code for devices has run only on CPU tensors with mock streams, never on a GPU.
 """
 
 import logging
-import queue
-import time
-from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
-from typing import Any
+import threading
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Any, Literal
 
+import numpy as np
 import torch
 
 import kvfence
@@ -20,141 +21,173 @@ from kvfence.adapters.vllm.pages import PageLayout, PendingTransfer
 
 _logger = logging.getLogger("vllm.kvfence")
 
-# For each direction. While one slot is copied, the others use the network.
-_SLOT_COUNT = 4
-_SLOT_BYTES = 32 << 20
+# A slot has this size or one block.
+_SLOT_BYTES = 8 << 20
+_MIN_SLOT_COUNT = 4
+# Bounds the temporary device memory of one copy.
+_MAX_DEVICE_COPY_BYTES = 128 << 20
+_SKIPPED_PAGE = -1
+_IDLE_TIMEOUT_SECONDS = 0.1
 
 
-@dataclass(frozen=True)
-class _Slot:
-    """A host buffer, indexed by page, layer and byte, and the stream that copies it."""
-
-    pages: Any
-    stream: Any
-
-
-@dataclass(frozen=True)
-class _Chunk:
-    """The part of a transfer that fits one slot."""
-
-    keys: kvfence.KeyChain
-    # `None` for a page that is received but not used.
-    page_ids: Sequence[int | None]
-    deadline: float
+@dataclass
+class _StagedTransfer:
+    # `_SKIPPED_PAGE` for a page that is received but not used.
+    page_ids: list[int]
     # Follows the work that the engine had queued on the device when the transfer started.
     engine_event: Any
-
-    def get_timeout(self) -> float:
-        return max(0.0, self.deadline - time.monotonic())
-
-
-@dataclass(frozen=True)
-class _StagedTransfer:
-    chunks: list[Future[list[str]]]
+    has_failed_copy: bool = False
+    statuses: list[str] = field(default_factory=list)
+    ended: threading.Event = field(default_factory=threading.Event)
 
     def done(self) -> bool:
-        return all(chunk.done() for chunk in self.chunks)
+        return self.ended.is_set()
 
     def wait_for_statuses(self) -> list[str]:
-        return [status for chunk in self.chunks for status in chunk.result()]
+        self.ended.wait()
+        return self.statuses
 
 
-class _SlotPool:
-    """Runs `move_chunk` on background threads, each with a slot of its own."""
+class _Pipeline:
+    """The ring, copy stream and thread of one direction. `pages` is indexed by page, layer and word."""
 
-    def __init__(self, slots: Sequence[_Slot], move_chunk: Callable[[_Slot, _Chunk], list[str]]) -> None:
-        self._move_chunk = move_chunk
-        self._executor = ThreadPoolExecutor(len(slots), "kvfence-staging")
-        self._slots: queue.SimpleQueue[_Slot] = queue.SimpleQueue()
-        for slot in slots:
-            self._slots.put(slot)
+    def __init__(
+        self,
+        client: kvfence.Client,
+        operation: Literal["restore", "store"],
+        pages: Any,
+        block_bytes: int,
+        ring_bytes: int,
+    ) -> None:
+        self._pages = pages
+        self._is_load = operation == "restore"
+        page_bytes = pages[0].numel() * pages.element_size()
+        slot_bytes = max(1, _SLOT_BYTES // block_bytes) * block_bytes
+        self._pages_per_block = block_bytes // page_bytes
+        self._rows_per_slot = slot_bytes // page_bytes
+        row_count = max(_MIN_SLOT_COUNT, ring_bytes // slot_bytes) * self._rows_per_slot
+        self._max_copy_rows = row_count if pages.is_cpu else max(1, _MAX_DEVICE_COPY_BYTES // page_bytes)
+        # Each row holds one page. Unlike PyTorch, NumPy keeps the GIL while it slices.
+        self._rows = torch.zeros(
+            (row_count, *pages.shape[1:]), dtype=pages.dtype, device="cpu", pin_memory=not pages.is_cpu
+        ).numpy()
+        self._ring = kvfence.SlotRing(client, operation, self._rows, slot_bytes)
+        self._device_module = torch.get_device_module(pages.device)
+        self._stream = None if pages.is_cpu else self._device_module.Stream(pages.device)
+        self._transfers: dict[int, _StagedTransfer] = {}
+        # Keeps the thread from receiving a stream before it is in `_transfers`.
+        self._lock = threading.Lock()
+        self._is_closed = False
+        self._thread = threading.Thread(target=self._run_loop, name=f"kvfence-{operation}", daemon=True)
+        self._thread.start()
 
-    def submit_chunk(self, chunk: _Chunk) -> Future[list[str]]:
-        return self._executor.submit(self._run_chunk, chunk)
+    def start_transfer(self, keys: kvfence.KeyChain, transfer: Transfer, timeout: float) -> PendingTransfer:
+        engine_event = None
+        if self._stream is not None:
+            engine_event = self._device_module.current_stream(self._pages.device).record_event()
+        page_ids = [_SKIPPED_PAGE] * transfer.skipped_page_count + transfer.page_ids
+        staged = _StagedTransfer(page_ids, engine_event)
+        with self._lock:
+            self._transfers[self._ring.submit(keys, timeout)] = staged
+        return staged
 
-    def _run_chunk(self, chunk: _Chunk) -> list[str]:
-        slot = self._slots.get()
-        try:
-            return self._move_chunk(slot, chunk)
-        except Exception:
-            _logger.exception("kvfence could not stage %d blocks", len(chunk.keys))
-            return ["error"] * len(chunk.keys)
-        finally:
-            self._slots.put(slot)
+    def close(self) -> None:
+        self._is_closed = True
+        self._thread.join()
+
+    def _run_loop(self) -> None:
+        while self._transfers or not self._is_closed:
+            batches, ends = self._ring.receive(_IDLE_TIMEOUT_SECONDS)
+            with self._lock:
+                transfers = {batch[0]: self._transfers[batch[0]] for batch in batches}
+                ended = [(self._transfers.pop(stream), outcome) for stream, outcome in ends]
+            for transfer, outcome in ended:
+                statuses = outcome.statuses
+                transfer.statuses = ["error"] * len(statuses) if transfer.has_failed_copy else statuses
+                transfer.ended.set()
+            if batches:
+                try:
+                    self._copy_batches(batches, transfers)
+                except Exception:
+                    _logger.exception("kvfence could not copy %d slots", len(batches))
+                    for stream, transfer in transfers.items():
+                        transfer.has_failed_copy = True
+                        self._ring.cancel(stream)
+                self._ring.release([slot_index for _, slot_index, _, _ in batches])
+
+    def _copy_batches(
+        self, batches: Sequence[tuple[int, int, int, int]], transfers: dict[int, _StagedTransfer]
+    ) -> None:
+        """Copy between the slots and the pages, and wait until the device has finished."""
+        runs = list(self._split_runs(batches, transfers))
+        if self._stream is None:
+            with torch.inference_mode():
+                for rows, page_ids in runs:
+                    if self._is_load:
+                        self._pages.index_copy_(0, page_ids, rows)
+                    else:
+                        torch.index_select(self._pages, 0, page_ids, out=rows)
+            return
+        device = self._pages.device
+        # The stream context also selects its device, which a new thread does not inherit.
+        with torch.inference_mode(), self._device_module.stream(self._stream):
+            try:
+                for transfer in transfers.values():
+                    self._stream.wait_event(transfer.engine_event)
+                for rows, page_ids in runs:
+                    device_page_ids = page_ids.to(device, non_blocking=True)
+                    if self._is_load:
+                        self._pages.index_copy_(0, device_page_ids, rows.to(device, non_blocking=True))
+                    else:
+                        rows.copy_(self._pages.index_select(0, device_page_ids), non_blocking=True)
+            finally:
+                self._stream.synchronize()
+
+    def _split_runs(
+        self, batches: Sequence[tuple[int, int, int, int]], transfers: dict[int, _StagedTransfer]
+    ) -> Iterator[tuple[Any, Any]]:
+        """Yield tensors of adjacent rows, each with the ids of their pages."""
+        page_ids = [_SKIPPED_PAGE] * (len(self._rows) + 1)
+        for stream, slot_index, first_block, block_count in batches:
+            first_page, page_count = first_block * self._pages_per_block, block_count * self._pages_per_block
+            first_row = slot_index * self._rows_per_slot
+            page_ids[first_row : first_row + page_count] = transfers[stream].page_ids[
+                first_page : first_page + page_count
+            ]
+        start = 0
+        while start < len(self._rows):
+            end = min(page_ids.index(_SKIPPED_PAGE, start), start + self._max_copy_rows)
+            if end > start:
+                yield torch.from_numpy(self._rows[start:end]), torch.from_numpy(np.array(page_ids[start:end]))
+            start = max(end, start + 1)
 
 
 class StagedPages:
-    """Implements `Pages` for `memory`, a one-dimensional uint8 tensor on any device."""
+    """Implements `Pages` for `memory`, a flat uint8 tensor, with `ring_bytes` in each direction."""
 
-    def __init__(self, client: kvfence.Client, memory: Any, layout: PageLayout, block_bytes: int) -> None:
-        self._client = client
-        self._pages = memory.as_strided(layout.shape, layout.strides, layout.offset)
-        self._device_module = torch.get_device_module(memory.device)
-        self._pages_per_block = block_bytes // layout.page_bytes
-        self._blocks_per_slot = max(1, _SLOT_BYTES // block_bytes)
-        slot_shape = (self._blocks_per_slot * self._pages_per_block, *layout.shape[1:])
-        slots = [
-            _Slot(
-                torch.zeros(slot_shape, dtype=torch.uint8, device="cpu", pin_memory=not memory.is_cpu),
-                self._device_module.Stream(),
-            )
-            for _ in range(2 * _SLOT_COUNT)
-        ]
-        # Separate pools, so that stores to a slow node cannot delay a load.
-        self._load_pool = _SlotPool(slots[:_SLOT_COUNT], self._load_chunk)
-        self._store_pool = _SlotPool(slots[_SLOT_COUNT:], self._store_chunk)
+    def __init__(
+        self, client: kvfence.Client, memory: Any, layout: PageLayout, block_bytes: int, ring_bytes: int
+    ) -> None:
+        # Index kernels copy one element at a time, so the widest type is the fastest.
+        sizes = (layout.offset, layout.page_stride, layout.layer_stride, layout.layer_bytes)
+        dtype = torch.uint8 if any(size % 8 for size in sizes) else torch.int64
+        pages = memory.as_strided(layout.shape, layout.strides, layout.offset).view(dtype)
+        # Separate rings, so that stores to a slow node cannot delay a load.
+        self._loads = _Pipeline(client, "restore", pages, block_bytes, ring_bytes)
+        self._stores = _Pipeline(client, "store", pages, block_bytes, ring_bytes)
 
     def start_load(self, keys: kvfence.KeyChain, transfer: Transfer, timeout: float) -> PendingTransfer:
         """See `Pages`."""
-        return self._start_transfer(self._load_pool, keys, transfer, timeout)
+        return self._loads.start_transfer(keys, transfer, timeout)
 
     def start_store(self, keys: kvfence.KeyChain, transfer: Transfer, timeout: float) -> PendingTransfer:
         """See `Pages`."""
-        return self._start_transfer(self._store_pool, keys, transfer, timeout)
+        return self._stores.start_transfer(keys, transfer, timeout)
 
     def discard_pages(self, page_ids: Sequence[int]) -> None:
         """Do nothing: only verified blocks are copied out of a slot."""
 
-    def _start_transfer(
-        self, pool: _SlotPool, keys: kvfence.KeyChain, transfer: Transfer, timeout: float
-    ) -> PendingTransfer:
-        deadline = time.monotonic() + timeout
-        engine_event = self._device_module.Event()
-        engine_event.record()
-        page_ids = [*[None] * transfer.skipped_page_count, *transfer.page_ids]
-        futures = []
-        for start in range(0, len(keys), self._blocks_per_slot):
-            end = start + self._blocks_per_slot
-            chunk_page_ids = page_ids[start * self._pages_per_block : end * self._pages_per_block]
-            futures.append(pool.submit_chunk(_Chunk(keys[start:end], chunk_page_ids, deadline, engine_event)))
-        return _StagedTransfer(futures)
-
-    def _load_chunk(self, slot: _Slot, chunk: _Chunk) -> list[str]:
-        outcome = self._client.restore(chunk.keys, slot.pages.numpy(), chunk.get_timeout())
-        verified_page_ids = chunk.page_ids[: outcome.prefix_blocks * self._pages_per_block]
-        self._copy_pages(slot, chunk.engine_event, verified_page_ids, to_device=True)
-        return outcome.statuses
-
-    def _store_chunk(self, slot: _Slot, chunk: _Chunk) -> list[str]:
-        self._copy_pages(slot, chunk.engine_event, chunk.page_ids, to_device=False)
-        source = slot.pages.numpy()[: len(chunk.page_ids)]
-        return self._client.store(chunk.keys, source, chunk.get_timeout()).statuses
-
-    def _copy_pages(
-        self, slot: _Slot, engine_event: Any, page_ids: Sequence[int | None], *, to_device: bool
-    ) -> None:
-        """Copy between `slot` and `page_ids`, and wait until the device has finished."""
-        with torch.inference_mode(), self._device_module.stream(slot.stream):
-            engine_event.wait(slot.stream)
-            try:
-                for host_page, page_id in zip(slot.pages, page_ids, strict=False):
-                    if page_id is None:
-                        continue
-                    if to_device:
-                        self._pages[page_id].copy_(host_page, non_blocking=True)
-                    else:
-                        host_page.copy_(self._pages[page_id], non_blocking=True)
-            finally:
-                copy_event = self._device_module.Event()
-                copy_event.record(slot.stream)
-                copy_event.synchronize()
+    def close(self) -> None:
+        """See `Pages`."""
+        self._loads.close()
+        self._stores.close()

@@ -30,13 +30,13 @@ from vllm.v1.metrics.cache_hit_source import CacheHitSource
 
 import kvfence
 from kvfence.adapters.common import STORED_STATUSES
+from kvfence.adapters.vllm.metrics import BLOCKS_METRIC
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.rows import RowCall, RowClient
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard
 
 _logger = logging.getLogger("vllm.kvfence")
 
-_BLOCKS_METRIC = "vllm:kvfence_blocks"
 _SUCCESS_STATUSES = STORED_STATUSES | {"hit"}
 
 
@@ -179,12 +179,12 @@ class KvfenceTier(SecondaryTierManager):
     @classmethod
     def build_metric_definitions(cls, extra_config: Mapping[str, Any]) -> dict[str, Any]:
         documentation = "Chunks that were loaded from or stored to kvfence, by status."
-        return {_BLOCKS_METRIC: OffloadingCounterMetadata(documentation, ("operation", "status"))}
+        return {BLOCKS_METRIC: OffloadingCounterMetadata(documentation, ("operation", "status"))}
 
     def get_stats(self) -> OffloadingConnectorStats:
         stats = OffloadingConnectorStats()
         for labels, row_count in self._row_counts.items():
-            stats.increase_counter(_BLOCKS_METRIC, row_count, labels)
+            stats.increase_counter(BLOCKS_METRIC, row_count, labels)
         self._row_counts.clear()
         return stats
 

@@ -101,6 +101,11 @@ class Worker:
         for pending in [*self._stores.values(), *(pending for _, pending in self._loads.values())]:
             pending.wait_for_statuses()
 
+    def close(self) -> None:
+        """Wait for the transfers, and release their threads."""
+        self.wait_for_transfers()
+        self._pages.close()
+
     def _start_transfer(
         self,
         start: Callable[[kvfence.KeyChain, Transfer, float], PendingTransfer],

@@ -1,0 +1,99 @@
+//! `SlotRing`.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use kvfence_client::stream::{self, Batch, Direction, Event, StreamId};
+use pyo3::prelude::*;
+
+use crate::arguments::{convert_integer, convert_timeout, create_value_error};
+use crate::client::Client;
+use crate::keys::KeyChain;
+use crate::memory::{Segments, SlotAddresses};
+use crate::outcome::Outcome;
+use crate::process::{ProcessLocal, acquire_lock};
+
+/// The stream, the slot's index, the first block and the number of blocks.
+type BatchFields = (StreamId, usize, usize, usize);
+type Events = (Vec<BatchFields>, Vec<(StreamId, Outcome)>);
+
+/// Restores or stores through a bounded ring of slots in the caller's buffer.
+#[pyclass(module = "kvfence", frozen)]
+pub(crate) struct SlotRing {
+    // Fields drop in order: the calls let go of the memory before it is unexported.
+    ring: ProcessLocal<stream::SlotRing<SlotAddresses>>,
+    /// By slot index: the batches that the caller holds.
+    batches: Mutex<BTreeMap<usize, Batch<SlotAddresses>>>,
+    _buffer: Segments,
+}
+
+impl SlotRing {
+    fn get_ring(&self) -> PyResult<&stream::SlotRing<SlotAddresses>> {
+        self.ring.get().ok_or_else(|| create_value_error("a SlotRing cannot be used after fork"))
+    }
+}
+
+#[pymethods]
+impl SlotRing {
+    #[new]
+    fn new(client: &Client, operation: &str, buffer: &Bound<'_, PyAny>, slot_bytes: i128) -> PyResult<Self> {
+        let direction = match operation {
+            "restore" => Direction::Restore,
+            "store" => Direction::Store,
+            _ => {
+                return Err(create_value_error(format!(
+                    "operation is {operation:?}; expected restore or store"
+                )));
+            }
+        };
+        let buffer = Segments::from_argument(buffer)?;
+        let slot_bytes = convert_integer("slot_bytes", slot_bytes)?;
+        let slots = buffer.split_slots(slot_bytes)?;
+        let ring = stream::SlotRing::new(client.get_session()?.client.clone(), direction, slots, slot_bytes);
+        Ok(Self { ring: ProcessLocal::new(ring), batches: Mutex::default(), _buffer: buffer })
+    }
+
+    /// Start a stream and return its id.
+    fn submit(&self, keys: &KeyChain, timeout: f64) -> PyResult<StreamId> {
+        self.get_ring()?.submit(&keys.0, convert_timeout("timeout", timeout)?).map_err(create_value_error)
+    }
+
+    /// Wait up to `timeout` for an event, and return the new batches and the ended streams.
+    fn receive(&self, py: Python<'_>, timeout: f64) -> PyResult<Events> {
+        let (ring, timeout) = (self.get_ring()?, convert_timeout("timeout", timeout)?);
+        // Regaining a contended GIL takes milliseconds, so it is released only to wait.
+        let mut events = ring.receive(std::time::Duration::ZERO);
+        if events.is_empty() && !timeout.is_zero() {
+            events = py.detach(|| ring.receive(timeout));
+        }
+        let (mut batches, mut ends) = Events::default();
+        for event in events {
+            match event {
+                Event::Batch(batch) => {
+                    let blocks = batch.blocks();
+                    batches.push((batch.stream(), batch.slot_index(), blocks.start, blocks.len()));
+                    acquire_lock(&self.batches).insert(batch.slot_index(), batch);
+                }
+                Event::End(id, outcome) => ends.push((id, outcome.into())),
+            }
+        }
+        Ok((batches, ends))
+    }
+
+    /// Return the batches in `slot_indices`.
+    fn release(&self, mut slot_indices: Vec<usize>) -> PyResult<()> {
+        let ring = self.get_ring()?;
+        let mut batches = acquire_lock(&self.batches);
+        if let Some(index) = slot_indices.iter().find(|index| !batches.contains_key(index)) {
+            return Err(create_value_error(format!("slot {index} holds no received batch")));
+        }
+        ring.release(slot_indices.drain(..).filter_map(|index| batches.remove(&index)));
+        Ok(())
+    }
+
+    /// End the stream's calls and start no more.
+    fn cancel(&self, stream: StreamId) -> PyResult<()> {
+        self.get_ring()?.cancel(stream);
+        Ok(())
+    }
+}
