@@ -370,6 +370,17 @@ def test_request_with_unverifiable_input_bypasses_cache(
     assert engine.wait_for_lookup(engine.add_request(4 * BLOCK_TOKENS)) == 3 * BLOCK_TOKENS
 
 
+def test_request_that_ends_before_its_lookup_is_stored(
+    create_engine: EngineFactory, client: kvfence.Client
+) -> None:
+    engine = create_engine(may_load=False)
+    request = engine.add_request(3 * BLOCK_TOKENS)
+    engine.planner._admissions[request.request_id].lookups = [SimpleNamespace(done=lambda: False)]
+    engine.compute_tokens(request, 3 * BLOCK_TOKENS)
+    engine.finish_request(request)
+    assert engine.count_cached_blocks(client) == 3
+
+
 def test_roles_limit_direction(create_engine: EngineFactory, client: kvfence.Client) -> None:
     consumer, producer = create_engine(may_store=False), create_engine(may_load=False)
     consumer.store_prompt(3 * BLOCK_TOKENS)

@@ -161,6 +161,9 @@ class Planner:
     def finish_request(self, request: Any) -> None:
         """Plan the last store of `request` while it still owns its pages."""
         if admission := self._admissions.pop(request.request_id, None):
+            # This is the last chance. Without the lookup's result, the nodes skip the blocks that they have.
+            admission.poll_lookups()
+            admission.lookups = []
             self._plan_store(admission)
 
     def apply_report(self, report: StepReport) -> None:
