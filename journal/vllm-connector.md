@@ -4,7 +4,8 @@
 
 The cache verifies that a hit has the bytes its writer committed. It cannot verify that the writer read finished
 pages, or that two engines mean the same thing by one key. Both are the connector's job, and a mistake in either
-gives wrong answers under valid checksums. All source references are to vLLM 0.33.0.
+gives wrong answers under valid checksums. Source references are to vLLM 0.33.0. [vllm-routes.md](vllm-routes.md) has the
+tier of 0.36.0 and the ring that replaced the staging described below.
 
 ## Keys
 
@@ -24,6 +25,46 @@ its device and kernel: on CPUs the instruction set decides how keys are packed i
 - `reload_weights` does not tell the connector, and `reset_prefix_cache` does so only on request. The connector
   detects every reset and turns itself off unless `constant_weights` is set.
 
+## The digest of the weights
+
+New weights in the same directory, under the same `model_version`, gave 16 wrong pages in 16 hits. They now miss.
+
+| Option | Finding |
+|---|---|
+| Hash the loaded parameters | The first plan. It is unsound here: on the CPU vLLM repacks linear weights for oneDNN and empties the parameter, so a merged LoRA would keep its digest. With expert parallelism, replicas would also stop sharing. |
+| Hash the tensors as the loader yields them | The connector is created after the load. An earlier hook needs a vLLM plugin, which would run for everyone who installs the package. |
+| **Hash the files, and require that their ctime precedes the configuration** | Chosen. `instance_id` is the time at which vLLM created the configuration. Loaders that read elsewhere, and models with `secondary_weights`, are refused. |
+
+A rank's state depends on all ranks, so each rank's identity covers the files and devices of its whole group.
+
+vLLM 0.36 removed `ModelConfig.compute_hash()`. The identity now takes every field of the sections that can affect the
+state, except a list of reviewed ones, so a forgotten field costs hits and not correctness.
+
+## Pages that were never computed
+
+With priority scheduling and `long_prefill_token_threshold`, a second engine loaded 64 wrong pages in 1,024 hits. vLLM indexes
+a chunk's pages when it allocates them, can preempt the request in the same step, and leaves the entries. The assumption under
+"When to store", that a local hit is complete after one step, was therefore false.
+
+| Option | Finding |
+|---|---|
+| Refuse that combination | Not built. It names one trigger, not the mechanism. |
+| Never store after a local hit on an unconfirmed page | Not built. It needs a record for each page, and leaves the engine's own answers wrong. |
+| **Evict the pages of every allocation that its step does not schedule** | Chosen: 0 wrong pages, and all 1,024 hits remain. The test's control shows the fault on both releases without it. |
+
+A first version of the control, at half the sizes, did not reproduce the fault: other requests took the few cancelled pages
+before the victim resumed. Only 1 pool size in 15 showed it. The random workloads are therefore no substitute for the directed test.
+
+The same kind has three more instances, because a local hit passes one request's pages to another:
+
+- **Another connector's load.** A decode engine would store what a prefill engine with other weights sent. Skipping only
+  that request is not enough, so the engine stops storing.
+- **Media identifiers.** A content digest in kvfence's keys alone would store image A's local hit under image B's digest. A table from
+  identifier to digest grows without bound, so the connector renames the item instead. The `content:` prefix of 0.36's
+  identifiers proves nothing: with processor options it hashes the caller's UUID.
+- **LoRA names.** Workers select an adapter by id and reread its files after an eviction, while hashes use its name and path. The
+  digest is therefore of what a worker loaded, and any disagreement turns caching off for that name.
+
 ## Weight reloads
 
 At first a reload with no reset went undetected. The engine then loaded state of the old weights and, worse, stored
@@ -38,7 +79,11 @@ state of the new weights under the old identity, where every other engine would 
 
 The worker enforces it, because the scheduler learns of a reload only with the next step's report and may have
 planned transfers by then. Stores that had started before the reload continue: their pinned pages are from the old
-weights. Code that writes parameters directly is still detected only by a reset, so that rule stays.
+weights. Code that writes parameters directly is detected by a reset or by a sample. The sample waits for the device, and
+with generated tokens nearly every step has a store, so it is taken only where a user's code can reach the model.
+
+A reset was first detected by the replacement of vLLM's prefix index. vLLM 0.36 clears the index in place, and the test with the
+real scheduler gave a wrong hit. The guard now wraps the pool's method.
 
 The transformers helper had the same fault. There the version counters work, because `load_state_dict` and
 optimizers write through the parameter itself.

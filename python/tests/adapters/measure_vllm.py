@@ -10,6 +10,7 @@ import itertools
 import os
 import signal
 import statistics
+import subprocess
 import tempfile
 import time
 from collections import defaultdict
@@ -81,7 +82,7 @@ def time_transfer(start_transfer, transfer, is_load, is_busy):
     return seconds
 
 
-def measure_transfers(client, block_mebibytes, block_count, arguments):
+def measure_transfers(cluster, client, block_mebibytes, block_count, arguments):
     page_count = block_count * block_mebibytes // 2
     layout = PageLayout(0, page_count, LAYER_BYTES, LAYER_COUNT, page_count * LAYER_BYTES, LAYER_BYTES)
     identity = kvfence.Identity("acme", "model", "layout", 256, block_mebibytes << 20)
@@ -91,6 +92,17 @@ def measure_transfers(client, block_mebibytes, block_count, arguments):
     seconds = defaultdict(list)
     for repeat in range(arguments.repeats + 1):
         for is_busy, name in itertools.product((False, True), generator.permutation(list(paths))):
+            # Eviction would otherwise take blocks of the largest transfer before it is restored.
+            purge = [
+                os.environ["KVFENCE_EXECUTABLE"],
+                "purge",
+                "--seeds",
+                cluster.seeds[0],
+                "--tenant",
+                "acme",
+            ]
+            if memory.size > 1 << 30:
+                subprocess.run(purge, check=True, capture_output=True)
             hashes = [os.urandom(32) for _ in range(block_count)]
             transfer = Transfer(hashes, 0, generator.permutation(page_count).tolist())
             # One word of each 4 KiB shows that the restore wrote the right bytes to the right pages.
@@ -158,7 +170,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--tokens", type=int, default=8000)
     parser.add_argument("--device", default="cpu", help="where the staged path's pages are")
-    parser.add_argument("--node-memory", default="3GiB")
+    parser.add_argument("--node-memory", default="5GiB")
     arguments = parser.parse_args()
     if arguments.measurement == "node-loss":
         measure_node_loss()
@@ -169,7 +181,7 @@ def main() -> None:
             return
         with kvfence.Client(cluster.seeds, host_cache_bytes=0) as client:
             for block_mebibytes, block_count in itertools.product((2, 32), (4, 128)):
-                measure_transfers(client, block_mebibytes, block_count, arguments)
+                measure_transfers(cluster, client, block_mebibytes, block_count, arguments)
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@ from vllm_driver import Engine, has_cpu_kernels
 if not has_cpu_kernels():
     pytest.skip("no CPU build of vLLM is installed", allow_module_level=True)
 
+import safetensors.torch
 import torch
 import transformers
 from models import create_model
@@ -135,6 +136,13 @@ def test_image_hits_only_under_its_content(start_engine, tmp_path, route):
         image_token_index=image_token,
     )
     transformers.LlavaForConditionalGeneration(config).bfloat16().save_pretrained(tmp_path / "model")
+    # vLLM expects the names that published checkpoints have.
+    path = tmp_path / "model" / "model.safetensors"
+    weights = safetensors.torch.load(path.read_bytes())
+    prefix = "vision_tower."
+    safetensors.torch.save_file(
+        {name.replace(prefix, f"{prefix}vision_model."): weights[name] for name in weights}, path
+    )
     images = transformers.CLIPImageProcessor(size={"shortest_edge": 64}, crop_size=64)
     transformers.LlavaProcessor(
         images, tokenizer, 8, "default", num_additional_image_tokens=1

@@ -116,6 +116,9 @@ def create_caches(config, stages, page_count, head_size):
     layers = {
         "full": managers.FullAttentionManager.layer_config(attention),
         "mla": managers.FullAttentionManager.layer_config(interface.MLAAttentionSpec(**shape)),
+        "indexer": managers.FullAttentionManager.layer_config(
+            interface.MLAAttentionSpec(**shape, cache_role=interface.SparseCacheRole.INDEXER)
+        ),
         "window": managers.SlidingWindowManager.layer_config(attention, sliding_window=WINDOW_TOKENS),
         "chunked": managers.ChunkedLocalAttentionManager.layer_config(attention, attention_chunk_size=64),
         "mamba": managers.MambaManager.layer_config(mamba, enable_prefix_caching=True),

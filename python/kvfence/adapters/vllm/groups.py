@@ -43,6 +43,8 @@ def _describe_group(group: Any) -> Group:
         kinds = {"sliding window with replay"}
     if any(getattr(spec, "tokens_per_state", 1) != 1 for spec in specs if type(spec).__name__ != "MambaSpec"):
         kinds = {"compressed attention"}
+    if any(getattr(spec, "cache_role", None) for spec in specs):
+        kinds = {"sparse attention"}
     return Group(" and ".join(sorted(kinds)), group.block_size, specs)
 
 

@@ -41,7 +41,7 @@ def export_client_samples(metrics: Any, data: dict[str, Any], engine_index: int)
     """Set a gauge for each series in `data`: only vLLM's metric classes work with several API servers."""
     engine_labels = dict(zip(metrics._labelnames, metrics.per_engine_labelvalues[engine_index], strict=True))
     for client_name, text in data.get(CLIENTS_KEY, {}).items():
-        for family in text_string_to_metric_families(text):  # type: ignore[no-untyped-call]
+        for family in text_string_to_metric_families(text):
             for sample in family.samples:
                 labels = {**sample.labels, **engine_labels, "client": client_name}
                 _get_gauge(metrics._gauge_cls, sample.name, tuple(sorted(labels))).labels(**labels).set(
