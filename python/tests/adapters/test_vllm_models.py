@@ -18,6 +18,8 @@ PROMPT = create_prompt(1, 600)
 FIELDS = {"head_dim": 64, "initializer_range": 0.3, "max_position_embeddings": 2048}
 LINEAR = {"linear_num_key_heads": 2, "linear_num_value_heads": 2}
 LINEAR |= {"linear_key_head_dim": 64, "linear_value_head_dim": 64}
+LINEAR |= {"num_experts": 4, "num_experts_per_tok": 2}
+LINEAR |= {"moe_intermediate_size": 64, "shared_expert_intermediate_size": 64}
 MLA = {
     "kv_lora_rank": 512,
     "q_lora_rank": 64,
@@ -65,7 +67,7 @@ def generate_and_clear(engine, prompt=PROMPT, **arguments):
         pytest.param(
             OFFLOADING,
             "qwen3_next",
-            {"layer_types": ["linear_attention", "full_attention"], "mlp_only_layers": [0, 1], **LINEAR},
+            {"layer_types": ["linear_attention", "full_attention"], **LINEAR},
             {"block_tokens": None},
             id="mamba",
         ),
