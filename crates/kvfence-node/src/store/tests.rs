@@ -298,10 +298,10 @@ fn a_change_of_the_block_size_evicts_only_the_bytes_that_it_needs() {
 
 #[test]
 fn large_blocks_are_stored_while_small_blocks_take_all_released_memory() {
-    let (store, large) = (create_store(64 * MIB), create_namespace("large", 32 * MIB));
+    let (store, large) = (create_store(128 * MIB), create_namespace("large", 64 * MIB));
     let is_done = AtomicBool::new(false);
     let write_small_blocks = |tenant| {
-        let (namespace, mut random) = (create_namespace(tenant, 4096), StdRng::seed_from_u64(1));
+        let (namespace, mut random) = (create_namespace(tenant, 8), StdRng::seed_from_u64(1));
         for number in (0..).take_while(|_| !is_done.load(Ordering::Relaxed)) {
             _ = store
                 .reserve(&namespace, &create_key(number), START)
@@ -310,19 +310,21 @@ fn large_blocks_are_stored_while_small_blocks_take_all_released_memory() {
         }
     };
     let outcomes: Vec<_> = std::thread::scope(|scope| {
-        ["a", "b", "c"].into_iter().for_each(|tenant| _ = scope.spawn(move || write_small_blocks(tenant)));
+        ["a", "b", "c", "d", "e", "f"]
+            .into_iter()
+            .for_each(|tenant| _ = scope.spawn(move || write_small_blocks(tenant)));
         let reserve_large_block = |number| {
             let eviction_count = store.context.counters.capacity_evictions.get();
-            while store.context.counters.capacity_evictions.get() < eviction_count + 8192 {
+            while store.context.counters.capacity_evictions.get() < eviction_count + 32_768 {
                 std::thread::yield_now();
             }
             store.reserve(&large, &create_key(number), START).err()
         };
-        let outcomes = (0..8).map(reserve_large_block).collect();
+        let outcomes = (0..6).map(reserve_large_block).collect();
         is_done.store(true, Ordering::Relaxed);
         outcomes
     });
-    assert_eq!(outcomes, [None; 8]);
+    assert_eq!(outcomes, [None; 6]);
 }
 
 #[test]
