@@ -81,7 +81,7 @@ no longer stops after 16 pages, because new reservations land in the emptiest on
 ## Tails of nearly a page
 
 Only whole pages are sent by reference, so blocks of 2,000,000 bytes were copied, at twice the CPU of 2 MiB. A tail above seven eighths of a page now
-takes a page of its own, which costs that size 4.9% of memory and any size at most 14.3%. Shorter tails are still copied. Sending them by
+takes a page of its own, which costs that size 4.9% of memory and any size at most 14.3%. Its CPU for each GB is then within the goal of 1.3 times. Shorter tails are still copied. Sending them by
 reference was not built: a page that the kernel may refer to must be replaced whole, so each eviction would copy its neighbours.
 
 ## Purges
