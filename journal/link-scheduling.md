@@ -74,8 +74,34 @@ Eight nodes behind `tbf` at 50 MB/s with a deep queue, 256 KiB blocks, 100 clien
 
 The missing 5% under overload are packet headers.
 
+### A greedy tenant on one thread
+
+One tenant keeps 48 restores of 32 MiB in flight over 768 loopback connections, and a light one restores 32 MiB at a time. In 0.1.0 its
+p99 was the 1 s deadline. The simulation passed from the start, and real sockets did not. Three causes were found in this order. Their single
+runs were on a busy machine and are not comparable, so what each fix gains by itself is not known.
+
+| Cause | Fix |
+|---|---|
+| A write that met a full socket continued outside the shares. | It asks for its thread again (`resume_turn`). |
+| Readers that waited for a core looked like a full route. The turns shrank, and choosing each scanned all 768 connections. | Sorted candidates, and a target delay of 20 ms within one host |
+| Each connection with a queued get sent a keepalive every 20 ms, which took most of the thread. | The client sends one for each node. |
+
+With all three, on a quiet machine, the light tenant's p99 without and with the greedy one was 12 and 15, 13 and 13, and 16 and 12 ms.
+
+### Loopback
+
+`kvfence-bench compare` with a 4 GiB working set and steps of 2 s, medians of three alternating runs, with the new client and without a host cache.
+
+| | 0.1.0 | With the scheduler |
+|---|---|---|
+| Reads, GB/s | 46.4 | 39.3 |
+| Node CPU-s/GB | 0.144 | 0.187 |
+
+No function stands out in the node's profile; it switches tasks more often. The client's I/O threads made about 20 times the `futex` calls, so part of the
+loss is the client's. After these runs, connections within one host went from a report each millisecond to one in 10 ms, and to fewer yields and larger writes.
+
 ## Limits
 
-- A thread's shares count only payload that it sends. Uploads are not charged to their tenant, and a saturated thread sheds every tenant's writes.
+- A thread's shares count only payload that it sends. Uploads and requests are not charged to their tenant, and a saturated thread sheds every tenant's writes.
 - A connection sends one block at a time, so a tenant can wait for one block of another tenant that shares its connection.
 - Choosing a turn and forecasting a wait take time in proportion to the connections that have a backlog.

@@ -94,6 +94,8 @@ pub struct Delivery {
 
 struct Host {
     address: IpAddr,
+    /// Its payload does not pass the link.
+    is_same_host: bool,
     path: Path,
     connection_count: usize,
 }
@@ -148,7 +150,12 @@ impl Scheduler {
     pub fn open_connection(&mut self, route: Route) -> ConnectionId {
         let host_index = *self.host_indexes.entry(route.host).or_insert_with(|| {
             let path = Path::new(1, if route.is_same_host { SAME_HOST_TARGET_DELAY } else { TARGET_DELAY });
-            self.hosts.insert(Host { address: route.host, path, connection_count: 0 })
+            self.hosts.insert(Host {
+                address: route.host,
+                is_same_host: route.is_same_host,
+                path,
+                connection_count: 0,
+            })
         });
         self.hosts[host_index].connection_count += 1;
         ConnectionId(self.flows.insert(Flow::new(route, host_index)))
@@ -247,6 +254,8 @@ impl Scheduler {
         flow.is_stalled = is_in_flight && (delivery.is_blocked || silence > stall_timeout);
         let interval = if flow.is_stalled {
             MIN_STALLED_REPORT_INTERVAL.max(silence / 4)
+        } else if self.hosts[host_index].is_same_host {
+            SAME_HOST_TARGET_DELAY / 2
         } else {
             host_latency.min(self.link.latency()) / 16
         };
@@ -267,8 +276,11 @@ impl Scheduler {
     }
 
     fn update_paths(&mut self, host_index: usize, update: impl Fn(&mut Path)) {
-        update(&mut self.link);
-        update(&mut self.hosts[host_index].path);
+        let host = &mut self.hosts[host_index];
+        update(&mut host.path);
+        if !host.is_same_host {
+            update(&mut self.link);
+        }
     }
 
     /// Brings the windows and the list of backlogged connections up to date with a connection's flow.

@@ -98,7 +98,7 @@ impl Transfer {
             Self::Get(get) => return get.queue_frames(request_id, max_bytes, node, writer),
             Self::Ping { remaining_bytes } => remaining_bytes,
         };
-        let byte_count = max_bytes.min(*remaining_bytes).min(writer.get_max_write_bytes(0));
+        let byte_count = max_bytes.min(*remaining_bytes).min(writer.max_write_bytes());
         *remaining_bytes -= byte_count;
         writer.renew_timeout(byte_count);
         writer.queue(request_id, Reply::Chunk, Some(Payload::Zeros(byte_count)));
@@ -123,7 +123,7 @@ impl Get {
         writer: &mut Writer<'_>,
     ) -> usize {
         let block_bytes = self.batch.namespace.block_bytes;
-        let max_bytes = max_bytes.min(writer.get_max_write_bytes(block_bytes));
+        let max_bytes = max_bytes.min(writer.max_write_bytes());
         let mut byte_count = 0;
         // Only the first block of a write may be split.
         while byte_count == 0 || byte_count + block_bytes <= max_bytes {

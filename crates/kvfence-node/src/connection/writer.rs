@@ -106,8 +106,8 @@ thread_local! {
     /// The payload that this thread has written since it last polled its sockets.
     static BYTES_SINCE_YIELD: Cell<usize> = const { Cell::new(0) };
 }
-/// A thread reads new requests and continues blocked writes after this much payload.
-const YIELD_INTERVAL_BYTES: usize = 1 << 20;
+/// A thread reads new requests and continues blocked writes after the payload of this many full writes.
+const WRITES_PER_YIELD: usize = 2;
 
 /// Notified when a blocked write can continue.
 #[derive(Default)]
@@ -160,9 +160,9 @@ impl<'a> Writer<'a> {
         }
     }
 
-    /// The most payload of one write, for blocks of `block_bytes`.
-    pub(super) fn get_max_write_bytes(&self, block_bytes: usize) -> usize {
-        block_bytes.clamp(MAX_WRITE_BYTES, self.max_write_bytes)
+    /// The most payload of one write.
+    pub(super) fn max_write_bytes(&self) -> usize {
+        self.max_write_bytes
     }
 
     /// The queued bytes without payload.
@@ -223,7 +223,7 @@ impl<'a> Writer<'a> {
         }
         self.frames.clear();
         let byte_count = BYTES_SINCE_YIELD.get() + payload_bytes;
-        let should_yield = byte_count >= YIELD_INTERVAL_BYTES && later_bytes == 0;
+        let should_yield = byte_count >= WRITES_PER_YIELD * self.max_write_bytes && later_bytes == 0;
         BYTES_SINCE_YIELD.set(if should_yield { 0 } else { byte_count });
         if should_yield {
             // The runtime resumes a yielded task only after it has polled the sockets and timers.

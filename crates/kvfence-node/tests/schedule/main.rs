@@ -4,7 +4,7 @@ mod model;
 
 use std::time::Duration;
 
-use kvfence_node::schedule::{ConnectionId, Demand, Route, Scheduler};
+use kvfence_node::schedule::{ConnectionId, Demand, Route, Scheduler, TurnResult};
 use model::{CONNECTIONS_PER_HOST, Get, Model};
 
 /// 25 Gbit/s.
@@ -185,4 +185,26 @@ fn a_configured_rate_admits_the_blocks_that_fit_the_timeout_and_the_wait() {
     assert_eq!(admit("other", 0, 650), (0, 3));
     scheduler.close_connection(connection, now);
     assert_eq!(scheduler.collect_load(now).queued_bytes, 0);
+}
+
+#[test]
+fn a_blocked_turn_resumes_only_after_a_tenant_that_has_sent_less() {
+    let (mut scheduler, now) = (Scheduler::new(1, None), Default::default());
+    let route = Route { thread_index: 0, host: [10, 0, 0, 1].into(), is_same_host: true, segment_bytes: 1 };
+    let [blocked, running, light] = ["greedy", "greedy", "light"].map(|tenant| {
+        let (connection, timeout) = (scheduler.open_connection(route), Duration::MAX);
+        let tenant = Some(tenant.into());
+        let demand = Demand { tenant, block_bytes: BLOCK_BYTES, block_count: 1, max_wait: timeout, timeout };
+        scheduler.admit(connection, &demand, now);
+        connection
+    });
+    let result = TurnResult { sent_bytes: BLOCK_BYTES, ..TurnResult::default() };
+    assert!(scheduler.take_turn(blocked, now).is_some() && scheduler.take_turn(running, now).is_none());
+    scheduler.block_connection(blocked, now);
+    assert!(scheduler.take_turn(running, now).is_some());
+    assert!(!scheduler.resume_turn(blocked, now) && scheduler.take_turn(light, now).is_none());
+    scheduler.finish_turn(running, result, now);
+    assert!(!scheduler.resume_turn(blocked, now) && scheduler.take_turn(light, now).is_some());
+    scheduler.finish_turn(light, result, now);
+    assert!(scheduler.resume_turn(blocked, now));
 }
