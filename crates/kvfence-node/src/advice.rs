@@ -10,14 +10,15 @@ const INTERVAL: Duration = Duration::from_secs(4);
 /// The most relays in [`INTERVAL`].
 const MAX_RELAY_COUNT: usize = 2;
 
+/// The advice that a node has relayed recently.
 #[derive(Default)]
-pub(crate) struct AdviceLimiter {
+pub struct AdviceLimiter {
     recent: Vec<(Advice, Timestamp)>,
 }
 
 impl AdviceLimiter {
     /// Returns whether `advice` may be relayed, and if so counts it.
-    pub(crate) fn try_admit(&mut self, advice: Advice, now: Timestamp) -> bool {
+    pub fn try_admit(&mut self, advice: Advice, now: Timestamp) -> bool {
         self.recent.retain(|&(_, relayed_at)| now < relayed_at + INTERVAL);
         let is_admitted =
             self.recent.len() < MAX_RELAY_COUNT && self.recent.iter().all(|&(other, _)| other != advice);

@@ -5,7 +5,7 @@
 //! [`schedule`] decides when a get is sent.
 
 mod admin;
-mod advice;
+pub mod advice;
 pub mod arena;
 mod config;
 mod config_file;

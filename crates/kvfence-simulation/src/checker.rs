@@ -7,12 +7,15 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::membership::PurgeScope;
 use kvfence_core::membership::records::Snapshot;
+use kvfence_core::message::ReservationId;
 use kvfence_core::ring::Epoch;
+use kvfence_node::store::CommittedBlock;
 
-use crate::message::Call;
+use crate::network::SocketId;
 
-/// The size of every simulated block.
-pub const BLOCK_BYTES: usize = 48;
+/// The real bytes of every block. Links are charged the block size of its workload.
+pub const PAYLOAD_BYTES: usize = 48;
+pub type Payload = [u8; PAYLOAD_BYTES];
 
 /// A broken invariant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +34,18 @@ pub enum Violation {
     AcceptedAfterRemoval,
     /// A client accepted a block after a purge of it had returned.
     PurgedHit,
+    /// A client accepted a block that had reached its tenant's maximum age.
+    ExpiredHit,
+    /// I1: a block was written to the caller's memory after it had been accepted.
+    OverwrittenHit,
+    /// I7: another tenant's bytes reached a caller's memory.
+    ForeignBytes,
+    /// I4: a running client ended a call after its deadline.
+    LateCall,
+    /// A call ended twice.
+    RepeatedResult,
+    /// I6: a client kept a call, or entries for one, after the faults and the requests had ended.
+    UndrainedClient,
     /// The cluster did not serve with one complete ring after the faults ended.
     NoRecovery,
 }
@@ -41,6 +56,7 @@ pub enum Violation {
 pub struct Counters {
     pub get_count: u64,
     pub hit_count: u64,
+    pub cached_hit_count: u64,
     pub rejected_hit_count: u64,
     pub commit_count: u64,
     pub transaction_count: u64,
@@ -61,6 +77,7 @@ pub struct Counters {
 impl std::ops::AddAssign for Counters {
     fn add_assign(&mut self, other: Self) {
         self.get_count += other.get_count;
+        self.cached_hit_count += other.cached_hit_count;
         self.hit_count += other.hit_count;
         self.rejected_hit_count += other.rejected_hit_count;
         self.commit_count += other.commit_count;
@@ -80,11 +97,21 @@ impl std::ops::AddAssign for Counters {
 /// One attempt to put a block. Its bytes are unique, so a hit identifies it.
 pub struct Attempt {
     namespace: Namespace,
-    key: BlockKey,
-    epoch: Epoch,
+    pub key: BlockKey,
+    pub epoch: Epoch,
     reserved_at: Duration,
-    /// The writer sent the commit, and the node has not refused it.
+    pub is_committed: bool,
+    /// The true time at which the node's clock shows the maximum age.
+    pub expires_at: Option<Duration>,
+    /// The writer sent the commit, and has not reported that nothing was committed.
     pub is_commit_possible: bool,
+}
+
+impl Attempt {
+    fn has_name(&self, (namespace, key): (&Namespace, BlockKey)) -> bool {
+        (&self.namespace.tenant, &self.namespace.model_version, self.key)
+            == (&namespace.tenant, &namespace.model_version, key)
+    }
 }
 
 #[derive(Default)]
@@ -108,6 +135,8 @@ pub struct Checker {
     pub violations: BTreeSet<Violation>,
     pub counters: Counters,
     pub attempts: Vec<Attempt>,
+    /// The attempt of each reservation, by the node's socket.
+    pub attempt_ids: BTreeMap<(SocketId, u64), usize>,
     /// The invariants on time do not hold once a clock has stopped.
     pub has_frozen_clock: bool,
     epochs: BTreeMap<Epoch, EpochHistory>,
@@ -118,15 +147,67 @@ pub struct Checker {
     purges: Vec<(PurgeScope, Duration)>,
 }
 
-pub fn generate_bytes(attempt_id: usize) -> Vec<u8> {
-    (attempt_id as u64).to_le_bytes().repeat(BLOCK_BYTES / 8)
+pub fn generate_payload(attempt_id: usize) -> Payload {
+    std::array::from_fn(|index| (attempt_id as u64).to_le_bytes()[index % 8])
+}
+
+pub fn read_payload(block: &CommittedBlock) -> Payload {
+    let mut bytes = block.memory().iter_slices().flatten();
+    std::array::from_fn(|_| *bytes.next().expect("a block has PAYLOAD_BYTES bytes"))
 }
 
 impl Checker {
-    pub fn record_attempt(&mut self, call: &Call, epoch: Epoch, now: Duration) -> usize {
-        let (namespace, key) = (call.namespace.clone(), call.key);
-        self.attempts.push(Attempt { namespace, key, epoch, reserved_at: now, is_commit_possible: false });
+    pub fn record_attempt(
+        &mut self,
+        namespace: &Namespace,
+        key: BlockKey,
+        epoch: Epoch,
+        now: Duration,
+    ) -> usize {
+        let namespace = namespace.clone();
+        self.attempts.push(Attempt {
+            namespace,
+            key,
+            epoch,
+            reserved_at: now,
+            is_committed: false,
+            expires_at: None,
+            is_commit_possible: false,
+        });
         self.attempts.len() - 1
+    }
+
+    pub fn find_attempt_id(&self, socket: SocketId, reservation: ReservationId) -> Option<usize> {
+        self.attempt_ids.get(&(socket, reservation.0)).copied()
+    }
+
+    pub fn get_attempt_id(&self, socket: SocketId, reservation: ReservationId) -> usize {
+        self.find_attempt_id(socket, reservation).expect("the node granted the reservation")
+    }
+
+    pub fn record_commit_request(&mut self, socket: SocketId, reservation: ReservationId) {
+        let attempt_id = self.get_attempt_id(socket, reservation);
+        self.attempts[attempt_id].is_commit_possible = true;
+    }
+
+    /// Records what a store reported to its caller.
+    pub fn record_store_result(&mut self, attempt_id: usize, may_be_committed: bool) {
+        let attempt = &mut self.attempts[attempt_id];
+        attempt.is_commit_possible &= may_be_committed;
+        let is_violated = !may_be_committed && attempt.is_committed;
+        self.report_if(is_violated, Violation::UncommittedHit);
+    }
+
+    fn find_attempt(&self, payload: &Payload) -> Option<&Attempt> {
+        let attempt_id = u64::from_le_bytes(*payload.first_chunk()?) as usize;
+        self.attempts.get(attempt_id).filter(|_| *payload == generate_payload(attempt_id))
+    }
+
+    /// Checks bytes that reach the memory of a call for `namespace`, whether or not they become a hit.
+    pub fn check_tenant(&mut self, namespace: &Namespace, payload: &Payload) {
+        let is_foreign =
+            self.find_attempt(payload).is_some_and(|attempt| attempt.namespace.tenant != namespace.tenant);
+        self.report_if(is_foreign, Violation::ForeignBytes);
     }
 
     pub fn record_epoch_begin(&mut self, epoch: Epoch) {
@@ -198,20 +279,26 @@ impl Checker {
         self.report_if(is_violated, Violation::AcceptedAfterRemoval);
     }
 
-    pub fn check_hit(&mut self, call: &Call, epoch: Epoch, bytes: &[u8]) {
+    /// Checks the bytes of a restored block, from a node or a host cache, when it passes the final check.
+    pub fn check_hit(
+        &mut self,
+        name: (&Namespace, BlockKey),
+        epoch: Epoch,
+        payload: Option<&Payload>,
+        now: Duration,
+    ) {
         self.counters.hit_count += 1;
-        self.check_acceptance(epoch);
-        let attempt_id = u64::from_le_bytes(*bytes.first_chunk().expect("blocks are longer")) as usize;
-        let attempt = self.attempts.get(attempt_id).filter(|attempt| {
-            (&attempt.namespace, attempt.key) == (&call.namespace, call.key)
-                && bytes == generate_bytes(attempt_id)
-        });
+        let attempt =
+            payload.and_then(|payload| self.find_attempt(payload)).filter(|attempt| attempt.has_name(name));
         let Some(attempt) = attempt else { return self.report_if(true, Violation::WrongBytes) };
         let is_purged = self.purges.iter().any(|(scope, started_at)| {
             attempt.reserved_at < *started_at
                 && scope.tenant == attempt.namespace.tenant
                 && scope.model_version.as_ref().is_none_or(|name| *name == attempt.namespace.model_version)
         });
+        let is_committed = attempt.is_commit_possible && attempt.is_committed;
+        let is_expired = attempt.expires_at.is_some_and(|time| now >= time);
+        let has_crossed_epoch = attempt.epoch != epoch;
         let history = self.epochs.get_mut(&epoch).expect("the epoch has begun");
         if is_purged && history.has_missed_purge && history.has_outlived_store && !history.is_split {
             history.is_split = true;
@@ -219,8 +306,9 @@ impl Checker {
         }
         let is_exempt = self.has_frozen_clock || history.is_split;
         for (is_violated, violation) in [
-            (!attempt.is_commit_possible, Violation::UncommittedHit),
-            (attempt.epoch != epoch, Violation::CrossedEpoch),
+            (!is_committed, Violation::UncommittedHit),
+            (has_crossed_epoch, Violation::CrossedEpoch),
+            (is_expired && !self.has_frozen_clock, Violation::ExpiredHit),
             (is_purged && !is_exempt, Violation::PurgedHit),
         ] {
             self.report_if(is_violated, violation);

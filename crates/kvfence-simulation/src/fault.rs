@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use kvfence_core::membership::PurgeScope;
+use kvfence_core::message::Advice;
 
-use crate::network::HostId;
+use crate::network::{HostId, Link};
 
 /// An event in the environment.
 #[derive(Clone, Debug)]
@@ -21,6 +22,10 @@ pub enum Fault {
     Isolate(Vec<HostId>, Duration),
     /// Drops the peers' requests to a node, as an inbound firewall rule does. Its own requests get replies.
     BlockAddress(HostId, Duration),
+    /// Replaces a host's link.
+    SetLink(HostId, Link),
+    /// Asks a node to relay advice, as any client can.
+    Advise(HostId, Advice),
     /// Ends a node's process. Its address refuses connections.
     Kill(HostId),
     /// Replaces a node's process by a new one at the same address.
@@ -50,8 +55,16 @@ pub enum Defect {
     SkipChecksum,
     /// The client counts a grant from its receipt.
     CountLeaseFromReceipt,
-    /// The client takes over a ping's lease time across a purge.
+    /// The client takes over a renewal's lease time across a purge.
     RenewAcrossPurge,
+    /// The client answers a probe from its host cache, without the owner.
+    SkipRevalidation,
+    /// The client checks a cached block against its cached commit, whatever commit and epoch the owner has now.
+    TrustCachedCommit,
+    /// The host cache finds a block by its key alone.
+    ShareCacheAcrossTenants,
+    /// The client ignores the remaining age of a block.
+    IgnoreRemainingAge,
     /// The node commits a complete block without a commit request.
     CommitWithoutRequest,
     /// The node keeps its block store when its epoch changes.

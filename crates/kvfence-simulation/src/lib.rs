@@ -1,19 +1,26 @@
 //! A seeded, deterministic simulation of a cluster.
 //!
-//! It runs the production membership machine, store, lease check, block store and hit acceptance on a
-//! simulated network and simulated clocks. The code that moves messages between them is its own.
+//! It runs the production client state machine, membership machine, scheduler and block store on simulated links
+//! and simulated clocks. The drivers that move frames between them are its own, and processes take no CPU time.
 
 mod checker;
 mod client;
+mod context;
+mod experiment;
 mod fault;
 mod message;
 mod network;
 mod node;
+mod prefill;
 mod random_run;
+mod workload;
 mod world;
 
 pub use checker::{Counters, Violation};
+pub use context::Settings;
+pub use experiment::{Figures, Report, Scenario, Setup};
 pub use fault::{Defect, Fault};
-pub use network::{HostId, STORE_HOST};
-pub use random_run::{Summary, run_seed, run_seeds};
-pub use world::{Settings, World};
+pub use network::{HostId, Link, STORE_HOST};
+pub use random_run::{Summary, run_fuzzed_seed, run_seed, run_seeds};
+pub use workload::{CallRecord, Workload};
+pub use world::World;

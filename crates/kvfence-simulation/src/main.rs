@@ -1,8 +1,9 @@
-//! Runs the simulation over a range of seeds.
+//! Runs the simulation over a range of seeds, or scenarios under load.
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{Parser, Subcommand};
+use kvfence_simulation::{Scenario, Setup};
 
 /// Runs random fault schedules and checks the invariants
 #[derive(Parser)]
@@ -16,10 +17,37 @@ struct Arguments {
     /// The number of threads
     #[arg(long, default_value = "4")]
     threads: std::num::NonZeroUsize,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs scenarios under load, and prints their figures in simulated time
+    Measure {
+        /// The scenarios, each on a fresh cluster with the same requests
+        #[arg(required = true)]
+        scenarios: Vec<Scenario>,
+        #[command(flatten)]
+        setup: Setup,
+    },
+}
+
+fn print_reports(scenarios: &[Scenario], setup: &Setup) {
+    for &scenario in scenarios {
+        let report = setup.run_scenario(scenario);
+        println!("{scenario:?}\n  first 2 s: {}\n  after 2 s: {}", report.onset, report.settled);
+        report.recovered.iter().for_each(|figures| println!("  recovered: {figures}"));
+        println!("  {:?}", report.event_counts);
+    }
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, threads } = Arguments::parse();
+    let Arguments { first_seed, seed_count, threads, command } = Arguments::parse();
+    if let Some(Command::Measure { scenarios, setup }) = command {
+        print_reports(&scenarios, &setup);
+        return ExitCode::SUCCESS;
+    }
     let summary =
         kvfence_simulation::run_seeds(first_seed..first_seed.saturating_add(seed_count), threads.get());
     println!("{:?}", summary.counters);

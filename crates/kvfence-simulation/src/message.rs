@@ -1,19 +1,16 @@
-//! Everything that the event queue delivers to a host: network messages, timers and suspended steps.
+//! Everything that the event queue delivers to a process, and the frames of a connection.
 
-use std::sync::Arc;
-
+use kvfence_client::state::{CallId, ConnectionId};
+use kvfence_core::acceptance::LeaseEvidence;
 use kvfence_core::checksum::Checksum;
-use kvfence_core::identity::Namespace;
-use kvfence_core::keys::BlockKey;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::membership::store::{HistoryId, Transaction, TransactionResult};
 use kvfence_core::membership::{PeerCall, PeerReply, PurgeScope};
-use kvfence_core::message::{Commit, CommitOutcome, ReservationId};
-use kvfence_core::ring::{Epoch, Ring};
-use kvfence_core::time::Timestamp;
-use kvfence_node::store::{CommittedBlock, Reservation};
+use kvfence_core::message::{Advice, Commit, Request, ReservationId, Response};
+use kvfence_node::store::Reservation;
 
-use crate::network::HostId;
+use crate::checker::Payload;
+use crate::network::{HostId, SocketId};
 
 pub enum Message {
     /// `restart_count` is the store's when the sender connected.
@@ -24,28 +21,8 @@ pub enum Message {
         transaction: Transaction,
     },
     Node(NodeMessage),
-    Client(ClientMessage),
-}
-
-/// A client's request. The reply carries it back, in place of a table of pending calls.
-#[derive(Clone)]
-pub struct Call {
-    pub client: HostId,
-    pub node: HostId,
-    pub epoch: Epoch,
-    pub namespace: Namespace,
-    pub key: BlockKey,
-    pub sent_at: Timestamp,
-}
-
-/// The rest of a put after the reservation.
-pub struct Upload {
-    pub call: Call,
-    pub attempt_id: usize,
-    pub reservation: ReservationId,
-    pub unsent_bytes: Vec<u8>,
-    /// `None` if the writer abandons the put.
-    pub commit: Option<Checksum>,
+    /// For the client with this index.
+    Client(usize, ClientMessage),
 }
 
 pub enum NodeMessage {
@@ -67,49 +44,66 @@ pub enum NodeMessage {
     },
     Purge(PurgeScope),
     Leave,
-    GetRing {
-        client: HostId,
-    },
-    Get(Call),
-    /// The second step of a get, after the lease check.
-    SendBlock {
-        call: Call,
-        grant: LeaseGrant,
-        block: Arc<CommittedBlock>,
-        commit: Commit,
-    },
-    Ping {
-        hit: Box<Hit>,
-        sent_at: Timestamp,
-    },
-    Reserve(Call),
-    Upload {
-        process_id: u64,
-        upload: Upload,
-    },
+    Advise(Advice),
+    /// The socket has a frame, or room to write.
+    Ready(SocketId),
+    /// The scheduler's next delivery report for the socket is due.
+    Report(SocketId),
     /// The second step of a commit, after the lease check.
-    Commit {
-        upload: Upload,
-        grant: LeaseGrant,
-        reservation: Box<Reservation>,
-        checksum: Checksum,
-    },
+    Commit(Box<CheckedCommit>),
 }
 
-/// A node's answer to a get.
-pub struct Hit {
-    pub call: Call,
+pub struct CheckedCommit {
+    pub socket: SocketId,
+    pub request_id: u64,
+    pub attempt_id: usize,
     pub grant: LeaseGrant,
-    pub commit: Commit,
-    pub bytes: Vec<u8>,
+    pub reservation: Reservation,
+    pub checksum: Checksum,
 }
 
 pub enum ClientMessage {
-    Tick,
-    Ring { ring: Arc<Ring>, is_confirmed: bool },
-    Block(Box<Hit>),
-    Missing(Call),
-    Pong { hit: Box<Hit>, sent_at: Timestamp, grant: LeaseGrant, commit: Option<Commit> },
-    Reserved { call: Call, process_id: u64, reservation: ReservationId, attempt_id: usize },
-    Committed { call: Call, grant: LeaseGrant, outcome: CommitOutcome },
+    /// The workload's next request arrives, unless its group's load has changed since it had this version.
+    Arrival(u64),
+    Cancel(CallId),
+    Timeout,
+    Tick(ConnectionId),
+    /// The socket has a frame, or room to write.
+    Ready(SocketId),
+    SeedTimeout(SocketId),
+    /// The copying of these blocks from the host cache ends.
+    Copy {
+        call: CallId,
+        evidence: LeaseEvidence,
+        blocks: Vec<(usize, Commit)>,
+    },
+    Recheck,
+}
+
+/// A frame with a [`Payload`] follows the bytes that the link was charged for it.
+#[derive(Clone)]
+pub enum Frame {
+    /// The handshake, in both directions.
+    Hello,
+    Reset,
+    Request(u64, Request),
+    Data(ReservationId, Payload),
+    Response(u64, Response, Option<Payload>),
+}
+
+impl Frame {
+    /// Returns the approximate size without payload.
+    pub fn estimate_bytes(&self) -> u64 {
+        use kvfence_core::message::Reply;
+        let variable_bytes = match self {
+            Self::Request(
+                _,
+                Request::Probe { batch, .. } | Request::Get { batch, .. } | Request::Reserve { batch, .. },
+            ) => 32 * batch.keys.len(),
+            Self::Response(_, Response { reply: Reply::Probed { commits, .. }, .. }, _) => 24 * commits.len(),
+            Self::Response(_, Response { reply: Reply::Ring { ring, .. }, .. }, _) => 64 * ring.members.len(),
+            _ => 0,
+        };
+        128 + variable_bytes as u64
+    }
 }

@@ -10,12 +10,14 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::checker::{Counters, Violation};
+use crate::context::Settings;
 use crate::fault::{Defect, Fault};
 use crate::network::{HostId, Noise, STORE_HOST};
-use crate::world::{Settings, World};
+use crate::world::World;
 
-const FAULT_KIND_COUNT: u32 = 18;
+const FAULT_KIND_COUNT: u32 = 19;
 const LOST_HISTORY_KIND: u32 = 17;
+const SUSPENDED_READ_KIND: u32 = 18;
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(25);
 /// The time in which a cluster must converge after the last fault. It includes the remaining pauses.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -54,6 +56,29 @@ pub fn run_seeds(seeds: Range<u64>, thread_count: usize) -> Summary {
 
 /// Runs one random schedule, then ends the faults and checks that the cluster recovers.
 pub fn run_seed(seed: u64, defect: Option<Defect>) -> Summary {
+    run_schedule(seed, defect, |_, _, _| {})
+}
+
+/// Runs one random schedule with long chains, many concurrent calls and nodes that misdirect responses.
+pub fn run_fuzzed_seed(seed: u64) -> Summary {
+    run_schedule(seed, None, |settings, noise, random| {
+        // Only a key of its own ties a misdirected block to its namespace.
+        settings.workload.namespaces = &[("acme", "v1")];
+        settings.workload.prompt_blocks = (1, 30);
+        settings.workload.tail_blocks = (0, 2);
+        settings.workload.block_bytes = *[1 << 10, 600 << 10].choose(random).expect("not empty");
+        settings.workload.timeout = Duration::from_millis(*[2, 100, 3000].choose(random).expect("not empty"));
+        settings.workload.call_interval /= 4;
+        settings.node_link.bytes_per_second /= *[1.0, 30.0].choose(random).expect("not empty");
+        (noise.misdirection, noise.reset) = (0.05 * random.random::<f64>(), 0.02 * random.random::<f64>());
+    })
+}
+
+fn run_schedule(
+    seed: u64,
+    defect: Option<Defect>,
+    adjust: fn(&mut Settings, &mut Noise, &mut SmallRng),
+) -> Summary {
     let mut random = SmallRng::seed_from_u64(seed);
     let mut settings =
         Settings::new(*[1, 2, 2, 3, 3, 4, 4, 4, 5, 5, 6, 11].choose(&mut random).expect("not empty"));
@@ -63,11 +88,23 @@ pub fn run_seed(seed: u64, defect: Option<Defect>) -> Summary {
             Duration::from_secs(*[15, 900, 900].choose(&mut random).expect("not empty"));
     }
     (settings.is_new_cluster, settings.defect) = (random.random_bool(0.9), defect);
-    let mut world = World::new(random.random(), settings);
+    settings.workload.variation_probability = 0.15;
+    settings.run_layout.run_length = *[1, 2, 8].choose(&mut random).expect("not empty");
+    settings.clients_per_host = random.random_range(1..=2);
+    settings.host_cache_blocks = *[0, 64].choose(&mut random).expect("not empty");
+    settings.max_age = random.random_bool(0.2).then_some(Duration::from_secs(10));
+    // With these timeouts, a call can outlast a lease and a purge.
+    if random.random() {
+        (settings.stall_timeout, settings.workload.timeout) = (Duration::from_secs(2), MAX_FAULT_DURATION);
+    }
     let mut draw_probability =
         |maximum: f64| if random.random() { maximum * random.random::<f64>() } else { 0.0 };
-    let [loss, delay, pause, corruption] = [0.1, 0.1, 0.01, 0.05].map(&mut draw_probability);
-    world.context.network.noise = Noise { loss, delay, pause, corruption };
+    let [loss, delay, stream_delay, reset, pause, corruption] =
+        [0.1, 0.1, 0.01, 0.01, 0.01, 0.05].map(&mut draw_probability);
+    let mut noise = Noise { loss, delay, stream_delay, reset, pause, corruption, misdirection: 0.0 };
+    adjust(&mut settings, &mut noise, &mut random);
+    let mut world = World::new(random.random(), settings);
+    world.context.network.noise = noise;
 
     // Each run uses a random subset of the kinds, so that some runs concentrate on a few of them.
     let kinds: Vec<_> =
@@ -78,6 +115,8 @@ pub fn run_seed(seed: u64, defect: Option<Defect>) -> Summary {
         let kind = *kinds.choose(&mut random).expect("not empty");
         if kind == LOST_HISTORY_KIND {
             run_lost_history(&mut world, &mut random);
+        } else if kind == SUSPENDED_READ_KIND {
+            run_suspended_read(&mut world, &mut random);
         } else {
             draw_faults(kind, &world, &mut random).into_iter().for_each(|fault| world.inject_fault(fault));
         }
@@ -89,6 +128,9 @@ pub fn run_seed(seed: u64, defect: Option<Defect>) -> Summary {
         world.list_node_hosts().iter().all(|host| !world.is_running(*host)) || world.has_converged()
     });
     world.context.checker.report_if(has_recovered.is_none(), Violation::NoRecovery);
+    world.set_load_factor(0, 0.0);
+    let has_drained = world.run_until(RECOVERY_TIMEOUT, World::has_drained);
+    world.context.checker.report_if(has_drained.is_none(), Violation::UndrainedClient);
     let failures = world.get_violations().iter().map(|violation| (seed, *violation)).collect();
     Summary { counters: world.get_counters(), failures }
 }
@@ -167,6 +209,29 @@ fn run_lost_history(world: &mut World, random: &mut SmallRng) {
         .for_each(|host| world.inject_fault(Fault::Kill(host)));
     world.inject_fault(Fault::RestoreSnapshot(0));
     world.inject_fault(draw_foreign_writes(random));
+}
+
+/// Pauses the clients within two round trips of a restore's start, and purges or isolates a node meanwhile.
+fn run_suspended_read(world: &mut World, random: &mut SmallRng) {
+    let (get_count, round_trip) =
+        (world.get_counters().get_count, 4 * world.context.settings.node_link.delay);
+    let end = world.get_time() + Duration::from_secs(2);
+    while world.get_counters().get_count == get_count && world.get_time() < end {
+        world.run_for(round_trip);
+    }
+    world.run_for(round_trip.mul_f64(random.random()));
+    let (nodes, duration) = (world.list_node_hosts(), MAX_FAULT_DURATION.mul_f64(random.random()));
+    for host in (1..world.context.network.count_hosts()).filter(|host| !nodes.contains(host)) {
+        world.inject_fault(Fault::Pause(host, duration));
+    }
+    world.run_for(2 * round_trip);
+    let node = *nodes.choose(random).expect("the world has a node");
+    world.inject_fault(if random.random() {
+        draw_purge(node, random)
+    } else {
+        Fault::Isolate(vec![node], duration)
+    });
+    world.run_for(duration);
 }
 
 /// Heals the network and leaves one process for each name.

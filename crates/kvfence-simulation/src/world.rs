@@ -11,86 +11,29 @@ use kvfence_core::membership::records::{
 use kvfence_core::membership::store::{
     HistoryId, MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, Write,
 };
-use kvfence_core::membership::{PeerReply, Statistics, Timing};
+use kvfence_core::membership::{PeerReply, Statistics};
 use kvfence_core::ring::{Epoch, Generation, Ring};
 use kvfence_node::arena::Arena;
 use kvfence_node::store::{Policies, StoreContext};
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::checker::{Checker, Counters, Violation};
-use crate::client::Client;
+use crate::client::{Client, HostCache};
+use crate::context::{Context, Settings};
 use crate::fault::{Defect, Fault};
-use crate::message::{ClientMessage, Message, NodeMessage};
+use crate::message::{Message, NodeMessage};
 use crate::network::{HostId, Network, STORE_HOST};
 use crate::node::Node;
+use crate::workload::{CallRecord, ClientGroup, Workload};
 
-/// The largest error of a clock's rate that the protocol tolerates.
-const MAX_DRIFT: f64 = 0.04;
+/// A world that needs more memory has its own arena.
+const SHARED_MEMORY: ByteSize = ByteSize::mib(16);
 const FOREIGN_KEY: &str = "other-application";
 
 thread_local! {
     /// All nodes of a thread share one arena, so that a use after free would read another block's bytes.
-    static ARENA: Arc<Arena> = Arena::new(ByteSize::mib(16)).expect("the machine has 16 MiB");
-}
-
-/// The configuration of a [`World`].
-#[derive(Clone, Copy, Debug)]
-pub struct Settings {
-    /// The number of nodes at the start.
-    pub node_count: usize,
-    /// The number of clients.
-    pub client_count: usize,
-    /// The mean time between the calls of one client.
-    pub call_interval: Duration,
-    /// Every node's timing.
-    pub timing: Timing,
-    /// Whether the store starts with a generation, as with `kvfence coordinator --new-cluster`.
-    pub is_new_cluster: bool,
-    /// A deliberate bug.
-    pub defect: Option<Defect>,
-}
-
-impl Settings {
-    /// Returns the product's defaults for a new cluster of `node_count` nodes.
-    pub fn new(node_count: usize) -> Self {
-        let call_interval = Duration::from_millis(400);
-        let timing = Timing::default();
-        Self { node_count, client_count: 2, call_interval, timing, is_new_cluster: true, defect: None }
-    }
-}
-
-/// What every simulated process can reach.
-pub struct Context {
-    pub settings: Settings,
-    pub network: Network,
-    pub checker: Checker,
-    pub store_context: StoreContext,
-    pub node_hosts: Vec<HostId>,
-    /// A restart or a restore of the store ends all connections to it.
-    pub restart_count: u64,
-}
-
-impl Context {
-    pub fn has_defect(&self, defect: Defect) -> bool {
-        self.settings.defect == Some(defect)
-    }
-
-    pub fn send_to_node(&mut self, sender: HostId, node: HostId, message: NodeMessage) {
-        self.network.send(sender, node, Message::Node(message));
-    }
-
-    pub fn send_to_client(&mut self, sender: HostId, client: HostId, message: ClientMessage) {
-        self.network.send(sender, client, Message::Client(message));
-    }
-
-    fn add_host(&mut self) -> HostId {
-        self.network.add_host(if self.has_defect(Defect::ExceedDriftMargin) { 0.15 } else { MAX_DRIFT })
-    }
-}
-
-/// A node's address is its host id.
-pub fn parse_address(address: &str) -> HostId {
-    address.parse().expect("addresses are host ids")
+    static ARENA: Arc<Arena> = Arena::new(SHARED_MEMORY).expect("the machine has 16 MiB");
 }
 
 /// A store, nodes and clients. Equal seeds, settings and calls give equal runs.
@@ -102,14 +45,22 @@ pub struct World {
     /// The end of each [`Fault::BlockAddress`].
     address_block_ends: BTreeMap<HostId, Duration>,
     /// The running node processes.
-    nodes: BTreeMap<HostId, Node>,
-    clients: BTreeMap<HostId, Client>,
+    pub(crate) nodes: BTreeMap<HostId, Node>,
+    clients: Vec<Client>,
+    /// Draws the workloads, so that they do not depend on faults.
+    workload_random: SmallRng,
 }
 
 impl World {
     /// Starts the processes without advancing the time.
     pub fn new(seed: u64, settings: Settings) -> Self {
-        let store_context = StoreContext::new(ARENA.with(Arc::clone), Policies::default(), seed);
+        let mut arena = ARENA.with(Arc::clone);
+        if settings.memory > SHARED_MEMORY {
+            arena = Arena::new(settings.memory).expect("the machine has the memory of the settings");
+        }
+        let mut policies = Policies::default();
+        policies.max_ages.default = settings.max_age;
+        let store_context = StoreContext::new(arena, policies, seed);
         let (network, checker) = (Network::new(seed), Checker::default());
         let mut world = Self {
             context: Context {
@@ -118,6 +69,9 @@ impl World {
                 checker,
                 store_context,
                 node_hosts: Vec::new(),
+                groups: Vec::new(),
+                host_caches: BTreeMap::new(),
+                event_counts: BTreeMap::new(),
                 restart_count: 0,
             },
             store: MemoryStore::default(),
@@ -125,20 +79,70 @@ impl World {
             names: BTreeMap::new(),
             address_block_ends: BTreeMap::new(),
             nodes: BTreeMap::new(),
-            clients: BTreeMap::new(),
+            clients: Vec::new(),
+            workload_random: SmallRng::seed_from_u64(!seed),
         };
-        assert_eq!(world.context.add_host(), STORE_HOST);
+        assert_eq!(world.context.add_host(settings.node_link), STORE_HOST);
         if settings.is_new_cluster {
             world.create_generation();
         }
         (0..settings.node_count)
             .for_each(|index| world.inject_fault(Fault::AddNode(format!("cache-{index}"))));
-        for _ in 0..settings.client_count {
-            let host = world.context.add_host();
-            world.clients.insert(host, Client::new(host));
-            world.context.network.schedule(host, Duration::ZERO, Message::Client(ClientMessage::Tick));
-        }
+        world.add_clients(settings.client_count, settings.workload);
         world
+    }
+
+    /// Starts a group of `client_count` clients on new hosts, and returns its index.
+    pub fn add_clients(&mut self, client_count: usize, workload: Workload) -> usize {
+        let (context, mut host) = (&mut self.context, STORE_HOST);
+        let (settings, group_index) = (context.settings, context.groups.len());
+        context.groups.push(ClientGroup::new(workload, &mut self.workload_random));
+        for index in 0..client_count {
+            if index % settings.clients_per_host == 0 {
+                host = context.add_host(settings.client_link);
+                context.host_caches.extend(
+                    (settings.host_cache_blocks > 0)
+                        .then(|| (host, HostCache::new(settings.host_cache_blocks))),
+                );
+            }
+            self.clients.push(Client::start(
+                self.clients.len(),
+                host,
+                group_index,
+                self.workload_random.random(),
+                context,
+            ));
+        }
+        group_index
+    }
+
+    /// Multiplies the request rate of a group's workload by `load_factor`.
+    pub fn set_load_factor(&mut self, group_index: usize, load_factor: f64) {
+        let group = &mut self.context.groups[group_index];
+        (group.load_factor, group.load_version) = (load_factor, group.load_version + 1);
+        for client in self.clients.iter_mut().filter(|client| client.group_index == group_index) {
+            client.schedule_arrival(&mut self.context);
+        }
+    }
+
+    /// Returns the ended calls of a group.
+    pub fn get_records(&self, group_index: usize) -> &[CallRecord] {
+        &self.context.groups[group_index].records
+    }
+
+    /// Returns the number of control messages and health transitions since the last call, by name.
+    pub fn take_event_counts(&mut self) -> BTreeMap<&'static str, u64> {
+        std::mem::take(&mut self.context.event_counts)
+    }
+
+    /// Returns the true time.
+    pub fn get_time(&self) -> Duration {
+        self.context.network.now
+    }
+
+    /// Whether no client has a call, or any entry for one.
+    pub fn has_drained(&self) -> bool {
+        self.clients.iter().all(Client::is_drained)
     }
 
     /// Advances the time by `duration`.
@@ -159,11 +163,8 @@ impl World {
                     self.execute_transaction(sender, transaction_id, transaction);
                 }
                 Message::Node(message) => self.deliver_to_node(host, message),
-                Message::Client(message) => {
-                    self.clients
-                        .get_mut(&host)
-                        .expect("clients do not exit")
-                        .handle_message(message, &mut self.context);
+                Message::Client(index, message) => {
+                    self.clients[index].handle_message(message, &mut self.context)
                 }
             }
         }
@@ -208,13 +209,20 @@ impl World {
             Fault::BlockAddress(host, duration) => {
                 _ = self.address_block_ends.insert(host, network.now + duration)
             }
-            Fault::Kill(host) => _ = self.nodes.remove(&host),
+            Fault::SetLink(host, link) => network.set_link(host, link),
+            Fault::Advise(host, advice) => {
+                network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Advise(advice)))
+            }
+            Fault::Kill(host) => {
+                self.nodes.remove(&host).into_iter().for_each(|node| node.exit(&mut self.context))
+            }
             Fault::Restart(host) => {
-                _ = self.nodes.insert(host, Node::start(host, &self.names[&host], &mut self.context))
+                self.inject_fault(Fault::Kill(host));
+                self.nodes.insert(host, Node::start(host, &self.names[&host], &mut self.context));
             }
             Fault::Leave(host) => network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Leave)),
             Fault::AddNode(name) => {
-                let host = self.context.add_host();
+                let host = self.context.add_host(self.context.settings.node_link);
                 self.context.node_hosts.push(host);
                 self.names.insert(host, name);
                 self.inject_fault(Fault::Restart(host));
@@ -298,12 +306,17 @@ impl World {
             (Some(node), message) => {
                 node.handle_message(message, &mut self.context);
                 if node.machine.has_left() {
-                    self.nodes.remove(&host);
+                    self.inject_fault(Fault::Kill(host));
                 }
             }
             (None, NodeMessage::PeerRequest { sender, process_id, call }) => {
                 let refusal = NodeMessage::PeerReply { process_id, call, reply: PeerReply::Absent };
                 self.context.send_to_node(host, sender, refusal);
+            }
+            (None, NodeMessage::Ready(socket)) => {
+                if self.context.network.read_frame(socket).is_some() {
+                    self.context.network.close_socket(socket);
+                }
             }
             (None, _) => {}
         }

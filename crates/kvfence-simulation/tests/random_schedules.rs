@@ -1,6 +1,6 @@
 //! Random fault schedules, and evidence that their checks can fail.
 
-use kvfence_simulation::{Defect, Violation, run_seed, run_seeds};
+use kvfence_simulation::{Defect, Violation, run_fuzzed_seed, run_seed, run_seeds};
 
 #[test]
 fn no_schedule_breaks_an_invariant() {
@@ -10,6 +10,7 @@ fn no_schedule_breaks_an_invariant() {
     assert!(counters.hit_count > counters.get_count / 5, "{counters:?}");
     let event_counts = [
         counters.rejected_hit_count,
+        counters.cached_hit_count,
         counters.commit_count,
         counters.removal_count,
         counters.promise_renewal_count,
@@ -20,6 +21,29 @@ fn no_schedule_breaks_an_invariant() {
 }
 
 #[test]
+fn every_call_ends_once_by_its_deadline_whatever_nodes_send() {
+    // A node that answers the wrong request can misreport its lease or a commit, but cannot cause these.
+    let forbidden = [
+        Violation::WrongBytes,
+        Violation::OverwrittenHit,
+        Violation::LateCall,
+        Violation::RepeatedResult,
+        Violation::UndrainedClient,
+    ];
+    let mut hit_count = 0;
+    for seed in 0..100 {
+        let summary = run_fuzzed_seed(seed);
+        assert!(
+            summary.failures.iter().all(|(_, violation)| !forbidden.contains(violation)),
+            "{:?}",
+            summary.failures
+        );
+        hit_count += summary.counters.hit_count;
+    }
+    assert!(hit_count > 10_000, "{hit_count}");
+}
+
+#[test]
 fn equal_seeds_give_equal_runs() {
     assert_eq!(run_seeds(0..60, 1), run_seeds(0..60, 3));
     assert_ne!(run_seed(1, None), run_seed(2, None));
@@ -27,6 +51,7 @@ fn equal_seeds_give_equal_runs() {
 
 #[test]
 fn each_defect_is_detected() {
+    let mut undetected = Vec::new();
     for (defect, expected) in [
         (Defect::SkipChecksum, Violation::WrongBytes),
         (Defect::CommitWithoutRequest, Violation::UncommittedHit),
@@ -35,6 +60,13 @@ fn each_defect_is_detected() {
         (Defect::SkipLeaseCheck, Violation::AcceptedAfterRemoval),
         (Defect::SkipPurge, Violation::PurgedHit),
         (Defect::RenewAcrossPurge, Violation::PurgedHit),
+        (Defect::SkipRevalidation, Violation::PurgedHit),
+        (Defect::SkipRevalidation, Violation::AcceptedAfterRemoval),
+        (Defect::SkipRevalidation, Violation::ExpiredHit),
+        (Defect::TrustCachedCommit, Violation::PurgedHit),
+        (Defect::TrustCachedCommit, Violation::CrossedEpoch),
+        (Defect::ShareCacheAcrossTenants, Violation::ForeignBytes),
+        (Defect::IgnoreRemainingAge, Violation::ExpiredHit),
         (Defect::TreatDeclineAsPromise, Violation::LeaseAfterRemoval),
         (Defect::TreatSilenceAsExit, Violation::LeaseAfterRemoval),
         (Defect::SkipQuarantine, Violation::LeaseAfterRemoval),
@@ -44,7 +76,8 @@ fn each_defect_is_detected() {
         (Defect::ExceedDriftMargin, Violation::LeaseAfterRemoval),
     ] {
         let seed = (0..5000).find(|seed| run_seed(*seed, Some(defect)).failures.contains(&(*seed, expected)));
-        assert!(seed.is_some(), "{defect:?} did not cause {expected:?}");
+        undetected.extend(seed.is_none().then_some((defect, expected)));
         println!("{defect:?}: first detected at seed {seed:?}");
     }
+    assert_eq!(undetected, []);
 }

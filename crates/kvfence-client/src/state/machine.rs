@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use kvfence_core::identity::Namespace;
 use kvfence_core::message::{PrefixCounts, Purpose};
-use kvfence_core::ring::Ring;
+use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::action::{Action, CallId, ConnectionId, Notice, Settings};
-use super::call::Call;
+use super::call::{Call, Step};
 use super::peer::{Connection, Peer, PeerId, View};
 use super::refresh::Refresh;
+use crate::outcome::Status;
 
 /// A timer only prompts a review, so one that is outdated does no harm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -146,6 +147,24 @@ impl State {
     /// Whether `handle_close` was called.
     pub fn is_closed(&self) -> bool {
         self.is_closed
+    }
+
+    /// Returns the status of block `index` of a running call, and its node's epoch, once the block is settled.
+    pub fn find_block_result(&self, id: CallId, index: usize) -> Option<(Status, Epoch)> {
+        let call = self.calls.get(&id)?;
+        let index = index + call.context_count;
+        let Step::Settled(status, _) = call.get_step(index) else { return None };
+        Some((status, call.view.ring.members.get(call.blocks[index].owner)?.epoch))
+    }
+
+    /// Whether no call is running, and no table has an entry or a byte count for one.
+    pub fn is_drained(&self) -> bool {
+        let is_unused =
+            |connection: &Connection| connection.get_load_bytes() == 0 && connection.list_blocks().is_empty();
+        self.calls.is_empty()
+            && self.timers.iter().all(|(_, timer)| !matches!(timer, Timer::Deadline(_)))
+            && self.peers.values().all(|peer| peer.waiting_runs.is_empty())
+            && self.connections.values().all(is_unused)
     }
 
     pub(super) fn allocate_id(&mut self) -> u64 {

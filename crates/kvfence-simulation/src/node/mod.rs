@@ -1,6 +1,7 @@
-//! A node process: the driver of the production membership machine.
+//! A node process: the driver of the production membership machine, scheduler and block store.
 
-mod data_path;
+mod requests;
+mod transfers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,16 +10,21 @@ use std::time::Duration;
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::store::{HistoryId, TransactionResult};
 use kvfence_core::membership::{Config, Machine, Output, PeerCall, PeerReply, PeerRequest, PurgeScope};
-use kvfence_core::placement::RunLayout;
 use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
-use kvfence_node::store::{BlockStore, ReservationTable};
+use kvfence_node::advice::AdviceLimiter;
+use kvfence_node::schedule::{ConnectionId, Scheduler};
+use kvfence_node::store::BlockStore;
 use rand::Rng;
+use requests::Sessions;
 
+use crate::context::{Context, parse_address};
 use crate::fault::Defect;
 use crate::message::{Message, NodeMessage};
-use crate::network::{HostId, STORE_HOST};
-use crate::world::{Context, parse_address};
+use crate::network::{HostId, STORE_HOST, SocketId};
+
+/// The I/O threads of a node. They take no time.
+const THREAD_COUNT: usize = 4;
 
 pub struct Node {
     host: HostId,
@@ -26,8 +32,11 @@ pub struct Node {
     pub machine: Machine,
     pub lease: Option<Lease>,
     pub ring: Arc<Ring>,
-    blocks: Option<Arc<BlockStore>>,
-    reservations: ReservationTable,
+    pub blocks: Option<Arc<BlockStore>>,
+    scheduler: Scheduler,
+    sessions: Sessions,
+    sockets: BTreeMap<ConnectionId, SocketId>,
+    advice_limiter: AdviceLimiter,
     /// The id of the transaction in flight, and the true time of its timeout.
     transaction: Option<(u64, Duration)>,
     /// The store's restart count when the current connection to it was opened.
@@ -44,7 +53,7 @@ impl Node {
     pub fn start(host: HostId, name: &str, context: &mut Context) -> Self {
         let (address, timing) = (host.to_string().into(), context.settings.timing);
         let config =
-            Config { name: name.into(), address, weight: 1, run_layout: RunLayout::default(), timing };
+            Config { name: name.into(), address, weight: 1, run_layout: context.settings.run_layout, timing };
         context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Wake));
         Self {
             host,
@@ -53,7 +62,10 @@ impl Node {
             lease: None,
             ring: Arc::default(),
             blocks: None,
-            reservations: ReservationTable::default(),
+            scheduler: Scheduler::new(THREAD_COUNT, None),
+            sessions: Sessions::new(),
+            sockets: BTreeMap::new(),
+            advice_limiter: AdviceLimiter::default(),
             transaction: None,
             connection: None,
             wake_at: Duration::ZERO,
@@ -64,7 +76,7 @@ impl Node {
 
     pub fn handle_message(&mut self, message: NodeMessage, context: &mut Context) {
         // The data path runs on other threads, so it can run between two outputs of the machine.
-        let Some(message) = self.serve_client(message, context) else { return };
+        let Some(message) = self.serve_clients(message, context) else { return };
         if !self.apply_outputs(context) {
             return context.network.schedule(self.host, Duration::ZERO, Message::Node(message));
         }
@@ -165,7 +177,11 @@ impl Node {
                 }
             }
             Output::ReportUnreachable(_) => {}
-            Output::SetRing(ring) => self.ring = ring,
+            Output::SetRing(ring) => {
+                if std::mem::replace(&mut self.ring, ring).version != self.ring.version {
+                    self.announce_ring(context);
+                }
+            }
             Output::FinishPurge(id, result) => {
                 let (scope, started_at) = self.purges.remove(&id).expect("a purge finishes once");
                 if result.is_ok() {

@@ -1,15 +1,20 @@
 //! The event queue, the hosts' clocks and pauses, and the links between hosts.
 
-use std::collections::BTreeMap;
+mod stream;
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+pub use stream::{CHUNK_BYTES, Link, PACKET_BYTES, SocketId};
+use stream::{Connection, StreamEvent};
 
 use crate::message::Message;
 
-/// Identifies the store, a client or the address of a node.
+/// Identifies the store, a client host or the address of a node.
 pub type HostId = usize;
 /// The host of the membership store.
 pub const STORE_HOST: HostId = 0;
@@ -20,10 +25,16 @@ const MAX_STALL: Duration = Duration::from_secs(14);
 /// The probabilities of the faults that need no schedule.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Noise {
-    /// That a message is lost.
+    /// That a membership message or a packet is lost.
     pub loss: f64,
-    /// That a message takes seconds.
+    /// That a membership message takes seconds.
     pub delay: f64,
+    /// That a segment of a connection takes seconds.
+    pub stream_delay: f64,
+    /// That a connection is reset in place of a frame.
+    pub reset: f64,
+    /// That a response also arrives for another request, as from a defective node.
+    pub misdirection: f64,
     /// That a process pauses between two steps.
     pub pause: f64,
     /// That a bit of a payload flips.
@@ -35,7 +46,42 @@ struct Host {
     /// The true time that the clock has not counted.
     frozen_duration: Duration,
     paused_until: Duration,
+    link: Link,
+    /// The true times at which the link's queues are empty.
+    egress_free_at: Duration,
+    ingress_free_at: Duration,
 }
+
+enum Event {
+    Process(HostId, Box<Message>),
+    Stream(SocketId, StreamEvent),
+}
+
+/// Ordered by `key`: the time in nanoseconds, and then the order of scheduling.
+struct ScheduledEvent {
+    key: Reverse<(u64, u64)>,
+    event: Event,
+}
+
+impl Ord for ScheduledEvent {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.key.cmp(&other.key)
+    }
+}
+
+impl PartialOrd for ScheduledEvent {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for ScheduledEvent {
+    fn eq(&self, other: &Self) -> bool {
+        self.key == other.key
+    }
+}
+
+impl Eq for ScheduledEvent {}
 
 pub struct Network {
     /// The true time.
@@ -45,7 +91,8 @@ pub struct Network {
     hosts: Vec<Host>,
     /// The time until which each link drops all messages in one direction.
     cut_links: BTreeMap<(HostId, HostId), Duration>,
-    events: BTreeMap<(Duration, u64), (HostId, Box<Message>)>,
+    connections: Vec<Option<Box<Connection>>>,
+    events: BinaryHeap<ScheduledEvent>,
     last_id: u64,
 }
 
@@ -57,15 +104,24 @@ impl Network {
             noise: Noise::default(),
             hosts: Vec::new(),
             cut_links: BTreeMap::new(),
-            events: BTreeMap::new(),
+            connections: Vec::new(),
+            events: BinaryHeap::new(),
             last_id: 0,
         }
     }
 
     /// Adds a host whose clock is exact or off by the whole of `max_drift`, the worst case.
-    pub fn add_host(&mut self, max_drift: f64) -> HostId {
+    pub fn add_host(&mut self, max_drift: f64, link: Link) -> HostId {
         let clock_rate = 1.0 + max_drift * f64::from(self.random.random_range(-1..=1));
-        self.hosts.push(Host { clock_rate, frozen_duration: Duration::ZERO, paused_until: Duration::ZERO });
+        let (frozen_duration, paused_until, egress_free_at, ingress_free_at) = Default::default();
+        self.hosts.push(Host {
+            clock_rate,
+            frozen_duration,
+            paused_until,
+            link,
+            egress_free_at,
+            ingress_free_at,
+        });
         self.hosts.len() - 1
     }
 
@@ -78,6 +134,22 @@ impl Network {
         self.last_id
     }
 
+    pub fn set_link(&mut self, host_id: HostId, link: Link) {
+        self.hosts[host_id].link = link;
+    }
+
+    pub fn get_pause_end(&self, host_id: HostId) -> Duration {
+        self.hosts[host_id].paused_until
+    }
+
+    pub fn is_paused(&self, host_id: HostId) -> bool {
+        self.now < self.get_pause_end(host_id)
+    }
+
+    pub fn draw_chance(&mut self, probability: f64) -> bool {
+        probability > 0.0 && self.random.random_bool(probability)
+    }
+
     pub fn draw_duration(&mut self, maximum: Duration) -> Duration {
         maximum.mul_f64(self.random.random())
     }
@@ -85,7 +157,8 @@ impl Network {
     /// Each host's clock has its own origin, so a comparison across hosts would show.
     pub fn read_clock(&self, host_id: HostId) -> Timestamp {
         let host = &self.hosts[host_id];
-        let elapsed = self.now.saturating_sub(host.frozen_duration).mul_f64(host.clock_rate);
+        let running_nanoseconds = self.now.saturating_sub(host.frozen_duration).as_nanos() as u64;
+        let elapsed = Duration::from_nanos((running_nanoseconds as f64 * host.clock_rate) as u64);
         Timestamp::from_origin(elapsed + Duration::from_secs(1000 * host_id as u64))
     }
 
@@ -106,7 +179,7 @@ impl Network {
 
     /// Marks a point between two steps at which the host may pause. Returns whether it did.
     pub fn draw_pause(&mut self, host_id: HostId) -> bool {
-        let is_paused = self.random.random_bool(self.noise.pause);
+        let is_paused = self.draw_chance(self.noise.pause);
         if is_paused {
             let duration = self.draw_duration(MAX_STALL);
             self.pause_host(host_id, duration, false);
@@ -126,20 +199,28 @@ impl Network {
     }
 
     pub fn corrupt_payload(&mut self, bytes: &mut [u8]) {
-        if self.random.random_bool(self.noise.corruption) {
+        if self.draw_chance(self.noise.corruption) {
             bytes[self.random.random_range(0..bytes.len())] ^= 1 << self.random.random_range(0..8);
         }
     }
 
     pub fn schedule(&mut self, host_id: HostId, delay: Duration, message: Message) {
-        let id = self.allocate_id();
-        self.events.insert((self.now + delay, id), (host_id, Box::new(message)));
+        self.push_event(self.now + delay, Event::Process(host_id, Box::new(message)));
     }
 
+    fn push_event(&mut self, time: Duration, event: Event) {
+        let key = Reverse((time.as_nanos() as u64, self.allocate_id()));
+        self.events.push(ScheduledEvent { key, event });
+    }
+
+    fn is_cut(&self, sender: HostId, receiver: HostId) -> bool {
+        self.cut_links.get(&(sender, receiver)).is_some_and(|cut_until| self.now < *cut_until)
+    }
+
+    /// Sends a membership message, which may be lost or overtaken and takes no time on a link.
     pub fn send(&mut self, sender: HostId, receiver: HostId, message: Message) {
-        let is_cut = self.cut_links.get(&(sender, receiver)).is_some_and(|cut_until| self.now < *cut_until);
-        if !is_cut && !self.random.random_bool(self.noise.loss) {
-            let is_slow = self.random.random_bool(self.noise.delay);
+        if !self.is_cut(sender, receiver) && !self.draw_chance(self.noise.loss) {
+            let is_slow = self.draw_chance(self.noise.delay);
             let delay = self.draw_duration(if is_slow { MAX_STALL } else { Duration::from_millis(3) });
             self.schedule(receiver, delay, message);
         }
@@ -147,10 +228,17 @@ impl Network {
 
     /// Advances to the next event, or to `end` if there is none before it.
     pub fn pop_event(&mut self, end: Duration) -> Option<(HostId, Message)> {
-        while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= end) {
-            let ((time, _), (host_id, message)) = entry.remove_entry();
-            self.now = time;
-            let remaining_pause = self.hosts[host_id].paused_until.saturating_sub(time);
+        while self.events.peek().is_some_and(|event| u128::from(event.key.0.0) <= end.as_nanos()) {
+            let ScheduledEvent { key: Reverse((nanoseconds, _)), event } = self.events.pop()?;
+            self.now = Duration::from_nanos(nanoseconds);
+            let (host_id, message) = match event {
+                Event::Process(host_id, message) => (host_id, message),
+                Event::Stream(socket, event) => {
+                    self.handle_stream_event(socket, event);
+                    continue;
+                }
+            };
+            let remaining_pause = self.hosts[host_id].paused_until.saturating_sub(self.now);
             if remaining_pause.is_zero() {
                 return Some((host_id, *message));
             }

@@ -1,0 +1,194 @@
+//! A host cache as a map, and a client's use of it. A key gets a slot while there is room, and keeps it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kvfence_client::state::CallId;
+use kvfence_core::acceptance::LeaseEvidence;
+use kvfence_core::identity::Namespace;
+use kvfence_core::keys::BlockKey;
+use kvfence_core::lease::LeaseGrant;
+use kvfence_core::message::{Batch, Commit, Reply};
+use kvfence_core::ring::Epoch;
+
+use super::Client;
+use crate::checker::Payload;
+use crate::context::Context;
+use crate::fault::Defect;
+use crate::message::ClientMessage;
+
+/// The rate at which a client copies and hashes cached blocks, with all its threads.
+const COPY_BYTES_PER_SECOND: f64 = 16e9;
+/// The mean time between a client's rounds of rechecks, and the time after which a copy is due.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
+const RECHECK_AGE: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy)]
+pub struct CachedBlock {
+    /// What the owner said when it sent the block. Only defects use more than the epoch and the commit id.
+    pub grant: LeaseGrant,
+    pub commit: Commit,
+    pub payload: Payload,
+    /// The true time of the last insertion or recheck.
+    pub confirmed_at: Duration,
+}
+
+pub struct HostCache {
+    free_slot_count: usize,
+    /// By the short hash of the key, with one slot for each namespace.
+    slots: BTreeMap<u64, Vec<Slot>>,
+}
+
+struct Slot {
+    namespace: Namespace,
+    key: BlockKey,
+    block: Option<CachedBlock>,
+}
+
+impl HostCache {
+    pub fn new(slot_count: usize) -> Self {
+        Self { free_slot_count: slot_count, slots: BTreeMap::new() }
+    }
+
+    pub fn insert(&mut self, namespace: &Namespace, key: BlockKey, block: CachedBlock) {
+        if let Some(slot) = self.find_slot(namespace, &key) {
+            slot.block = Some(block);
+        } else if self.free_slot_count > 0 {
+            self.free_slot_count -= 1;
+            let slots = self.slots.entry(key.to_short_hash()).or_default();
+            slots.reserve_exact(1);
+            slots.push(Slot { namespace: namespace.clone(), key, block: Some(block) });
+        }
+    }
+
+    /// Returns the copy if it is the one of `commit` under `epoch`. Erases one that this epoch no longer holds.
+    pub fn confirm(
+        &mut self,
+        namespace: &Namespace,
+        key: &BlockKey,
+        epoch: Epoch,
+        commit: Option<&Commit>,
+    ) -> Option<CachedBlock> {
+        let slot = self.find_slot(namespace, key)?;
+        slot.block.take_if(|block| {
+            block.grant.epoch == epoch && commit.is_none_or(|commit| commit.id != block.commit.id)
+        });
+        slot.block.filter(|block| block.grant.epoch == epoch)
+    }
+
+    /// For [`Defect::SkipRevalidation`]: repeats what the owner said earlier, if all keys are cached.
+    pub fn forge_probe_reply(&self, batch: &Batch) -> Option<Reply> {
+        let find_block = |key| {
+            let slot = self.iter_slots(key).find(|slot| slot.namespace == batch.namespace)?;
+            slot.block.filter(|block| block.grant.epoch == batch.epoch)
+        };
+        let blocks: Vec<_> = batch.keys.iter().map(find_block).collect::<Option<_>>()?;
+        let commits = blocks.iter().map(|block| Some(block.commit)).collect();
+        Some(Reply::Probed { grant: blocks.first()?.grant, wait: Duration::ZERO, commits })
+    }
+
+    fn iter_slots(&self, key: &BlockKey) -> impl Iterator<Item = &Slot> {
+        self.slots.get(&key.to_short_hash()).into_iter().flatten().filter(move |slot| slot.key == *key)
+    }
+
+    fn find_slot(&mut self, namespace: &Namespace, key: &BlockKey) -> Option<&mut Slot> {
+        let mut slots = self.slots.get_mut(&key.to_short_hash())?.iter_mut();
+        slots.find(|slot| (&slot.namespace, &slot.key) == (namespace, key))
+    }
+}
+
+impl Client {
+    /// Returns the cached payload of a call's block, and the commit to check it against.
+    fn read_cache(
+        &self,
+        call: CallId,
+        (index, commit): (usize, Commit),
+        epoch: Epoch,
+        context: &mut Context,
+    ) -> Option<(Payload, Commit)> {
+        let keys = &self.calls.get(&call)?.request.keys;
+        let (namespace, key) = (keys.identity().namespace(), &keys.keys()[index]);
+        let cache = context.host_caches.get_mut(&self.host)?;
+        match context.settings.defect {
+            Some(Defect::TrustCachedCommit) => {
+                cache.find_slot(namespace, key)?.block.map(|block| (block.payload, block.commit))
+            }
+            Some(Defect::ShareCacheAcrossTenants) => {
+                cache.iter_slots(key).next()?.block.map(|block| (block.payload, commit))
+            }
+            _ => cache.confirm(namespace, key, epoch, Some(&commit)).map(|block| (block.payload, commit)),
+        }
+    }
+
+    pub(super) fn search_cache(
+        &mut self,
+        call: CallId,
+        evidence: LeaseEvidence,
+        mut blocks: Vec<(usize, Commit)>,
+        context: &mut Context,
+    ) {
+        let mut results = Vec::with_capacity(blocks.len());
+        blocks.retain(|&block| {
+            let is_cached = self.read_cache(call, block, evidence.grant.epoch, context).is_some();
+            results.push((block.0, is_cached));
+            is_cached
+        });
+        self.state.handle_cache_search(context.network.read_clock(self.host), call, &results);
+        if !blocks.is_empty() {
+            let byte_count = blocks.len() * context.groups[self.group_index].workload.block_bytes;
+            let now = context.network.now;
+            self.copies_end_at = self.copies_end_at.max(now)
+                + Duration::from_secs_f64(byte_count as f64 / COPY_BYTES_PER_SECOND);
+            context.network.draw_pause(self.host);
+            self.schedule(self.copies_end_at - now, ClientMessage::Copy { call, evidence, blocks }, context);
+        }
+    }
+
+    pub(super) fn copy_cached_blocks(
+        &mut self,
+        call: CallId,
+        evidence: &LeaseEvidence,
+        blocks: Vec<(usize, Commit)>,
+        context: &mut Context,
+    ) {
+        for (index, commit) in blocks {
+            let cached = self.read_cache(call, (index, commit), evidence.grant.epoch, context);
+            let block = cached.and_then(|(mut payload, commit)| {
+                context.network.corrupt_payload(&mut payload);
+                self.write_block(call, index, commit, &payload, context)
+            });
+            self.state.handle_cached_block(
+                context.network.read_clock(self.host),
+                call,
+                index,
+                block,
+                evidence,
+            );
+            self.run_actions(context);
+        }
+    }
+
+    pub(super) fn schedule_recheck(&self, context: &mut Context) {
+        if context.host_caches.contains_key(&self.host) {
+            let delay = RECHECK_INTERVAL / 2 + context.network.draw_duration(RECHECK_INTERVAL);
+            self.schedule(delay, ClientMessage::Recheck, context);
+        }
+    }
+
+    pub(super) fn recheck_cache(&mut self, context: &mut Context) {
+        let (cache, now) =
+            (context.host_caches.get_mut(&self.host).expect("the host has a cache"), context.network.now);
+        let mut groups = BTreeMap::<_, (_, Vec<_>)>::new();
+        for Slot { namespace, key, block } in cache.slots.values_mut().flatten() {
+            if let Some(block) = block.as_mut().filter(|block| now >= block.confirmed_at + RECHECK_AGE) {
+                block.confirmed_at = now;
+                let group = (block.grant.epoch, &namespace.tenant, &namespace.model_version);
+                groups.entry(group).or_insert((&*namespace, Vec::new())).1.push(*key);
+            }
+        }
+        for ((epoch, ..), (namespace, keys)) in groups {
+            self.state.handle_recheck(context.network.read_clock(self.host), namespace, epoch, &keys);
+        }
+        self.schedule_recheck(context);
+    }
+}

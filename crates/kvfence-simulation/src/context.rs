@@ -1,0 +1,111 @@
+//! The settings of a run, and what every simulated process can reach.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use kvfence_core::membership::Timing;
+use kvfence_core::placement::RunLayout;
+use kvfence_node::store::StoreContext;
+
+use crate::checker::Checker;
+use crate::client::HostCache;
+use crate::fault::Defect;
+use crate::message::{Message, NodeMessage};
+use crate::network::{HostId, Link, Network};
+use crate::workload::{ClientGroup, Workload};
+
+/// The largest error of a clock's rate that the protocol tolerates.
+const MAX_DRIFT: f64 = 0.04;
+
+/// The configuration of a [`World`](crate::World).
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// The number of nodes at the start.
+    pub node_count: usize,
+    /// The number of clients at the start.
+    pub client_count: usize,
+    /// The requests of those clients.
+    pub workload: Workload,
+    /// The number of clients that share a host, with its link, clock and host cache.
+    pub clients_per_host: usize,
+    /// The capacity of each host cache in blocks; 0 turns it off.
+    pub host_cache_blocks: usize,
+    /// Every client's `stall_timeout`.
+    pub stall_timeout: Duration,
+    /// Each node's link.
+    pub node_link: Link,
+    /// Each client host's link.
+    pub client_link: Link,
+    /// The block memory of all nodes together. A block takes 4 KiB of it.
+    pub memory: ByteSize,
+    /// Every tenant's maximum age.
+    pub max_age: Option<Duration>,
+    /// The ring's run layout.
+    pub run_layout: RunLayout,
+    /// Every node's timing.
+    pub timing: Timing,
+    /// Whether the store starts with a generation, as with `kvfence coordinator --new-cluster`.
+    pub is_new_cluster: bool,
+    /// A deliberate bug.
+    pub defect: Option<Defect>,
+}
+
+impl Settings {
+    /// Returns the product's defaults for a new cluster of `node_count` nodes, with two clients.
+    pub fn new(node_count: usize) -> Self {
+        Self {
+            node_count,
+            client_count: 2,
+            workload: Workload::FEW_BLOCKS,
+            clients_per_host: 1,
+            host_cache_blocks: 0,
+            stall_timeout: kvfence_client::ClientConfig::new([""]).stall_timeout,
+            node_link: Link::from_gigabits(25.0),
+            client_link: Link::from_gigabits(100.0),
+            memory: ByteSize::mib(16),
+            max_age: None,
+            run_layout: RunLayout::default(),
+            timing: Timing::default(),
+            is_new_cluster: true,
+            defect: None,
+        }
+    }
+}
+
+pub struct Context {
+    pub settings: Settings,
+    pub network: Network,
+    pub checker: Checker,
+    pub store_context: StoreContext,
+    pub node_hosts: Vec<HostId>,
+    pub groups: Vec<ClientGroup>,
+    pub host_caches: BTreeMap<HostId, HostCache>,
+    /// The number of control messages and health transitions, by name.
+    pub event_counts: BTreeMap<&'static str, u64>,
+    /// A restart or a restore of the store ends all connections to it.
+    pub restart_count: u64,
+}
+
+impl Context {
+    pub fn has_defect(&self, defect: Defect) -> bool {
+        self.settings.defect == Some(defect)
+    }
+
+    pub fn count_event(&mut self, name: &'static str) {
+        *self.event_counts.entry(name).or_default() += 1;
+    }
+
+    pub fn send_to_node(&mut self, sender: HostId, node: HostId, message: NodeMessage) {
+        self.network.send(sender, node, Message::Node(message));
+    }
+
+    pub fn add_host(&mut self, link: Link) -> HostId {
+        self.network.add_host(if self.has_defect(Defect::ExceedDriftMargin) { 0.15 } else { MAX_DRIFT }, link)
+    }
+}
+
+/// A node's address is its host id.
+pub fn parse_address(address: &str) -> HostId {
+    address.parse().expect("addresses are host ids")
+}
