@@ -34,7 +34,7 @@ groups:
           summary: Most nodes cannot use the membership store.
 
       - alert: KvfenceNodeUnreachableForPeers
-        expr: max_over_time(kvfence_membership_phase{phase="unreachable"}[5m]) == 1
+        expr: max_over_time(kvfence_membership_address_unreachable[5m]) == 1
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot be reached at its advertised address."

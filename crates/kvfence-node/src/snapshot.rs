@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use kvfence_core::credential::{Claims, Rights};
+use kvfence_core::membership::Phase;
 use kvfence_net::clock::read_clock;
 
 use crate::node::Node;
@@ -90,7 +91,10 @@ fn collect_tenants(node: &Node, claims: &Claims, load: Load) -> Vec<TenantStatus
 /// Copies the statistics by field name, which also turns the phase into its name.
 fn collect_membership(node: &Node) -> MembershipStatus {
     let statistics = node.get_membership().map(|membership| membership.get_statistics()).unwrap_or_default();
-    serde_json::to_value(statistics).and_then(serde_json::from_value).expect("the field types agree")
+    let is_address_unreachable = statistics.phase == Phase::Unreachable;
+    let status =
+        serde_json::to_value(statistics).and_then(serde_json::from_value).expect("the field types agree");
+    MembershipStatus { is_address_unreachable, ..status }
 }
 
 fn collect_counters(node: &Node) -> Counters {

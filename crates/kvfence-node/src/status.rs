@@ -56,6 +56,8 @@ declare_status! {
     MembershipStatus {
         /// What the node is doing, such as `serving`, `serving_on_promises` or `fenced`.
         phase: String,
+        /// Whether the node stays out of the ring because no peer reaches its advertised address.
+        is_address_unreachable: bool => Gauge("membership_address_unreachable"),
         /// Whether the last transaction with the membership store failed or timed out.
         is_store_unreachable: bool => Gauge("membership_store_unreachable"),
         /// Heartbeats that the membership store acknowledged.
