@@ -41,8 +41,10 @@ define_scenario_tests! {
     etcd_store_cutoff: "store-cutoff" "--etcd",
     etcd_store_outage: "store-outage" "--etcd",
     etcd_store_wipe: "store-wipe" "--etcd",
+    host_cache: "host-cache",
     identity_change: "identity-change",
     join_leave: "join-leave",
+    max_age: "max-age",
     memory_pressure: "memory-pressure",
     node_crash: "node-crash",
     node_pause: "node-pause",
@@ -63,12 +65,16 @@ define_scenario_tests! {
 #[test]
 fn histories_of_load_only_processes_are_checked_together() {
     let mut config = ClusterConfig::new(find_kvfence_executable().unwrap(), 3, 32 << 20);
-    (config.threads_per_node, config.node_arguments) = (Some(1), vec!["--member-timeout=2s".to_owned()]);
+    (config.threads_per_node, config.node_arguments) =
+        (Some(1), ["--member-timeout=2s", "--tenant-max-age=expiring=2s"].map(String::from).into());
     let mut cluster = LocalCluster::start(config).unwrap();
     let directory = tempfile::tempdir().unwrap();
+    let cache_directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let loads = ["first", "second"].map(|name| {
         let mut command = create_command();
         command.args(["--seeds", &cluster.get_seeds().join(","), "--duration=8s", "--prompts=50"]);
+        command.args(["--purge-interval=1s", "--max-age=2s", "--uncached-clients=1"]);
+        command.env_remove("KVFENCE_HOST_CACHE").env("KVFENCE_HOST_CACHE_DIRECTORY", cache_directory.path());
         command.arg("--output-directory").arg(directory.path().join(name)).spawn().unwrap()
     });
     std::thread::sleep(Duration::from_secs(2));
@@ -79,4 +85,7 @@ fn histories_of_load_only_processes_are_checked_together() {
     let report = serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()["report"].take();
     assert!(output.status.success(), "{report}");
     assert_eq!((&report["removed_epoch_count"], &report["unattributed_hit_count"]), (&1.into(), &0.into()));
+    for name in ["cached_hit_count", "purge_count", "rewritten_block_count"] {
+        assert!(report[name].as_u64() > Some(0), "{name}: {report}");
+    }
 }

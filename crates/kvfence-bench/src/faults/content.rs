@@ -74,8 +74,8 @@ impl Prompt {
     }
 
     /// Returns a digest of the identity and all tokens.
-    pub fn get_digest(&self) -> u32 {
-        self.seeds.last().map_or(0, |seed| seed.get_word(0) as u32)
+    pub fn get_digest(&self) -> u64 {
+        self.seeds.last().map_or(0, |seed| seed.get_word(0)) ^ self.get_block_bytes() as u64
     }
 
     /// Fills `buffer` with the blocks that `attempt` stores, from `first_position` on.
@@ -132,6 +132,11 @@ pub fn parse_header(block: &[u8]) -> Option<(AttemptId, u8)> {
     let header = block.first_chunk::<HEADER_BYTES>()?;
     let word = u64::from_le_bytes(*header.first_chunk()?);
     Some((AttemptId { process_id: word as u32, sequence: (word >> 32) as u32 }, header[8]))
+}
+
+/// Whether `bytes` start like a block of the load.
+pub fn has_tenant_mark(bytes: &[u8]) -> bool {
+    bytes.get(MARK_OFFSET..).is_some_and(|rest| rest.starts_with(&MARK_MAGIC))
 }
 
 /// Whether every byte of `bytes` is [`SENTINEL`].

@@ -8,16 +8,17 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kvfence_core::credential::{Claims, Rights};
+use kvfence_core::credential::{Claims, Rights, Secrets};
 use kvfence_local::Process;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
 
 use super::history::{
     Expectation, HistoryWriter, Micros, Operation, Record, Span, Status, Usage, read_time, to_micros,
 };
 use super::load::Workload;
-use super::procfs::read_usage;
+use super::procfs::{read_private_usage, read_usage, sum_allocated_bytes};
 use super::testbed::{Testbed, TestbedConfig, wait_until};
 
 /// The hit rate of a healthy cluster is about 0.96; the rest are new prompts and cancelled calls.
@@ -29,6 +30,8 @@ const SAMPLE_INTERVAL: Micros = 250_000;
 const LOAD_EXIT_TIMEOUT: Duration = Duration::from_secs(90);
 /// What a node may use beyond its arena, and a load process beyond its buffers.
 const OVERHEAD_LIMIT: Usage = Usage { resident_bytes: 96 << 20, descriptor_count: 512 };
+/// The least number of hits from each source in a measurement.
+const MIN_SOURCE_HIT_COUNT: u64 = 100;
 
 /// The settings that apply to every scenario.
 #[derive(Clone, Debug)]
@@ -48,7 +51,12 @@ pub struct LoadSpec {
     pub workload: Workload,
     pub claims: Claims,
     pub thread_count: usize,
+    /// Every second client has no host cache.
     pub client_count: usize,
+    /// Signs the token instead of the testbed's secret.
+    pub secrets: Option<Secrets>,
+    /// Replaces the clients' default.
+    pub stall_timeout: Option<Duration>,
 }
 
 struct LoadProcess {
@@ -69,6 +77,11 @@ pub struct Harness {
     pub random: StdRng,
     directory: PathBuf,
     loads: BTreeMap<LoadId, LoadProcess>,
+    /// The host cache of all load processes, in shared memory.
+    pub host_cache_directory: TempDir,
+    host_cache_bytes: u64,
+    /// The memory of the largest block that each load process has used, including those that have ended.
+    slot_bytes: BTreeMap<LoadId, u64>,
     silence_starts: BTreeMap<usize, Micros>,
     next_sample_time: Micros,
 }
@@ -80,9 +93,12 @@ impl Harness {
             history.append(&Record::CommitsAreRecorded);
         }
         Ok(Self {
+            host_cache_bytes: config.host_cache_blocks * compute_slot_bytes(settings.block_bytes),
             testbed: Testbed::start(config, directory, history.clone())?,
             history,
             random: StdRng::seed_from_u64(settings.seed),
+            host_cache_directory: TempDir::with_prefix_in("kvfence-faults-", "/dev/shm")?,
+            slot_bytes: BTreeMap::new(),
             settings,
             directory: directory.to_owned(),
             loads: BTreeMap::new(),
@@ -112,6 +128,8 @@ impl Harness {
             claims: Claims { tenants: None, rights: Rights::ReadWrite },
             thread_count: self.settings.thread_count,
             client_count: 4,
+            secrets: None,
+            stall_timeout: None,
         }
     }
 
@@ -125,7 +143,12 @@ impl Harness {
         command.arg(format!("--controlled-as={id}")).arg("--output-directory").arg(&self.directory);
         command
             .args([format!("--threads={}", spec.thread_count), format!("--clients={}", spec.client_count)]);
-        command.env("KVFENCE_TOKEN", config.token.context("the testbed issues tokens")?.encode());
+        command.arg(format!("--uncached-clients={}", spec.client_count / 2));
+        command.args(spec.stall_timeout.map(|timeout| format!("--stall-timeout={}ms", timeout.as_millis())));
+        command.env("KVFENCE_HOST_CACHE", self.host_cache_bytes.to_string());
+        command.env("KVFENCE_HOST_CACHE_DIRECTORY", self.host_cache_directory.path());
+        let secrets = spec.secrets.as_ref().unwrap_or(&self.testbed.secrets);
+        command.env("KVFENCE_TOKEN", secrets.issue_token(spec.claims.clone()).encode());
         command.envs(self.testbed.authority_file.iter().map(|file| ("KVFENCE_TLS_AUTHORITY_FILE", file)));
         command.stdin(reader).stdout(std::process::Stdio::piped());
         let mut process = Process::spawn(command)?;
@@ -151,6 +174,8 @@ impl Harness {
         // A thread has four buffers, each of which may have grown to twice the longest prompt.
         let buffer_bytes = (8 * spec.thread_count * spec.workload.max_blocks * block_bytes) as u64;
         load.memory_limit_bytes = load.memory_limit_bytes.max(OVERHEAD_LIMIT.resident_bytes + buffer_bytes);
+        let slot_bytes = self.slot_bytes.entry(id).or_default();
+        *slot_bytes = compute_slot_bytes(block_bytes).max(*slot_bytes);
         Ok(writeln!(load.control, "{}", serde_json::to_string(&spec.workload)?)?)
     }
 
@@ -218,12 +243,23 @@ impl Harness {
         let cluster = &self.testbed.cluster;
         let node_limit = OVERHEAD_LIMIT.resident_bytes + self.testbed.config.memory_bytes;
         let nodes = self.testbed.list_running_nodes().into_iter().map(|index| &cluster.nodes[index]);
-        let nodes = nodes.map(|node| (&*node.name, &node.process, node_limit));
-        let loads = self.loads.values().map(|load| (&*load.name, &load.process, load.memory_limit_bytes));
+        let nodes = nodes.map(|node| (&*node.name, read_usage(node.process.pid()), node_limit));
+        let loads = self
+            .loads
+            .values()
+            .map(|load| (&*load.name, read_private_usage(load.process.pid()), load.memory_limit_bytes));
+        let cache_usage = Usage {
+            resident_bytes: sum_allocated_bytes(self.host_cache_directory.path()),
+            descriptor_count: 0,
+        };
+        // Processes that grow the cache at the same time can each exceed its size by one block.
+        let cache_limit = self.host_cache_bytes + self.slot_bytes.values().sum::<u64>();
+        let cache = ("host-cache", Some(cache_usage), cache_limit);
         let coordinator = cluster.coordinator.iter().map(|coordinator| &coordinator.process);
-        let coordinator = coordinator.map(|process| ("coordinator", process, OVERHEAD_LIMIT.resident_bytes));
-        for (name, process, resident_bytes) in nodes.chain(loads).chain(coordinator) {
-            if let Some(usage) = read_usage(process.pid()) {
+        let coordinator = coordinator
+            .map(|process| ("coordinator", read_usage(process.pid()), OVERHEAD_LIMIT.resident_bytes));
+        for (name, usage, resident_bytes) in nodes.chain(loads).chain(coordinator).chain([cache]) {
+            if let Some(usage) = usage {
                 let limit = Usage { resident_bytes, ..OVERHEAD_LIMIT };
                 self.history.append(&Record::Usage { time, process: name.to_owned(), usage, limit });
             }
@@ -257,12 +293,27 @@ impl Harness {
         });
     }
 
-    /// Waits for a full ring and a refill. Then the hit rate must be healthy.
+    /// Requires hits of `tenant` from the host cache, and from nodes, during `span`.
+    pub fn expect_both_sources(&self, situation: &str, span: Span, tenant: &str) {
+        for (source, is_cached) in [("cached", true), ("uncached", false)] {
+            self.expect_blocks(format!("{source} hits of {tenant} {situation}"), span, HITS, |blocks| {
+                (blocks.tenant, blocks.is_cached) = (Some(tenant.to_owned()), Some(is_cached));
+                blocks.min_count = MIN_SOURCE_HIT_COUNT;
+            });
+        }
+    }
+
+    /// Waits for a full ring and a refill. Then the hit rate must be healthy, with hits from both sources.
     pub fn expect_recovery(&mut self, fault: &str) -> Result<Span> {
         self.testbed.wait_for_full_ring()?;
         self.run_for(REFILL_TIME);
         let span = self.run_for(MEASUREMENT_TIME);
         self.expect_hit_rate(&format!("after {fault}"), span, HEALTHY_HIT_RATE);
+        self.expect_both_sources(
+            &format!("after {fault}"),
+            span,
+            &kvfence_standin::StandinIdentity::default().tenant,
+        );
         Ok(span)
     }
 
@@ -277,6 +328,11 @@ impl Harness {
         }
         Ok(())
     }
+}
+
+/// Returns the memory of one block in the host cache.
+fn compute_slot_bytes(block_bytes: usize) -> u64 {
+    block_bytes.next_multiple_of(4096) as u64
 }
 
 /// Selects the hits of restores.

@@ -118,6 +118,8 @@ pub struct Run {
     pub reason: TextIndex,
     pub node: TextIndex,
     pub epoch: TextIndex,
+    /// Whether the bytes of these hits came from the host cache.
+    pub is_cached: bool,
     pub content: Content,
 }
 
@@ -134,7 +136,7 @@ pub struct Call {
     /// Whether the credential permits the call.
     pub is_authorized: bool,
     /// A digest of the identity and the tokens, independent of the cache key.
-    pub digest: u32,
+    pub digest: u64,
     /// The chain position of the first block.
     pub first_position: u8,
     pub runs: Vec<Run>,
@@ -183,6 +185,8 @@ pub struct Expectation {
     pub node: Option<String>,
     /// The statuses that count. Empty means all.
     pub statuses: Vec<Status>,
+    /// Counts only the blocks that came from the host cache, or only those that did not.
+    pub is_cached: Option<bool>,
     pub min_count: u64,
     /// The least share of the selected blocks that count.
     pub min_share: f64,
@@ -200,6 +204,7 @@ impl Expectation {
             tenant,
             node,
             statuses,
+            is_cached: None,
             min_count: 1,
             min_share: 0.0,
         }
@@ -245,6 +250,16 @@ pub enum Record {
         tenant: String,
         model_version: Option<String>,
     },
+    /// The nodes have this maximum age for `tenant` during the whole run.
+    MaxAge {
+        tenant: String,
+        max_age: Micros,
+    },
+    /// By `time`, every node had retired the secret that signed the token of process `process_id`.
+    Revocation {
+        process_id: u32,
+        time: Micros,
+    },
     Usage {
         time: Micros,
         process: String,
@@ -254,6 +269,8 @@ pub enum Record {
     /// A fault-free period whose latency and resource usage must not grow over the run.
     Interval(Span),
     Expectation(Expectation),
+    /// At least this many blocks must be committed again on their node after a hit from the host cache.
+    MinRewriteCount(u64),
     /// A condition that the scenario evaluated while it ran.
     Evidence {
         description: String,

@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use kvfence_client::{CallOptions, Client, ClientConfig, Outcome, Pending, Runtime};
+use kvfence_client::{BlockSource, CallOptions, Client, ClientConfig, Outcome, Pending, Runtime};
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_standin::generate_tokens;
 use parking_lot::RwLock;
@@ -125,17 +125,23 @@ pub struct Load {
 }
 
 impl Load {
+    /// The last `uncached_count` of the `client_count` clients have no host cache.
     pub fn new(
         config: &ClientConfig,
         client_count: usize,
+        uncached_count: usize,
         workload: Workload,
         history: HistoryWriter,
     ) -> Result<Self> {
         workload.validate()?;
         let runtime = Runtime::new(Some(2))?;
-        let config = &ClientConfig { host_cache_bytes: Some(0), ..config.clone() };
+        let uncached_config = ClientConfig { host_cache_bytes: Some(0), ..config.clone() };
+        let create_client = |index| {
+            let config = if index + uncached_count < client_count { config } else { &uncached_config };
+            Client::with_runtime(config.clone(), &runtime)
+        };
         Ok(Self {
-            clients: (0..client_count).map(|_| Client::with_runtime(config.clone(), &runtime)).collect(),
+            clients: (0..client_count).map(create_client).collect(),
             claims: config.token.as_ref().map_or(Claims::UNRESTRICTED, |token| token.claims().clone()),
             history,
             workload: RwLock::new(Arc::new(workload)),
@@ -361,7 +367,8 @@ impl<'a> Caller<'a> {
         let mut runs: Vec<Run> = Vec::new();
         let mut index = 0;
         let groups = outcome.blocks.chunk_by(|left, right| {
-            (left.status, left.reason, &left.member) == (right.status, right.reason, &right.member)
+            (left.status, left.reason, &left.member, left.source)
+                == (right.status, right.reason, &right.member, right.source)
         });
         for blocks in groups {
             let status: Result<_, serde::de::value::Error> =
@@ -371,11 +378,12 @@ impl<'a> Caller<'a> {
             let node = history.intern_text(member.map_or("", |member| &member.name));
             let epoch =
                 history.intern_text(&member.map(|member| member.epoch.to_string()).unwrap_or_default());
+            let is_cached = blocks[0].source == Some(BlockSource::HostCache);
             for offset in 0..blocks.len() {
                 let content = classify_block(index + offset, status);
                 match runs.last_mut() {
                     Some(run) if offset > 0 && run.content == content => run.block_count += 1,
-                    _ => runs.push(Run { block_count: 1, status, reason, node, epoch, content }),
+                    _ => runs.push(Run { block_count: 1, status, reason, node, epoch, is_cached, content }),
                 }
             }
             index += blocks.len();

@@ -10,6 +10,7 @@ pub mod content;
 mod harness;
 pub mod history;
 mod load;
+mod load_only;
 mod observer;
 pub mod procfs;
 pub mod proxy;
@@ -17,28 +18,23 @@ pub mod raw_client;
 mod scenarios;
 pub mod testbed;
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
-use std::{fs, io, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::builder::{PossibleValue, PossibleValuesParser, RangedU64ValueParser};
-use kvfence_client::ClusterOptions;
 use serde_json::json;
 
 use self::checker::{Report, check_history};
 use self::harness::{Harness, Settings};
-use self::history::{Expectation, HistoryWriter, Operation, Record, Span, Status, read_time};
-use self::load::{Load, Workload};
-use self::observer::Observer;
+use self::load_only::{LoadOptions, run_load};
 pub use self::scenarios::{SCENARIOS, Scenario};
 
 /// Processes on one machine derive their times from the same clock.
 const LOCAL_CLOCK_SKEW: Duration = Duration::from_micros(100);
-/// A load-only process sends one ring poll in this time, to its seeds in turn.
-const OBSERVER_INTERVAL: Duration = Duration::from_millis(5);
 const SEEDS_HELP: &str =
     "Only record a history of load on this cluster; the rings of these nodes are observed";
 
@@ -78,24 +74,8 @@ pub struct FaultsOptions {
     #[arg(long)]
     json: bool,
 
-    #[command(flatten, next_help_heading = "Load only")]
-    cluster: ClusterOptions,
-    /// Name of this process in the history
-    #[arg(long, default_value = "load")]
-    name: String,
-    /// Number of client instances
-    #[arg(long, default_value_t = 4)]
-    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=4096))]
-    clients: usize,
-    /// Number of prompts in use at a time; a fiftieth of them is replaced each second
-    #[arg(long, default_value_t = 500)]
-    prompts: u64,
-    /// Least hit rate of this process over the whole run
-    #[arg(long, default_value_t = 0.5, value_name = "SHARE")]
-    min_hit_rate: f64,
-    /// Takes this process id and reads workloads from the standard input until it closes.
-    #[arg(long, hide = true)]
-    controlled_as: Option<u32>,
+    #[command(flatten)]
+    load: LoadOptions,
 
     /// Only check the history files at or below these paths, which belong to one run
     #[arg(long, value_name = "PATH", num_args = 1.., conflicts_with = "seeds", help_heading = "Check only")]
@@ -108,7 +88,7 @@ pub struct FaultsOptions {
 /// Runs the `faults` subcommand.
 pub fn run_faults(options: FaultsOptions) -> Result<ExitCode> {
     let mut is_success = true;
-    if !options.cluster.seeds.is_empty() {
+    if !options.load.cluster.seeds.is_empty() {
         run_load(&options)?;
     } else if !options.check.is_empty() {
         is_success =
@@ -171,44 +151,4 @@ fn print_report(title: &str, report: &Report, error: Option<String>, options: &F
         error.inspect(|error| println!("  ERROR: {error}"));
     }
     is_success
-}
-
-fn run_load(options: &FaultsOptions) -> Result<()> {
-    kvfence_local::bind_lifetime_to_parent()?;
-    let directory = options.output_directory.as_deref().context("--seeds needs --output-directory")?;
-    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    let history =
-        HistoryWriter::create(directory, &options.name, options.controlled_as.unwrap_or_else(rand::random))?;
-    kvfence_net::raise_descriptor_limit();
-    let config = options.cluster.create_client_config()?;
-    let workload = Workload {
-        prompt_count: options.prompts,
-        prompts_per_second: options.prompts.div_ceil(50),
-        request_rate: if options.controlled_as.is_some() { 0.0 } else { options.request_rate.into() },
-        ..Workload::new(options.seed, options.block_bytes.as_u64() as usize)
-    };
-    let load = Load::new(&config, options.clients, workload, history.clone())?;
-    ensure!(load.wait_until_ready(), "no seed of {:?} offered a ring", config.seeds);
-    if options.controlled_as.is_some() {
-        println!("ready");
-        let follow_input =
-            || io::stdin().lines().try_for_each(|line| load.set_workload(serde_json::from_str(&line?)?));
-        return load.run(options.threads, follow_input);
-    }
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    let observer = Observer::new(config.to_security(), history.clone());
-    let interval = OBSERVER_INTERVAL * config.seeds.len() as u32;
-    let start_polling = |seed: &String| observer.start_polling(runtime.handle(), seed, interval);
-    let _pollers: Vec<_> = config.seeds.iter().map(start_polling).collect();
-    load.run(options.threads, || {
-        let start = read_time();
-        thread::sleep(options.duration);
-        let description = format!("hit rate of {}", options.name);
-        history.append(&Record::Expectation(Expectation {
-            process_id: Some(history.process_id()),
-            min_share: options.min_hit_rate,
-            ..Expectation::new(description, Span::until_now(start), Operation::Restore, &[Status::Hit])
-        }));
-        Ok(())
-    })
 }

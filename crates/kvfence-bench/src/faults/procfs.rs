@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::thread;
 use std::time::Duration;
@@ -80,11 +80,27 @@ fn read_status_field(status_path: &Path, name: &str) -> Option<String> {
     value.split_whitespace().next().map(str::to_owned)
 }
 
+/// Returns the usage of process `pid` without the shared memory that it maps, or `None` if it has exited.
+pub fn read_private_usage(pid: u32) -> Option<Usage> {
+    sum_usage(pid, &["RssAnon", "RssFile"])
+}
+
+/// Returns the memory that the files in `directory` occupy.
+pub fn sum_allocated_bytes(directory: &Path) -> u64 {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.blocks() * 512).sum()
+}
+
 /// Returns the usage of process `pid`, or `None` if it has exited.
 pub fn read_usage(pid: u32) -> Option<Usage> {
-    let resident_kibibytes = read_status_field(format!("/proc/{pid}/status").as_ref(), "VmRSS")?;
+    sum_usage(pid, &["VmRSS"])
+}
+
+fn sum_usage(pid: u32, memory_fields: &[&str]) -> Option<Usage> {
+    let status_path = format!("/proc/{pid}/status");
+    let read_kibibytes = |name: &&str| read_status_field(status_path.as_ref(), name)?.parse::<u64>().ok();
     Some(Usage {
-        resident_bytes: resident_kibibytes.parse::<u64>().ok()? << 10,
+        resident_bytes: memory_fields.iter().map(read_kibibytes).sum::<Option<u64>>()? << 10,
         descriptor_count: fs::read_dir(format!("/proc/{pid}/fd")).ok()?.count() as u64,
     })
 }

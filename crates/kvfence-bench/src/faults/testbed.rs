@@ -44,6 +44,8 @@ pub struct TestbedConfig {
     /// With TLS the proxies cannot record commits.
     pub uses_tls: bool,
     pub node_arguments: Vec<String>,
+    /// The size of the load's host cache. The default load keeps about 3,000 blocks in use.
+    pub host_cache_blocks: u64,
 }
 
 impl Default for TestbedConfig {
@@ -55,6 +57,7 @@ impl Default for TestbedConfig {
             uses_etcd: false,
             uses_tls: false,
             node_arguments: Vec::new(),
+            host_cache_blocks: 2048,
         }
     }
 }
@@ -78,6 +81,7 @@ pub struct Testbed {
     pub secrets: Secrets,
     /// The certificate that clients trust, with TLS.
     pub authority_file: Option<PathBuf>,
+    secret_file: PathBuf,
     client_config: ClientConfig,
     history: HistoryWriter,
     runtime: Runtime,
@@ -94,7 +98,7 @@ impl Testbed {
         let mut cluster_config = ClusterConfig {
             threads_per_node: Some(2),
             membership_url: etcd.as_ref().map(EtcdCluster::get_membership_url),
-            secret_file: Some(secret_file),
+            secret_file: Some(secret_file.clone()),
             node_arguments: config.node_arguments.clone(),
             log_directory: Some(directory.to_owned()),
             log_filter: "info".to_owned(),
@@ -117,6 +121,7 @@ impl Testbed {
             observer: Observer::new(client_config.to_security(), history.clone()),
             secrets,
             authority_file,
+            secret_file,
             client_config,
             history,
             runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?,
@@ -149,6 +154,41 @@ impl Testbed {
     pub fn connect_through_proxy(&self, index: usize, claims: Claims) -> Result<RawClient> {
         let security = self.create_client_config(claims).to_security();
         RawClient::connect(self.runtime(), self.links[index].front.address(), &security)
+    }
+
+    /// Adds `secret` as the second line of the secret file, and waits until every node accepts it.
+    pub fn add_secret(&self, secret: &str) -> Result<()> {
+        self.replace_secret_file(&format!("{}\n{secret}", fs::read_to_string(&self.secret_file)?))?;
+        (0..self.links.len()).try_for_each(|index| {
+            wait_until("a node accepts the new secret", || {
+                Ok(self.connect_with_secret(index, secret).is_ok())
+            })
+        })
+    }
+
+    /// Undoes [`Self::add_secret`], and waits until every node has closed a connection that used `secret`.
+    pub fn retire_secret(&self, secret: &str) -> Result<()> {
+        let clients: Vec<_> = (0..self.links.len())
+            .map(|index| self.connect_with_secret(index, secret))
+            .collect::<Result<_>>()?;
+        self.replace_secret_file(fs::read_to_string(&self.secret_file)?.replace(secret, "").trim_end())?;
+        clients.into_iter().try_for_each(|mut client| {
+            wait_until("a node closes a connection of the retired secret", || {
+                Ok(client.fetch_grant().is_err())
+            })
+        })
+    }
+
+    fn replace_secret_file(&self, content: &str) -> Result<()> {
+        let temporary_file = self.secret_file.with_extension("new");
+        fs::write(&temporary_file, content)?;
+        Ok(fs::rename(temporary_file, &self.secret_file)?)
+    }
+
+    fn connect_with_secret(&self, index: usize, secret: &str) -> Result<RawClient> {
+        let token = Some(secret.parse::<Secrets>()?.issue_token(Claims::UNRESTRICTED));
+        let security = ClientConfig { token, ..self.client_config.clone() }.to_security();
+        RawClient::connect(self.runtime(), &self.cluster.nodes[index].spec.listen, &security)
     }
 
     pub fn add_nodes(&mut self, count: usize) -> Result<()> {

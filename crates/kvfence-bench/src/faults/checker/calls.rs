@@ -88,18 +88,23 @@ impl<'a> CallChecker<'a> {
         let describe = |problem: &str| {
             let Call { operation, span, digest, .. } = call;
             format!(
-                "{}: {operation:?} of prompt {digest:08x} during {span:?}: block {} is {:?} from {} ({}): {problem}",
+                "{}: {operation:?} of prompt {digest:016x} during {span:?}: block {} is {:?} from {}{} ({}): {problem}",
                 process.name,
                 positions.trailing_zeros(),
                 run.status,
+                if run.is_cached { "the cached copy of " } else { "" },
                 texts.get(run.node),
                 texts.get(run.epoch),
             )
         };
         if (call.operation, run.status) == (Operation::Restore, Status::Hit) {
             self.report.compared_hit_count += u64::from(run.block_count);
+            self.report.cached_hit_count += if run.is_cached { run.block_count.into() } else { 0 };
             match run.content {
-                Content::Attempt(id) => self.attempts.add_hits(id, call, run, positions),
+                Content::Attempt(id) => {
+                    let acceptance_time = self.find_earliest_acceptance(process, call, run);
+                    self.attempts.add_hits(id, call, run, positions, acceptance_time)
+                }
                 _ => self.report.add_violation(Check::I1, || describe("the bytes differ from recomputation")),
             }
         }
@@ -110,8 +115,18 @@ impl<'a> CallChecker<'a> {
             run.status,
             Status::Hit | Status::Miss | Status::Committed | Status::AlreadyPresent | Status::InProgress
         );
-        if reveals_index && !call.is_authorized {
+        let revocation_time = self.facts.revocation_times.get(&process.id);
+        let is_revoked =
+            revocation_time.is_some_and(|time| call.span.start > time + self.facts.max_clock_skew);
+        if reveals_index && (is_revoked || !call.is_authorized) {
             self.report.add_violation(Check::I7, || describe("the credential does not permit the call"));
+        }
+        let covers_call = |(node, span): &(TextIndex, Span)| {
+            *node == run.node && span.start < call.span.start && call.span.end < span.end
+        };
+        if run.status == Status::Hit && self.facts.silences.iter().any(covers_call) {
+            self.report
+                .add_violation(Check::Revalidation, || describe("the node was silent during the call"));
         }
         if let (Status::Hit | Status::Committed, Some(&removal_time)) =
             (run.status, self.facts.removal_times.get(&run.epoch))
@@ -150,7 +165,9 @@ impl<'a> CallChecker<'a> {
             {
                 for run in call.runs.iter().filter(|run| is_selected(&expectation.node, run.node)) {
                     counts.selected_count += u64::from(run.block_count);
-                    if expectation.statuses.is_empty() || expectation.statuses.contains(&run.status) {
+                    if (expectation.statuses.is_empty() || expectation.statuses.contains(&run.status))
+                        && expectation.is_cached.is_none_or(|is_cached| is_cached == run.is_cached)
+                    {
                         counts.matching_count += u64::from(run.block_count);
                     }
                 }
@@ -171,6 +188,11 @@ impl<'a> CallChecker<'a> {
                 min_share * 100.0
             );
             self.report.add_evidence(description, matching_count >= min_count && share >= min_share);
+        }
+        if let Some(min_count) = self.facts.min_rewrite_count {
+            let count = self.report.rewritten_block_count;
+            let description = format!("{count} blocks rewritten after a cached hit (at least {min_count})");
+            self.report.add_evidence(description, count >= min_count);
         }
         if self.report.compared_hit_count == 0 {
             self.report.add_violation(Check::Expectation, || "the history has no hit".to_owned());

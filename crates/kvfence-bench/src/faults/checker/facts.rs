@@ -71,7 +71,12 @@ pub struct Facts {
     pub removal_times: HashMap<TextIndex, Micros>,
     pub silences: Vec<(TextIndex, Span)>,
     pub purges: Vec<Purge>,
+    /// By tenant.
+    pub max_ages: HashMap<TextIndex, Micros>,
+    /// By process id.
+    pub revocation_times: HashMap<u32, Micros>,
     pub expectations: Vec<Expectation>,
+    pub min_rewrite_count: Option<u64>,
     pub intervals: Vec<Span>,
     pub usages: Vec<(Micros, TextIndex, Usage)>,
 }
@@ -111,7 +116,13 @@ impl Facts {
             Record::Purge { span, tenant, model_version } => {
                 let model_version = model_version.map(|version| self.texts.intern(&version));
                 self.purges.push(Purge { span, tenant: self.texts.intern(&tenant), model_version });
+                report.purge_count += 1;
             }
+            Record::MaxAge { tenant, max_age } => {
+                _ = self.max_ages.insert(self.texts.intern(&tenant), max_age)
+            }
+            Record::Revocation { process_id, time } => _ = self.revocation_times.insert(process_id, time),
+            Record::MinRewriteCount(count) => self.min_rewrite_count = Some(count),
             Record::Usage { time, process, usage, limit } => {
                 if usage.resident_bytes > limit.resident_bytes
                     || usage.descriptor_count > limit.descriptor_count

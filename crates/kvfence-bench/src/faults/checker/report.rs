@@ -29,6 +29,10 @@ pub enum Check {
     I7,
     /// Purged blocks stay purged.
     Purge,
+    /// No block is a hit after its tenant's maximum age.
+    MaxAge,
+    /// The owner confirms every hit: none comes from a silent node, or from a commit that its node has replaced.
+    Revalidation,
     /// Memory, descriptors and latency do not grow.
     Trend,
     /// Hit-rate floors hold, and the scenario reached the situation that it was written for.
@@ -46,6 +50,11 @@ pub struct Report {
     pub call_count: u64,
     /// Hits whose bytes were all compared with recomputation.
     pub compared_hit_count: u64,
+    /// The compared hits that came from a host cache.
+    pub cached_hit_count: u64,
+    /// Blocks that were committed again on their node after a hit from a host cache.
+    pub rewritten_block_count: u64,
+    pub purge_count: u64,
     /// Blocks by operation, status and reason.
     pub block_counts: BTreeMap<Operation, BTreeMap<Status, BTreeMap<String, u64>>>,
     /// Hits on attempts that were reported as `unknown`.
@@ -89,12 +98,17 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
-            "  {} calls, {} hits compared ({} on unknown puts, {} unattributed), {} epochs removed",
+            "  {} calls, {} hits compared ({} from host caches, {} on unknown puts, {} unattributed)",
             self.call_count,
             self.compared_hit_count,
+            self.cached_hit_count,
             self.unknown_attempt_hit_count,
             self.unattributed_hit_count,
-            self.removed_epoch_count
+        )?;
+        writeln!(
+            formatter,
+            "  {} epochs removed, {} purges, {} cached blocks rewritten",
+            self.removed_epoch_count, self.purge_count, self.rewritten_block_count
         )?;
         writeln!(
             formatter,

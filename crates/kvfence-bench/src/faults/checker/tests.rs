@@ -39,7 +39,15 @@ fn create_call(operation: Operation, start: Micros, status: Status) -> Call {
         is_authorized: true,
         digest: 0,
         first_position: 3,
-        runs: vec![Run { block_count: 2, status, reason: 0, node: 1, epoch: OLD_EPOCH, content }],
+        runs: vec![Run {
+            block_count: 2,
+            status,
+            reason: 0,
+            node: 1,
+            epoch: OLD_EPOCH,
+            is_cached: false,
+            content,
+        }],
     }
 }
 
@@ -76,10 +84,16 @@ fn check_variant(change: impl FnOnce(&mut History)) -> Report {
     check_history(&[directory.path().to_owned()], Duration::ZERO).unwrap()
 }
 
+/// Checks the variant with a hit from the node, and with one from the host cache.
 #[track_caller]
-fn assert_violations(expected: &[Check], change: impl FnOnce(&mut History)) {
-    let report = check_variant(change);
-    assert_eq!(report.violations.keys().copied().collect::<Vec<_>>(), expected, "{report}");
+fn assert_violations(expected: &[Check], change: impl Fn(&mut History)) {
+    for is_cached in [false, true] {
+        let report = check_variant(|history| {
+            history.restore.runs[0].is_cached = is_cached;
+            change(history);
+        });
+        assert_eq!(report.violations.keys().copied().collect::<Vec<_>>(), expected, "{report}");
+    }
 }
 
 #[test]
@@ -165,7 +179,7 @@ fn late_call_violates_i4_unless_its_process_had_no_core() {
     for stall in [create_stall(2 * SECOND, 900_000), create_stall(3 * SECOND, 49_000)] {
         assert_violations(&[Check::I4], |history| {
             delay_return(history, 100_000);
-            history.records.push(stall);
+            history.records.push(stall.clone());
         });
     }
     let report = check_variant(|history| {
@@ -211,6 +225,82 @@ fn hit_after_a_matching_purge_is_a_violation() {
         assert_violations(expected, |history| {
             let (span, model_version) = (create_span(SECOND + 1, 5000), model_version.map(Into::into));
             history.records.push(Record::Purge { span, tenant: "text".into(), model_version });
+        });
+    }
+}
+
+#[test]
+fn call_after_the_revocation_of_its_token_violates_i7() {
+    for (time, expected) in [(2 * SECOND - 1, &[Check::I7][..]), (2 * SECOND, &[])] {
+        let revocation = Record::Revocation { process_id: ATTEMPT.process_id, time };
+        assert_violations(expected, |history| history.records.push(revocation.clone()));
+    }
+}
+
+#[test]
+fn hit_after_the_maximum_age_is_a_violation() {
+    let set_max_age = |history: &mut History, tenant: &str, max_age| {
+        history.records.push(Record::MaxAge { tenant: tenant.into(), max_age })
+    };
+    assert_violations(&[], |history| set_max_age(history, "text", SECOND - 1000));
+    assert_violations(&[Check::MaxAge], |history| set_max_age(history, "text", SECOND - 1001));
+    assert_violations(&[], |history| set_max_age(history, "other", 1));
+    // The age counts at the final check, not at the call's start.
+    assert_violations(&[Check::MaxAge], |history| {
+        set_max_age(history, "text", 2 * SECOND);
+        history.restore.span.end = 4 * SECOND;
+    });
+    // The first hit bounds the time of a commit that was not acknowledged.
+    for (second_start, expected) in [(2 * SECOND + 2000, &[][..]), (2 * SECOND + 2001, &[Check::MaxAge])] {
+        assert_violations(expected, |history| {
+            set_max_age(history, "text", 1000);
+            history.store.runs[0].status = Status::Unknown;
+            history.other_call = Some(create_call(Operation::Restore, second_start, Status::Hit));
+        });
+    }
+}
+
+#[test]
+fn hit_from_a_silent_node_violates_revalidation() {
+    for (start, expected) in [(2 * SECOND - 1, &[Check::Revalidation][..]), (2 * SECOND + 1, &[])] {
+        let silence = Record::Silence { node: "node".into(), span: create_span(start, SECOND) };
+        assert_violations(expected, |history| history.records.push(silence.clone()));
+    }
+}
+
+#[test]
+fn hit_on_a_replaced_commit_violates_revalidation() {
+    let add_rewrite = |history: &mut History, start, first_position| {
+        let mut store = Call { first_position, ..create_call(Operation::Store, start, Status::Committed) };
+        store.runs[0].content = Content::Attempt(AttemptId { process_id: 2, sequence: 1 });
+        history.other_call = Some(store);
+    };
+    assert_violations(&[Check::Revalidation], |history| add_rewrite(history, SECOND * 3 / 2, 4));
+    assert_violations(&[], |history| add_rewrite(history, SECOND * 3 / 2, 5));
+    for start in [SECOND / 2, SECOND, 2 * SECOND - 1000] {
+        assert_violations(&[], |history| add_rewrite(history, start, 4));
+    }
+    for (is_cached, expected) in [(true, &[][..]), (false, &[Check::Expectation])] {
+        assert_violations(expected, |history| {
+            add_rewrite(history, 3 * SECOND, 4);
+            history.restore.runs[0].is_cached = is_cached;
+            history.records.push(Record::MinRewriteCount(1));
+        });
+    }
+}
+
+#[test]
+fn expectation_of_cached_hits_ignores_hits_from_nodes() {
+    for (is_cached, expected) in [(true, &[][..]), (false, &[Check::Expectation])] {
+        assert_violations(expected, |history| {
+            history.restore.runs[0].is_cached = is_cached;
+            let expectation = Expectation::new(
+                String::new(),
+                create_span(0, 5 * SECOND),
+                Operation::Restore,
+                &[Status::Hit],
+            );
+            history.records.push(Record::Expectation(Expectation { is_cached: Some(true), ..expectation }));
         });
     }
 }

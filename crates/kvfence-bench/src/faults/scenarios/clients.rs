@@ -67,7 +67,7 @@ pub fn change_identities(harness: &mut Harness) -> Result<()> {
 /// Returns a load of another tenant, with large blocks.
 fn create_large_load(harness: &Harness, tenant: &str, block_sizes: &[usize]) -> LoadSpec {
     let create_model = |&size| Model::new(size).derive_variant(|model| model.fields.tenant = tenant.into());
-    let mut spec = LoadSpec { client_count: 1, ..harness.create_load_spec() };
+    let mut spec = LoadSpec { client_count: 2, ..harness.create_load_spec() };
     spec.workload =
         Workload { models: block_sizes.iter().map(create_model).collect(), max_blocks: 8, ..spec.workload };
     spec

@@ -1,6 +1,7 @@
 //! The scenarios. Each injects faults and records evidence that it reached the intended situation.
 
 mod clients;
+mod host_cache;
 mod network;
 mod nodes;
 mod pauses;
@@ -84,9 +85,26 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario::new(
         "credentials",
         tenants::exceed_credentials,
-        "Calls for tenants and rights that a token lacks",
-    ),
-    Scenario::new("purge", tenants::purge_blocks, "Purges under load, with delayed puts and a paused node"),
+        "Calls for tenants and rights that a token lacks; a retired secret",
+    )
+    .configure_with(enlarge_host_cache),
+    Scenario::new("purge", tenants::purge_blocks, "Purges under load, with delayed puts and a paused node")
+        .configure_with(enlarge_host_cache),
+    Scenario::new(
+        "max-age",
+        tenants::exceed_max_age,
+        "Reads, duplicate puts and slow transfers past a maximum age",
+    )
+    .configure_with(|config| {
+        enlarge_host_cache(config);
+        config.node_arguments.push(tenants::format_max_age_flag());
+    }),
+    Scenario::new(
+        "host-cache",
+        host_cache::damage_host_cache,
+        "Damaged cache files, and killed and paused processes that share them",
+    )
+    .configure_with(enlarge_host_cache),
     Scenario::new("quota", tenants::exceed_quota, "A tenant that writes far more than its quota")
         .configure_with(|config| config.node_arguments.push(tenants::format_quota_flag())),
     Scenario::new("tls", soak::inject_each_fault, "One fault of each kind over TLS")
@@ -98,6 +116,11 @@ pub const SCENARIOS: &[Scenario] = &[
     )
     .configure_with(|config| config.memory_bytes = (config.memory_bytes / 4).max(8 << 20)),
 ];
+
+/// Makes room for a second tenant, whose blocks are less popular than those of the default load.
+fn enlarge_host_cache(config: &mut TestbedConfig) {
+    config.host_cache_blocks *= 4;
+}
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)

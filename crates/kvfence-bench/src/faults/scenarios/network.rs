@@ -4,7 +4,7 @@ use anyhow::Result;
 use kvfence_core::frame::PROTOCOL_VERSION;
 
 use super::millis;
-use crate::faults::harness::{FAILED_READS, Harness};
+use crate::faults::harness::{FAILED_READS, HITS, Harness};
 use crate::faults::history::{Operation, Span, Status, read_time};
 use crate::faults::proxy::{Event, Faults, Flow};
 
@@ -77,6 +77,8 @@ pub fn trickle_responses(harness: &mut Harness) -> Result<()> {
     let transfer_time = harness.get_member_timeout() * 2;
     let mut spec = harness.create_load_spec();
     (spec.thread_count, spec.client_count) = (32, 32);
+    // One pause of the proxy for the default stall timeout would end all transfers before the lease does.
+    spec.stall_timeout = Some(transfer_time * 2);
     // Each piece holds a whole frame header, which the client counts as progress.
     let byte_count = 1 << 10;
     spec.workload.models[0].block_bytes = 64 * byte_count;
@@ -127,10 +129,11 @@ pub fn corrupt_streams(harness: &mut Harness) -> Result<()> {
             (Operation::Restore, &[Status::Corrupt][..]),
         ),
         ("flipped request bits", flip, Flow::Pass, Event::FlippedBit, (Operation::Store, &[Status::Refused])),
+        ("cut responses", Flow::Pass, cut, Event::CutConnection, HITS),
         (
-            "cut responses",
+            "cut responses and retries",
             Flow::Pass,
-            cut,
+            Flow::Cut { mean_gap_bytes: 4 * harness.settings.block_bytes },
             Event::CutConnection,
             (Operation::Restore, &[Status::Unavailable]),
         ),
@@ -149,6 +152,10 @@ pub fn corrupt_streams(harness: &mut Harness) -> Result<()> {
         let event_count = count_events(harness) - initial_count;
         harness.require(event_count >= 5, format!("{event_count} {description}"));
         harness.expect_blocks(format!("{:?} after {description}", selection.1[0]), span, selection, |_| ());
+        if selection == HITS {
+            // A client repeats a read on a new connection.
+            harness.expect_hit_rate(&format!("with {description}"), span, 0.7);
+        }
     }
     for links in &harness.testbed.links {
         links.store.iter().chain([&links.front]).for_each(|proxy| proxy.clear_faults());

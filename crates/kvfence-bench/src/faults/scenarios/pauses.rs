@@ -109,7 +109,7 @@ impl Probe {
             is_authorized: true,
             digest: self.prompt.get_digest(),
             first_position: position as u8,
-            runs: vec![Run { block_count: 1, status, reason, node, epoch, content }],
+            runs: vec![Run { block_count: 1, status, reason, node, epoch, is_cached: false, content }],
         }));
         Ok(status)
     }

@@ -3,26 +3,26 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use kvfence_client::admin;
 use kvfence_core::credential::{Claims, Rights};
 
 use super::millis;
 use crate::faults::content::Model;
 use crate::faults::harness::{HEALTHY_HIT_RATE, HITS, Harness};
-use crate::faults::history::{Operation, Record, Span, Status, read_time};
+use crate::faults::history::{Operation, Record, Span, Status, read_time, to_micros};
+use crate::faults::load_only::{EXPIRING_TENANT, PURGE_TIMEOUT, purge_and_record};
 use crate::faults::proxy::{Event, Faults, Flow, PutTrap, TrapPoint};
 use crate::faults::testbed::wait_until;
 
 const OTHER_TENANT: &str = "other";
 const QUOTA_BYTES: u64 = 4 << 20;
-const PURGE_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_AGE: Duration = Duration::from_secs(1);
 
 fn create_claims(tenant: &str, rights: Rights) -> Claims {
     Claims { tenants: Some(vec![tenant.to_owned()]), rights }
 }
 
 pub fn exceed_credentials(harness: &mut Harness) -> Result<()> {
-    harness.start_default_loads()?;
+    let loads = harness.start_default_loads()?;
     let mut spec = harness.create_load_spec();
     spec.workload.cancel_share = 0.0;
     let own_model = spec.workload.models[0].clone();
@@ -36,6 +36,9 @@ pub fn exceed_credentials(harness: &mut Harness) -> Result<()> {
     // The same connections carry permitted and denied calls for identical tokens.
     spec.claims = create_claims(OTHER_TENANT, Rights::ReadWrite);
     spec.workload.models.push(own_model.derive_variant(|model| model.fields.tenant = OTHER_TENANT.into()));
+    let secret = format!("{:032x}", rand::random::<u128>());
+    harness.testbed.add_secret(&secret)?;
+    spec.secrets = Some(secret.parse()?);
     let other = harness.start_load("other-tenant", &spec)?;
     let span = harness.run_for(harness.select_form(millis(3000), millis(10_000)));
     let denied = &[Status::Denied][..];
@@ -52,6 +55,31 @@ pub fn exceed_credentials(harness: &mut Harness) -> Result<()> {
             (blocks.process_id, blocks.tenant) = (Some(id), Some(tenant.to_owned()));
         });
     }
+    harness.expect_both_sources("beside another tenant", span, &tenant);
+    harness.expect_both_sources("beside another tenant", span, OTHER_TENANT);
+
+    harness.add_note("retire the secret of the other tenant's token");
+    harness.testbed.retire_secret(&secret)?;
+    // A node closes each connection on that connection's own thread.
+    let time = harness.run_for(millis(250)).end;
+    harness.history.append(&Record::Revocation { process_id: other, time });
+    // The copies in the host cache stay valid for a token of the remaining secret.
+    spec.secrets = None;
+    spec.workload.models.remove(0);
+    harness.start_load("new-token", &spec)?;
+    let span = harness.run_for(millis(1000));
+    harness.expect_blocks(
+        "denied restores with a retired secret",
+        span,
+        (Operation::Restore, denied),
+        |blocks| {
+            (blocks.process_id, blocks.tenant) = (Some(other), Some(OTHER_TENANT.into()));
+        },
+    );
+    harness.expect_both_sources("with a new token", span, OTHER_TENANT);
+    harness.expect_blocks("hit rate beside a retired secret", span, HITS, |blocks| {
+        (blocks.process_id, blocks.min_share) = (Some(loads[0]), HEALTHY_HIT_RATE);
+    });
     Ok(())
 }
 
@@ -68,13 +96,10 @@ pub(super) fn purge_tenant(
         harness.testbed.cluster.nodes.last().map(|node| node.spec.listen.clone()).into_iter().collect();
     let (tenant, model_version) = (tenant.to_owned(), model_version.map(str::to_owned));
     let history = harness.history.clone();
-    let purge = harness.testbed.runtime().spawn(async move {
-        let start = read_time();
-        admin::purge(&config, &tenant, model_version.as_deref(), PURGE_TIMEOUT).await?;
-        let span = Span::until_now(start);
-        history.append(&Record::Purge { span, tenant, model_version });
-        anyhow::Ok(span)
-    });
+    let purge = harness
+        .testbed
+        .runtime()
+        .spawn(async move { purge_and_record(&config, &tenant, model_version.as_deref(), &history).await });
     meanwhile(harness)?;
     harness.testbed.runtime().block_on(purge)?
 }
@@ -92,7 +117,8 @@ pub fn purge_blocks(harness: &mut Harness) -> Result<()> {
     spec.workload.write_ahead = Some(harness.get_member_timeout() * 2);
     spec.workload.timeout = PURGE_TIMEOUT;
     let writer = harness.start_load("writer", &spec)?;
-    let start = harness.run_for(millis(1500)).start;
+    let warm_up = harness.run_for(millis(1500));
+    harness.expect_both_sources("before the purges", warm_up, OTHER_TENANT);
     let set_faults = |harness: &Harness, faults: Faults| {
         harness.testbed.links.iter().for_each(|links| links.front.set_faults(faults.clone()));
     };
@@ -105,7 +131,7 @@ pub fn purge_blocks(harness: &mut Harness) -> Result<()> {
     purge_tenant(harness, OTHER_TENANT, Some(&model_version), |_| Ok(()))?;
     set_faults(harness, Faults::default());
     let span = harness.run_for(harness.get_member_timeout() * 2);
-    harness.expect_hit_rate("of another tenant", Span { start, ..span }, HEALTHY_HIT_RATE);
+    harness.expect_hit_rate("of another tenant", Span { start: warm_up.start, ..span }, HEALTHY_HIT_RATE);
 
     // One node is paused for less than its lease, and the other cannot hear of the purge at all.
     harness.pause_node(0)?;
@@ -120,9 +146,53 @@ pub fn purge_blocks(harness: &mut Harness) -> Result<()> {
     harness.expect_blocks("hit rate of the purged tenant afterwards", span, HITS, |blocks| {
         (blocks.tenant, blocks.min_share) = (Some(OTHER_TENANT.into()), 0.6);
     });
+    harness.expect_both_sources("after the purges", span, OTHER_TENANT);
+    harness.history.append(&Record::MinRewriteCount(100));
     let purged_count = harness.testbed.connect_directly(2)?.fetch_status()?.counters.purged_blocks;
     harness.require(purged_count > 0, format!("one node purged {purged_count} blocks"));
     Ok(())
+}
+
+pub fn format_max_age_flag() -> String {
+    format!("--tenant-max-age={EXPIRING_TENANT}={}ms", MAX_AGE.as_millis())
+}
+
+/// A few prompts stay in use for many times the maximum age.
+pub fn exceed_max_age(harness: &mut Harness) -> Result<()> {
+    harness.history.append(&Record::MaxAge { tenant: EXPIRING_TENANT.into(), max_age: to_micros(MAX_AGE) });
+    harness.start_default_loads()?;
+    let mut spec = harness.create_load_spec();
+    spec.workload.models[0].fields.tenant = EXPIRING_TENANT.into();
+    (spec.workload.prompt_count, spec.workload.prompts_per_second) = (20, 1);
+    harness.start_load("reader", &spec)?;
+    // This writer stores the newest prompt again and again.
+    let mut writer = spec.clone();
+    (writer.thread_count, writer.workload.write_ahead) = (1, Some(millis(0)));
+    harness.start_load("writer", &writer)?;
+    let span = harness.run_for(MAX_AGE * harness.select_form(3, 10));
+    harness.expect_both_sources("within the maximum age", span, EXPIRING_TENANT);
+    harness.history.append(&Record::MinRewriteCount(100));
+    let duplicates = (Operation::Store, &[Status::AlreadyPresent][..]);
+    harness.expect_blocks("duplicate puts", span, duplicates, |blocks| {
+        blocks.tenant = Some(EXPIRING_TENANT.into())
+    });
+    harness.expect_hit_rate("of a tenant without a maximum age", span, HEALTHY_HIT_RATE);
+
+    // The node answers in time and under a valid lease, so only the client's final check refuses these blocks.
+    let delay = MAX_AGE * 6 / 5;
+    (spec.thread_count, spec.stall_timeout) = (16, Some(delay * 10));
+    (spec.workload.max_blocks, spec.workload.timeout) = (1, delay * 10);
+    let slow_reader = harness.start_load("slow-reader", &spec)?;
+    harness.run_for(millis(300));
+    harness.add_note("hold all responses for longer than the maximum age");
+    harness.testbed.links.iter().for_each(|links| links.front.set_flows(Flow::Pass, Flow::Hold));
+    let end = harness.run_for(delay).end;
+    harness.testbed.links.iter().for_each(|links| links.front.clear_faults());
+    let misses = (Operation::Restore, &[Status::Miss][..]);
+    harness.expect_blocks("misses of reads that were held", Span { start: end, end }, misses, |blocks| {
+        blocks.process_id = Some(slow_reader);
+    });
+    harness.expect_recovery("the held responses").map(drop)
 }
 
 pub fn format_quota_flag() -> String {

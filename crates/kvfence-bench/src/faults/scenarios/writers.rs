@@ -52,7 +52,7 @@ impl BulkWriter {
 
 pub fn interrupt_writers(harness: &mut Harness) -> Result<()> {
     harness.start_default_loads()?;
-    let mut reader = LoadSpec { thread_count: 2, client_count: 1, ..harness.create_load_spec() };
+    let mut reader = LoadSpec { thread_count: 2, client_count: 2, ..harness.create_load_spec() };
     reader.workload = Workload {
         models: vec![
             Model::new(384 << 10).derive_variant(|model| model.fields.tenant = VICTIM_TENANT.into()),
