@@ -1,11 +1,12 @@
 //! A process that only records load on a cluster that something else has started.
 
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{fs, io, iter, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use kvfence_client::{ClientConfig, ClusterOptions, admin};
+use tokio::task::JoinSet;
 
 use super::FaultsOptions;
 use super::history::{Expectation, HistoryWriter, Operation, Record, Span, Status, read_time, to_micros};
@@ -142,17 +143,22 @@ async fn purge_repeatedly(
     duration: Duration,
     history: &HistoryWriter,
 ) {
-    let mut purge_count = 0;
-    let purge_forever = async {
+    // A purge whose seed is paused lasts until its timeout, so the next one does not wait for it.
+    let mut purges = JoinSet::new();
+    let start_purges = async {
         loop {
             tokio::time::sleep(mean_interval.mul_f64(rand::random_range(0.5..1.5))).await;
-            match purge_and_record(config, PURGED_TENANT, None, history).await {
-                Ok(_) => purge_count += 1,
-                Err(error) => eprintln!("a purge of {PURGED_TENANT} failed: {error:#}"),
-            }
+            let (config, history) = (config.clone(), history.clone());
+            purges.spawn(async move {
+                let result = purge_and_record(&config, PURGED_TENANT, None, &history).await;
+                result.inspect_err(|error| eprintln!("a purge of {PURGED_TENANT} failed: {error:#}")).is_ok()
+            });
         }
     };
-    _ = tokio::time::timeout(duration, purge_forever).await;
+    _ = tokio::time::timeout(duration, start_purges).await;
+    let purge_count =
+        iter::from_fn(|| purges.try_join_next()).filter(|result| matches!(result, Ok(true))).count();
+    purges.shutdown().await;
     history.append(&Record::Evidence {
         description: format!("{purge_count} purges returned"),
         is_met: purge_count > 0,
