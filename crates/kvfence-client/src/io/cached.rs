@@ -9,7 +9,7 @@ use kvfence_core::message::Commit;
 use kvfence_host_cache::{HostCache, Name};
 use kvfence_net::WorkerPool;
 
-use super::events::EventSink;
+use super::events::{EventSink, create_event};
 use super::loan::Loan;
 use crate::log::Logger;
 use crate::state::CallId;
@@ -49,7 +49,9 @@ impl CachedRead {
             results.push((*index, is_cached));
             is_cached
         });
-        sink.apply(|state, now| state.handle_cache_search(now, self.call, &results));
+        // This runs as an action, so the driver looks for events next.
+        let call = self.call;
+        sink.queue(create_event(move |state, now| state.handle_cache_search(now, call, &results)));
         let read = Arc::new(self);
         for blocks in blocks.chunks(TASK_BYTES.div_ceil(read.loan.block_bytes())) {
             let (read, sink, blocks) = (read.clone(), sink.clone(), blocks.to_vec());
@@ -58,7 +60,7 @@ impl CachedRead {
                     .into_iter()
                     .map(|(index, commit)| (index, read.copy_block(index, commit)))
                     .collect();
-                sink.apply(|state, now| {
+                sink.post(move |state, now| {
                     for (index, block) in copied {
                         state.handle_cached_block(now, read.call, index, block, &read.evidence);
                     }
@@ -95,14 +97,14 @@ pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, lo
         }
         let (sink, cache) = (sink.clone(), cache.clone());
         let recheck = tokio::task::spawn_blocking(move || {
-            let ring = sink.apply(|state, _| state.get_ring().clone());
+            let ring = sink.get_ring();
             let blocks = cache.claim_rechecks(|epoch| ring.contains_epoch(epoch), MAX_RECHECK_COUNT);
             let mut groups = HashMap::<_, Vec<_>>::new();
             blocks.iter().for_each(|(namespace, epoch, key)| {
-                groups.entry((namespace, *epoch)).or_default().push(*key)
+                groups.entry((namespace.clone(), *epoch)).or_default().push(*key)
             });
             for ((namespace, epoch), keys) in groups {
-                sink.apply(|state, now| state.handle_recheck(now, namespace, epoch, &keys));
+                sink.post(move |state, now| state.handle_recheck(now, &namespace, epoch, &keys));
             }
             blocks.len()
         });

@@ -44,7 +44,8 @@ impl<S: EventSink> ConnectionTask<S> {
             never = self.report_ticks() => match never {},
         };
         // The loops are dropped, so nothing here touches a caller's memory any more.
-        self.sink.apply(|state, now| state.handle_closed(now, self.id, reason));
+        let id = self.id;
+        self.sink.post(move |state, now| state.handle_closed(now, id, reason));
     }
 
     /// Returns when the connection is to be closed.
@@ -75,14 +76,19 @@ impl<S: EventSink> ConnectionTask<S> {
         cache: Option<Arc<HostCache>>,
     ) -> Result<Infallible, NetError> {
         let Connection { receiver, mut sender } = connect(address, security).await?;
-        self.sink.apply(|state, now| state.handle_connected(now, self.id));
-        let report_upload = |reservation, checksum| {
-            self.sink.apply(|state, now| state.handle_uploaded(now, self.id, reservation, checksum));
+        let id = self.id;
+        self.sink.post(move |state, now| state.handle_connected(now, id));
+        let report_uploads = |uploads: Vec<_>| {
+            self.sink.post(move |state, now| {
+                for (reservation, checksum) in uploads {
+                    state.handle_uploaded(now, id, reservation, checksum);
+                }
+            });
         };
         let blocks = BlockReceiver::new(&self.sink, self.id, &self.targets, &self.has_progress, cache);
         tokio::select! {
             biased;
-            result = self.outbox.send_all(&mut sender, &self.has_progress, report_upload) => result,
+            result = self.outbox.send_all(&mut sender, &self.has_progress, report_uploads) => result,
             result = blocks.receive_all(receiver) => result,
         }
     }
@@ -91,8 +97,8 @@ impl<S: EventSink> ConnectionTask<S> {
         loop {
             self.watch_requested.notified().await;
             tokio::time::sleep(TICK).await;
-            let has_progress = self.has_progress.swap(false, Ordering::Relaxed);
-            self.sink.apply(|state, now| state.handle_tick(now, self.id, has_progress));
+            let (id, has_progress) = (self.id, self.has_progress.swap(false, Ordering::Relaxed));
+            self.sink.post(move |state, now| state.handle_tick(now, id, has_progress));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Owns the state machine, and turns its actions into tasks, commands and results.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Condvar};
+use std::sync::{Arc, Condvar, MutexGuard};
 use std::time::{Duration, Instant};
 
 use kvfence_core::keys::KeyChain;
@@ -15,7 +15,7 @@ use tokio::task::AbortHandle;
 
 use super::cached::{CachedRead, run_rechecks};
 use super::connection::ConnectionTask;
-use super::events::{Command, EventSink};
+use super::events::{Command, Event, EventSink, Followup};
 use super::loan::Loan;
 use crate::admin::request_ring;
 use crate::config::{CallOptions, ClientConfig, Runtime};
@@ -27,6 +27,8 @@ use crate::sync::Mutex;
 
 /// Longer timeouts are cut to this, so that deadline arithmetic cannot overflow.
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+/// A thread runs other threads' events this often in a row, and then returns to its own sockets.
+const MAX_FLUSH_ROUNDS: usize = 4;
 
 struct Tables {
     state: State,
@@ -47,11 +49,22 @@ enum Effect {
         commands: mpsc::UnboundedReceiver<Command>,
     },
     Release(Arc<Loan>),
+    Followup(Followup),
     Other(Action, Option<Arc<Loan>>),
 }
 
+/// What callers can read without the state machine's lock.
+#[derive(Default)]
+struct Published {
+    ring: Arc<Ring>,
+    is_closed: bool,
+}
+
 struct Shared {
+    /// Only `run_round` may hold this lock.
     tables: Mutex<Tables>,
+    events: Mutex<Vec<Event>>,
+    published: Mutex<Published>,
     seeds: Vec<String>,
     security: Arc<ClientSecurity>,
     runtime: Runtime,
@@ -95,6 +108,8 @@ impl Driver {
         };
         let driver = Self(Arc::new(Shared {
             tables: Mutex::new(tables),
+            events: Mutex::default(),
+            published: Mutex::default(),
             security: Arc::new(security),
             seeds: config.seeds,
             runtime: runtime.clone(),
@@ -108,7 +123,7 @@ impl Driver {
             runtime.control().spawn(run_rechecks(driver.clone(), cache, runtime.logger.clone()))
         });
         let tasks = [Some(timer), rechecks].into_iter().flatten().map(|task| task.abort_handle());
-        driver.0.tables.lock().background_tasks.extend(tasks);
+        driver.update_tables(|tables, _| tables.background_tasks.extend(tasks));
         driver
     }
 
@@ -140,31 +155,27 @@ impl Driver {
     }
 
     pub(crate) fn end_call(&self, id: CallId, reason: Reason) {
-        self.apply(|state, now| state.handle_call_end(now, id, reason));
+        self.update_tables(|tables, now| tables.state.handle_call_end(now, id, reason));
     }
 
     pub(crate) fn close(&self) {
-        self.apply(State::handle_close);
-        let tasks = std::mem::take(&mut self.0.tables.lock().background_tasks);
+        let tasks = self.update_tables(|tables, now| {
+            tables.state.handle_close(now);
+            std::mem::take(&mut tables.background_tasks)
+        });
         tasks.iter().for_each(AbortHandle::abort);
+        self.0.published.lock().is_closed = true;
         self.0.ring_changed.notify_all();
     }
 
     pub(crate) fn get_ring(&self) -> Arc<Ring> {
-        self.0.tables.lock().state.get_ring().clone()
+        self.0.published.lock().ring.clone()
     }
 
     pub(crate) fn wait_for_ring(&self, timeout: Duration) -> bool {
         let is_waiting =
-            |tables: &mut Tables| !tables.state.is_closed() && tables.state.get_ring().members.is_empty();
-        !self
-            .0
-            .tables
-            .wait_while(&self.0.ring_changed, timeout, is_waiting)
-            .state
-            .get_ring()
-            .members
-            .is_empty()
+            |published: &mut Published| !published.is_closed && published.ring.members.is_empty();
+        !self.0.published.wait_while(&self.0.ring_changed, timeout, is_waiting).ring.members.is_empty()
     }
 
     pub(crate) fn get_metrics(&self) -> &Metrics {
@@ -186,11 +197,33 @@ impl Driver {
         }
     }
 
+    /// Waits for the lock. Events that are queued meanwhile go to the timer's thread, so that a caller's deadline
+    /// does not depend on them.
     fn update_tables<T>(&self, update: impl FnOnce(&mut Tables, Timestamp) -> T) -> T {
-        let mut tables = self.0.tables.lock();
-        // The final check needs a time after the last byte was hashed, which is before this call.
+        let result = self.run_round(self.0.tables.lock(), update);
+        self.delegate_events();
+        result
+    }
+
+    fn delegate_events(&self) {
+        if !self.0.events.lock().is_empty() {
+            let driver = self.clone();
+            self.0.runtime.timers().spawn(async move { driver.flush() });
+        }
+    }
+
+    /// Runs the queued events and `update`, releases the lock, and carries out the actions. The caller must then
+    /// look for events that other threads queued while they could not get the lock.
+    fn run_round<T>(
+        &self,
+        mut tables: MutexGuard<'_, Tables>,
+        update: impl FnOnce(&mut Tables, Timestamp) -> T,
+    ) -> T {
+        let events = std::mem::take(&mut *self.0.events.lock());
+        // The final check needs a time after the last byte was hashed, which is before its event was queued.
+        let followups = events.into_iter().filter_map(|event| event(&mut tables.state, read_clock()));
+        let mut effects: Vec<_> = followups.map(Effect::Followup).collect();
         let result = update(&mut tables, read_clock());
-        let mut effects = Vec::new();
         while let Some(action) = tables.state.poll_action() {
             effects.extend(self.prepare_effect(&mut tables, action));
         }
@@ -238,6 +271,10 @@ impl Driver {
             Action::ReadCached { call, .. } => {
                 return Some(Effect::Other(action, tables.loans.get(&call).cloned()));
             }
+            Action::Notify(Notice::RingChanged) => {
+                self.0.published.lock().ring = tables.state.get_ring().clone();
+                return Some(Effect::Other(action, None));
+            }
             action => return Some(Effect::Other(action, None)),
         };
         Some(Effect::Command(tables.connections.get(&id)?.clone(), command))
@@ -257,6 +294,7 @@ impl Driver {
                 runtime.workers.get_handle(thread_index).spawn(task);
             }
             Effect::Release(loan) => loan.release(),
+            Effect::Followup(followup) => followup(),
             Effect::Other(Action::ReadCached { call, evidence, blocks }, Some(loan)) => {
                 let cache = cache.clone().expect("only a client with a host cache reads it");
                 CachedRead { cache, call, loan, evidence }.start(self, &runtime.workers, blocks);
@@ -281,7 +319,7 @@ impl Driver {
         let seed = &self.0.seeds[seed_index];
         if let Ok(answer) = tokio::time::timeout(timeout, request_ring(seed, &self.0.security)).await {
             let answer = answer.map_err(|error| (Reason::from(&error), format!("{seed}: {error}")));
-            self.apply(|state, now| state.handle_seed_answer(now, attempt_id, answer));
+            self.post(move |state, now| state.handle_seed_answer(now, attempt_id, answer));
         }
     }
 
@@ -306,7 +344,20 @@ impl Driver {
 }
 
 impl EventSink for Driver {
-    fn apply<T>(&self, handle: impl FnOnce(&mut State, Timestamp) -> T) -> T {
-        self.update_tables(|tables, now| handle(&mut tables.state, now))
+    fn queue(&self, event: Event) {
+        self.0.events.lock().push(event);
+    }
+
+    fn flush(&self) {
+        for _ in 0..MAX_FLUSH_ROUNDS {
+            let has_events = !self.0.events.lock().is_empty();
+            let Some(tables) = has_events.then(|| self.0.tables.try_lock()).flatten() else { return };
+            self.run_round(tables, |_, _| ());
+        }
+        self.delegate_events();
+    }
+
+    fn get_ring(&self) -> Arc<Ring> {
+        Self::get_ring(self)
     }
 }

@@ -1,7 +1,8 @@
 //! Carries out the state machine's actions: sockets, timers, the host cache and the caller's memory.
 //!
-//! One lock guards the state machine. A thread that has an event takes the lock, applies the event, and carries out
-//! the resulting actions after releasing it. Payload is copied and hashed outside the lock.
+//! One lock guards the state machine. An I/O thread queues its event and never waits for that lock: whichever thread
+//! holds it runs the queued events, and carries out their actions after releasing it. Payload is copied and hashed
+//! outside the lock.
 
 mod cached;
 mod connection;

@@ -12,7 +12,7 @@ use kvfence_core::message::{Admission, Reply, Request, Response};
 use kvfence_host_cache::{HostCache, Insertion, Name};
 use kvfence_net::{Frame, NetError, Receiver};
 
-use super::events::EventSink;
+use super::events::{EventSink, Followup};
 use super::loan::Loan;
 use crate::state::ConnectionId;
 use crate::sync::Mutex;
@@ -196,20 +196,25 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
         if events.is_empty() {
             return;
         }
-        let mut insertions = Vec::new();
-        self.sink.apply(|state, now| {
+        let id = self.id;
+        self.sink.queue(Box::new(move |state, now| {
+            let mut insertions = Vec::new();
             for event in events {
                 match event {
                     Event::Response(request_id, response) => {
-                        state.handle_response(now, self.id, request_id, response)
+                        state.handle_response(now, id, request_id, response)
                     }
                     Event::Block(Arrival { request_id, position, grant, block, insertion, .. }) => {
-                        let is_hit = state.handle_block(now, (self.id, request_id), position, grant, block);
+                        let is_hit = state.handle_block(now, (id, request_id), position, grant, block);
                         insertions.extend(insertion.map(|insertion| (insertion, is_hit)));
                     }
                 }
             }
-        });
-        insertions.into_iter().filter(|(_, is_hit)| *is_hit).for_each(|(insertion, _)| insertion.publish());
+            (!insertions.is_empty()).then(|| -> Followup {
+                let hits = insertions.into_iter().filter(|(_, is_hit)| *is_hit);
+                Box::new(|| hits.for_each(|(insertion, _)| insertion.publish()))
+            })
+        }));
+        self.sink.flush();
     }
 }

@@ -42,9 +42,9 @@ impl Outbox {
         &self,
         sender: &mut Sender,
         has_progress: &AtomicBool,
-        report_upload: impl Fn(ReservationId, Option<Checksum>),
+        report_uploads: impl Fn(Vec<(ReservationId, Option<Checksum>)>),
     ) -> Result<Infallible, NetError> {
-        let mut unyielded_bytes = 0;
+        let (mut sent_blocks, mut sent_bytes) = (Vec::new(), 0);
         loop {
             self.queue_frames(sender);
             let upload = self.uploads.lock().pop_front();
@@ -53,14 +53,15 @@ impl Outbox {
                 self.filled.notified().await;
                 continue;
             };
-            report_upload(
-                reservation,
-                self.send_block(sender, &loan, index, reservation, has_progress).await?,
-            );
-            unyielded_bytes += loan.block_bytes();
-            if unyielded_bytes >= CHUNK_BYTES {
-                // Lets the commit and the thread's other work go first.
-                unyielded_bytes = 0;
+            sent_blocks
+                .push((reservation, self.send_block(sender, &loan, index, reservation, has_progress).await?));
+            sent_bytes += loan.block_bytes();
+            // Small blocks share one event, unless a large one would hold up their commits.
+            let next_bytes = self.uploads.lock().front().map(|(loan, ..)| loan.block_bytes());
+            if next_bytes.is_none_or(|next_bytes| sent_bytes + next_bytes > CHUNK_BYTES) {
+                report_uploads(std::mem::take(&mut sent_blocks));
+                sent_bytes = 0;
+                // Lets the commits and the thread's other work go first.
                 tokio::task::yield_now().await;
             }
         }

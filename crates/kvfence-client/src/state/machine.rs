@@ -144,11 +144,6 @@ impl State {
         &self.view.ring
     }
 
-    /// Whether `handle_close` was called.
-    pub fn is_closed(&self) -> bool {
-        self.is_closed
-    }
-
     /// Returns the status of block `index` of a running call, and its node's epoch, once the block is settled.
     pub fn find_block_result(&self, id: CallId, index: usize) -> Option<(Status, Epoch)> {
         let call = self.calls.get(&id)?;

@@ -23,6 +23,8 @@ const MIN_WINDOW_BYTES: usize = 4 << 20;
 const MAX_WINDOW_BYTES: usize = 64 << 20;
 /// The window covers two round trips at this rate, which is about the most that one TCP stream reaches.
 const STREAM_BYTES_PER_SECOND: f64 = 4e9;
+/// Where a node has several connections and a short round trip, a run is dealt out to them in pieces of this size.
+const SPREAD_PIECE_BYTES: usize = 1 << 20;
 /// A block takes at least this much of the window, which bounds the number of small blocks in it.
 const MIN_BLOCK_CHARGE: usize = 16 << 10;
 
@@ -69,6 +71,8 @@ impl State {
             let round_trip_bytes =
                 peer.min_round_trip.unwrap_or_default().as_secs_f64() * STREAM_BYTES_PER_SECOND;
             let window_bytes = (2 * round_trip_bytes as usize).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+            let is_spread =
+                self.get_connection_limit(self.view.members.len()) > 1 && window_bytes == MIN_WINDOW_BYTES;
             let connections = self.choose_connections(peer_id, 1);
             let connection = self.find_upload_connection(peer_id, connections[0], window_bytes);
             let Some((connection, room_bytes)) = connection else { return };
@@ -80,6 +84,7 @@ impl State {
                 continue;
             }
             let charge = call.block_bytes().max(MIN_BLOCK_CHARGE);
+            let room_bytes = if is_spread { room_bytes.min(SPREAD_PIECE_BYTES) } else { room_bytes };
             let end = call.runs[run_index].indexes.end.min(first + (room_bytes / charge).max(1));
             let is_unreserved = |&index: &usize| call.get_step(index) == Step::Unlocated;
             let indexes: Vec<_> =
