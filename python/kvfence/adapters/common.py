@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import inspect
 import json
 from typing import Any
 
@@ -30,6 +31,20 @@ class CallCounter:
 def compute_digest(*values: object) -> str:
     """Return a digest of JSON-like `values`, for an identity field. Other objects count as their `str`."""
     return hashlib.sha256(json.dumps(values, default=str).encode()).hexdigest()
+
+
+def find_caller_variable(name: str, class_name: str) -> Any:
+    """Return the nearest caller's local variable `name` that is a `class_name`, or else `None`.
+
+    Engines do not pass a plugin all objects that determine the state, but create it where they have them.
+    """
+    frame = inspect.currentframe()
+    while frame is not None:
+        value = frame.f_locals.get(name)
+        if any(each.__name__ == class_name for each in type(value).__mro__):
+            return value
+        frame = frame.f_back
+    return None
 
 
 def view_bytes(tensor: Any) -> Any:

@@ -18,6 +18,7 @@ from kvfence.testing import LocalCluster
 os.environ["LMCACHE_TRACK_USAGE"] = "false"
 pytest.importorskip("lmcache")
 
+import prometheus_client
 import torch
 from lmcache.v1.distributed.api import GroupedObjectKeys, MemoryLayoutDesc, ObjectKey, PrefetchTaskSpec
 from lmcache.v1.distributed.config import parse_args
@@ -46,9 +47,9 @@ def settings(cluster: LocalCluster, tenant: str) -> dict[str, Any]:
 
 
 @contextmanager
-def start_manager(settings: dict[str, Any]) -> Iterator[StorageManager]:
+def start_manager(settings: dict[str, Any], **options: Any) -> Iterator[StorageManager]:
     adapter = {"type": "native_plugin", "module_path": "kvfence.adapters.lmcache"}
-    adapter |= {"class_name": "KvfenceConnector", "adapter_params": settings}
+    adapter |= {"class_name": "KvfenceConnector", "adapter_params": settings, **options}
     arguments = ["--l1-size-gb", "0.05", "--no-l1-use-lazy", "--eviction-policy", "LRU"]
     manager = StorageManager(parse_args([*arguments, "--l2-adapter", json.dumps(adapter)]))
     try:
@@ -108,6 +109,17 @@ def test_start_is_refused_without_a_required_setting(settings: dict[str, Any], n
     del settings[name]
     with pytest.raises(ValueError, match=name):
         KvfenceConnector(**settings)
+
+
+def test_serializer_is_refused(settings: dict[str, Any]) -> None:
+    with pytest.raises(ValueError, match="serde"), start_manager(settings, serde={"type": "fp8"}):
+        pass
+
+
+def test_client_metrics_are_in_the_servers_registry(settings: dict[str, Any]) -> None:
+    with start_manager(settings):
+        assert b"kvfence_client_" in prometheus_client.generate_latest()
+    assert b"kvfence_client_" not in prometheus_client.generate_latest()
 
 
 def test_unsafe_batch_completes_as_failed(settings: dict[str, Any]) -> None:

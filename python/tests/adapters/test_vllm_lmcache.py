@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import signal
 import socket
 import subprocess
 import sys
@@ -19,6 +20,7 @@ from vllm_simulation import Engine, create_prompt, run_random_workload
 
 # isort: split
 from vllm.lora.request import LoRARequest
+from vllm.v1.worker import kv_connector_model_runner_mixin as runner
 from vllm.v1.worker.gpu_worker import Worker
 
 pytestmark = pytest.mark.skipif(setup.HAS_OFFLOADING, reason="the connector accepts only vLLM 0.33")
@@ -64,7 +66,7 @@ class LMCacheEngine(Engine):
 
 @contextmanager
 def start_server(cluster, tenant, model_directory):
-    """Yield the port of a server that keeps no chunk in L1, so that every hit comes from the cluster."""
+    """Yield a server's port and process. It keeps no chunk in L1, so every hit comes from the cluster."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
     settings = {"seeds": cluster.seeds, "tenant": tenant, "timeout": LONG_TIMEOUT, "model_version": "v1"}
@@ -95,8 +97,9 @@ def start_server(cluster, tenant, model_directory):
     command += ["--disable-observability", "--disable-metrics", "--l2-adapter", json.dumps(adapter)]
     with subprocess.Popen(command) as process:
         try:
-            yield port
+            yield port, process
         finally:
+            process.send_signal(signal.SIGCONT)
             process.terminate()
 
 
@@ -107,7 +110,7 @@ def model_directory(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def port(cluster, model_directory):
-    with start_server(cluster, "lmcache-connector", model_directory) as port:
+    with start_server(cluster, "lmcache-connector", model_directory) as (port, _):
         yield port
 
 
@@ -193,6 +196,59 @@ def test_no_unwritten_page_is_stored_after_a_failed_load(model_directory, port, 
             return engine.run_prompt(long_prompt, cache_salt=tenant)
 
     wait_until(lambda: count_long_hit_tokens() == 6 * CHUNK_TOKENS)
+
+
+def schedule_first_chunk(engine, **fields):
+    engine.add_request(PROMPT, **fields)
+    while not (plan := engine.scheduler.schedule()).kv_connector_metadata.requests:
+        pass
+    return plan
+
+
+def test_forward_pass_that_raises_stores_nothing(model_directory, port, tenant, monkeypatch):
+    config = create_config(model_directory, port)
+    with LMCacheEngine(config) as engine:
+        plan = schedule_first_chunk(engine, cache_salt=tenant)
+        monkeypatch.setattr(runner, "get_kv_transfer_group", lambda: engine.workers[0])
+        monkeypatch.setattr(runner, "get_forward_context", lambda: None)
+        with pytest.raises(MemoryError), runner.KVConnectorModelRunnerMixin._get_kv_connector_output(plan):
+            raise MemoryError
+    store_prompt(config, tenant)
+
+
+@pytest.mark.parametrize("direction", ["STORE", "RETRIEVE"])
+def test_paused_server_does_not_access_reused_pages(cluster, model_directory, tenant, direction):
+    """With this transfer mode, the default on a GPU, the server itself copies the engine's pages."""
+    settings = {"lmcache.mp.mp_transfer_mode": "lmcache_driven", "lmcache.mp.heartbeat_interval": 1}
+    with start_server(cluster, tenant, model_directory) as (port, server):
+        config = create_config(model_directory, port, settings)
+        if direction == "RETRIEVE":
+            store_prompt(config, None)
+        with LMCacheEngine(config, page_count=40) as engine:
+            pool = engine.scheduler.kv_cache_manager.block_pool
+            free_page_count = pool.get_num_free_blocks()
+            # The first transfer starts the worker's heartbeat.
+            engine.run_prompt(PROMPT[:70], cache_salt="other")
+            plan = schedule_first_chunk(engine)
+            assert [each.direction for each in plan.kv_connector_metadata.requests] == [direction]
+            server.send_signal(signal.SIGSTOP)
+            engine.scheduler.update_from_output(plan, engine._execute_plan(plan))
+            engine.run_until_idle()
+            adapters = engine.scheduler.connector.scheduler_adapter, engine.workers[0].worker_adapter
+            wait_until(lambda: not any(each.is_healthy for each in adapters))
+            other_prompts = [create_prompt(seed, 300) for seed in range(3)]
+            for prompt in other_prompts:
+                engine.run_prompt(prompt)
+            server.send_signal(signal.SIGCONT)
+            wait_until(lambda: all(each.is_healthy for each in adapters))
+
+            def is_released():
+                engine.run_prompt(other_prompts[-1])
+                return pool.get_num_free_blocks() == free_page_count
+
+            wait_until(is_released)
+            engine.run_prompt(other_prompts[-2])
+        wait_until(lambda: count_hit_tokens(config) >= 2 * CHUNK_TOKENS)
 
 
 def test_pages_of_a_cancelled_chunk_are_not_read(model_directory, port):

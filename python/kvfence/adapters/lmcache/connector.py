@@ -7,6 +7,8 @@ would be stale after an engine restarts with other weights.
 # LMCache's and vLLM's classes are untyped where they are not installed.
 # mypy: allow-subclassing-any
 
+import os
+import sys
 import uuid
 from dataclasses import dataclass
 from typing import Any
@@ -17,6 +19,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandsha
 
 from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import compute_digest
+from kvfence.adapters.lmcache.pins import PagePins, PendingTransfers
 from kvfence.adapters.lmcache.plugin import SUPPORTED_VERSIONS, create_key_model_name
 from kvfence.adapters.vllm import groups
 from kvfence.adapters.vllm.acceptance import Coverage, check_configuration
@@ -44,7 +47,8 @@ _LMCACHE_SETTINGS = tuple(
         *("mp_transfer_mode", "isolated_ipc", "use_vmm_api", "hash_algorithm", "save_decode_cache"),
     )
 )
-# LMCache merges the workers' sets of failed stores, and reads them only with `lazy_offload`.
+# LMCache merges the workers' failed and completed stores, and reads them only with `lazy_offload`. The
+# failed stores carry this marker, and the completed stores carry the ids of released pins.
 _CHANGED_WEIGHTS_MARKER = "kvfence: the weights have changed"
 
 
@@ -66,6 +70,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         super().__init__(vllm_config, role, kv_cache_config)
         if role == KVConnectorRole.WORKER:
             self._worker_guard = WorkerGuard(vllm_config)
+            self._pending_transfers = PendingTransfers()
 
     # The scheduler's hooks.
 
@@ -77,6 +82,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         self._scheduler_guard = create_scheduler_guard(
             self._vllm_config, self._kv_cache_manager, self._options
         )
+        self._pins = PagePins(self._kv_cache_manager.block_pool, len(metadata))
 
     def on_new_request(self, request: Any) -> None:
         self._scheduler_guard.add_request(request)
@@ -92,12 +98,15 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         metadata.requests = [each for each in metadata.requests if not self._is_invalid_store(each)]
         if self._is_disabled():
             _invalidate_keys(metadata.requests)
+        for transfer in metadata.requests:
+            transfer.pin_id = self._pins.pin_pages(transfer.op.flat_block_ids)
         return metadata
 
     def update_connector_output(self, connector_output: Any) -> None:
-        metadata = connector_output.kv_connector_worker_meta
-        if metadata and _CHANGED_WEIGHTS_MARKER in metadata.failed_store_requests:
-            self._scheduler_guard.apply_status(WorkerStatus(has_changed_weights=True))
+        if metadata := connector_output.kv_connector_worker_meta:
+            self._pins.release_pages(metadata.completed_store_requests)
+            if _CHANGED_WEIGHTS_MARKER in metadata.failed_store_requests:
+                self._scheduler_guard.apply_status(WorkerStatus(has_changed_weights=True))
         super().update_connector_output(connector_output)
 
     def request_finished(self, request: Any, block_ids: list[int]) -> Any:
@@ -142,7 +151,9 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         config = self._vllm_config
         # The fields include the parallel sizes, so LMCache's worker index identifies the shard.
         fields = describe_worker(config, self._kv_cache_config, kv_caches)
-        transfer_mode = config.kv_transfer_config.get_from_extra_config("lmcache.mp.mp_transfer_mode", "auto")
+        transfer_mode = config.kv_transfer_config.get_from_extra_config(
+            "lmcache.mp.mp_transfer_mode", os.environ.get("LMCACHE_MP_TRANSFER_MODE", "auto")
+        )
         digest = compute_digest(fields, transfer_mode, self.worker_adapter.lmcache_tokens_per_chunk)
         self.worker_adapter.model_name = create_key_model_name(config.model_config.model, digest)
         super().register_kv_caches(kv_caches)
@@ -161,15 +172,18 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         super().start_load_kv(forward_context, **keywords)
 
     def wait_for_save(self) -> None:
-        if not self._worker_guard.may_store(None):
-            metadata = self._get_connector_metadata()
-            metadata.requests = [each for each in metadata.requests if each.direction != "STORE"]
-        super().wait_for_save()
+        """vLLM also calls this while an exception leaves the forward pass, when pages are incomplete."""
+        if sys.exception() is None and self._worker_guard.may_store(None):
+            super().wait_for_save()
+
+    def get_transfer_results(self, finished_req_ids: set[str]) -> Any:
+        self._pending_transfers.add_transfers(self._get_connector_metadata().requests, self.worker_adapter)
+        return super().get_transfer_results(finished_req_ids)
 
     def build_connector_worker_meta(self) -> Any:
-        metadata = super().build_connector_worker_meta()
+        metadata = super().build_connector_worker_meta() or LMCacheMPWorkerMetadata({})
+        metadata.completed_store_requests |= dict.fromkeys(self._pending_transfers.take_ended_pin_ids(), 1)
         if self._worker_guard.take_status().has_changed_weights:
-            metadata = metadata or LMCacheMPWorkerMetadata(completed_store_requests={})
             metadata.failed_store_requests.add(_CHANGED_WEIGHTS_MARKER)
         return metadata
 

@@ -5,6 +5,7 @@ the layout and the parallel sizes, and the plugin sees none of them. It therefor
 model name ends in the digest that `connector` computes in the engine.
 """
 
+import contextlib
 import importlib.metadata
 import itertools
 import logging
@@ -13,12 +14,16 @@ import threading
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
+import prometheus_client
+
 import kvfence
 from kvfence.adapters.allowlist import Refusals
-from kvfence.adapters.common import STORED_STATUSES
+from kvfence.adapters.common import STORED_STATUSES, find_caller_variable
 from kvfence.adapters.settings import Settings
+from kvfence.prometheus import ClientCollector
 
 _logger = logging.getLogger(__name__)
+_adapter_numbers = itertools.count()
 
 SUPPORTED_VERSIONS = ("0.5.7.post1",)
 _ENGINE_CONNECTOR = "KvfenceLMCacheConnector"
@@ -64,12 +69,20 @@ class KvfenceConnector:
             [_ENGINE_CONNECTOR],
             f"{_CONNECTOR_REMEDY}, then set engine_connector to its name",
         )
+        refusals.refuse_if(
+            getattr(find_caller_variable("config", "NativePluginL2AdapterConfig"), "serde_config", None),
+            "the adapter has a serializer, which changes the bytes of a chunk but not its key",
+            "remove 'serde'",
+        )
         refusals.raise_if_any()
         settings.refuse_unknown_names("engine_connector", "model_name", "model_version", "chunk_bytes")
         self._model_name = settings.require_text("model_name", "the model that model_version describes")
         self._model_pattern = re.compile(re.escape(self._model_name + _DIGEST_SEPARATOR) + "[0-9a-f]{64}")
         self._identity = _create_identity(settings)
         self._client = settings.create_client()
+        # The LMCache server serves the default registry. Each adapter's series need distinct labels.
+        self._collector = ClientCollector(self._client, {"adapter": str(next(_adapter_numbers))})
+        prometheus_client.REGISTRY.register(self._collector)
         self._queue = kvfence.CompletionQueue()
         self._batch_ids = itertools.count(1)
         # Held during submission, so that a batch is in `_batches` before it can be drained.
@@ -119,6 +132,8 @@ class KvfenceConnector:
     def close(self) -> None:
         """Cancel all batches. No buffer is touched afterwards."""
         self._client.close()
+        with contextlib.suppress(KeyError):
+            prometheus_client.REGISTRY.unregister(self._collector)
 
     def _submit_batch(
         self,
