@@ -92,6 +92,12 @@ class Refusals:
             )
 
 
+def list_plugins(*groups: str) -> list[str]:
+    """Return the distributions, with their versions, that have an entry point in one of `groups`."""
+    entry_points = [each for group in groups for each in importlib.metadata.entry_points(group=group)]
+    return sorted({f"{each.dist.name} {each.dist.version}" for each in entry_points if each.dist})
+
+
 def _iterate_rope_types(config: Mapping[str, Any]) -> Iterator[str]:
     """RoPE parameters have two field names, and may be nested by layer type."""
     pending = [config.get("rope_parameters"), config.get("rope_scaling")]

@@ -2,9 +2,11 @@
 
 import json
 import time
+from array import array
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 from unittest import mock
@@ -15,12 +17,14 @@ pytest.importorskip("sglang")
 
 import torch
 from sglang.srt import runtime_context
-from sglang.srt.distributed import communication_op
+from sglang.srt.distributed import communication_op, parallel_state
 from sglang.srt.lora.lora_registry import LoRARef
 from sglang.srt.managers.io_struct import BeginWeightUpdateReqInput
+from sglang.srt.managers.req import Req
 from sglang.srt.managers.scheduler_components import weight_updater
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.runtime_context import get_context
+from sglang.srt.sampling.sampling_params import SamplingParams
 from sglang.srt.server_args import prepare_server_args
 from sglang_driver import (
     PAGE_COUNT,
@@ -59,11 +63,54 @@ def test_any_difference_between_servers_misses(server: Server) -> None:
         replace(server, arguments={"json_model_override_args": '{"rope_theta": 5000.0}'}),
         replace(server, arguments={"attention_backend": "torch_native"}),
         replace(server, arguments={"fp8_gemm_runner_backend": "triton"}),
+        replace(server, arguments={"model_loader_extra_config": '{"pattern": "other-{rank}-{part}"}'}),
         replace(server, kv_dtype=torch.float16),
         replace(server, tp_rank=1),
     ):
         with start_controller(other) as controller:
             assert read_pages(controller) == [], other
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "expected_count"),
+    [
+        ("SGLANG_SIMULATE_UNIFORM_EXPERTS", "1", 0),
+        ("SGLANG_PP_LAYER_PARTITION", "1,2", 0),
+        ("USE_TRITON_W8A8_FP8_KERNEL", "1", 0),
+        ("SGLANG_RUN_ID", "other", PAGE_COUNT),
+        ("SGLANG_IS_FIRST_RANK_ON_NODE", "0", PAGE_COUNT),
+        ("SGLANG_HOST_IP", "127.0.0.1", PAGE_COUNT),
+    ],
+)
+def test_variable_that_affects_the_state_misses(
+    server: Server, monkeypatch: pytest.MonkeyPatch, name: str, value: str, expected_count: int
+) -> None:
+    with start_controller(server) as controller:
+        write_pages(controller)
+    monkeypatch.setenv(name, value)
+    with start_controller(server) as controller:
+        assert len(read_pages(controller)) == expected_count
+
+
+def test_installed_plugin_is_refused(server: Server, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    (directory := tmp_path / "patch-1.0.dist-info").mkdir()
+    (directory / "METADATA").write_text("Name: patch\nVersion: 1.0\n")
+    (directory / "entry_points.txt").write_text("[sglang.srt.plugins]\npatch = patch:register\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    with pytest.raises(ValueError, match=r"plugins \['patch 1\.0'\]"), start_controller(server):
+        pass
+
+
+def test_extra_key_cannot_name_the_pages_of_an_adapter(server: Server) -> None:
+    adapter_id = LoRARef.deterministic_id("adapter", "/adapter")
+    extra_keys = [None, "key", adapter_id, f"key{adapter_id}", f"{adapter_id}|", f"{adapter_id}||"]
+    with start_controller(server):
+        requests = [
+            Req("request", "", array("q", [1]), SamplingParams(), extra_key=extra_key, lora_id=lora_id)
+            for extra_key in extra_keys
+            for lora_id in (None, adapter_id)
+        ]
+    assert len({request.extra_key for request in requests}) == len(requests)
 
 
 def test_weight_update_disables_the_back_end(server: Server) -> None:
@@ -106,6 +153,7 @@ def test_start_is_refused_without_a_required_setting(server: Server, name: str) 
         ("load_format", "dummy"),
         ("load_format", "remote_instance"),
         ("disaggregation_mode", "decode"),
+        ("enable_pd_role_switch", True),
         ("forward_hooks", [{}]),
     ],
 )
@@ -221,6 +269,7 @@ def start_scheduler_process(server: Server) -> Iterator[None]:
         mock.patch.object(runtime_context, "publish_role", return_value="scheduler"),
         mock.patch.object(weights, "get_process_start_time_ns", return_value=start_time_ns),
         mock.patch.object(communication_op, "_control_request_groups", list),
+        mock.patch.object(parallel_state, "get_world_group", return_value=mock.Mock(world_size=1)),
     ):
         yield
 
@@ -233,6 +282,19 @@ def test_files_that_change_between_load_and_attach_are_refused(server: Server) -
         (server.model_directory / "model.safetensors").write_bytes(b"new")
         with pytest.raises(ValueError, match="changed after the engine started"):
             Scheduler(is_initializing=True).compute_digest()
+
+
+def test_launch_digest_covers_the_files_of_other_hosts(server: Server) -> None:
+    def compute_digest(other_digest: str) -> str:
+        def gather_digests(digests: list[str], digest: str, group: Any) -> None:
+            digests[:] = other_digest, digest
+
+        with mock.patch.object(torch.distributed, "all_gather_object", gather_digests):
+            return Scheduler(is_initializing=True).compute_digest()
+
+    with start_scheduler_process(server):
+        parallel_state.get_world_group().world_size = 2
+        assert compute_digest("old") == compute_digest("old") != compute_digest("new")
 
 
 def test_attach_to_a_running_server_hashes_the_parameters_of_all_ranks(server: Server) -> None:

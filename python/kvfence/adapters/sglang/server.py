@@ -1,13 +1,17 @@
 """Decides which SGLang servers may use the cache, and describes them for the identity."""
 
+import os
+import re
 from collections.abc import Mapping
 from typing import Any
 
 import sglang
 from sglang.srt import runtime_context
 from sglang.srt.arg_groups.arg_utils import namespace_of
+from sglang.srt.environ import Envs
+from sglang.srt.plugins import GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 
-from kvfence.adapters.allowlist import Refusals
+from kvfence.adapters.allowlist import Refusals, list_plugins
 from kvfence.adapters.common import compute_digest
 from kvfence.adapters.processor import describe_processor
 
@@ -23,6 +27,7 @@ _IDENTITY_ARGUMENTS = frozenset(
         *("lora_target_modules", "mamba_backend", "mamba_ssm_dtype", "linear_attn_backend"),
         *("linear_attn_decode_backend", "linear_attn_prefill_backend", "moe_runner_backend"),
         *("moe_a2a_backend", "deepep_dispatcher_output_dtype", "enable_quant_communications", "ep_size"),
+        "model_loader_extra_config",  # Its `pattern` selects the files.
     }
 )
 # These affect the state only as batching does, or the identity covers their effect by other means.
@@ -33,7 +38,7 @@ _NEUTRAL_NAMESPACES = (
 _NEUTRAL_ARGUMENTS = frozenset(
     {
         *("model_path", "revision", "download_dir", "trust_remote_code", "context_length", "model_checksum"),
-        *("json_model_override_args", "quantization_param_path", "model_loader_extra_config"),
+        *("json_model_override_args", "quantization_param_path"),
         *("weight_loader_disable_mmap", "weight_loader_prefetch_checkpoints", "enable_memory_saver"),
         *("weight_loader_prefetch_num_threads", "weight_loader_drop_cache_after_load", "enable_fp32_lm_head"),
         *("enable_weights_cpu_backup", "enable_custom_logit_processor", "nnodes", "node_rank", "nccl_port"),
@@ -59,6 +64,7 @@ _RESTRICTED_ARGUMENTS: Mapping[str, tuple[tuple[object, ...], str]] = {
     "enable_encoder_swa_bounded_replay": ((None, False), "the state is approximated"),
     "enable_decoder_swa_bounded_replay": ((None, False), "the state is approximated"),
     "disaggregation_mode": (("null", "prefill"), "a decode server holds state from other servers' weights"),
+    "enable_pd_role_switch": ((False,), "a prefill server can become a decode server"),
     "prefill_only_disable_kv_cache": ((False,), "no state is written"),
     "forward_hooks": ((None,), "a hook can change the state"),
     "load_format": (
@@ -66,6 +72,13 @@ _RESTRICTED_ARGUMENTS: Mapping[str, tuple[tuple[object, ...], str]] = {
         "the weights must come from the model's files",
     ),
 }
+# Variables of SGLang and its kernel libraries select kernels, number formats and simulated routing.
+_VARIABLE_PREFIXES = ("SGLANG_", "SGL_", "AITER_", "DUMPER_", "FLASHINFER_", "TRTLLM_")
+# Replicas differ in these, which name addresses, ranks, credentials, logs and caches.
+_DEPLOYMENT_VARIABLE_PATTERN = re.compile(
+    r"(^|_)(PORT|RANK|LOG|TIMEOUT|MOONCAKE|RAY|DISAGGREGATION|DISTRIBUTED_INIT)(_|$)"
+    r"|_(HOST|IP|ENDPOINT|RUN_ID|API_KEY|CACHE_DIR|PROFILER_DIR)$"
+)
 
 
 def get_argument(name: str) -> Any:
@@ -100,6 +113,13 @@ def check_server(config: Any, verified_model_type: str | None) -> None:
         config.attn_cp_size > 1 or config.dcp_size > 1 or config.kv_sharded_store,
         "context parallelism is enabled",
         "disable it",
+    )
+    plugins = list_plugins(GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
+    plugins += filter(None, [os.environ.get("SGLANG_EXTERNAL_MODEL_PACKAGE")])
+    refusals.refuse_if(
+        plugins,
+        f"the plugins {plugins} can change the model, or write its weights without an update method",
+        "uninstall them, and unset SGLANG_EXTERNAL_MODEL_PACKAGE",
     )
     refusals.refuse_if(config.should_split_heads, "tp_lcm_size splits the heads of a page", "remove it")
     for name, (accepted, reason) in _RESTRICTED_ARGUMENTS.items():
@@ -136,6 +156,14 @@ def describe_server(config: Any) -> dict[str, str]:
         ),
         "processor": describe_processor(get_argument("device") or "cpu"),
         "arguments": compute_digest(arguments),
+        "environment": compute_digest(
+            [
+                (name, value)
+                for name, value in sorted(os.environ.items())
+                if (name.startswith(_VARIABLE_PREFIXES) or name in vars(Envs))
+                and not _DEPLOYMENT_VARIABLE_PATTERN.search(name)
+            ]
+        ),
         "pipeline_parallel_rank": f"{config.pp_rank}/{config.pp_size}",
     }
 

@@ -22,6 +22,7 @@ from kvfence.adapters.common import STORED_STATUSES
 from kvfence.adapters.settings import Settings
 from kvfence.adapters.sglang.chains import ChainIndex, create_chain
 from kvfence.adapters.sglang.pools import HostPool
+from kvfence.adapters.sglang.request_keys import escape_request_keys
 from kvfence.adapters.sglang.server import check_server, describe_server
 from kvfence.adapters.sglang.weights import compute_server_weights_digest, count_weight_updates
 
@@ -31,6 +32,8 @@ _logger = logging.getLogger(__name__)
 _SGLANG_SETTING_NAMES = ("backend_name", "module_path", "class_name", "interface_v1", "file_storage_path")
 _HIT_STATUSES = frozenset({"hit"})
 _KV_POOL_NAME = "kv"
+
+escape_request_keys()
 
 
 class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]

@@ -1,16 +1,16 @@
 """The digest of the weights that an SGLang scheduler serves, and the detection of their updates."""
 
-import inspect
 import time
 from typing import Any
 
+import torch
 from sglang.srt import runtime_context
-from sglang.srt.distributed import communication_op
+from sglang.srt.distributed import communication_op, parallel_state
 from sglang.srt.managers.scheduler_components import weight_updater
 from sglang.srt.model_executor.weight_checker import WeightChecker
 
 from kvfence.adapters.allowlist import Refusals
-from kvfence.adapters.common import CallCounter, compute_digest
+from kvfence.adapters.common import CallCounter, compute_digest, find_caller_variable
 from kvfence.adapters.weight_files import compute_files_digest, get_process_start_time_ns
 from kvfence.adapters.weights import compute_weights_digest
 
@@ -50,19 +50,27 @@ def compute_server_weights_digest() -> str:
         model_digest = _hash_running_model(scheduler)
     paths = [arguments.quantization_param_path]
     paths += [adapter.lora_path for adapter in runtime_context.get_lora().lora_paths or ()]
-    return compute_digest(
+    digest = compute_digest(
         model_digest, [(path, compute_files_digest(path, load_start_time_ns)) for path in paths if path]
     )
+    return _combine_launch_digests(digest) if scheduler and scheduler.is_initializing else digest
+
+
+def _combine_launch_digests(digest: str) -> str:
+    """A rank's state depends on the weights of all ranks, and their hosts can have different files."""
+    group = parallel_state.get_world_group()
+    digests = [digest] * group.world_size
+    if group.world_size > 1:
+        torch.distributed.all_gather_object(digests, digest, group=group.cpu_group)
+    return compute_digest(digests)
 
 
 def _find_scheduler() -> Any:
-    """SGLang passes a back end no reference to its scheduler, but creates it in one of its methods."""
-    frame = inspect.currentframe()
-    while frame is not None:
-        if any(each.__name__ == "Scheduler" for each in type(frame.f_locals.get("self")).__mro__):
-            return frame.f_locals["self"]
-        frame = frame.f_back
-    raise ValueError("kvfence cannot identify the weights: attach the back end through SGLang's scheduler")
+    if (scheduler := find_caller_variable("self", "Scheduler")) is None:
+        raise ValueError(
+            "kvfence cannot identify the weights: attach the back end through SGLang's scheduler"
+        )
+    return scheduler
 
 
 def _hash_running_model(scheduler: Any) -> str:
