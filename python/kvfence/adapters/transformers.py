@@ -31,6 +31,7 @@ SUPPORTED_VERSIONS = (
     "5.27.1",
 )
 _ATTENTION_IMPLEMENTATIONS = ("eager", "sdpa", "flash_attention_2", "flash_attention_3")
+_ATTRIBUTE_TYPES = (bool, int, float, str, type(None))
 
 
 @dataclass(frozen=True)
@@ -84,6 +85,8 @@ class PrefixCache:
         ).T
         self._guard = WeightsGuard(model)
         self._modules = list(model.modules())
+        self._attributes = _list_attributes(self._modules)
+        self._forward_methods = {type(module): type(module).forward for module in self._modules}
         self._config_fields = copy.deepcopy(vars(model.config))
         self._precision = _describe_precision(model.device)
         devices = {sample.device for sample in self._samples}
@@ -99,6 +102,7 @@ class PrefixCache:
                 "attention": str(model.config._attn_implementation),
                 "weights": compute_weights_digest(model),
                 "modules": compute_digest([type(module) for module in self._modules]),
+                "attributes": compute_digest([(name, value) for _, name, value in self._attributes]),
                 "processor": ", ".join(sorted({describe_processor(device) for device in devices})),
                 "precision": self._precision,
                 "torch_version": torch.__version__,
@@ -190,6 +194,9 @@ class PrefixCache:
     def _check_unchanged(self) -> None:
         if (
             self._guard.has_changed()
+            or any(fields.get(name) != value for fields, name, value in self._attributes)
+            or any(owner.forward is not method for owner, method in self._forward_methods.items())
+            or _has_global_hooks()
             or vars(self._model.config) != self._config_fields
             or _describe_precision(self._model.device) != self._precision
             or any(module.training or _is_forward_altered(module) for module in self._modules)
@@ -221,6 +228,21 @@ class PrefixCache:
 
 def _list_tensors(cache: transformers.DynamicCache) -> list[torch.Tensor]:
     return [tensor for layer in cache.layers for tensor in (layer.keys, layer.values)]
+
+
+def _list_attributes(modules: Sequence[torch.nn.Module]) -> list[tuple[dict[str, Any], str, object]]:
+    """Modules copy values such as `scaling` and `top_k` from the configuration, and use only their copies."""
+    return [
+        (vars(module), name, value)
+        for module in modules
+        for name, value in sorted(vars(module).items())
+        if isinstance(value, _ATTRIBUTE_TYPES) and not name.startswith("_") and name != "name_or_path"
+    ]
+
+
+def _has_global_hooks() -> bool:
+    hooks = torch.nn.modules.module
+    return bool(hooks._global_forward_hooks or hooks._global_forward_pre_hooks)
 
 
 def _describe_precision(device: torch.device) -> str:
@@ -268,17 +290,21 @@ def _check_model(model: Any, verified_model_type: str | None) -> None:
     )
     modules = list(model.modules())
     # The identity has the versions of these packages. Custom model code is the operator's to verify.
-    packages = {type(module).__module__.partition(".")[0] for module in modules} - {"torch", "transformers"}
+    classes: set[Any] = set(map(type, modules))
+    # `functools.wraps` hides the `__module__` of a patched method, but not its globals.
+    names = {getattr(each.forward, "__globals__", {}).get("__name__", "unknown") for each in classes}
+    names |= {each.__module__ for each in classes}
+    packages = {name.partition(".")[0] for name in names} - {"torch", "transformers"}
     if verified_model_type == config.get("model_type"):
         packages -= {type(model).__module__.partition(".")[0]} - {"peft"}
     refusals.refuse_if(
         packages or getattr(model, "peft_config", None),
-        f"the model has PEFT adapters or modules of {sorted(packages)}, which can change under one identity",
+        f"the model has PEFT adapters or modules of {sorted(packages)}, or is patched by such a package",
         "merge adapters with merge_and_unload(); for custom model code set verified_model_type",
     )
     refusals.refuse_if(any(each.training for each in modules), "the model is in training mode", "call eval()")
     refusals.refuse_if(
-        any(map(_is_forward_altered, modules)),
+        _has_global_hooks() or any(map(_is_forward_altered, modules)),
         "a module has a forward hook or a replaced forward method",
         "remove it",
     )

@@ -63,6 +63,11 @@ def compute_files_digest(
 def _find_hub_snapshot(name: str, revision: str | None, hub_directory: str | None, start_ns: int) -> Path:
     from huggingface_hub import constants
 
+    if os.environ.get("VLLM_USE_MODELSCOPE", "").strip().lower() in ("1", "true"):
+        raise ValueError(
+            f"kvfence cannot hash the weights of {name!r}: with VLLM_USE_MODELSCOPE they do not come from "
+            "the Hub cache; load the model from a local directory"
+        )
     repository = Path(hub_directory or constants.HF_HUB_CACHE, f"models--{name.replace('/', '--')}")
     commit = revision or "main"
     if (reference := repository.absolute() / "refs" / commit).is_file():
@@ -106,14 +111,27 @@ def _read_chunk(chunk: tuple[Path, int]) -> bytes:
 
 
 def _check_path(path: Path, start_ns: int) -> None:
+    # On overlayfs, a file can have another device than its directory.
+    device = path.resolve().parent.stat().st_dev
     for entry in _iterate_path_entries(path):
         status = entry.lstat()
-        # Creating a file in a directory sets both of its times. Renaming the directory sets its ctime
-        # alone, and that of its new parent.
-        is_unrelated_change = stat.S_ISDIR(status.st_mode) and (
-            status.st_ctime_ns == status.st_mtime_ns or entry.parent.stat().st_ctime_ns < start_ns
-        )
-        _require_unchanged(entry, status.st_ctime_ns < start_ns or is_unrelated_change)
+        if status.st_ctime_ns >= start_ns:
+            _require_unchanged(
+                entry, stat.S_ISDIR(status.st_mode) and not _may_be_renamed(entry, device, start_ns)
+            )
+
+
+def _may_be_renamed(directory: Path, device: int, start_ns: int) -> bool:
+    """Tell a rename from a new entry: both set the ctime of `directory`. The model is on `device`."""
+    status, parent_status = directory.stat(), directory.parent.stat()
+    # A rename also sets the ctime of the new parent. A mount point cannot be renamed.
+    if parent_status.st_ctime_ns < start_ns or parent_status.st_dev != status.st_dev:
+        return False
+    # A new entry sets both times, and hides an earlier rename. That is accepted only where parents change at
+    # every start: in a shared temporary directory, and in a container's home above the model's volume.
+    if parent_status.st_mode & stat.S_ISVTX or status.st_dev != device:
+        return status.st_ctime_ns != status.st_mtime_ns
+    return True
 
 
 def _iterate_path_entries(path: Path) -> Iterator[Path]:
@@ -128,5 +146,5 @@ def _require_unchanged(path: Path, is_unchanged: bool) -> None:
     if not is_unchanged:
         raise ValueError(
             f"{path} changed after the engine started to load the model, so kvfence cannot tell which "
-            "weights were loaded: finish writing the model, then restart the engine"
+            "weights were loaded: restart the engine, and let nothing write to that path during its start"
         )

@@ -60,7 +60,12 @@ def compute_weights_digest(model: Any) -> str:
     # The hashing threads copy on their own streams, which are not ordered after this thread's writes.
     for device in {chunk.device for chunk in chunks if not chunk.is_cpu}:
         torch.accelerator.synchronize(device)
+    # `named_parameters()` has only the first name of a shared tensor.
+    first_names = {id(tensor): name for name, tensor in tensors.items()}
     return compute_digest(
+        sorted(
+            (name, first_names[id(each)]) for name, each in model.named_parameters(remove_duplicate=False)
+        ),
         [(name, tensor.dtype, tensor.shape, tensor.stride()) for name, tensor in tensors.items()],
         hash_chunks(chunks, lambda chunk: view_bytes(chunk.cpu())),
     )
@@ -108,7 +113,7 @@ class WeightsGuard:
             if tensor is not None
         ]
         versions = [(each.data_ptr(), each.dtype, each.is_inference() or each._version) for each in tensors]
-        return [*map(type, modules), *versions], tensors
+        return [*modules, *map(type, modules), *versions], tensors
 
 
 def _flatten_bytes(tensor: torch.Tensor) -> torch.Tensor:

@@ -1,4 +1,5 @@
 import dataclasses
+import functools
 import subprocess
 import sys
 from pathlib import Path
@@ -96,6 +97,7 @@ def test_other_model_misses(client: kvfence.Client, tenant: str) -> None:
         lambda model: setattr(model.model.layers[0].mlp, "forward", torch.zeros_like),
         lambda model: setattr(model.config, "is_causal", False),
         lambda model: model.set_attn_implementation("eager"),
+        lambda model: setattr(model.model.layers[0].self_attn, "scaling", 1.0),
     ],
     ids=[
         "written",
@@ -108,6 +110,7 @@ def test_other_model_misses(client: kvfence.Client, tenant: str) -> None:
         "forward",
         "config",
         "attention",
+        "attribute",
     ],
 )
 def test_changed_model_is_refused(client: kvfence.Client, tenant: str, change_model: Any) -> None:
@@ -117,6 +120,35 @@ def test_changed_model_is_refused(client: kvfence.Client, tenant: str, change_mo
     change_model(model)
     with pytest.raises(ValueError, match="the model changed under model_version 'v1'"):
         cache.prefill(TOKENS)
+
+
+def test_other_attribute_or_shared_module_misses(client: kvfence.Client, tenant: str) -> None:
+    models = [create_model(num_hidden_layers=4) for _ in range(4)]
+    models[1].model.layers[0].self_attn.scaling = 1.0
+    for model, source_index in zip(models[2:], (0, 1), strict=True):
+        model.model.layers[2].mlp = model.model.layers[source_index].mlp
+    for model in models:
+        cache = create_cache(client, tenant, model)
+        assert cache.store(cache.prefill(TOKENS)) == 4
+
+
+def test_patched_class_or_global_hook_is_refused(
+    client: kvfence.Client, tenant: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+
+    def check_refusal(message: str) -> None:
+        with pytest.raises(ValueError, match="the model changed"):
+            cache.prefill(TOKENS)
+        with pytest.raises(ValueError, match=message):
+            create_cache(client, tenant, model)
+
+    with torch.nn.modules.module.register_module_forward_hook(lambda *_: None):
+        check_refusal("forward hook")
+    mlp_class = type(model.model.layers[0].mlp)
+    monkeypatch.setattr(mlp_class, "forward", functools.wraps(mlp_class.forward)(lambda _, state: state))
+    check_refusal("is patched")
 
 
 def test_unsafe_model_is_refused(client: kvfence.Client, tenant: str) -> None:

@@ -65,8 +65,9 @@ def test_offloaded_weights_are_refused() -> None:
         lambda model: model.model.rotary_emb.inv_freq.data.mul_(2),
         lambda model: model.scale.data.add_(1),
         lambda model: setattr(model.model.layers[0].mlp, "act_fn", torch.nn.ReLU()),
+        lambda model: setattr(mlp := model.model.layers[0].mlp, "act_fn", type(mlp.act_fn)()),
     ],
-    ids=["uncounted", "one element", "replaced", "buffer", "scalar", "module"],
+    ids=["uncounted", "one element", "replaced", "buffer", "scalar", "module", "module of equal type"],
 )
 def test_guard_detects_a_change(change_model: Callable[[Any], object]) -> None:
     model = create_model()
@@ -120,6 +121,11 @@ def swap_directory(root: Path, name: str) -> None:
     (root / "next" / name).rename(root / "live" / name)
 
 
+def swap_parent_and_add_marker(root: Path) -> None:
+    swap_directory(root, "")
+    (root / "live/READY").touch()
+
+
 def swap_link(root: Path) -> None:
     (root / "new-link").symlink_to("next")
     (root / "new-link").rename(root / "link")
@@ -133,10 +139,11 @@ def swap_link(root: Path) -> None:
         lambda root: (root / "live/model/2.safetensors").unlink(),
         lambda root: swap_directory(root, "model"),
         lambda root: swap_directory(root, ""),
+        swap_parent_and_add_marker,
         swap_link,
         lambda root: (root / "blob").write_bytes(b"new"),
     ],
-    ids=["overwritten", "renamed", "removed", "directory", "parent", "link", "link target"],
+    ids=["overwritten", "renamed", "removed", "directory", "parent", "marked parent", "link", "link target"],
 )
 def test_change_between_load_and_hash_is_refused(tmp_path: Path, change_files: Any) -> None:
     for name in ("live", "next"):
@@ -145,7 +152,6 @@ def test_change_between_load_and_hash_is_refused(tmp_path: Path, change_files: A
     (tmp_path / "link").symlink_to("live")
     start_time_ns = start_load()
     (tmp_path / "live/unrelated.log").touch()
-    (tmp_path / "unrelated.log").touch()
     compute_files_digest(str(tmp_path / "link/model"), start_time_ns)
     change_files(tmp_path)
     with pytest.raises(ValueError, match="changed after the engine started"):
@@ -189,6 +195,25 @@ def test_hub_download_during_the_load_is_accepted_unless_it_moves_the_branch(tmp
     assert hash_model(start_time_ns, "a" * 40) == old_digest != hash_model(start_load())
     with pytest.raises(ValueError, match="neither that path nor"):
         hash_model(start_time_ns, "c" * 40)
+
+
+def test_hub_cache_does_not_stand_in_for_modelscope(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    write_model(tmp_path / "models--acme--model/snapshots/main")
+    arguments = "acme/model", start_load()
+    compute_files_digest(*arguments, hub_directory=str(tmp_path))
+    monkeypatch.setenv("VLLM_USE_MODELSCOPE", "True")
+    with pytest.raises(ValueError, match="VLLM_USE_MODELSCOPE"):
+        compute_files_digest(*arguments, hub_directory=str(tmp_path))
+
+
+def test_new_entries_in_a_shared_temporary_directory_are_accepted(tmp_path: Path) -> None:
+    model = write_model(tmp_path / "job/model")
+    tmp_path.chmod(0o1777)
+    start_time_ns = start_load()
+    expected_digest = compute_files_digest(str(model), start_time_ns)
+    for name in ("unrelated.log", "job/unrelated.log"):
+        (tmp_path / name).touch()
+    assert compute_files_digest(str(model), start_time_ns) == expected_digest
 
 
 def test_directory_without_weights_is_refused(tmp_path: Path) -> None:
