@@ -216,6 +216,16 @@ def test_forward_pass_that_raises_stores_nothing(model_directory, port, tenant, 
     store_prompt(config, tenant)
 
 
+def test_step_behind_a_failed_step_stores_nothing(model_directory, port, tenant):
+    """With asynchronous scheduling, a worker runs the next step before the engine learns of a failure."""
+    config = create_config(model_directory, port)
+    with LMCacheEngine(config) as engine:
+        schedule_first_chunk(engine, cache_salt=tenant)
+        engine._execute_plan(engine.scheduler.schedule())
+        assert engine.wrong_reads
+    store_prompt(config, tenant)
+
+
 @pytest.mark.parametrize("direction", ["STORE", "RETRIEVE"])
 def test_paused_server_does_not_access_reused_pages(cluster, model_directory, tenant, direction):
     """With this transfer mode, the default on a GPU, the server itself copies the engine's pages."""

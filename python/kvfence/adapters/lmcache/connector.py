@@ -68,6 +68,8 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         self._options = Options.parse(own_values | {"tenant": "unused"})
         check_configuration(vllm_config, kv_cache_config, self._options, _COVERAGE)
         super().__init__(vllm_config, role, kv_cache_config)
+        # The forward passes that the scheduler has planned, or that the worker has completed without a gap.
+        self._forward_count = 0
         if role == KVConnectorRole.WORKER:
             self._worker_guard = WorkerGuard(vllm_config)
             self._pending_transfers = PendingTransfers()
@@ -98,6 +100,9 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         metadata.requests = [each for each in metadata.requests if not self._is_invalid_store(each)]
         if self._is_disabled():
             _invalidate_keys(metadata.requests)
+        metadata.previous_forward_count = self._forward_count
+        self._forward_count += bool(scheduler_output.num_scheduled_tokens)
+        metadata.forward_count = self._forward_count
         for transfer in metadata.requests:
             transfer.pin_id = self._pins.pin_pages(transfer.op.flat_block_ids)
         return metadata
@@ -172,9 +177,15 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         super().start_load_kv(forward_context, **keywords)
 
     def wait_for_save(self) -> None:
-        """vLLM also calls this while an exception leaves the forward pass, when pages are incomplete."""
-        if sys.exception() is None and self._worker_guard.may_store(None):
-            super().wait_for_save()
+        """Store nothing once a forward pass has failed, because later ones read its incomplete pages.
+
+        vLLM also calls this while the exception leaves the step, and runs the steps that are already queued.
+        """
+        metadata = self._get_connector_metadata()
+        if sys.exception() is None and metadata.previous_forward_count == self._forward_count:
+            self._forward_count = metadata.forward_count
+            if self._worker_guard.may_store(None):
+                super().wait_for_save()
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> Any:
         self._pending_transfers.add_transfers(self._get_connector_metadata().requests, self.worker_adapter)
