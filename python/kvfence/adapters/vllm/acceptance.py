@@ -49,7 +49,6 @@ _RESTRICTIONS: _Restrictions = {
     "model_config.model_weights": (_UNSET, "copy the model to a directory, so that kvfence can hash it"),
     "model_config.multimodal_config.mm_encoder_only": (_UNSET, _UNTESTED),
     "model_config.multimodal_config.mm_encoder_fp8_scale_path": (_UNSET, _UNTESTED),
-    "model_config.multimodal_config.allow_missing_mm_embeddings": (_UNSET, _UNTESTED),
     "model_config.multimodal_config.video_pruning_rate": (_UNSET, _UNTESTED),
     "load_config.load_format": (_LOAD_FORMATS, "use a loader that reads the model's directory"),
     "attention_config.use_non_causal": (_UNSET, _NOT_CAUSAL),
