@@ -160,11 +160,11 @@ def test_evicted_adapter_loads_nothing_because_its_files_may_have_changed(config
         assert run_with_adapter(engine, 1, 0.5) == 0
 
 
-def create_image(value, identifier):
+def create_image(value, identifier, shape=(3, 8, 8)):
     """A `value` of `None` stands for an item whose content did not reach the scheduler."""
     data = None
     if value is not None:
-        data = MultiModalKwargsItem({"pixels": SimpleNamespace(data=torch.full((3, 8, 8), value))})
+        data = MultiModalKwargsItem({"pixels": SimpleNamespace(data=torch.full(shape, value))})
     feature = MultiModalFeatureSpec(data, "image", identifier, PlaceholderRange(0, 20))
     return {"mm_features": [feature], "content": value}
 
@@ -194,6 +194,8 @@ def test_image_hits_by_content_whatever_its_identifier(config):
         assert engine.run_prompt(PROMPT, **create_image(3.0, "reused")) == 0
         assert engine.run_prompt(PROMPT, **create_image(None, image["mm_features"][0].identifier)) == 0
     for _ in range(2):
+        with start_engine() as engine:
+            assert engine.run_prompt(PROMPT, **create_image(1.0, "sizes", (3,))) == 0
         with start_engine("shm") as engine:
             assert engine.run_prompt(PROMPT, **create_image(1.0, "reused")) == 0
 

@@ -6,6 +6,8 @@ from typing import Any
 
 from kvfence.adapters.common import view_bytes
 
+_MAX_METADATA_ELEMENTS = 128
+
 
 def hash_content(value: object) -> bytes:
     """Return a digest of nested tensors, containers and objects. Raise `TypeError` for other content."""
@@ -29,6 +31,12 @@ def hash_content(value: object) -> bytes:
     return hasher.digest()
 
 
+def _count_elements(value: Any) -> int:
+    if isinstance(value, list | tuple):
+        return sum(map(_count_elements, value))
+    return int(value.numel()) if hasattr(value, "numel") else 0
+
+
 def rename_media(request: Any) -> bool:
     """Name each media item of `request` by its content. Return whether all content was available.
 
@@ -43,6 +51,9 @@ def rename_media(request: Any) -> bool:
                 raise TypeError("the item has no content")
             inputs = {name: element.data for name, element in feature.data.items()}
             position = feature.mm_position
+            # A request may carry only an item's sizes, which vLLM 0.33 does not mark.
+            if _count_elements(list(inputs.values())) <= max(position.length, _MAX_METADATA_ELEMENTS):
+                raise TypeError("the item has only metadata")
             digest = hash_content([feature.modality, inputs, position.length, position.is_embed, adapter])
             feature.identifier = f"content:{digest.hex()}"
         except TypeError:

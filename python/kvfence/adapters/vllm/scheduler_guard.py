@@ -157,13 +157,8 @@ def create_scheduler_guard(config: Any, cache_manager: Any, options: Options) ->
         options,
         may_load=config.kv_transfer_config.is_kv_consumer,
         may_store=config.kv_transfer_config.is_kv_producer,
-        # With the shared-memory cache a request carries only the addresses of its media, and with
-        # `enable_mm_embeds` it may carry only their sizes.
-        can_hash_media=(
-            media_config is not None
-            and media_config.mm_processor_cache_type == "lru"
-            and not media_config.enable_mm_embeds
-        ),
+        # With the shared-memory cache, a request carries only the addresses of its media.
+        can_hash_media=media_config is not None and media_config.mm_processor_cache_type == "lru",
     )
 
 
