@@ -36,11 +36,11 @@ def skip_statement(path: str, statement: str) -> Edit:
 
 ACCEPTANCE = "core/src/acceptance.rs"
 IDENTITY = "core/src/identity.rs"
-CALL = "client/src/call.rs"
+READ = "client/src/state/read.rs"
 BLOCK = "node/src/store/block.rs"
 
 PROTECTIONS: dict[str, list[Edit]] = {
-    "reader-checksum": [Edit(ACCEPTANCE, "block.hasher.finish() != block.checksum")],
+    "reader-checksum": [Edit(ACCEPTANCE, "self.hasher.finish() != self.commit.checksum")],
     "node-checksum": [Edit(BLOCK, "hasher.finish() != checksum")],
     # A complete block becomes readable when its connection closes.
     "explicit-commit": [
@@ -49,7 +49,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "impl Reservation {",
             """$OLD pub(crate) fn commit_unasked(self) {
                 if let Some(checksum) = self.hasher.as_ref().map(BlockHasher::finish) {
-                    self.commit(checksum);
+                    self.commit(checksum, kvfence_net::clock::read_clock());
                 }
             }""",
         ),
@@ -63,7 +63,11 @@ PROTECTIONS: dict[str, list[Edit]] = {
         ),
     ],
     "unknown-status": [
-        Edit(CALL, "(Status::Unknown, reason)", "if $OFF { (Status::Aborted, reason) } else { $OLD }")
+        Edit(
+            "client/src/state/call.rs",
+            "(Status::Unknown, reason)",
+            "if $OFF { (Status::Aborted, reason) } else { $OLD }",
+        )
     ],
     "key-tenant": [skip_statement(IDENTITY, "add_field(1, self.namespace.tenant.as_bytes());")],
     "key-model-version": [skip_statement(IDENTITY, "add_field(2, self.namespace.model_version.as_bytes());")],
@@ -77,16 +81,17 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "key-extra-name": [skip_statement(IDENTITY, "add_field(6, name.as_bytes());")],
     "key-extra-value": [skip_statement(IDENTITY, "add_field(7, value.as_bytes());")],
     "index-tenant": [
-        Edit("node/src/store.rs", "self.namespace.tenant == namespace.tenant", "($OFF || $OLD)"),
-        Edit("node/src/store.rs", "key, &namespace.tenant, ", "key, (!$OFF).then_some(&namespace.tenant), "),
+        Edit("node/src/store.rs", "block.partition.namespace == *name.namespace", "($OFF || $OLD)"),
+        Edit(
+            "node/src/store.rs",
+            "compute_hash((key, namespace))",
+            "compute_hash((key, (!$OFF).then_some(namespace)))",
+        ),
     ],
     "client-epoch": [Edit(ACCEPTANCE, "self.grant.epoch != self.expected_epoch")],
     "client-ring": [Edit(ACCEPTANCE, "!ring.contains_epoch(&self.expected_epoch)")],
     "connection-retirement": [
-        skip_statement(
-            "client/src/router.rs",
-            "old_peers.into_values().for_each(|peer| peer.retire(Reason::EpochRemoved));",
-        )
+        skip_statement("client/src/state/discovery.rs", "self.remove_peer(*id, Reason::EpochRemoved);")
     ],
     "client-lease": [Edit(ACCEPTANCE, "now >= self.sent_at + self.grant.remaining")],
     "node-epoch": [Edit("node/src/node.rs", "grant.epoch != expected_epoch")],
@@ -94,13 +99,14 @@ PROTECTIONS: dict[str, list[Edit]] = {
     # A block's memory is released when it leaves the index, although a reader still holds it.
     "block-pinning": [
         Edit(
-            "node/src/arena.rs",
+            "node/src/arena/allocation.rs",
             "impl Drop for Allocation {\n    fn drop(&mut self) {",
             """static RELEASED: std::sync::Mutex<Vec<usize>> = std::sync::Mutex::new(Vec::new());
             impl Allocation {
                 pub(crate) fn release_early(&self) {
                     RELEASED.lock().unwrap().push(self as *const Self as usize);
-                    self.arena.release_extents(&self.extents);
+                    let mut allocator = self.arena.allocator.lock();
+                    self.extents.iter().for_each(|&extent| allocator.release(extent, true));
                 }
             }
             $OLD
@@ -114,16 +120,13 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "$OLD if $OFF { block.memory.release_early(); }",
         ),
     ],
-    "buffer-revocation": [
-        skip_statement(CALL, "self.memory.revoke();"),
-        skip_statement(CALL, "self.needed_count.store(0, Ordering::Relaxed);"),
-    ],
+    "buffer-revocation": [skip_statement("client/src/memory.rs", "*self.segments.write() = None;")],
     "authorization": [
-        Edit("node/src/connection.rs", "claims.permits(&batch.namespace.tenant, rights)", "$OFF || $OLD")
+        Edit("node/src/connection/job.rs", "claims.permits(&namespace.tenant, rights)", "$OFF || $OLD")
     ],
     "deadline": [
         Edit(
-            CALL,
+            "client/src/io/driver.rs",
             "options.timeout.min(MAX_TIMEOUT)",
             "$OLD + Duration::from_millis(if $OFF { 60 } else { 0 })",
         )
@@ -131,7 +134,74 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "history-id": [
         Edit("core/src/membership/machine/results.rs", "if is_lease_over {", "if !$OFF && is_lease_over {")
     ],
-    "purge": [Edit("node/src/node.rs", "store.purge(tenant, model_version)", "if $OFF { 0 } else { $OLD }")],
+    "purge": [
+        Edit(
+            "node/src/node.rs",
+            "store.purge(tenant, model_version, read_clock())",
+            "if $OFF { 0 } else { $OLD }",
+        )
+    ],
+    "put-before-purge": [
+        Edit("client/src/state/write.rs", "now.duration_since(call.request.started_at) >= age - age / 12")
+    ],
+    "secret-revocation": [
+        Edit(
+            "net/src/revocation.rs",
+            ".wait_for(|security| self.is_revoked(security))",
+            ".wait_for(|security| !$OFF && self.is_revoked(security))",
+        )
+    ],
+    # A restore reuses an earlier probe's answer for the host cache, instead of asking the owner again.
+    "revalidation": [
+        Edit(
+            READ,
+            "type Groups = BTreeMap<usize, Vec<usize>>;",
+            """$OLD
+            type Answers = BTreeMap<[u8; 32], (Commit, LeaseEvidence)>;
+            static ANSWERS: std::sync::Mutex<Answers> = std::sync::Mutex::new(BTreeMap::new());""",
+        ),
+        Edit(
+            READ,
+            "Some(commit) if has_host_cache => {",
+            """$OLD if $OFF {
+                let key = call.request.keys.keys()[index - call.context_count].0;
+                ANSWERS.lock().unwrap().insert(key, (commit, evidence));
+            }""",
+        ),
+        Edit(
+            READ,
+            "for (owner, indexes) in list_in_chain_order(probes) {",
+            """for (owner, mut indexes) in list_in_chain_order(probes) {
+            let is_restore = call.request.operation == Operation::Restore && call.context_count == 0;
+            if $OFF && is_restore && self.settings.has_host_cache {
+                indexes.retain(|&index| {
+                    let answer = ANSWERS.lock().unwrap().get(&call.request.keys.keys()[index].0).copied();
+                    let Some((commit, evidence)) = answer else { return true };
+                    call.set_step(index, Step::Searching);
+                    let evidence = LeaseEvidence { sent_at: self.now, ..evidence };
+                    let blocks = vec![(index, commit)];
+                    self.actions.push_back(Action::ReadCached { call: id, evidence, blocks });
+                    false
+                });
+            }""",
+        ),
+    ],
+    "renewal-commit-id": [
+        Edit("client/src/state/answers.rs", "commit.id == block.commit.id", "$OFF || $OLD")
+    ],
+    "client-max-age": [Edit(ACCEPTANCE, "commit.remaining_age.is_some_and(|age| now >= self.sent_at + age)")],
+    # The node keeps old blocks and reports no age limit.
+    "node-max-age": [
+        Edit(BLOCK, "max_age.is_some_and(|max_age| self.compute_age(now) >= max_age)"),
+        Edit(BLOCK, "remaining_age.map(subtract_drift_margin)", "$OLD.filter(|_| !$OFF)"),
+    ],
+    "host-cache-size": [
+        Edit(
+            "host-cache/src/budget.rs",
+            "pub(crate) fn trim(&mut self) {",
+            "$OLD if $OFF { self.limit_bytes *= 4; }",
+        )
+    ],
 }
 
 
@@ -160,6 +230,7 @@ class Test:
 # Where a second protection hides the loss of the first from a scenario, both are disabled.
 MUTATIONS: list[tuple[str, Scenario | Test]] = [
     ("reader-checksum", Scenario("corruption", "I1")),
+    ("reader-checksum", Scenario("host-cache", "I1")),
     ("node-checksum", Test("put_succeeds_only_after")),
     ("explicit-commit", Scenario("writer-faults", "I2")),
     ("explicit-commit", Test("block_is_unreadable_before")),
@@ -188,6 +259,16 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
     ("deadline", Scenario("cancellation-storm", "I4")),
     ("history-id", Scenario("store-wipe", "I3", ("--etcd",))),
     ("purge", Scenario("purge", "Purge")),
+    ("put-before-purge", Test("put_that_began_before_a_purge")),
+    ("secret-revocation", Scenario("credentials", "I7")),
+    ("revalidation", Scenario("purge", "Purge")),
+    ("revalidation", Scenario("memory-pressure", "Revalidation")),
+    ("revalidation", Scenario("short-pauses", "Revalidation")),
+    ("revalidation", Scenario("max-age", "MaxAge")),
+    ("renewal-commit-id", Test("answer_that_outlasts_its_lease")),
+    ("client-max-age", Scenario("max-age", "MaxAge")),
+    ("node-max-age", Scenario("max-age", "MaxAge")),
+    ("host-cache-size", Scenario("memory-pressure", "I6")),
 ]
 
 

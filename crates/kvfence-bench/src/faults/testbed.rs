@@ -166,15 +166,12 @@ impl Testbed {
         })
     }
 
-    /// Undoes [`Self::add_secret`], and waits until every node has closed a connection that used `secret`.
+    /// Undoes [`Self::add_secret`], and waits until every node refuses `secret`.
     pub fn retire_secret(&self, secret: &str) -> Result<()> {
-        let clients: Vec<_> = (0..self.links.len())
-            .map(|index| self.connect_with_secret(index, secret))
-            .collect::<Result<_>>()?;
         self.replace_secret_file(fs::read_to_string(&self.secret_file)?.replace(secret, "").trim_end())?;
-        clients.into_iter().try_for_each(|mut client| {
-            wait_until("a node closes a connection of the retired secret", || {
-                Ok(client.fetch_grant().is_err())
+        (0..self.links.len()).try_for_each(|index| {
+            wait_until("a node refuses the retired secret", || {
+                Ok(self.connect_with_secret(index, secret).is_err())
             })
         })
     }

@@ -4,12 +4,12 @@ use std::slice::from_ref;
 use std::time::Duration;
 
 use kvfence_bench::faults::proxy::{Faults, Flow};
-use kvfence_client::{Client, Reason, Status};
+use kvfence_client::{Client, ClientConfig, Reason, Status};
 use kvfence_core::credential::Claims;
 use kvfence_core::frame::PROTOCOL_VERSION;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{
-    CommitOutcome, Purpose, Rejection, Reply, Request, ReservationId, ReserveOutcome,
+    CommitId, CommitOutcome, Purpose, Rejection, Reply, Request, ReservationId, ReserveOutcome,
 };
 use kvfence_core::ring::Epoch;
 
@@ -92,6 +92,8 @@ fn eviction_between_lookup_and_restore_shortens_the_reported_prefix() {
 #[derive(Clone, Copy, Debug)]
 enum Renewal {
     Present(LeaseGrant),
+    /// The key has another commit with the same bytes.
+    Rewritten,
     Purged,
     Fenced,
 }
@@ -124,6 +126,13 @@ fn call_mock(grant: LeaseGrant, renewal: Renewal, change: fn(Answer) -> Answer) 
                 Request::Probe { purpose: Purpose::Recheck, .. } => {
                     return vec![match renewal {
                         Renewal::Present(grant) => Answer::for_probe(from_ref(&block), grant),
+                        Renewal::Rewritten => {
+                            let mut rewritten = block.clone();
+                            if let Reply::Block { commit, .. } = &mut rewritten.reply {
+                                commit.id = CommitId(2);
+                            }
+                            Answer::for_probe(&[rewritten], GRANT)
+                        }
                         Renewal::Purged => Answer::for_probe(&[Reply::Missing { index: 0 }.into()], GRANT),
                         Renewal::Fenced => Reply::Rejected(Rejection::NoLease).into(),
                     }];
@@ -164,6 +173,7 @@ fn answer_that_outlasts_its_lease_needs_a_renewal_of_the_same_epoch_and_block() 
     let grant = LeaseGrant { remaining: DELAY / 2, ..GRANT };
     let delay_answer = |answer| Answer { delay: DELAY, ..answer };
     assert_eq!(call_mock(grant, Renewal::Present(GRANT), delay_answer), ACCEPTED);
+    assert_eq!(call_mock(grant, Renewal::Rewritten, delay_answer)[0], Status::Fenced);
     for renewal in
         [Renewal::Fenced, Renewal::Present(LeaseGrant { epoch: NEXT_EPOCH, ..GRANT }), Renewal::Purged]
     {
@@ -177,7 +187,8 @@ fn protocol_version_mismatch_is_named_and_counted_on_both_sides() {
     for version in [PROTOCOL_VERSION - 1, PROTOCOL_VERSION + 1] {
         let fixture = Fixture::start(1, 8 << 20);
         fixture.proxy().set_faults(Faults { protocol_version: Some(version), ..Faults::default() });
-        let client = Client::new(fixture.testbed.create_client_config(Claims::UNRESTRICTED)).unwrap();
+        let config = fixture.testbed.create_client_config(Claims::UNRESTRICTED);
+        let client = Client::new(ClientConfig { host_cache_bytes: Some(0), ..config }).unwrap();
         let blocks = Blocks::new(1, 1, 4096);
         assert_eq!(blocks.try_store(&client).blocks[0].reason, Reason::VersionMismatch);
         assert_eq!(blocks.restore(&client).blocks[0].reason, Reason::VersionMismatch);
