@@ -41,8 +41,8 @@ inputs, `messages` 743,955, `credentials` 651,709, `traces` 515,902 and `frame_s
 
 ## Can the checks fail?
 
-`scripts/check_mutations.py` disables 23 protections, in 28 pairs of a mutation and a check. All 28 are caught, and every
-check passes on the same build with nothing disabled. The first run missed three:
+`scripts/check_mutations.py` first disabled 23 protections, in 28 pairs of a mutation and a check. All 28 were caught, and every
+check passed on the same build with nothing disabled. The first run missed three:
 
 - Without the ring check, a mock node's late answer was still refused. A new ring also closes the connections of removed
   epochs, so the mutation now disables both.
@@ -53,6 +53,14 @@ check passes on the same build with nothing disabled. The first run missed three
   transfer that was under way while the lease ran and that ended fenced.
 
 So both scenarios had passed without reaching the situation that they were written for.
+
+For protocol version 2 the script has 31 protections in 41 pairs. The mutation `revalidation` reuses an earlier probe's answer, and
+fails four scenarios: after a purge, a rewrite, a pause and a maximum age. The first run missed two pairs:
+
+- A key without the model version gave no wrong hit, because the node's index now compares the whole namespace. The scenario's
+  mutation disables both, and a test catches the first alone.
+- A host cache of four times its size passed `memory-pressure`, whose 5 MiB blocks more than double the permitted size. The pair now
+  uses `identity-change`, which has small blocks.
 
 ## An expectation that was right
 
@@ -101,10 +109,49 @@ that the test injected ended the quorum. Killing one member after the start give
 ports below the ephemeral range, with no failed bind in 221 starts, and a start fails if any member has exited. The two tests
 were not seen to fail in the same run again.
 
-## Failures without a known cause
+## A trickle that the clients gave up
 
-- At 4a1f164, 285 of 286 short scenarios passed on 2-core virtual machines. One `trickle` run violated no invariant but did not
-  reach its situation: no transfer of the slow reader was under way at the sampled time.
+At 4a1f164, one `trickle` run in 55 on 2-core virtual machines violated no invariant but did not reach its situation: no transfer of
+the slow reader was under way at the sampled time. The proxy sends a piece every 62 ms, and a client gives up on a node after 200 ms of
+silence. So one stall of the harness's process ends every transfer at once, long before the lease does. The client is right, and the
+scenario relied on being scheduled. That run's history was not kept, so the evidence is a reproduction, with SIGSTOP to the harness:
+
+| Stop, and its time after the slow reader's start | d1ccfc7: transfers that ended fenced | With a long stall timeout for the slow reader |
+|---|---|---|
+| None | 28, 29, 29 | |
+| 250 ms, at 1 s | 2, 6, 6 | 29, 30, 31 |
+| 250 ms, at 1.25 s | 0, 0, 0: failed | 29, 30 |
+| 450 ms, at 1.1 s | 0, 0, 0: failed | 21, 24 |
+
+The condition is unchanged. The scenario's first phase still has the default stall timeout.
+
+## Host caches
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How are both read paths covered? | Every second client of a process has no cache. | Each scenario twice, which doubles the time. |
+| How large is the cache? | 2,048 blocks for about 3,000 in use, so that slots are replaced. Scenarios that need cached hits of a second tenant have four times that. | One size: beside the more popular default load, the second tenant got 1% of its blocks from the cache. |
+| What shows a copy that was not revalidated? | A hit from a paused node, or on an attempt after a later one committed the same block under the same epoch. | Purges and epochs alone: a copy of an evicted block has correct bytes and violates neither. |
+| When does a maximum age start? | At the earlier of the store's acknowledgement and the end of the first hit. | The store's end alone: an `unknown` commit can be applied later. |
+| What bounds a client's memory? | The old limit for its private memory, and the configured size for the cache's files. | A higher limit on resident memory, which would hide a leak of that size. |
+
+`corruption` required an `unavailable` block after cut responses, but the client now repeats such a read. It keeps that condition at a
+rate of cuts that also hits the repetition, and requires a hit rate of 70% at the old rate.
+
+A load's purges first ran one after the other, and one process completed none in a run with a paused node. A purge whose seed stalls
+after it was chosen lasts until its timeout, which is the likely cause. The load now starts purges without waiting.
+
+## The upgrade from d1ccfc7
+
+`scripts/check_upgrade.py` replaced four nodes on etcd one by one, under load from both releases, with the old release's token. Each
+release's command purged twice, three of the four times in a mixed ring. Each release's checker read its own clients' history.
+
+| Clients | Hits compared | Blocks with `version_mismatch`, in restores | Violations |
+|---|---|---|---|
+| d1ccfc7 | 83,470 | 91,747 | 0 |
+| 0.2.0 | 248,296, of them 238,079 cached | 41,468 | 0 |
+
+As a control, purges that never happened were added to the old clients' history, and the checker reported 1,046 violations.
 
 ## Not covered
 

@@ -80,7 +80,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
     ],
     "key-extra-name": [skip_statement(IDENTITY, "add_field(6, name.as_bytes());")],
     "key-extra-value": [skip_statement(IDENTITY, "add_field(7, value.as_bytes());")],
-    "index-tenant": [
+    "index-namespace": [
         Edit("node/src/store.rs", "block.partition.namespace == *name.namespace", "($OFF || $OLD)"),
         Edit(
             "node/src/store.rs",
@@ -236,14 +236,15 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
     ("explicit-commit", Test("block_is_unreadable_before")),
     ("unknown-status", Scenario("writer-faults", "I2")),
     ("key-tenant", Test("each_identity_field")),
-    ("key-tenant,index-tenant", Scenario("identity-change", "I7")),
-    ("key-model-version", Scenario("identity-change", "I1")),
+    ("key-tenant,index-namespace", Scenario("identity-change", "I7")),
+    ("key-model-version", Test("each_identity_field")),
+    ("key-model-version,index-namespace", Scenario("identity-change", "I1")),
     ("key-layout", Scenario("identity-change", "I1")),
     ("key-block-tokens", Test("each_identity_field")),
     ("key-block-bytes", Test("each_identity_field")),
     ("key-extra-name", Scenario("identity-change", "I1")),
     ("key-extra-value", Scenario("identity-change", "I1")),
-    ("index-tenant", Test("tenant_reads_nothing")),
+    ("index-namespace", Test("tenant_reads_nothing")),
     ("client-epoch", Test("answer_from_another_epoch")),
     ("client-ring,connection-retirement", Test("answer_that_arrives_after_its_epoch")),
     ("client-lease", Test("answer_that_outlasts_its_lease")),
@@ -268,7 +269,7 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
     ("renewal-commit-id", Test("answer_that_outlasts_its_lease")),
     ("client-max-age", Scenario("max-age", "MaxAge")),
     ("node-max-age", Scenario("max-age", "MaxAge")),
-    ("host-cache-size", Scenario("memory-pressure", "I6")),
+    ("host-cache-size", Scenario("identity-change", "I6")),
 ]
 
 
