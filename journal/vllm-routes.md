@@ -26,6 +26,9 @@ Details of the tier:
   only at the end of a prompt. Retaining all multiplies the stored bytes of a mostly windowed model, so that stays the operator's choice.
 - **Mamba** with priority scheduling or speculative decoding is refused. vLLM moves states between pages when it allocates a
   chunk, which the eviction of cancelled chunks does not undo, and the simulation does not model speculative states.
+- **Real engines found two false refusals** that the simulation could not: for every KV consumer, vLLM itself turns on
+  `allow_missing_mm_embeddings` and `enable_mm_embeds`. Items without content are now recognized one by one. MLA has no real
+  test, because vLLM's CPU platform cannot reuse an MLA prefix.
 
 `measure_vllm.py node-loss`: with 1 of 12 nodes killed, 200 prompts of 32 blocks keep 0.84 of their prefix through the connector
 and 0.82 through the tier. Independent placement would keep 0.32, by calculation.
@@ -39,3 +42,4 @@ Rust, delivers in order and charges the timeout only while a call runs. It has n
 submitted, a slot is released or a call ends. Python copies all ready slots with one indexed operation.
 
 Calling CUDA from Rust would remove Python from the path altogether. It was not built, because no GPU was available to test it.
+The ring's gain has not been measured on an idle machine.

@@ -20,14 +20,6 @@ LINEAR = {"linear_num_key_heads": 2, "linear_num_value_heads": 2}
 LINEAR |= {"linear_key_head_dim": 64, "linear_value_head_dim": 64}
 LINEAR |= {"num_experts": 4, "num_experts_per_tok": 2}
 LINEAR |= {"moe_intermediate_size": 64, "shared_expert_intermediate_size": 64}
-MLA = {
-    "kv_lora_rank": 512,
-    "q_lora_rank": 64,
-    "qk_rope_head_dim": 64,
-    "qk_nope_head_dim": 128,
-    "v_head_dim": 128,
-}
-MLA |= {"num_key_value_heads": 4, "first_k_dense_replace": 2}
 WINDOW = {"sliding_window": 100, "layer_types": ["sliding_attention", "full_attention"]}
 
 
@@ -63,7 +55,6 @@ def generate_and_clear(engine, prompt=PROMPT, **arguments):
         pytest.param(OFFLOADING, "llama", {}, {"pipeline_parallel_size": 2}, id="pipeline_parallel"),
         pytest.param(OFFLOADING, "gemma3_text", WINDOW, {}, id="window"),
         pytest.param(DIRECT, "gemma3_text", WINDOW, {}, id="direct_window"),
-        pytest.param(OFFLOADING, "deepseek_v3", MLA, {"block_size": 16}, id="mla"),
         pytest.param(
             OFFLOADING,
             "qwen3_next",
