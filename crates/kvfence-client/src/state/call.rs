@@ -173,6 +173,14 @@ impl Call {
         self.runs[run_index].indexes.clone().filter(move |&index| self.get_step(index) == step)
     }
 
+    /// Whether the member `owner` has sent a hit.
+    pub(super) fn has_block_from(&self, owner: usize) -> bool {
+        self.blocks[self.context_count..].iter().any(|block| {
+            (block.owner, block.source) == (owner, BlockSource::Node)
+                && matches!(block.step, Step::Settled(Status::Hit, _))
+        })
+    }
+
     pub(super) fn find_run(&self, index: usize) -> usize {
         self.runs.partition_point(|run| run.indexes.end <= index)
     }

@@ -95,6 +95,7 @@ impl State {
             state.watch_connection(id);
             state.review_silence(id);
             state.review_delays(id);
+            state.abandon_late_gets(id);
         });
     }
 

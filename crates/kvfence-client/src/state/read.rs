@@ -11,16 +11,17 @@ use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::message::{Commit, Request};
 use kvfence_core::time::Timestamp;
 
-use super::action::{Action, CallId};
+use super::action::{Action, CallId, ConnectionId};
 use super::call::{Call, Step};
 use super::machine::State;
-use super::peer::{Answer, Get, Pending};
+use super::peer::{Answer, Get, Pending, SentRequest};
 use crate::outcome::{Operation, Reason};
 
 /// A restore gives up on a node that announces a longer wait than its timeout divided by this.
 const WAIT_DIVISOR: u32 = 4;
-/// After a probe, the node refuses a get only at this longer wait, which a burst of readers can cause.
-const PROBED_WAIT_DIVISOR: u32 = 2;
+/// An announced wait is only an estimate. A restore gives up on a busy node that has sent it no block by this share
+/// of its timeout.
+const START_SHARE: f64 = 0.29;
 /// A node counts as idle if its last wait was at most the timeout divided by this.
 const IDLE_WAIT_DIVISOR: u32 = 32;
 /// The window of an unpaced restore. It covers a usual prompt, so that its waits at the nodes overlap.
@@ -163,15 +164,22 @@ impl State {
         }
     }
 
-    /// Deals `indexes` out to the member's least busy connections.
+    /// Splits `indexes` over the member's least busy connections. A busy link serves the parts in their order.
     fn send_gets(&mut self, id: CallId, call: &mut Call, owner: usize, indexes: &[usize], is_probed: bool) {
         let block_bytes = call.block_bytes();
         let part_count = (indexes.len() * block_bytes / MIN_PART_BYTES).clamp(1, indexes.len());
         let connections = self.choose_connections(call.view.members[owner].0, part_count);
-        let max_wait = call.request.timeout / if is_probed { PROBED_WAIT_DIVISOR } else { WAIT_DIVISOR };
+        // The node cannot tell that a get waits for the same call's other gets, which is no overload.
+        let is_only_get = connections.len() == 1
+            && indexes.len() <= MAX_REQUEST_BLOCKS
+            && call.gets.iter().all(|get| call.blocks[get.0].owner != owner);
+        let max_wait =
+            if is_only_get { call.request.timeout.mul_f64(START_SHARE) } else { call.request.timeout };
+        let get_boundary = |part_index: usize| part_index * indexes.len() / connections.len();
         for (part_index, &connection) in connections.iter().enumerate() {
-            let part: Vec<_> = indexes.iter().copied().skip(part_index).step_by(connections.len()).collect();
-            for part in part.chunks(MAX_REQUEST_BLOCKS) {
+            for part in
+                indexes[get_boundary(part_index)..get_boundary(part_index + 1)].chunks(MAX_REQUEST_BLOCKS)
+            {
                 let request =
                     Request::Get { batch: call.create_batch(owner, part, self.now), max_wait, is_probed };
                 let get = Get {
@@ -186,6 +194,30 @@ impl State {
                 self.actions.push_back(Action::Fetch { connection, request_id, request, call: id, indexes });
                 call.gets.push((part[0], connection, request_id));
             }
+        }
+    }
+
+    /// Ends the prefix at each get of the connection that a busy node has left waiting for too long.
+    pub(super) fn abandon_late_gets(&mut self, id: ConnectionId) {
+        let is_late = |request: &SentRequest| {
+            let Pending::Get(get @ Get { admission: Some((wait, _)), .. }) = &request.pending else {
+                return None;
+            };
+            let call = self.calls.get(&get.call)?;
+            let (timeout, owner) =
+                (call.request.timeout, call.blocks[*get.indexes.iter().flatten().next()?].owner);
+            // A get that the window has held back gets the full time, unless the node is clearly busy.
+            let start =
+                if *wait > timeout / IDLE_WAIT_DIVISOR { call.request.started_at } else { request.sent_at };
+            let is_overdue = !wait.is_zero() && self.now >= start + timeout.mul_f64(START_SHARE);
+            (is_overdue && !call.has_block_from(owner)).then(|| request.pending.list_blocks())?
+        };
+        let requests = self.connections[&id].requests.iter();
+        let late_gets: Vec<_> =
+            requests.filter_map(|(&request_id, request)| Some((request_id, is_late(request)?))).collect();
+        for (request_id, (call, indexes)) in late_gets {
+            self.fail_blocks(call, indexes, Reason::Overloaded);
+            self.cancel_get(id, request_id);
         }
     }
 

@@ -196,6 +196,36 @@ fn restore_requests_nothing_from_a_node_that_announces_a_long_wait() {
 }
 
 #[test]
+fn restore_gives_up_on_a_busy_node_that_does_not_start_its_get() {
+    let node = MockNode::start(|request| match request {
+        Request::Get { batch, .. } => {
+            vec![Reply::Admitted {
+                wait: Duration::from_millis(1),
+                admissions: vec![Admission::Queued; batch.keys.len()],
+            }]
+        }
+        request => serve_hits(request),
+    });
+    let outcome =
+        node.connect().restore(&create_keys(1), &mut [0; BLOCK_BYTES], Duration::from_secs(3)).unwrap();
+    assert_eq!(list_results(&outcome), [(Status::Unavailable, Reason::Overloaded)]);
+}
+
+#[test]
+fn get_behind_the_same_calls_other_gets_may_wait_until_the_deadline() {
+    let node = MockNode::start(serve_hits);
+    let client = node.connect();
+    let count_limited_gets = || {
+        node.count_requests(
+            |request| matches!(request, Request::Get { max_wait, .. } if *max_wait < LONG_TIMEOUT),
+        )
+    };
+    // More blocks than one request can name.
+    assert_eq!((restore_blocks(&client, 600).prefix_blocks, count_limited_gets()), (600, 0));
+    assert_eq!((restore_blocks(&client, 8).prefix_blocks, count_limited_gets()), (8, 1));
+}
+
+#[test]
 fn restore_after_a_missed_deadline_starts_with_a_small_window() {
     let node = MockNode::start(|request| match request {
         Request::Get { batch, .. } => vec![create_admission(batch)],
