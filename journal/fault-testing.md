@@ -135,6 +135,10 @@ The condition is unchanged. The scenario's first phase still has the default sta
 | When does a maximum age start? | At the earlier of the store's acknowledgement and the end of the first hit. | The store's end alone: an `unknown` commit can be applied later. |
 | What bounds a client's memory? | The old limit for its private memory, and the configured size for the cache's files. | A higher limit on resident memory, which would hide a leak of that size. |
 
+The first limit for the cache's files was their size plus one block for each process. Two scenarios exceeded it in one sample each, by
+4 KiB and 384 KiB. The limit was wrong: a process allocates up to an eighth of the room that it measured, and others can fill that room
+meanwhile, as the cache's documentation says. It now applies to the least size in 2 s, and each sample may have one such step for each process.
+
 `corruption` required an `unavailable` block after cut responses, but the client now repeats such a read. It keeps that condition at a
 rate of cuts that also hits the repetition, and requires a hit rate of 70% at the old rate.
 

@@ -12,13 +12,13 @@ use kvfence_core::credential::{Claims, Rights, Secrets};
 use kvfence_local::Process;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tempfile::TempDir;
 
 use super::history::{
     Expectation, HistoryWriter, Micros, Operation, Record, Span, Status, Usage, read_time, to_micros,
 };
+use super::host_cache::SharedHostCache;
 use super::load::Workload;
-use super::procfs::{read_private_usage, read_usage, sum_allocated_bytes};
+use super::procfs::{read_private_usage, read_usage};
 use super::testbed::{Testbed, TestbedConfig, wait_until};
 
 /// The hit rate of a healthy cluster is about 0.96; the rest are new prompts and cancelled calls.
@@ -77,11 +77,7 @@ pub struct Harness {
     pub random: StdRng,
     directory: PathBuf,
     loads: BTreeMap<LoadId, LoadProcess>,
-    /// The host cache of all load processes, in shared memory.
-    pub host_cache_directory: TempDir,
-    host_cache_bytes: u64,
-    /// The memory of the largest block that each load process has used, including those that have ended.
-    slot_bytes: BTreeMap<LoadId, u64>,
+    pub host_cache: SharedHostCache,
     silence_starts: BTreeMap<usize, Micros>,
     next_sample_time: Micros,
 }
@@ -93,12 +89,10 @@ impl Harness {
             history.append(&Record::CommitsAreRecorded);
         }
         Ok(Self {
-            host_cache_bytes: config.host_cache_blocks * compute_slot_bytes(settings.block_bytes),
+            host_cache: SharedHostCache::create(config.host_cache_blocks, settings.block_bytes)?,
             testbed: Testbed::start(config, directory, history.clone())?,
             history,
             random: StdRng::seed_from_u64(settings.seed),
-            host_cache_directory: TempDir::with_prefix_in("kvfence-faults-", "/dev/shm")?,
-            slot_bytes: BTreeMap::new(),
             settings,
             directory: directory.to_owned(),
             loads: BTreeMap::new(),
@@ -145,8 +139,8 @@ impl Harness {
             .args([format!("--threads={}", spec.thread_count), format!("--clients={}", spec.client_count)]);
         command.arg(format!("--uncached-clients={}", spec.client_count / 2));
         command.args(spec.stall_timeout.map(|timeout| format!("--stall-timeout={}ms", timeout.as_millis())));
-        command.env("KVFENCE_HOST_CACHE", self.host_cache_bytes.to_string());
-        command.env("KVFENCE_HOST_CACHE_DIRECTORY", self.host_cache_directory.path());
+        command.env("KVFENCE_HOST_CACHE", self.host_cache.capacity_bytes().to_string());
+        command.env("KVFENCE_HOST_CACHE_DIRECTORY", self.host_cache.directory());
         let secrets = spec.secrets.as_ref().unwrap_or(&self.testbed.secrets);
         command.env("KVFENCE_TOKEN", secrets.issue_token(spec.claims.clone()).encode());
         command.envs(self.testbed.authority_file.iter().map(|file| ("KVFENCE_TLS_AUTHORITY_FILE", file)));
@@ -174,8 +168,7 @@ impl Harness {
         // A thread has four buffers, each of which may have grown to twice the longest prompt.
         let buffer_bytes = (8 * spec.thread_count * spec.workload.max_blocks * block_bytes) as u64;
         load.memory_limit_bytes = load.memory_limit_bytes.max(OVERHEAD_LIMIT.resident_bytes + buffer_bytes);
-        let slot_bytes = self.slot_bytes.entry(id).or_default();
-        *slot_bytes = compute_slot_bytes(block_bytes).max(*slot_bytes);
+        self.host_cache.record_block_size(id, block_bytes);
         Ok(writeln!(load.control, "{}", serde_json::to_string(&spec.workload)?)?)
     }
 
@@ -248,17 +241,13 @@ impl Harness {
             .loads
             .values()
             .map(|load| (&*load.name, read_private_usage(load.process.pid()), load.memory_limit_bytes));
-        let cache_usage = Usage {
-            resident_bytes: sum_allocated_bytes(self.host_cache_directory.path()),
-            descriptor_count: 0,
-        };
-        // Processes that grow the cache at the same time can each exceed its size by one block.
-        let cache_limit = self.host_cache_bytes + self.slot_bytes.values().sum::<u64>();
-        let cache = ("host-cache", Some(cache_usage), cache_limit);
+        let cache = self.host_cache.sample_sizes().map(|(name, resident_bytes, limit_bytes)| {
+            (name, Some(Usage { resident_bytes, descriptor_count: 0 }), limit_bytes)
+        });
         let coordinator = cluster.coordinator.iter().map(|coordinator| &coordinator.process);
         let coordinator = coordinator
             .map(|process| ("coordinator", read_usage(process.pid()), OVERHEAD_LIMIT.resident_bytes));
-        for (name, usage, resident_bytes) in nodes.chain(loads).chain(coordinator).chain([cache]) {
+        for (name, usage, resident_bytes) in nodes.chain(loads).chain(coordinator).chain(cache) {
             if let Some(usage) = usage {
                 let limit = Usage { resident_bytes, ..OVERHEAD_LIMIT };
                 self.history.append(&Record::Usage { time, process: name.to_owned(), usage, limit });
@@ -328,11 +317,6 @@ impl Harness {
         }
         Ok(())
     }
-}
-
-/// Returns the memory of one block in the host cache.
-fn compute_slot_bytes(block_bytes: usize) -> u64 {
-    block_bytes.next_multiple_of(4096) as u64
 }
 
 /// Selects the hits of restores.

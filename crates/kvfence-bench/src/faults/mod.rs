@@ -9,6 +9,7 @@ mod checker;
 pub mod content;
 mod harness;
 pub mod history;
+mod host_cache;
 mod load;
 mod load_only;
 mod observer;

@@ -60,7 +60,7 @@ pub fn damage_host_cache(harness: &mut Harness) -> Result<()> {
 /// Returns the number of damaged files.
 fn damage_files(harness: &mut Harness, damage: Damage) -> Result<usize> {
     let mut file_count = 0;
-    for entry in fs::read_dir(harness.host_cache_directory.path())? {
+    for entry in fs::read_dir(harness.host_cache.directory())? {
         let path = entry?.path();
         let Ok(file) = File::options().read(true).write(true).open(&path) else { continue };
         if file.metadata()?.len() < DAMAGED_BYTES as u64 {
