@@ -61,7 +61,7 @@ pub enum Scenario {
     TripleLoad,
 }
 
-/// The cluster and its load. Clients and prompts are in proportion to the nodes.
+/// The cluster and its load. Clients are in proportion to the nodes, and so are prompts and host caches up to 48 nodes.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Setup {
     /// The number of nodes
@@ -148,6 +148,13 @@ pub struct Report {
     pub event_counts: BTreeMap<&'static str, u64>,
 }
 
+impl Report {
+    /// Returns the number of events whose name begins with `prefix`.
+    pub fn count_events(&self, prefix: &str) -> u64 {
+        self.event_counts.iter().filter(|(name, _)| name.starts_with(prefix)).map(|(_, count)| count).sum()
+    }
+}
+
 impl Setup {
     /// Runs `scenario`.
     ///
@@ -188,16 +195,16 @@ impl Setup {
     /// Returns a cluster after its warm-up, and the group of its clients.
     fn start_world(&self, scenario: Scenario) -> (World, usize) {
         let workload = Workload {
-            prompt_count: self.scale_count(Workload::PEAK.prompt_count),
+            prompt_count: self.scale_count(Workload::PEAK.prompt_count).min(Workload::PEAK.prompt_count),
             block_bytes: self.block_bytes.as_u64() as usize,
             call_interval: Workload::PEAK.call_interval.div_f64(self.load),
             ..Workload::PEAK
         };
-        // The memory holds the prompts, and a tail for every request.
-        let load_seconds = self.load
-            * (self.seconds * if scenario == Scenario::TripleLoad { 3 } else { 1 } + 10) as f64
-            + 5.0;
-        let block_count = self.scale_count(200_000 + (4500.0 * load_seconds) as usize);
+        // The memory holds the prompts twice, and a tail for every request.
+        let load_seconds = if scenario == Scenario::TripleLoad { 3 * self.seconds + 4 } else { self.seconds };
+        let request_count = self.scale_count(REFERENCE_CLIENT_COUNT) as f64
+            * (self.load * load_seconds as f64 + self.load.max(1.0) * WARMUP_TIME.as_secs_f64());
+        let block_count = workload.prompt_count * 140 + request_count as usize * 11;
         let settings = Settings {
             client_count: 0,
             clients_per_host: 4,

@@ -72,6 +72,7 @@ impl State {
     /// Places the call's blocks on the current ring.
     pub(super) fn route_call(&mut self, id: CallId, request: CallRequest) {
         let mut call = Call::new(request, self.view.clone());
+        self.baseline.block_bytes = call.block_bytes();
         call.is_paced = self.now < self.paced_until && call.stops_at_hole();
         call.skips_probes = self.can_skip_probes(&call);
         self.calls.insert(id, call);

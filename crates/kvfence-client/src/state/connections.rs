@@ -141,7 +141,7 @@ impl State {
         let peer = self.peers.get_mut(&peer_id).expect("the peer exists");
         let thread_index = peer.first_thread_index + peer.connections.len();
         peer.connections.push(id);
-        self.connections.insert(id, Connection::new(peer_id));
+        self.connections.insert(id, Connection::new(peer_id, self.now));
         self.actions.push_back(Action::Connect {
             connection: id,
             address: peer.member.address.clone(),

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! A check is a timed ping with payload. The same ping to a healthy node is its control, so a slow client blames
-//! no node. Silence is counted in ticks of the connection's thread, which stop while the client is paused.
+//! no node. `symptoms` finds silence and late replies.
 
 use std::time::Duration;
 
@@ -17,33 +17,24 @@ use kvfence_core::message::{Advice, Request, Symptom};
 use kvfence_core::time::Timestamp;
 use rand::Rng;
 
-use super::action::{ConnectionId, Notice, TICK};
+use super::action::{Notice, TICK};
 use super::connections::compute_backoff;
 use super::machine::{State, Timer};
-use super::peer::{Check, Connection, Health, PeerId, Pending, Phase, Reference};
-use crate::outcome::{Operation, Reason};
+use super::peer::{Check, Health, PeerId, Pending, Reference};
+use crate::outcome::Reason;
 
 /// A node is slow if it takes this many times as long as usual, plus the margin. Avoiding a node costs hits,
 /// which a small delay does not justify.
-const SLOW_FACTOR: u32 = 4;
+pub(super) const SLOW_FACTOR: u32 = 4;
 const SLOW_MARGIN: Duration = Duration::from_millis(10);
-/// A suspected node is avoided if no check passes for this long.
-const SUSPICION_TIMEOUT: Duration = Duration::from_millis(120);
 /// At most one member in this many is avoided as slow. Beyond that, it only removes capacity.
 const MEMBERS_PER_SLOW_NODE: usize = 16;
-/// The checks that a slow node must pass in a row, and the longest pause between failed ones.
+/// The checks that a slow node must pass in a row.
 const SLOW_NODE_CHECK_COUNT: u32 = 2;
-const MAX_SLOW_NODE_BACKOFF: Duration = Duration::from_secs(4);
 /// A node that is avoided again within this time keeps its backoff, and must pass the larger check.
 const PROBATION: Duration = Duration::from_secs(10);
 /// How long a check waits for its control, and a readmission for the ring that the control announced.
 const REFERENCE_TIMEOUT: Duration = Duration::from_millis(100);
-/// Where nodes answer quickly, the stall timeout shrinks to this share of its setting.
-const MIN_STALL_SHARE: f64 = 0.35;
-/// The weight of a past silence halves in this time.
-const SILENCE_HALF_LIFE: Duration = Duration::from_secs(5);
-/// A silent connection is closed after this many stall timeouts.
-const CONNECTION_TIMEOUT_FACTOR: u32 = 10;
 /// The number of nodes that pass on a client's advice.
 const RELAY_COUNT: usize = 2;
 
@@ -52,177 +43,65 @@ struct CheckRules {
     /// The payload in blocks, and its minimum, which exceeds a packet.
     block_count: usize,
     min_bytes: usize,
-    /// Clients that get advice spread their checks over this time.
-    advice_spread: Duration,
+    /// Clients spread their checks over this time for each member. Their number grows with the
+    /// ring, and their checks together must not fill a healthy node's link, or false advice would come true.
+    spread_per_member: Duration,
+    /// A suspected node is avoided if no check passes for this long. Payload also waits on the client's own link, so
+    /// for bandwidth this outlasts a restore.
+    suspicion_timeout: Duration,
     /// The time without a further check after one has passed.
     trust_period: Duration,
 }
 
 fn get_rules(symptom: Symptom) -> CheckRules {
-    let (block_count, min_bytes, spread_ms, trust_seconds) = match symptom {
-        Symptom::Delay => (0, 16 << 10, 40, 1),
-        Symptom::Bandwidth => (2, 64 << 10, 1000, 10),
+    let (block_count, min_bytes, spread_ms, suspicion_ms, trust_seconds) = match symptom {
+        Symptom::Delay => (0, 16 << 10, 1, 120, 1),
+        Symptom::Bandwidth => (2, 64 << 10, 35, 360, 10),
     };
-    let (advice_spread, trust_period) =
+    let (spread_per_member, trust_period) =
         (Duration::from_millis(spread_ms), Duration::from_secs(trust_seconds));
-    CheckRules { block_count, min_bytes, advice_spread, trust_period }
+    CheckRules {
+        block_count,
+        min_bytes,
+        spread_per_member,
+        suspicion_timeout: Duration::from_millis(suspicion_ms),
+        trust_period,
+    }
 }
 
-fn compute_slow_limit(usual: Duration) -> Duration {
+pub(super) fn compute_slow_limit(usual: Duration) -> Duration {
     usual * SLOW_FACTOR + SLOW_MARGIN
 }
 
 impl State {
-    /// Handles the end of an `Action::Watch`. `has_progress` says whether payload moved in that time.
-    pub fn handle_tick(&mut self, now: Timestamp, id: ConnectionId, has_progress: bool) {
-        self.process_event(now, |state| {
-            let Some(connection) = state.connections.get_mut(&id) else { return };
-            connection.is_watched = false;
-            let (is_idle, peer_id) = (connection.is_idle(), connection.peer);
-            let Some(peer) = state.peers.get(&connection.peer) else { return };
-            if matches!(connection.phase, Phase::Closing(_)) || is_idle && connection.phase == Phase::Open {
-                (connection.silent_ticks, connection.node_silent_ticks) = (0, 0);
-                return state.close_retired_connections(peer_id);
-            }
-            let has_node_progress = connection.seen_progress_count != peer.progress_count;
-            connection.seen_progress_count = peer.progress_count;
-            connection.node_silent_ticks =
-                if has_node_progress { 0 } else { connection.node_silent_ticks + 1 };
-            connection.silent_ticks += 1;
-            if has_progress {
-                state.record_progress(id);
-            }
-            state.watch_connection(id);
-            state.review_silence(id);
-            state.review_delays(id);
-            state.abandon_late_gets(id);
-        });
-    }
-
-    pub(super) fn record_progress(&mut self, id: ConnectionId) {
-        let longest_silence = self.get_longest_silence();
-        let connection = self.connections.get_mut(&id).expect("the connection exists");
-        let silence = (TICK * connection.node_silent_ticks).min(self.settings.stall_timeout / SLOW_FACTOR);
-        if silence > longest_silence {
-            self.baseline.longest_silence = (silence, self.now);
-        }
-        (connection.silent_ticks, connection.node_silent_ticks) = (0, 0);
-        self.peers.get_mut(&connection.peer).into_iter().for_each(|peer| peer.progress_count += 1);
-    }
-
-    /// Records the reply to a request that a node answers at once.
-    pub(super) fn record_round_trip(&mut self, id: ConnectionId, sent_at: Timestamp) {
-        let connection = &self.connections[&id];
-        let round_trip = self.now.duration_since(sent_at.max(connection.opened_at.unwrap_or(sent_at)));
-        self.baseline.reply_seconds.record(round_trip.as_secs_f64());
-        let peer = self.peers.get_mut(&connection.peer).expect("an open connection has a peer");
-        peer.min_round_trip = Some(peer.min_round_trip.map_or(round_trip, |known| known.min(round_trip)));
-    }
-
-    fn get_longest_silence(&self) -> Duration {
-        let (silence, ended_at) = self.baseline.longest_silence;
-        silence.div_f64(1.0 + self.now.duration_since(ended_at).div_duration_f64(SILENCE_HALF_LIFE))
-    }
-
-    fn get_stall_timeout(&self, id: PeerId) -> Duration {
-        self.settings.stall_timeout.max(self.peers[&id].min_round_trip.unwrap_or_default() * SLOW_FACTOR)
-    }
-
-    pub(super) fn get_connection_timeout(&self) -> Duration {
-        self.settings.stall_timeout.saturating_mul(CONNECTION_TIMEOUT_FACTOR)
-    }
-
-    /// Returns the silence after which reads give up on the connection's node.
-    fn compute_silence_limit(&self, connection: &Connection) -> Duration {
-        let limit = self.get_stall_timeout(connection.peer);
-        // A reply may be queued behind other nodes' payload on this client's own link.
-        let is_receiving = self.now < self.baseline.last_block.0 + 2 * TICK;
-        match self.peers[&connection.peer].min_round_trip {
-            Some(round_trip) if !is_receiving && connection.phase == Phase::Open => {
-                let usual = self.get_longest_silence().max(round_trip);
-                (usual * SLOW_FACTOR).clamp(limit.mul_f64(MIN_STALL_SHARE), limit)
-            }
-            _ => limit,
-        }
-    }
-
-    /// Whether a restore, a lookup or a check of the node waits for the connection.
-    fn has_waiting_read(&self, connection: &Connection) -> bool {
-        connection.requests.values().any(|request| match request.pending {
-            Pending::Probe { .. } | Pending::Get(_) | Pending::Keepalive => true,
-            Pending::Check { subject, .. } => subject == connection.peer,
-            Pending::Renewal { call, .. } => {
-                self.calls.get(&call).is_some_and(|call| call.request.operation != Operation::Store)
-            }
-            _ => false,
-        })
-    }
-
-    fn review_silence(&mut self, id: ConnectionId) {
-        let connection = &self.connections[&id];
-        let (peer, node_silence) = (connection.peer, TICK * connection.node_silent_ticks);
-        let is_dead = TICK * connection.silent_ticks >= self.get_connection_timeout();
-        let is_stalled = node_silence >= self.compute_silence_limit(connection)
-            && (is_dead || self.has_waiting_read(connection));
-        let is_admitted = |pending: &Pending| matches!(pending, Pending::Get(get) if get.admission.is_some());
-        let mut requests = connection.requests.values().map(|request| &request.pending);
-        // A get may wait long in a busy node's queue, but a ping does not. One answer speaks for all connections
-        // to the node, so a connection needs its own ping only before its timeout.
-        let is_node_ping_due =
-            connection.node_silent_ticks > 1 && self.now >= self.peers[&peer].next_keepalive_at;
-        let needs_keepalive = (is_node_ping_due
-            || TICK * connection.silent_ticks >= self.get_connection_timeout() / 2)
-            && requests.clone().any(is_admitted)
-            && !requests.any(|pending| matches!(pending, Pending::Keepalive));
-        if is_stalled && self.find_failure(peer).is_none_or(|reason| reason == Reason::QueueFull) {
-            self.avoid_peer(peer, Reason::NodeStalled, Some(Symptom::Delay));
-        } else if needs_keepalive {
-            self.peers.get_mut(&peer).expect("the peer exists").next_keepalive_at = self.now + 2 * TICK;
-            self.send_request(id, Request::Ping { payload_bytes: 0 }, Pending::Keepalive);
-        }
-        if is_dead {
-            self.close_connection(id, Reason::NodeStalled);
-        }
-    }
-
-    /// Suspects the node if a reply is much later than usual, beyond the wait that it announced.
-    fn review_delays(&mut self, id: ConnectionId) {
-        let connection = &self.connections[&id];
-        let peer = connection.peer;
-        let Some(opened_at) = connection.opened_at else { return };
-        let symptom = connection.requests.values().find_map(|request| {
-            let age = self.now.duration_since(request.sent_at.max(opened_at));
-            let reply_seconds = self.baseline.reply_seconds.0?;
-            let (symptom, age, usual_seconds) = match &request.pending {
-                Pending::Get(get) if get.admission.is_some() => {
-                    let (wait, byte_count) = get.admission?;
-                    let seconds = self.baseline.seconds_per_byte.0? * byte_count as f64;
-                    (Symptom::Bandwidth, age.saturating_sub(wait), seconds.max(reply_seconds))
-                }
-                Pending::Probe { .. } | Pending::Get(_) => (Symptom::Delay, age, reply_seconds),
-                _ => return None,
-            };
-            (age > compute_slow_limit(Duration::from_secs_f64(usual_seconds))).then_some(symptom)
-        });
-        if let Some(symptom) = symptom.filter(|_| self.can_avoid_as_slow(peer)) {
-            self.suspect_peer(peer, symptom, self.now, false);
-        }
-    }
-
     /// Schedules a check of the node that another client has found stalled or slow.
     pub(super) fn consider_advice(&mut self, Advice { epoch, symptom }: Advice) {
-        let Some(peer) = self.find_peer(epoch) else { return };
-        if symptom == Symptom::Delay || self.can_avoid_as_slow(peer) {
-            let delay = get_rules(symptom).advice_spread.mul_f64(self.random.random());
-            self.suspect_peer(peer, symptom, self.now + delay, true);
+        let Some(id) = self.find_peer(epoch) else { return };
+        // A client that has made no call has no size for a check of bandwidth.
+        if symptom == Symptom::Bandwidth && (self.baseline.block_bytes == 0 || !self.can_avoid_as_slow(id)) {
+            return;
         }
+        if let Some(Health::Avoided { symptom: checked, .. }) =
+            self.peers.get_mut(&id).map(|peer| &mut peer.health)
+            && symptom == Symptom::Bandwidth
+        {
+            *checked = symptom;
+        }
+        let delay = self.get_check_spread(symptom).mul_f64(self.random.random());
+        self.suspect_peer(id, symptom, self.now + delay, true);
+    }
+
+    fn get_check_spread(&self, symptom: Symptom) -> Duration {
+        get_rules(symptom).spread_per_member * self.peers.len() as u32
     }
 
     /// Makes a check begin at `since`, unless the node is being checked or has just passed.
-    fn suspect_peer(&mut self, id: PeerId, symptom: Symptom, since: Timestamp, is_advised: bool) {
+    pub(super) fn suspect_peer(&mut self, id: PeerId, symptom: Symptom, since: Timestamp, is_advised: bool) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let is_unchecked = match peer.health {
             Health::Healthy => true,
+            // A check of bandwidth also shows a delay, but not the reverse.
+            Health::Suspected { symptom: checked, .. } if checked != symptom => symptom == Symptom::Bandwidth,
             Health::Suspected { since: scheduled_at, .. } => peer.check.is_none() && since < scheduled_at,
             Health::Avoided { .. } => false,
         };
@@ -231,12 +110,13 @@ impl State {
             && self.suspicion_budgets[usize::from(is_advised)].try_spend(self.now)
         {
             (peer.health, peer.next_check_at) = (Health::Suspected { symptom, since, is_advised }, since);
+            peer.check = None;
             self.notify(Notice::NodeSuspected(symptom));
             self.review_peer(id);
         }
     }
 
-    fn can_avoid_as_slow(&self, id: PeerId) -> bool {
+    pub(super) fn can_avoid_as_slow(&self, id: PeerId) -> bool {
         let is_slow = |health| matches!(health, Health::Avoided { is_slow: true, .. });
         let limit = self.peers.len() / MEMBERS_PER_SLOW_NODE;
         limit > 0
@@ -246,6 +126,7 @@ impl State {
     /// Fails the node's blocks with `reason`, and those of later calls until it passes its checks. With a
     /// `symptom`, other clients are advised to check it too.
     pub(super) fn avoid_peer(&mut self, id: PeerId, reason: Reason, symptom: Option<Symptom>) {
+        let slow_delay = self.get_check_spread(Symptom::Bandwidth).mul_f64(self.random.random());
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let later_reason = if reason == Reason::NodeStalled { Reason::NodeSuspected } else { reason };
         if let Health::Avoided { reason, .. } = &mut peer.health {
@@ -257,17 +138,27 @@ impl State {
             self.suspicion_budgets[usize::from(is_advised)].refund(self.now);
         }
         let is_on_probation = peer.readmitted_at.is_some_and(|time| self.now < time + PROBATION);
-        let is_slow = reason == Reason::NodeSuspected;
+        // A node with too little bandwidth also falls silent, and would pass the small check of a silent node.
+        let is_slow = reason == Reason::NodeSuspected
+            || reason == Reason::NodeStalled
+                && matches!(peer.health, Health::Suspected { symptom: Symptom::Bandwidth, .. });
         if !is_on_probation {
             peer.failed_check_count = 0;
         }
         peer.health = Health::Avoided {
             reason: later_reason,
-            symptom: if is_on_probation { Symptom::Bandwidth } else { symptom.unwrap_or(Symptom::Delay) },
+            symptom: if is_slow || is_on_probation {
+                Symptom::Bandwidth
+            } else {
+                symptom.unwrap_or(Symptom::Delay)
+            },
             is_slow,
             required_count: if is_slow { SLOW_NODE_CHECK_COUNT } else { 1 },
         };
-        peer.next_check_at = self.now;
+        peer.next_check_at = if is_slow { self.now + slow_delay } else { self.now };
+        if is_slow {
+            peer.check = None;
+        }
         let member = peer.member.clone();
         self.fail_peer_blocks(id, reason);
         if let Some(symptom) = symptom.filter(|_| !is_advised) {
@@ -321,7 +212,7 @@ impl State {
             rules.min_bytes = 0;
         }
         let payload_bytes =
-            (rules.block_count * self.baseline.last_block.1).clamp(rules.min_bytes, MAX_PING_BYTES);
+            (rules.block_count * self.baseline.block_bytes).clamp(rules.min_bytes, MAX_PING_BYTES);
         let (check_id, control) = (self.allocate_id(), self.choose_healthy_connection(Some(subject)));
         for connection in [Some(connection), control].into_iter().flatten() {
             let request = Request::Ping { payload_bytes: payload_bytes as u32 };
@@ -360,8 +251,8 @@ impl State {
             _ => None,
         };
         let verdict_at = match (health, slow_limit) {
-            (Health::Suspected { since, .. }, Some(limit)) => {
-                Some((check.started_at + limit).max(since + SUSPICION_TIMEOUT))
+            (Health::Suspected { symptom, since, .. }, Some(limit)) => {
+                Some((check.started_at + limit).max(since + get_rules(symptom).suspicion_timeout))
             }
             _ => None,
         };
@@ -384,8 +275,14 @@ impl State {
 
     /// Returns the time of the next check, should the node need one.
     fn conclude_check(&mut self, id: PeerId, has_passed: bool, is_comparison: bool) -> Timestamp {
-        let max_backoff = if is_comparison { MAX_SLOW_NODE_BACKOFF } else { self.get_max_retry_interval() };
-        let backoff = self.add_jitter(compute_backoff(self.peers[&id].failed_check_count + 1, max_backoff));
+        let peer = &self.peers[&id];
+        let backoff = match peer.health {
+            Health::Avoided { symptom: Symptom::Bandwidth, .. } if is_comparison => {
+                2 * self.get_check_spread(Symptom::Bandwidth)
+            }
+            _ => compute_backoff(peer.failed_check_count + 1, self.get_max_retry_interval()),
+        };
+        let backoff = self.add_jitter(backoff);
         let peer = self.peers.get_mut(&id).expect("the peer exists");
         (peer.check, peer.next_check_at) = (None, self.now);
         match &mut peer.health {
@@ -400,12 +297,19 @@ impl State {
                 return self.now;
             }
             Health::Avoided { required_count, .. } if has_passed => *required_count -= 1,
-            Health::Avoided { is_slow, required_count, .. } => {
+            Health::Avoided { is_slow, required_count, symptom, .. } => {
                 // The first failure of a stalled node is only the ping that waited for it.
                 *is_slow = is_comparison && (*is_slow || peer.failed_check_count > 0);
+                if *is_slow {
+                    *symptom = Symptom::Bandwidth;
+                }
                 *required_count = if *is_slow { SLOW_NODE_CHECK_COUNT } else { 1 };
-                peer.failed_check_count = peer.failed_check_count.saturating_add(1 + u32::from(*is_slow));
+                peer.failed_check_count = peer.failed_check_count.saturating_add(1);
                 peer.next_check_at = self.now + backoff;
+            }
+            // All clients get the advice, so checks in quick succession would multiply the load that delayed this one.
+            Health::Suspected { symptom: Symptom::Bandwidth, since, is_advised: true } => {
+                peer.next_check_at = *since + get_rules(Symptom::Bandwidth).suspicion_timeout
             }
             Health::Healthy | Health::Suspected { .. } => {}
         }

@@ -71,8 +71,10 @@ pub(super) struct Baseline {
     pub(super) seconds_per_byte: Median,
     /// The longest recent silence that a node ended by itself, and when it did.
     pub(super) longest_silence: (Duration, Timestamp),
-    /// When the last block arrived from any node, and its size.
-    pub(super) last_block: (Timestamp, usize),
+    /// When the last block arrived from any node.
+    pub(super) last_block_at: Timestamp,
+    /// The block size of the last call, or 0 before the first.
+    pub(super) block_bytes: usize,
 }
 
 /// The state of one client.

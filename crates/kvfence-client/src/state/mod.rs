@@ -12,6 +12,7 @@
 //! | `answers` | Whether an answer passes the final check |
 //! | `replies` | Which request a reply answers |
 //! | `connections` | Which connection carries a request, and what its loss costs |
+//! | `symptoms` | Whether a node is silent or late |
 //! | `health` | Whether a node is healthy, suspected or avoided |
 //! | `discovery` | Which ring is current |
 //! | `reports` | When nodes hear of prefix hit rates |
@@ -31,6 +32,7 @@ mod read;
 mod refresh;
 mod replies;
 mod reports;
+mod symptoms;
 mod timers;
 mod write;
 

@@ -202,6 +202,7 @@ pub(super) enum Phase {
 pub(super) struct Connection {
     pub(super) peer: PeerId,
     pub(super) phase: Phase,
+    pub(super) created_at: Timestamp,
     pub(super) opened_at: Option<Timestamp>,
     /// Whether the connection has an outdated credential. It serves only until a newer one is open.
     pub(super) is_retiring: bool,
@@ -220,10 +221,11 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(peer: PeerId) -> Self {
+    pub(super) fn new(peer: PeerId, created_at: Timestamp) -> Self {
         Self {
             peer,
             phase: Phase::Connecting,
+            created_at,
             opened_at: None,
             is_retiring: false,
             last_request_id: 0,

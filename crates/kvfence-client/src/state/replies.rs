@@ -48,7 +48,7 @@ impl State {
         self.process_event(now, |state| {
             let Some(peer) = state.find_open_peer(id) else { return false };
             state.record_progress(id);
-            state.baseline.last_block = (now, block.hasher.byte_count());
+            state.baseline.last_block_at = now;
             let Some(SentRequest { sent_at, pending: Pending::Get(get) }) =
                 state.connections[&id].requests.get(&request_id)
             else {

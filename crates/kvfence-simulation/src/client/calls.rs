@@ -70,6 +70,12 @@ impl Client {
         }
         let operation = if self.draw_variation(context) { Operation::Lookup } else { Operation::Restore };
         let allow_holes = self.draw_variation(context);
+        if context.network.draw_chance(context.network.noise.reset) {
+            self.state.handle_credential_version(
+                context.network.read_clock(self.host),
+                context.network.allocate_id(),
+            );
+        }
         self.start_call(operation, keys, allow_holes, context);
         self.schedule_arrival(context);
     }

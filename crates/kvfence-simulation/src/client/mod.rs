@@ -172,7 +172,11 @@ impl Client {
             }
             Action::Finish { call, outcome } => self.finish_call(call, &outcome, context),
             Action::Notify(Notice::NodeSuspected(_)) => context.count_event("suspicions"),
-            Action::Notify(Notice::NodeAvoided { .. }) => context.count_event("avoidances"),
+            Action::Notify(Notice::NodeAvoided { reason, .. }) => context.count_event(match reason {
+                Reason::NodeStalled => "avoidances of silent nodes",
+                Reason::NodeSuspected => "avoidances of slow nodes",
+                _ => "avoidances of unreachable nodes",
+            }),
             Action::Notify(Notice::NodeReadmitted(_)) => context.count_event("readmissions"),
             Action::Notify(_) => {}
         }

@@ -31,7 +31,7 @@ pub struct Noise {
     pub delay: f64,
     /// That a segment of a connection takes seconds.
     pub stream_delay: f64,
-    /// That a connection is reset in place of a frame.
+    /// That a connection is reset in place of a frame, and that the credential changes before a call.
     pub reset: f64,
     /// That a response also arrives for another request, as from a defective node.
     pub misdirection: f64,
