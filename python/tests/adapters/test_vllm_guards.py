@@ -150,6 +150,16 @@ def test_adapter_replaced_under_its_name_neither_loads_nor_stores(config, new_id
     assert count_adapter_hit_tokens(config, 1, 0.5, OTHER_PROMPT) <= 100
 
 
+def test_request_that_reloads_its_adapter_loads_nothing(config):
+    count_adapter_hit_tokens(config, 1, 0.5)
+    with Engine(config) as engine:
+        AdapterManager().load(1, 0.5)
+        engine.run_prompt([5, 6])
+        # Its forward pass would read the new files.
+        request = LoRARequest("name", 1, "/adapter", load_inplace=True)
+        assert engine.run_prompt(PROMPT, content=0.25, lora_request=request) == 0
+
+
 def test_evicted_adapter_loads_nothing_because_its_files_may_have_changed(config):
     count_adapter_hit_tokens(config, 1, 0.5)
     with Engine(config) as engine:

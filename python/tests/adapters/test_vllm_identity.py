@@ -11,7 +11,10 @@ import vllm_setup as setup
 from vllm_setup import BLOCK_TOKENS, DIRECT, OFFLOADING, ROUTES, requires_offloading
 from vllm_simulation import Engine, create_prompt
 
-from kvfence.adapters.vllm import acceptance
+# isort: split
+import torch
+
+from kvfence.adapters.vllm import acceptance, identity
 from kvfence.adapters.vllm.options import Options
 
 PROMPT = create_prompt(1, 4 * BLOCK_TOKENS + 1)
@@ -109,6 +112,58 @@ def test_unsafe_setting_is_refused(create_config, path, value):
     setattr(operator.attrgetter(parent)(config) if parent else config, name, value)
     with pytest.raises(ValueError, match=f"{path} is {value!r}"):
         setup.create_worker_connector(config, cache_config)
+
+
+@pytest.mark.parametrize(
+    ("rope_type", "arguments", "is_accepted"),
+    [
+        ("dynamic", {"max_model_len": 288}, True),
+        ("dynamic", {}, False),
+        ("longrope", {}, True),
+        ("longrope", {"model_impl": "transformers"}, setup.HAS_OFFLOADING),
+    ],
+)
+def test_rope_that_depends_on_the_batch_is_refused(
+    create_config, tmp_path, rope_type, arguments, is_accepted
+):
+    rope = {"rope_type": rope_type, "factor": 8.0, "rope_theta": 1e4}
+    fields = {"max_position_embeddings": 288}
+    if rope_type == "longrope":
+        rope |= {
+            "short_factor": [1.0] * 16,
+            "long_factor": [8.0] * 16,
+            "original_max_position_embeddings": 288,
+        }
+        fields = {"max_position_embeddings": 8 * 288}
+    with mock.patch.dict("os.environ", VLLM_ALLOW_LONG_MAX_MODEL_LEN="1"):
+        config = create_config(setup.save_model(tmp_path, rope_parameters=rope, **fields), **arguments)
+    if is_accepted:
+        assert [count_hit_tokens(config) for _ in range(2)] == [0, ALL_TOKENS]
+    else:
+        with pytest.raises(ValueError, match=f"rope_type is '{rope_type}'"):
+            Engine(config)
+
+
+def test_installed_plugin_misses(create_config, tmp_path, monkeypatch):
+    config = create_config()
+    count_hit_tokens(config)
+    (directory := tmp_path / "patch-1.0.dist-info").mkdir()
+    (directory / "METADATA").write_text("Name: patch\nVersion: 1.0\n")
+    (directory / "entry_points.txt").write_text("[vllm.general_plugins]\npatch = patch:register\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    assert count_hit_tokens(config) == 0
+
+
+@pytest.mark.parametrize(("changes", "expected_tokens"), [({}, ALL_TOKENS), ({"weights": "other"}, 0)])
+def test_identity_covers_the_experts_of_other_replicas(create_config, monkeypatch, changes, expected_tokens):
+    def gather_replicas(replicas, ranks, group):
+        replicas[1] = [rank | changes for rank in ranks]
+
+    config = create_config()
+    count_hit_tokens(config)
+    monkeypatch.setattr(identity, "get_dp_group", lambda: mock.Mock(world_size=2))
+    monkeypatch.setattr(torch.distributed, "all_gather_object", gather_replicas)
+    assert count_hit_tokens(config) == expected_tokens
 
 
 def test_untested_model_type_needs_the_operators_statement(create_config, tmp_path):

@@ -353,7 +353,11 @@ def test_background_stores_are_bounded_and_continue_later(
 @pytest.mark.parametrize(
     "attributes",
     [
-        {"lora_request": SimpleNamespace(lora_name="name", lora_path="path", lora_int_id=1)},
+        {
+            "lora_request": SimpleNamespace(
+                load_inplace=False, lora_name="name", lora_path="path", lora_int_id=1
+            )
+        },
         {"mm_features": ["image"]},
         {"prompt_embeds": []},
         {"resumable": True},

@@ -5,6 +5,7 @@ identity, or is listed in `identity` as having no effect on the state.
 """
 
 import functools
+import importlib.metadata
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -19,8 +20,6 @@ _UNSET: Collection[object] = (None, False, "", {})
 _UNTESTED = "unset it: the connector has not been tested with it"
 _CHANGES_WEIGHTS = "unset it: it changes the weights while the engine runs"
 _NOT_CAUSAL = "use causal attention: otherwise a block depends on later tokens"
-# vLLM computes the tables of these types once, from `max_model_len`, which is part of the identity.
-_ROPE_TYPES = ROPE_TYPES | {"dynamic", "longrope", "mrope"}
 _WORKER_CLASSES = ("vllm.v1.worker.cpu_worker.CPUWorker", "vllm.v1.worker.gpu_worker.Worker")
 # These read the files that `compute_files_digest` hashes.
 _LOAD_FORMATS = ("auto", "hf", "safetensors", "fastsafetensors", "runai_streamer", "pt", "mistral")
@@ -119,7 +118,7 @@ def check_configuration(config: Any, kv_cache_config: Any, options: Options, cov
         refusals.require_one_of(path, get_setting(config, path), accepted, remedy)
     refusals.require_model(
         config.model_config.hf_text_config.to_dict(),
-        rope_types=_ROPE_TYPES,
+        rope_types=_list_rope_types(config.model_config),
         verified_model_type=options.verified_model_type,
     )
     kinds = [group.kind for group in groups.list_groups(kv_cache_config) if group.specs]
@@ -137,6 +136,21 @@ def check_configuration(config: Any, kv_cache_config: Any, options: Options, cov
         method = get_setting(config, "speculative_config.method")
         refusals.require_one_of("with Mamba layers, speculative_config.method", method, [None], _UNTESTED)
     refusals.raise_if_any()
+
+
+def _list_rope_types(model_config: Any) -> set[str]:
+    """Return the types whose tables vLLM computes once, from `max_model_len`, which is in the identity.
+
+    vLLM runs many models with the code of transformers, which selects them by a batch's largest position.
+    """
+    rope_types = {*ROPE_TYPES, "mrope"}
+    if model_config.max_model_len <= getattr(model_config.hf_text_config, "max_position_embeddings", 0):
+        rope_types.add("dynamic")
+    # vLLM 0.36 fixes these factors in that code too.
+    is_old_release = importlib.metadata.version("vllm").startswith("0.33.")
+    if not (is_old_release and model_config.using_transformers_backend()):
+        rope_types.add("longrope")
+    return rope_types
 
 
 def check_loaded_model(model: Any) -> None:

@@ -13,10 +13,11 @@ from typing import Any
 
 import torch
 from vllm import envs
-from vllm.distributed import get_tp_group
+from vllm.distributed import get_dp_group, get_tp_group
 from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
 from vllm.model_executor.model_loader.utils import get_model_cls
 
+from kvfence.adapters.allowlist import list_plugins
 from kvfence.adapters.common import compute_digest
 from kvfence.adapters.processor import describe_processor
 from kvfence.adapters.vllm.acceptance import get_setting
@@ -72,13 +73,15 @@ def get_model_version(config: Any, options: Options) -> str:
 
 
 def describe_worker(config: Any, kv_cache_config: Any, kv_caches: Mapping[str, Any]) -> dict[str, str]:
-    """Return the identity fields of this worker. All ranks of its tensor-parallel group must call this.
+    """Return the identity fields of this worker. All tensor- and data-parallel ranks must call this.
 
-    A rank's state depends on the results of the other ranks, so the fields describe the whole group.
+    A rank's state depends on the results of the other ranks, so the fields describe them all. Only a model
+    with experts has several data-parallel ranks here, and they share the experts.
     """
     tensors = [each for each in kv_caches.values() if isinstance(each, torch.Tensor)]
     fields = {
         "software": " ".join(importlib.metadata.version(name) for name in ("vllm", "torch", "transformers")),
+        "plugins": compute_digest(list_plugins("vllm.general_plugins", "vllm.platform_plugins")),
         "processor": _describe_kernels(config, kv_cache_config, tensors[0].device),
         "backends": ",".join(sorted(backend.get_name() for backend in get_current_attn_backends(config))),
         "weights": _hash_weights(config),
@@ -91,7 +94,8 @@ def describe_worker(config: Any, kv_cache_config: Any, kv_caches: Mapping[str, A
             [(each.dtype, each.shape[1:], _order_dimensions(each)) for each in tensors],
         ),
     }
-    ranks = _gather_from_ranks(fields)
+    replicas = _gather_from_group(_gather_from_ranks(fields), get_dp_group())
+    ranks = [rank for replica in replicas for rank in replica]
     return {name: merge_values([rank[name] for rank in ranks]) for name in fields}
 
 
@@ -122,7 +126,10 @@ def _order_dimensions(tensor: Any) -> list[int]:
 
 
 def _gather_from_ranks(value: Any) -> list[Any]:
-    group = get_tp_group()
+    return _gather_from_group(value, get_tp_group())
+
+
+def _gather_from_group(value: Any, group: Any) -> list[Any]:
     values = [value] * group.world_size
     if group.world_size > 1:
         torch.distributed.all_gather_object(values, value, group=group.cpu_group)

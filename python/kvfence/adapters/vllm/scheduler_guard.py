@@ -61,6 +61,9 @@ class SchedulerGuard:
             self._stop_stores("a request has streaming input")
         if request.lora_request:
             self._adapters.add_name(request.lora_request)
+            if request.lora_request.load_inplace:
+                # The workers read the adapter's files again, but only after a load for this request.
+                self._bypassing_request_ids.add(request.request_id)
         has_unknown_media = request.mm_features and not (self._can_hash_media and rename_media(request))
         if has_unknown_media or request.resumable or request.prompt_embeds is not None:
             self._bypassing_request_ids.add(request.request_id)
