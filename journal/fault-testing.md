@@ -157,6 +157,20 @@ release's command purged twice, three of the four times in a mixed ring. Each re
 
 As a control, purges that never happened were added to the old clients' history, and the checker reported 1,046 violations.
 
+## A clock that stepped
+
+A full `tls` run on etcd reported 30 violations of I3: a writer had commits 2.4 s after their epochs' removal. The harness had killed that
+writer 27 s before the removal. Each process tied the monotonic clock to the wall clock at its own start, and a node's log shows that the wall clock
+was by then 31 s ahead of the harness's time. Load processes now take the offset from their harness.
+
+## Failures on a busy machine
+
+Both runs shared 32 cores and a disk with a load average of about 50, and neither violated an invariant.
+
+- A full `node-crash` run on etcd had a hit rate of 84.2% for a floor of 85%, before its first fault. The load made about half of its calls,
+  and a node lost its lease with no fault injected. A stalled disk under etcd is the likely cause.
+- `purge`, pinned to two of those cores, had 12 of the 100 cached hits that it needs before the purges. Its reader made a fifth of its calls.
+
 ## Not covered
 
 - Frozen and drifting clocks, which only the simulation has.

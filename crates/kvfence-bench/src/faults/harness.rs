@@ -14,7 +14,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::history::{
-    Expectation, HistoryWriter, Micros, Operation, Record, Span, Status, Usage, read_time, to_micros,
+    BOOT_TIME_VARIABLE, Expectation, HistoryWriter, Micros, Operation, Record, Span, Status, Usage,
+    get_boot_time, read_time, to_micros,
 };
 use super::host_cache::SharedHostCache;
 use super::load::Workload;
@@ -139,6 +140,7 @@ impl Harness {
             .args([format!("--threads={}", spec.thread_count), format!("--clients={}", spec.client_count)]);
         command.arg(format!("--uncached-clients={}", spec.client_count / 2));
         command.args(spec.stall_timeout.map(|timeout| format!("--stall-timeout={}ms", timeout.as_millis())));
+        command.env(BOOT_TIME_VARIABLE, get_boot_time().to_string());
         command.env("KVFENCE_HOST_CACHE", self.host_cache.capacity_bytes().to_string());
         command.env("KVFENCE_HOST_CACHE_DIRECTORY", self.host_cache.directory());
         let secrets = spec.secrets.as_ref().unwrap_or(&self.testbed.secrets);

@@ -27,18 +27,28 @@ pub const fn to_micros(duration: Duration) -> Micros {
     duration.as_micros() as Micros
 }
 
-/// Returns the current time. It follows the monotonic clock from one reading of the wall clock, so
-/// the files of several machines can be merged and no clock step distorts a duration.
-pub fn read_time() -> Micros {
-    fn read_uptime() -> Micros {
-        to_micros(read_clock().duration_since(Timestamp::ZERO))
-    }
+/// Passes a scenario's [`get_boot_time`] to its load processes, because the wall clock can step between their starts.
+pub const BOOT_TIME_VARIABLE: &str = "KVFENCE_BENCH_BOOT_TIME";
+
+fn read_uptime() -> Micros {
+    to_micros(read_clock().duration_since(Timestamp::ZERO))
+}
+
+/// Returns the time of the monotonic clock's origin, which is fixed at the first call.
+pub fn get_boot_time() -> Micros {
     static BOOT_TIME: LazyLock<Micros> = LazyLock::new(|| {
         // Preemption between the two readings makes an estimate too low.
         let estimate = |_| to_micros(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()) - read_uptime();
-        (0..16).map(estimate).max().unwrap_or_default()
+        let inherited = std::env::var(BOOT_TIME_VARIABLE).ok().and_then(|text| text.parse().ok());
+        inherited.or_else(|| (0..16).map(estimate).max()).unwrap_or_default()
     });
-    *BOOT_TIME + read_uptime()
+    *BOOT_TIME
+}
+
+/// Returns the current time. It follows the monotonic clock from one reading of the wall clock, so
+/// the files of several machines can be merged and no clock step distorts a duration.
+pub fn read_time() -> Micros {
+    get_boot_time() + read_uptime()
 }
 
 /// The times from `start` to `end`, both included.
