@@ -43,8 +43,12 @@ fn status_shows_blocks_and_an_unreachable_member() {
 fn explain_shows_owners_a_hole_and_another_identity() {
     let (cluster, directory) = (start_cluster(3), tempfile::tempdir().unwrap());
     let (client, keys) = (create_client(ClientConfig::new(cluster.get_seeds())), derive_keys("acme", "v1"));
-    assert_eq!(store_blocks(&client, &keys.slice(..40)), 40);
-    assert_eq!(store_blocks(&client, &keys.slice(41..)), PROMPT_BLOCKS - 41);
+    let [head, tail] = [keys.slice(..40), keys.slice(41..)]
+        .map(|keys| client.store(&keys, &vec![7; keys.len() * BLOCK_BYTES], TIMEOUT).unwrap());
+    assert_eq!((head.prefix_blocks, tail.prefix_blocks), (40, PROMPT_BLOCKS - 41));
+    // A lookup follows no split behind its first hole, so the stores name the nodes of the stored blocks.
+    let hole = client.lookup(&keys, TIMEOUT).blocks[40].clone();
+    let expected_blocks = head.blocks.iter().chain([&hole]).chain(&tail.blocks);
     let tokens = format!("{:?}", (0..PROMPT_TOKENS + 5).collect::<Vec<_>>());
     let arguments = format!(
         "explain --seeds {} --tokens {} --tenant acme --layout layout --block-bytes {BLOCK_BYTES}",
@@ -57,7 +61,7 @@ fn explain_shows_owners_a_hole_and_another_identity() {
         (&explanation["prefix_blocks"], &explanation["trailing_token_count"]),
         (&40.into(), &5.into())
     );
-    for (index, expected) in client.lookup(&keys, TIMEOUT).blocks.iter().enumerate() {
+    for (index, expected) in expected_blocks.enumerate() {
         let block = &explanation["blocks"][index];
         assert_eq!(block["node"], *expected.member.as_ref().unwrap().name);
         assert_eq!(block["status"], if index == 40 { "miss" } else { "hit" });
