@@ -46,8 +46,10 @@ groups:
         annotations:
           summary: Serving nodes have different rings.
 
+      # A restart adds an epoch that increase() misses, unless the counter was seen to fall.
       - alert: KvfenceEpochChurn
-        expr: increase(kvfence_epochs_total[30m]) + resets(kvfence_uptime_seconds[30m]) >= 3
+        expr: |
+          increase(kvfence_epochs_total[30m]) + resets(kvfence_uptime_seconds[30m]) - resets(kvfence_epochs_total[30m]) >= 3
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} loses its blocks repeatedly."
@@ -145,6 +147,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refused a block whose bytes did not match its checksum."
+
+      - alert: KvfenceFileUnusable
+        expr: kvfence_unusable_files > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} ignores a changed secret, TLS or configuration file."
 
       - alert: KvfenceHandshakesRefused
         expr: |

@@ -77,6 +77,14 @@ tests:
           - exp_labels: {severity: warning, job: kvfence, instance: a}
             exp_annotations: {summary: a loses its blocks repeatedly.}
 
+  - name: One restart of a new node is no churn
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_epochs_total{job="kvfence", instance="a"}', values: 0 1x8 0 1x9}
+      - {series: 'kvfence_uptime_seconds{job="kvfence", instance="a"}', values: 0+60x9 0+60x10}
+    alert_rule_test:
+      - {alertname: KvfenceEpochChurn, eval_time: 19m, exp_alerts: []}
+
   - name: KvfenceHitRateDropped
     interval: 1m
     input_series:

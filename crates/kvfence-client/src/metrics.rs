@@ -82,7 +82,7 @@ impl Metrics {
             Notice::NodeSuspected(Symptom::Bandwidth) => {
                 totals.suspected_nodes.entry("bandwidth").or_default()
             }
-            Notice::RingUnconfirmed { .. } | Notice::NodeReadmitted(_) => return,
+            Notice::RingUnconfirmed { .. } | Notice::RingConfirmed | Notice::NodeReadmitted(_) => return,
         };
         *counter += 1;
     }

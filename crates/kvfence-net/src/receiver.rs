@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
+use std::io::ErrorKind;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -111,7 +112,11 @@ impl Receiver {
             let limit =
                 if needed_bytes > SCRATCH_BYTES { SCRATCH_BYTES } else { needed_bytes + READ_AHEAD_BYTES };
             let mut target = ReadBuf::new(&mut scratch[..limit]);
-            ready!(Pin::new(&mut self.stream).poll_read(context, &mut target))?;
+            match ready!(Pin::new(&mut self.stream).poll_read(context, &mut target)) {
+                // A TLS peer closed without `close_notify`. Frames have lengths, so that truncates none unnoticed.
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => {}
+                result => result?,
+            }
             let bytes = target.filled();
             if bytes.is_empty() {
                 return Poll::Ready(Err(NetError::Closed));

@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fmt, thread};
@@ -18,6 +18,13 @@ use tokio::sync::Notify;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Far above a bundle of all public authorities.
 const MAX_FILE_BYTES: u64 = 16 << 20;
+
+static UNUSABLE_FILE_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Returns the number of this process's [`Watched`] values whose files changed to invalid contents and still have them.
+pub fn count_unusable_files() -> u64 {
+    UNUSABLE_FILE_COUNT.load(Relaxed)
+}
 
 /// The hash of each file; `None` for one that is unreadable or not a regular file.
 type Fingerprint = Vec<Option<blake3::Hash>>;
@@ -116,6 +123,7 @@ fn run_poller<T>(shared: &Weak<Shared<T>>) {
     while shared.upgrade().map(|shared| poller.poll_files(&shared)).is_some() {
         thread::sleep(POLL_INTERVAL);
     }
+    poller.set_error(None);
 }
 
 #[derive(Default)]
@@ -125,10 +133,20 @@ struct Poller {
 }
 
 impl Poller {
+    fn set_error(&mut self, error: Option<String>) {
+        match (&self.reported_error, &error) {
+            (None, Some(_)) => _ = UNUSABLE_FILE_COUNT.fetch_add(1, Relaxed),
+            (Some(_), None) => _ = UNUSABLE_FILE_COUNT.fetch_sub(1, Relaxed),
+            _ => {}
+        }
+        self.reported_error = error;
+    }
+
     fn poll_files<T>(&mut self, shared: &Shared<T>) {
         let (fingerprint, current) = (compute_fingerprint(&shared.paths), shared.current.load_full());
         if fingerprint != self.previous_fingerprint {
-            *self = Self { previous_fingerprint: fingerprint, reported_error: None };
+            self.previous_fingerprint = fingerprint;
+            self.set_error(None);
             return;
         }
         if fingerprint == current.fingerprint {
@@ -144,11 +162,12 @@ impl Poller {
                 let snapshot = Snapshot { value: Arc::new(value), fingerprint, version: current.version + 1 };
                 shared.current.store(Arc::new(snapshot));
                 shared.changed.notify_one();
+                self.set_error(None);
                 tracing::info!(files = ?shared.paths, "reloaded changed files");
             }
             Err(error) if self.reported_error.as_ref() != Some(&error) => {
                 tracing::error!(error, "a changed file is unusable; its previous value stays in effect");
-                self.reported_error = Some(error);
+                self.set_error(Some(error));
             }
             Err(_) => {}
         }

@@ -1,5 +1,6 @@
 //! The state that all connections share, and the check that admits a data request.
 
+use std::collections::HashSet;
 use std::sync::{Arc, OnceLock, Weak};
 
 use kvfence_core::lease::{Lease, LeaseGrant};
@@ -20,6 +21,8 @@ use crate::watchdog::Watchdog;
 
 /// The most notices that wait for a slow connection.
 const NOTICE_QUEUE_LENGTH: usize = 64;
+/// The most added or removed members that the log names for one ring change.
+const MAX_LOGGED_MEMBER_COUNT: usize = 16;
 
 /// What the membership protocol has granted.
 #[derive(Default)]
@@ -88,8 +91,8 @@ impl Node {
 
     /// Replaces the tenants' quotas and maximum ages. They apply to committed blocks too.
     pub(crate) fn set_policies(&self, policies: Policies) {
-        if self.store_context.set_policies(policies) {
-            tracing::info!("changed the tenants' quotas and maximum ages");
+        if self.store_context.set_policies(policies.clone()) {
+            policies.log_limits();
         }
     }
 
@@ -143,10 +146,10 @@ impl Node {
 
     /// Passes `advice` on to all clients, if its epoch is in the ring and the rate limits permit.
     pub(crate) fn relay_advice(&self, advice: Advice, now: Timestamp) {
-        if self.get_ring().members.iter().any(|member| member.epoch == advice.epoch)
+        if let Some(member) = self.get_ring().members.iter().find(|member| member.epoch == advice.epoch)
             && self.advice_limiter.lock().try_admit(advice, now)
         {
-            tracing::debug!(epoch = %advice.epoch, symptom = ?advice.symptom, "relaying a client's advice");
+            tracing::warn!(node = ?member.name, symptom = ?advice.symptom, "a client avoids a node");
             self.metrics.counters.relayed_advice.inc();
             self.push_notice(Reply::Advice(advice));
         }
@@ -156,6 +159,13 @@ impl Node {
     pub(crate) fn push_notice(&self, notice: Reply) {
         _ = self.notices.send(notice);
     }
+}
+
+/// Returns the names of the first members of `ring` whose epochs are not in `other`.
+fn list_extra_members<'a>(ring: &'a Ring, other: &Ring) -> Vec<&'a str> {
+    let other_epochs: HashSet<_> = other.members.iter().map(|member| member.epoch).collect();
+    let members = ring.members.iter().filter(|member| !other_epochs.contains(&member.epoch));
+    members.map(|member| &*member.name).take(MAX_LOGGED_MEMBER_COUNT).collect()
 }
 
 impl NodeHooks for Node {
@@ -202,9 +212,11 @@ impl NodeHooks for Node {
     fn set_ring(&self, ring: Arc<Ring>) {
         let previous = std::mem::replace(&mut self.registration.write().ring, ring.clone());
         if previous.version != ring.version {
-            tracing::debug!(
+            tracing::info!(
                 revision = ring.version.revision,
                 member_count = ring.members.len(),
+                added = ?list_extra_members(&ring, &previous),
+                removed = ?list_extra_members(&previous, &ring),
                 "the ring changed"
             );
             self.push_notice(Reply::RingChanged);

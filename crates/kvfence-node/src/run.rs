@@ -74,6 +74,7 @@ pub async fn run_reloadable_node(
     let arena = tokio::task::spawn_blocking(move || Arena::new(config.memory)).await??;
     let workers = WorkerPool::new("kvfence-io", thread_count).context("cannot start the I/O threads")?;
     let memory_bytes = arena.capacity_bytes();
+    policies.log_limits();
     let context = StoreContext::new(arena, policies, rand::random());
     let node = Node::new(config.name, context, security, thread_count, config.link_rate);
     node.start_maintenance().context("cannot start the maintenance thread")?;

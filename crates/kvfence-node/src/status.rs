@@ -36,6 +36,8 @@ declare_status! {
         overloaded_thread_count: u64 => Gauge("overloaded_threads"),
         /// Whether the kernel gives the arena huge pages.
         has_huge_pages: bool => Gauge("huge_pages_enabled"),
+        /// The secret, TLS and configuration files that are invalid, so that their previous values are in effect.
+        unusable_file_count: u64 => Gauge("unusable_files"),
         /// The membership protocol.
         membership: MembershipStatus,
         /// The arena.

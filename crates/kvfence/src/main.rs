@@ -104,7 +104,19 @@ fn parse_arguments() -> Result<Arguments, clap::Error> {
 }
 
 fn parse_node_config() -> Result<kvfence_node::NodeConfig> {
-    match parse_arguments()?.command {
+    // The last paragraph of clap's message refers to `--help`, and its source repeats the cause.
+    let describe_error = |error: clap::Error| {
+        let message = error.to_string();
+        anyhow::anyhow!(
+            "{}",
+            message
+                .split("\n\nFor more information")
+                .next()
+                .unwrap_or_default()
+                .trim_start_matches("error: ")
+        )
+    };
+    match parse_arguments().map_err(describe_error)?.command {
         Command::Node(command) => Ok(command.options),
         _ => anyhow::bail!("the command is not `node`"),
     }

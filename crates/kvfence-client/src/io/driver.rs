@@ -332,6 +332,7 @@ impl Driver {
                 let (seeds, detail) = (self.0.seeds.clone(), detail.unwrap_or_else(|| "no node with a lease answered".into()));
                 logger.log(move || tracing::warn!(?seeds, %reason, ?detail, "cannot reach the cluster; calls miss until a node answers"));
             }
+            Notice::RingConfirmed => logger.log(|| tracing::info!("the cluster is reachable again")),
             Notice::NodeAvoided { member, reason } => logger.log(move || {
                 tracing::warn!(node = ?member.name, address = ?member.address, %reason, "node is unavailable");
             }),

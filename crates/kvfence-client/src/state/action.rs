@@ -84,6 +84,8 @@ pub enum Notice {
     RingChanged,
     /// No node confirmed a ring, for another reason than the last time. `detail` is a seed's error.
     RingUnconfirmed { reason: Reason, detail: Option<String> },
+    /// A node confirmed a ring after `RingUnconfirmed`.
+    RingConfirmed,
     /// A connection could not be opened or was lost.
     ConnectionFailed(Reason),
     /// The client began to check a node.

@@ -207,6 +207,9 @@ impl State {
                 (self.refresh.retry_interval * 2).clamp(MIN_REFRESH_INTERVAL, MAX_RETRY_INTERVAL);
             self.refresh.retry_interval
         } else {
+            if self.refresh.last_failure.is_some() {
+                self.notify(Notice::RingConfirmed);
+            }
             self.refresh.retry_interval = Duration::ZERO;
             self.add_jitter(POLL_INTERVAL)
         };

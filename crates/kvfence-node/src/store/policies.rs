@@ -27,3 +27,16 @@ pub struct Policies {
     /// The time after its commit at which a block is no longer readable.
     pub max_ages: TenantLimits<Duration>,
 }
+
+impl Policies {
+    /// Logs all limits, which shows a mistyped tenant or a flag that overrides the configuration file.
+    pub(crate) fn log_limits(&self) {
+        tracing::info!(
+            default_quota_bytes = self.quotas.default,
+            quota_bytes = ?self.quotas.tenants,
+            default_max_age = self.max_ages.default.map(tracing::field::debug),
+            max_ages = ?self.max_ages.tenants,
+            "these quotas and maximum ages are in effect"
+        );
+    }
+}

@@ -242,6 +242,18 @@ fn bytes_that_change_on_their_way_to_the_node() {
 }
 
 #[test]
+fn configuration_file_with_an_invalid_maximum_age() {
+    let directory = tempfile::tempdir().unwrap();
+    let write_config = |content| write_file(directory.path(), "node.toml", content);
+    let scenario = Scenario::start(1, &format!("--config {}", write_config("")));
+    write_config("default_tenant_max_age = 'short'");
+    scenario.expect_alerts_in(scenario.wait_for_sum("unusable_files", 1.0), &["KvfenceFileUnusable"]);
+    write_config("default_tenant_max_age = '1h'");
+    let metrics = scenario.wait_for_sum("tenant_max_age_seconds", 3600.0);
+    assert_eq!(metrics[r#"kvfence_unusable_files{job="kvfence",instance="0",}"#], 0.0);
+}
+
+#[test]
 fn client_of_another_cluster() {
     let scenario = Scenario::start(1, "");
     let security = ClientSecurity { cluster_name: "other".into(), ..ClientSecurity::default() };

@@ -1,13 +1,16 @@
-//! A node serves whatever happens to the reader of its log.
+//! A node's log names what an operator looks for, and the node serves whatever happens to the log's reader.
 
 use std::io::{self, PipeWriter, Write};
 
 use kvfence_client::ClientConfig;
+use kvfence_core::message::{Advice, Reply, Request, Response, Symptom};
+use kvfence_local::{ClusterConfig, LocalCluster};
+use kvfence_net::{ClientSecurity, connect};
 use rustix::io::ioctl_fionbio;
 
 use crate::support::{
-    PROMPT_BLOCKS, SHORT_MEMBER_TIMEOUT, TIMEOUT, create_client, create_command, derive_keys, expect_success,
-    spawn_server, start_cluster, store_blocks,
+    EXECUTABLE, PROMPT_BLOCKS, SHORT_MEMBER_TIMEOUT, TIMEOUT, create_client, create_command, derive_keys,
+    expect_success, spawn_server, start_cluster, store_blocks, wait_until, write_file,
 };
 
 /// Joining, purging and leaving all write to the log, from several threads.
@@ -42,4 +45,37 @@ fn node_serves_with_a_blocked_log() {
     while writer.write(b"x").is_ok() {}
     ioctl_fionbio(&writer, false).unwrap();
     check_life_cycle(writer);
+}
+
+#[test]
+fn log_names_limits_avoided_nodes_and_removed_members() {
+    let directory = tempfile::tempdir().unwrap();
+    let write_config = |content| write_file(directory.path(), "node.toml", content);
+    let config_flag = format!("--config={}", write_config("default_tenant_quota = '1MiB'"));
+    let mut cluster = LocalCluster::start(ClusterConfig {
+        threads_per_node: Some(1),
+        node_arguments: vec![config_flag, SHORT_MEMBER_TIMEOUT.into()],
+        log_directory: Some(directory.path().into()),
+        log_filter: "info".into(),
+        ..ClusterConfig::new(EXECUTABLE, 2, 16 << 20)
+    })
+    .unwrap();
+    let read_log = || std::fs::read_to_string(directory.path().join("cache-0.log")).unwrap();
+    let wait_for_log = |text| wait_until(text, || read_log().contains(text));
+    wait_for_log("default_quota_bytes=1048576");
+    write_config("[tenant_max_age]\nacme = '1h'");
+    wait_for_log(r#"max_ages={"acme": 3600s}"#);
+
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut connection = connect(&cluster.nodes[0].address, &ClientSecurity::default()).await.unwrap();
+        let reply = connection.call::<Response>(&Request::GetRing).await.unwrap().reply;
+        let Reply::Ring { ring, .. } = reply else { panic!("expected a ring, not {reply:?}") };
+        let advice = Advice { epoch: ring.members[1].epoch, symptom: Symptom::Delay };
+        connection.sender.queue(0, &Request::Advise(advice), 0);
+        connection.sender.flush().await.unwrap();
+        wait_for_log(r#"a client avoids a node node="cache-1" symptom=Delay"#);
+    });
+
+    cluster.kill_node(1).unwrap();
+    wait_for_log(r#"added=[] removed=["cache-1"]"#);
 }

@@ -50,8 +50,10 @@ fn alert_rules_pass_their_tests() {
 
 #[test]
 fn every_dashboard_query_and_alert_selector_has_data_under_load() {
-    let (cluster, directory) =
-        (start_cluster_with_flags(3, "--link-rate=100Gbit/s"), tempfile::tempdir().unwrap());
+    let (cluster, directory) = (
+        start_cluster_with_flags(3, "--link-rate=100Gbit/s --default-tenant-quota=64MiB"),
+        tempfile::tempdir().unwrap(),
+    );
     let targets: Vec<_> = cluster.nodes.iter().map(|node| &node.admin_address).collect();
     let config = json!({
         "global": {"scrape_interval": "1s"},

@@ -125,6 +125,7 @@ fn quotas_and_maximum_ages_follow_the_configuration_file() {
 
     write_config("[tenant_quota]\nacme = 'plenty'");
     wait_for_log(directory.path(), "acme=plenty");
+    assert!(!fs::read_to_string(directory.path().join("cache-0.log")).unwrap().contains("--help"));
     assert_eq!(fetch_quota(), Some(4 << 20));
     assert_eq!(client.lookup(&keys, TIMEOUT).prefix_blocks, PROMPT_BLOCKS);
 

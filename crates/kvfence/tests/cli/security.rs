@@ -6,7 +6,7 @@ use kvfence_client::{ClientConfig, Status};
 
 use crate::support::{
     PROMPT_BLOCKS, SHORT_MEMBER_TIMEOUT, TIMEOUT, create_client, create_command, derive_keys, expect_error,
-    expect_success, get_seeds, spawn_server, store_blocks, write_file,
+    expect_json, expect_success, get_seeds, spawn_server, store_blocks, write_file,
 };
 
 const SECRET: &str = "a secret that only this test uses";
@@ -90,6 +90,11 @@ fn tls_and_cluster_name_reach_every_process() {
     };
 
     assert!(expect_success(&mut create_status_command(client_flags)).starts_with("2 of 2 members serving"));
+    // The first command has closed its connections, which is no error.
+    let status = expect_json(&mut create_status_command(&format!("{client_flags} --json")));
+    for node in status["nodes"].as_array().unwrap() {
+        assert_eq!(node["status"]["counters"]["connection_errors"]["io"], 0);
+    }
     expect_error(
         &mut create_status_command(&format!("{client_flags} --cluster-name green")),
         "cluster \"blue\"",
