@@ -29,6 +29,7 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [Outage default](outage-default.md) | Can the default serve through an etcd outage and stay strict? |
 | [Fault testing](fault-testing.md) | How are the guarantees checked, and what did the checks find? |
 | [Independent check](independent-check.md) | Do the guarantees hold under a separately written recorder and checker? |
+| [Operator check](operator-check.md) | Can an operator install, diagnose and change a cluster from the docs alone? |
 | [Code review](code-review.md) | Does the code agree with the interfaces that it relies on? |
 | [Python bindings](python-bindings.md) | Who owns a buffer, and what do the adapters cost? |
 | [Adapter identity](adapter-identity.md) | What must an adapter know about its engine to rule out a wrong hit? |
