@@ -23,7 +23,7 @@ All 12 faults were named with the right target.
 | Fault | Rounds | Evidence | Alert |
 |---|---|---|---|
 | Wrong advertised address | 1, 2 | The phase `unreachable`, and the node's log with the cause | `KvfenceNodeUnreachableForPeers` fired |
-| Greedy tenant | 1, 2 | Sent by tenant: 9 to 13 times the next | None; it hurt nobody |
+| Greedy tenant | 1, 2 | Sent by tenant: 9 to 13 times the next | None |
 | Quota of 8 MiB | 1 | That tenant's hit rate of 0.19, and `quota` evictions. No panel showed the quota. | None |
 | Link of 100 Mbit/s | 2 | Backlog 0.45 s, link use 1.1 | `KvfenceNodeBacklogged`, `KvfenceGetsRefused` pending |
 | Killed node | 3 | `up` 0, and `connection_failed` in the clients' logs. No node's log mentioned it. | `KvfenceNodeDown` fired |
@@ -35,7 +35,7 @@ All 12 faults were named with the right target.
 
 "Pending" means that the rule's condition held, and the cluster was read before its `for` had passed. A bad token file was never drawn,
 and was then tried on purpose. A malformed one is logged by the client, which keeps its token. A token of another secret is logged by
-the nodes with the client's address, and raises `KvfenceHandshakesRefused`; that client keeps its open connections, and logs nothing.
+the nodes with the client's address, and `KvfenceHandshakesRefused` became pending; that client keeps its open connections, and logs nothing.
 
 ## Changes under load
 
@@ -70,4 +70,5 @@ tenant in another case or Unicode form is another tenant, as documented.
   `/dev/shm`, readable by its user. A last client could erase the files as it closes, but not when it is killed, and restarts would lose the cache.
 - The systemd unit copies the secret at start, so a rotation there takes two rolling restarts.
 - Packet loss at one node, a quota that is too small from the start, and failed compactions of etcd have metrics but no alert.
-- `KvfenceNodeUnreachableForClients` needs about 10 minutes to fire. Until the operator acts, one such node of four halves the hit rate.
+- `KvfenceNodeUnreachableForClients` needs about 10 minutes to fire. The node stays in the ring until the operator acts. In round 3, with
+  one such node of four and packet loss at another, under half of the blocks were hits.
