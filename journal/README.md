@@ -12,6 +12,8 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [Eviction](eviction.md) | Which block does a full node drop? |
 | [Host cache](host-cache.md) | How do processes share hot blocks without locks, at the speed of a memory copy? |
 | [Failure detection](failure-detection.md) | How soon do clients stop waiting for a bad node? |
+| [Client state machine](client-state-machine.md) | Why does one state machine make all of a client's decisions? |
+| [Node health](node-health.md) | How does a client find a slow node by itself, without believing false advice? |
 | [Scale](scale.md) | What changes on separate machines, and at 480 nodes? |
 | [Link scheduling](link-scheduling.md) | In which order does a node send, and what does it refuse, when its link is full? |
 | [Load shedding](load-shedding.md) | When does a node refuse writes? |

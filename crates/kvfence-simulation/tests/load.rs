@@ -70,7 +70,7 @@ fn every_node_fault_with_and_without_host_caches() {
 
 /// Packets are not scaled down, so this needs full blocks.
 #[test]
-#[ignore = "takes a minute"]
+#[ignore = "takes a minute, and fails: one client of 400 readmits the node (journal/node-health.md)"]
 fn lossy_node_with_and_without_host_caches() {
     let setup =
         Setup { node_gigabits: 25.0, client_gigabits: 100.0, block_bytes: ByteSize::mib(2), ..LOW_LOAD };
