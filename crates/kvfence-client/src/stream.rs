@@ -118,6 +118,7 @@ struct Stream<B> {
     /// The timeout that was left at `running_since`. It elapses only while a call runs.
     timeout: Duration,
     running_since: Instant,
+    submitted_at: Instant,
 }
 
 impl<B: Slot> SlotRing<B> {
@@ -161,6 +162,7 @@ impl<B: Slot> SlotRing<B> {
                 running_count: 0,
                 timeout,
                 running_since: Instant::now(),
+                submitted_at: Instant::now(),
             };
             state.streams.insert(id, stream);
             Ok(id)
@@ -285,7 +287,11 @@ impl<B: Slot> State<B> {
         let keys = stream.keys.slice(blocks.clone());
         let pending = match self.direction {
             Direction::Restore => self.client.submit_restore(&keys, buffer, timeout),
-            Direction::Store => self.client.submit_store(&keys, buffer, timeout),
+            // Every call has the start time of the stream, because a purge must cover a put that began before it.
+            Direction::Store => {
+                let timeout = timeout.saturating_add(stream.submitted_at.elapsed());
+                self.client.submit_store_since(&keys, buffer, timeout.into(), stream.submitted_at)
+            }
         };
         let pending = pending.expect("a slot keeps the length that the ring has set");
         self.new_calls.push((id, blocks.start, pending.call().clone()));

@@ -135,7 +135,10 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
         loop {
             let Frame { request_id, message, payload_bytes } = receiver.receive::<Response>().await?;
             let is_payload = matches!(message.reply, Reply::Block { .. } | Reply::Chunk);
-            if matches!(message.reply, Reply::Block { .. }) {
+            // Admissions can hand the open block to another source, so its payload must not continue after them.
+            let is_late_admission = matches!(message.reply, Reply::Admitted { .. })
+                && arrival.as_ref().is_some_and(|arrival| arrival.request_id == request_id);
+            if is_late_admission || matches!(message.reply, Reply::Block { .. }) {
                 // An unfinished block fails its length check.
                 self.events.lock().extend(arrival.take().map(Event::Block));
                 arrival = self.begin_block(request_id, &message.reply);

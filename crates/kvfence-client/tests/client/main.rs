@@ -3,4 +3,6 @@
 mod calls;
 mod discovery;
 mod mock;
+mod overload;
 mod replies;
+mod streams;

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use kvfence_client::{CallOptions, Reason, Status};
+use kvfence_client::{CallOptions, Identity, Reason, Status};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{
@@ -26,6 +26,7 @@ fn reply_that_does_not_fit_its_request_fails_the_call_and_the_client_recovers() 
     };
     let key = create_keys(1).keys()[0];
     let scripts = [
+        vec![Reply::Missing { index: 0 }],
         vec![admit(0)],
         vec![admit(3)],
         vec![admit(2), admit(2)],
@@ -61,6 +62,23 @@ fn second_payload_for_a_block_does_not_overwrite_the_hit() {
     let outcome = node.connect().restore(&keys, &mut buffer, LONG_TIMEOUT).unwrap();
     assert_eq!(list_results(&outcome), [(Status::Hit, Reason::Ok), (Status::Unavailable, Reason::BadFrame)]);
     assert!(buffer.starts_with(&generate_block(&keys.keys()[0])));
+}
+
+/// An absent block may be requested from another node, whose hit the rest of this payload would overwrite.
+#[test]
+fn block_that_is_declared_absent_after_its_payload_began_fails() {
+    let node = MockNode::start(|request| match request {
+        Request::Get { batch, .. } => vec![
+            serve_hits(request).swap_remove(1),
+            Reply::Admitted { wait: Duration::ZERO, admissions: vec![Admission::Absent; batch.keys.len()] },
+        ],
+        request => serve_hits(request),
+    });
+    // The node's payload is half of such a block.
+    let identity = Identity::builder("acme", "v1", "fp8").block_tokens(1).block_bytes(2 * BLOCK_BYTES);
+    let keys = identity.build().unwrap().derive_keys(&[0]).unwrap();
+    let outcome = node.connect().restore(&keys, &mut [0; 2 * BLOCK_BYTES], LONG_TIMEOUT).unwrap();
+    assert_eq!(list_results(&outcome), [(Status::Corrupt, Reason::LengthMismatch)]);
 }
 
 #[test]

@@ -1,0 +1,45 @@
+//! Stores through a ring of slots.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use kvfence_client::stream::{Direction, Event, SlotRing};
+use kvfence_client::{Reason, Status};
+use kvfence_core::message::{CommitOutcome, Reply, Request, ReservationId, ReserveOutcome};
+
+use crate::mock::*;
+
+#[test]
+fn stream_that_began_before_a_purge_commits_nothing_after_it() {
+    let purged_at = Arc::new(OnceLock::<Instant>::new());
+    let node_purged_at = purged_at.clone();
+    let node = MockNode::start(move |request| match request {
+        Request::Reserve { .. } => vec![Reply::Reserved {
+            grant: GRANT,
+            accepted_count: 1,
+            outcomes: vec![ReserveOutcome::Granted(ReservationId(1))],
+            time_since_purge: node_purged_at.get().map(Instant::elapsed),
+        }],
+        Request::Commit { .. } => vec![Reply::Committed { grant: GRANT, outcome: CommitOutcome::Committed }],
+        request => serve_hits(request),
+    });
+    let ring = SlotRing::new(Arc::new(node.connect()), Direction::Store, vec![Vec::new()], BLOCK_BYTES);
+    let finish_stream = || {
+        let Some(Event::Batch(mut batch)) = ring.receive(LONG_TIMEOUT).pop() else {
+            panic!("expected a batch")
+        };
+        batch.buffer_mut().fill(1);
+        ring.release([batch]);
+        let Some(Event::End(_, outcome)) = ring.receive(LONG_TIMEOUT).pop() else {
+            panic!("expected the end")
+        };
+        list_results(&outcome)
+    };
+
+    ring.submit(&create_keys(1), LONG_TIMEOUT).unwrap();
+    purged_at.get_or_init(Instant::now);
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(finish_stream(), [(Status::Refused, Reason::ReservationExpired)]);
+    ring.submit(&create_keys(1), LONG_TIMEOUT).unwrap();
+    assert_eq!(finish_stream(), [(Status::Committed, Reason::Ok)]);
+}
