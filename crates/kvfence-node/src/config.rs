@@ -6,12 +6,10 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::builder::RangedU64ValueParser;
 use kvfence_core::credential::{Claims, Secrets};
-use kvfence_core::identity::{RangeError, check_range};
-use kvfence_core::limits::MAX_NAME_BYTES;
 use kvfence_membership::MembershipOptions;
 use kvfence_net::{ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, ServerSecurity, ServerTls};
 
-use crate::policy_options::PolicyOptions;
+use crate::policy_options::{PolicyOptions, parse_name};
 
 /// The settings of one node.
 #[derive(Clone, Debug, clap::Args)]
@@ -134,10 +132,6 @@ impl SecurityOptions {
 pub fn read_secrets(path: &Path) -> anyhow::Result<Secrets> {
     let read = || anyhow::Ok(kvfence_net::read_text_file(path)?.parse()?);
     read().with_context(|| format!("cannot use secret file {}", path.display()))
-}
-
-pub(crate) fn parse_name(text: &str) -> Result<String, RangeError> {
-    check_range("the byte length", text.len(), 1, MAX_NAME_BYTES).map(|()| text.to_owned())
 }
 
 fn parse_address(text: &str) -> anyhow::Result<String> {

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
+use kvfence_core::identity::{RangeError, check_range};
+use kvfence_core::limits::MAX_NAME_BYTES;
 
-use crate::config::parse_name;
 use crate::store::{Policies, TenantLimits};
 
 /// A shorter maximum age would end before a restore does.
@@ -64,6 +65,10 @@ fn parse_tenant_limit<T>(
 ) -> anyhow::Result<(String, T)> {
     let (tenant, limit) = text.rsplit_once('=').context("expected a tenant, '=' and a value")?;
     Ok((parse_name(tenant.trim())?, parse_limit(limit.trim())?))
+}
+
+pub(crate) fn parse_name(text: &str) -> Result<String, RangeError> {
+    check_range("the byte length", text.len(), 1, MAX_NAME_BYTES).map(|()| text.to_owned())
 }
 
 fn parse_max_age(text: &str) -> anyhow::Result<Duration> {
