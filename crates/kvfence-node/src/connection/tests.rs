@@ -1,5 +1,6 @@
 //! Drives a node over loopback sockets. The tests take the place of the membership protocol.
 
+mod overload;
 mod recovery;
 mod reports;
 mod transfers;
@@ -414,7 +415,9 @@ async fn a_paused_reader_neither_pins_its_page_nor_sees_the_next_tenant() {
     writer.put(&second, 2).await;
     assert_eq!(writer.look_up(create_batch(&first, &[1])).await, [false]);
     reader.read_to_end(&mut bytes).await.unwrap();
-    assert!(bytes.ends_with(&generate_content(1, 2 * MIB)));
+    let mut header = Vec::new();
+    encode_frame(&mut header, 1, &response, 2 * MIB);
+    assert!(bytes == [header, generate_content(1, 2 * MIB)].concat());
 }
 
 #[tokio::test]

@@ -27,25 +27,19 @@ async fn reservations_expire_while_the_request_queue_is_full() {
     let mut client = node.connect().await;
     client.put(&namespace, 0).await;
     client.reserve(&namespace, 1).await;
-    // The client reads slowly, so the answers fill the socket and the probes then fill the queue.
-    let Connection { mut receiver, mut sender } = client.0;
-    let probe = create_lookup(create_batch(&namespace, &[0; MAX_REQUEST_BLOCKS]));
-    let send_probes = async {
+    // The client never reads, so the answers fill the socket and the requests then fill the queue. The delay puts
+    // the disconnection of this stalled reader, which would count as an abort, after the expiry.
+    let send_requests = async {
+        tokio::time::sleep(crate::store::RESERVATION_TIMEOUT * 2 / 3).await;
         loop {
-            sender.queue(1, &probe, 0);
-            sender.flush().await.unwrap();
-        }
-    };
-    let read_slowly = async {
-        loop {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-            receiver.receive::<Response>().await.unwrap();
+            (0..1000).for_each(|_| client.0.sender.queue(1, &Request::GetStatus, 0));
+            client.0.sender.flush().await.expect("the reservation expires before the disconnection");
         }
     };
     tokio::select! {
+        biased;
         () = node.wait_until(|status| status.counters.expired_puts == 1) => {}
-        () = send_probes => {}
-        () = read_slowly => {}
+        () = send_requests => {}
     }
 }
 
