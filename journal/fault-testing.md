@@ -55,12 +55,12 @@ check passed on the same build with nothing disabled. The first run missed three
 So both scenarios had passed without reaching the situation that they were written for.
 
 For protocol version 2 the script has 31 protections in 41 pairs. The mutation `revalidation` reuses an earlier probe's answer, and
-fails four scenarios: after a purge, a rewrite, a pause and a maximum age. The first run missed two pairs:
+fails four scenarios: after a purge, a rewrite, a pause and a maximum age. All are caught. Two were missed at first:
 
 - A key without the model version gave no wrong hit, because the node's index now compares the whole namespace. The scenario's
   mutation disables both, and a test catches the first alone.
-- A host cache of four times its size passed `memory-pressure`, whose 5 MiB blocks more than double the permitted size. The pair now
-  uses `identity-change`, which has small blocks.
+- The mutation of the host cache's size changed a limit that the next statement overwrote. Moving it to another scenario seemed to
+  help, but that run only met the brief excess described below. The mutation now doubles the limit at its source.
 
 ## An expectation that was right
 

@@ -197,9 +197,9 @@ PROTECTIONS: dict[str, list[Edit]] = {
     ],
     "host-cache-size": [
         Edit(
-            "host-cache/src/budget.rs",
-            "pub(crate) fn trim(&mut self) {",
-            "$OLD if $OFF { self.limit_bytes *= 4; }",
+            "host-cache/src/maintenance.rs",
+            "capacities.fold(settings.capacity_bytes, u64::max)",
+            "$OLD * if $OFF { 2 } else { 1 }",
         )
     ],
 }
