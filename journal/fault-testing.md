@@ -163,6 +163,9 @@ A full `tls` run on etcd reported 30 violations of I3: a writer had commits 2.4 
 writer 27 s before the removal. Each process tied the monotonic clock to the wall clock at its own start, and a node's log shows that the wall clock
 was by then 31 s ahead of the harness's time. Load processes now take the offset from their harness.
 
+Three short scenarios failed in the same minutes, with hits past a maximum age or from a paused node. In each, the processes that started
+last recorded stores that began 12 or 28 ms after their own commits had reached a proxy. With that offset subtracted, all three histories pass.
+
 ## Failures on a busy machine
 
 Both runs shared 32 cores and a disk with a load average of about 50, and neither violated an invariant.
