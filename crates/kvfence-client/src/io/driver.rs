@@ -246,7 +246,11 @@ impl Driver {
         let (id, command) = match action {
             Action::Connect { connection: id, address, thread_index } => {
                 let (sender, commands) = mpsc::unbounded_channel();
-                tables.connections.retain(|_, sender| !sender.is_closed());
+                // A scan for each connection would be quadratic in the size of the ring.
+                if tables.connections.len() == tables.connections.capacity() {
+                    tables.connections.retain(|_, sender| !sender.is_closed());
+                    tables.connections.reserve(tables.connections.len());
+                }
                 tables.connections.insert(id, sender);
                 return Some(Effect::Connect { id, address, thread_index, commands });
             }

@@ -28,6 +28,9 @@ const MAX_REQUEST_COUNT: usize = 16_384;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
+/// The most handshakes with new members that run at once without a request waiting. When all clients of a host
+/// connect to all nodes of a large ring together, the handshakes and ring requests time out and are repeated.
+const MAX_EAGER_HANDSHAKE_COUNT: usize = 48;
 /// The number of random members among which a healthy one is sought.
 const SAMPLE_SIZE: usize = 16;
 
@@ -37,15 +40,35 @@ pub(super) fn compute_backoff(failure_count: u32, limit: Duration) -> Duration {
 }
 
 impl State {
-    /// Creates a peer and opens its first connection, which also carries the node's announcements.
+    /// Creates a peer and queues its first connection, which also carries the node's announcements.
     pub(super) fn add_peer(&mut self, member: Arc<Member>, first_thread_index: usize) -> PeerId {
         let id = PeerId(self.allocate_id());
         self.peers.insert(id, Peer::new(member, first_thread_index));
-        self.open_connection(id);
+        self.unconnected_peers.push_back(id);
+        self.start_eager_handshakes();
         id
     }
 
+    /// Connects to queued peers, except those for which a request or a check has done that.
+    fn start_eager_handshakes(&mut self) {
+        while self.eager_handshakes.len() < MAX_EAGER_HANDSHAKE_COUNT
+            && let Some(id) = self.unconnected_peers.pop_front()
+        {
+            let is_due = |peer: &Peer| peer.connections.is_empty() && self.now >= peer.next_connect_at;
+            if self.peers.get(&id).is_some_and(is_due) {
+                let connection = self.open_connection(id);
+                self.eager_handshakes.insert(connection);
+            }
+        }
+    }
+
+    fn end_handshake(&mut self, id: ConnectionId) {
+        self.eager_handshakes.remove(&id);
+        self.start_eager_handshakes();
+    }
+
     pub(super) fn remove_peer(&mut self, id: PeerId, reason: Reason) {
+        self.slow_peers.remove(&id);
         self.fail_peer_blocks(id, reason);
         for connection in self.peers.remove(&id).into_iter().flat_map(|peer| peer.connections) {
             self.close_connection(connection, reason);
@@ -256,6 +279,7 @@ impl State {
             let Some(connection) = connection else { return };
             (connection.phase, connection.opened_at) = (Phase::Open, Some(now));
             let peer = connection.peer;
+            state.end_handshake(id);
             state.record_progress(id);
             state.changed_peers.insert(peer);
             state.close_retired_connections(peer);
@@ -272,6 +296,7 @@ impl State {
             if reason != Reason::ClientClosed {
                 state.replace_connection(id, &connection, reason);
             }
+            state.end_handshake(id);
             // After a damaged frame or a refused handshake, the caller should see the cause.
             let is_retried = matches!(reason, Reason::ConnectionFailed | Reason::NodeStalled);
             let is_retried = is_retried && state.find_failure(connection.peer).is_none();

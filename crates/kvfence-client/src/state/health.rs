@@ -117,10 +117,8 @@ impl State {
     }
 
     pub(super) fn can_avoid_as_slow(&self, id: PeerId) -> bool {
-        let is_slow = |health| matches!(health, Health::Avoided { is_slow: true, .. });
-        let limit = self.peers.len() / MEMBERS_PER_SLOW_NODE;
-        limit > 0
-            && self.peers.iter().filter(|(other, peer)| **other != id && is_slow(peer.health)).count() < limit
+        let other_count = self.slow_peers.len() - usize::from(self.slow_peers.contains(&id));
+        other_count < self.peers.len() / MEMBERS_PER_SLOW_NODE
     }
 
     /// Fails the node's blocks with `reason`, and those of later calls until it passes its checks. With a
@@ -158,6 +156,7 @@ impl State {
         peer.next_check_at = if is_slow { self.now + slow_delay } else { self.now };
         if is_slow {
             peer.check = None;
+            self.slow_peers.insert(id);
         }
         let member = peer.member.clone();
         self.fail_peer_blocks(id, reason);
@@ -293,6 +292,7 @@ impl State {
             Health::Avoided { required_count: 1, .. } if has_passed => {
                 (peer.health, peer.readmitted_at) = (Health::Healthy, Some(self.now));
                 let member = peer.member.clone();
+                self.slow_peers.remove(&id);
                 self.notify(Notice::NodeReadmitted(member));
                 return self.now;
             }
@@ -302,6 +302,9 @@ impl State {
                 *is_slow = is_comparison && (*is_slow || peer.failed_check_count > 0);
                 if *is_slow {
                     *symptom = Symptom::Bandwidth;
+                    self.slow_peers.insert(id);
+                } else {
+                    self.slow_peers.remove(&id);
                 }
                 *required_count = if *is_slow { SLOW_NODE_CHECK_COUNT } else { 1 };
                 peer.failed_check_count = peer.failed_check_count.saturating_add(1);

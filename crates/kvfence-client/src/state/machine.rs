@@ -92,6 +92,11 @@ pub struct State {
     pub(super) changed_peers: BTreeSet<PeerId>,
     pub(super) peers: BTreeMap<PeerId, Peer>,
     pub(super) connections: BTreeMap<ConnectionId, Connection>,
+    /// The new peers that wait for their first handshake, and those handshakes that are running.
+    pub(super) unconnected_peers: VecDeque<PeerId>,
+    pub(super) eager_handshakes: BTreeSet<ConnectionId>,
+    /// The peers that are avoided as slow. Each tick of a late request counts them.
+    pub(super) slow_peers: BTreeSet<PeerId>,
     pub(super) baseline: Baseline,
     /// Until then, restores start with a small window.
     pub(super) paced_until: Timestamp,
@@ -121,6 +126,9 @@ impl State {
             changed_peers: BTreeSet::new(),
             peers: BTreeMap::new(),
             connections: BTreeMap::new(),
+            unconnected_peers: VecDeque::new(),
+            eager_handshakes: BTreeSet::new(),
+            slow_peers: BTreeSet::new(),
             paced_until: Timestamp::ZERO,
             suspicion_budgets: Default::default(),
             unreported_counts: Vec::new(),
