@@ -188,6 +188,7 @@ impl State {
 
     pub(super) fn watch_connection(&mut self, id: ConnectionId) {
         let connection = self.connections.get_mut(&id).expect("the connection exists");
+        connection.is_watch_paused = false;
         if !std::mem::replace(&mut connection.is_watched, true) {
             self.actions.push_back(Action::Watch { connection: id });
         }

@@ -20,7 +20,7 @@ use rand::Rng;
 use super::action::{Notice, TICK};
 use super::connections::compute_backoff;
 use super::machine::{State, Timer};
-use super::peer::{Check, Health, PeerId, Pending, Reference};
+use super::peer::{Check, Health, Peer, PeerId, Pending, Reference};
 use crate::outcome::Reason;
 
 /// A node is slow if it takes this many times as long as usual, plus the margin. Avoiding a node costs hits,
@@ -29,6 +29,9 @@ pub(super) const SLOW_FACTOR: u32 = 4;
 const SLOW_MARGIN: Duration = Duration::from_millis(10);
 /// At most one member in this many is avoided as slow. Beyond that, it only removes capacity.
 const MEMBERS_PER_SLOW_NODE: usize = 16;
+/// At most one member in this many is avoided as silent or slow, or the minimum if that is more.
+const MEMBERS_PER_SILENT_NODE: usize = 8;
+const MIN_SILENT_NODE_LIMIT: usize = 4;
 /// The checks that a slow node must pass in a row.
 const SLOW_NODE_CHECK_COUNT: u32 = 2;
 /// A node that is avoided again within this time keeps its backoff, and must pass the larger check.
@@ -119,6 +122,19 @@ impl State {
     pub(super) fn can_avoid_as_slow(&self, id: PeerId) -> bool {
         let other_count = self.slow_peers.len() - usize::from(self.slow_peers.contains(&id));
         other_count < self.peers.len() / MEMBERS_PER_SLOW_NODE
+    }
+
+    /// Avoids a silent node, unless so many are that the cause is probably common to them, such as a lack of CPU
+    /// time. Their checks would then add to it, so only the waiting blocks fail.
+    pub(super) fn give_up_on_silent_peer(&mut self, id: PeerId) {
+        let is_silent =
+            |peer: &&Peer| matches!(peer.health, Health::Avoided { reason: Reason::NodeSuspected, .. });
+        let limit = (self.peers.len() / MEMBERS_PER_SILENT_NODE).max(MIN_SILENT_NODE_LIMIT);
+        if self.peers.values().filter(is_silent).count() < limit {
+            self.avoid_peer(id, Reason::NodeStalled, Some(Symptom::Delay));
+        } else {
+            self.fail_peer_blocks(id, Reason::NodeStalled);
+        }
     }
 
     /// Fails the node's blocks with `reason`, and those of later calls until it passes its checks. With a

@@ -22,6 +22,8 @@ use crate::outcome::Status;
 pub(super) enum Timer {
     Deadline(CallId),
     Peer(PeerId),
+    /// Resumes the watch of an avoided node's connection.
+    Watch(ConnectionId),
     Refresh,
     Report,
 }

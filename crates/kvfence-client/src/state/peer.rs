@@ -214,6 +214,8 @@ pub(super) struct Connection {
     pub(super) download_bytes: usize,
     pub(super) upload_bytes: usize,
     pub(super) is_watched: bool,
+    /// Whether a timer will resume the watch.
+    pub(super) is_watch_paused: bool,
     /// The consecutive ticks without progress on this connection, and on all connections of its node.
     pub(super) silent_ticks: u32,
     pub(super) node_silent_ticks: u32,
@@ -234,6 +236,7 @@ impl Connection {
             download_bytes: 0,
             upload_bytes: 0,
             is_watched: false,
+            is_watch_paused: false,
             silent_ticks: 0,
             node_silent_ticks: 0,
             seen_progress_count: 0,

@@ -9,8 +9,8 @@ use kvfence_core::time::Timestamp;
 
 use super::action::{ConnectionId, TICK};
 use super::health::{SLOW_FACTOR, compute_slow_limit};
-use super::machine::State;
-use super::peer::{Connection, PeerId, Pending, Phase};
+use super::machine::{State, Timer};
+use super::peer::{Connection, Health, PeerId, Pending, Phase};
 use crate::outcome::{Operation, Reason};
 
 /// Where nodes answer quickly, the stall timeout shrinks to this share of its setting.
@@ -19,6 +19,8 @@ const MIN_STALL_SHARE: f64 = 0.35;
 const SILENCE_HALF_LIFE: Duration = Duration::from_secs(5);
 /// A silent connection is closed after this many stall timeouts.
 const CONNECTION_TIMEOUT_FACTOR: u32 = 10;
+/// The ticks that a connection to an avoided node skips after each one.
+const SKIPPED_TICK_COUNT: u32 = 24;
 
 impl State {
     /// Handles the end of an `Action::Watch`. `has_progress` says whether payload moved in that time.
@@ -40,11 +42,32 @@ impl State {
             if has_progress {
                 state.record_progress(id);
             }
-            state.watch_connection(id);
+            state.continue_watch(id);
             state.review_silence(id);
             state.review_delays(id);
             state.abandon_late_gets(id);
         });
+    }
+
+    /// No call waits for an avoided node, so its connections need only their timeout. Ticks on all connections of
+    /// many avoided nodes would be enough load to keep those nodes silent.
+    fn continue_watch(&mut self, id: ConnectionId) {
+        let peer = &self.peers[&self.connections[&id].peer];
+        if matches!(peer.health, Health::Avoided { .. }) {
+            self.timers.insert((self.now + TICK * SKIPPED_TICK_COUNT, Timer::Watch(id)));
+            self.connections.get_mut(&id).expect("the connection exists").is_watch_paused = true;
+        } else {
+            self.watch_connection(id);
+        }
+    }
+
+    pub(super) fn resume_watch(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id).filter(|connection| connection.is_watch_paused)
+        else {
+            return;
+        };
+        connection.silent_ticks += SKIPPED_TICK_COUNT;
+        self.watch_connection(id);
     }
 
     pub(super) fn record_progress(&mut self, id: ConnectionId) {
@@ -130,7 +153,7 @@ impl State {
             && requests.clone().any(is_queued)
             && !requests.any(|pending| matches!(pending, Pending::Keepalive));
         if is_stalled && is_usable {
-            self.avoid_peer(peer, Reason::NodeStalled, Some(Symptom::Delay));
+            self.give_up_on_silent_peer(peer);
         } else if needs_keepalive {
             self.peers.get_mut(&peer).expect("the peer exists").next_keepalive_at = self.now + 2 * TICK;
             self.send_request(id, Request::Ping { payload_bytes: 0 }, Pending::Keepalive);

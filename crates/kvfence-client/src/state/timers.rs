@@ -16,6 +16,7 @@ impl State {
                 match timer {
                     Timer::Deadline(call) => state.finish_call(call, Reason::Deadline),
                     Timer::Peer(peer) => state.review_peer(peer),
+                    Timer::Watch(connection) => state.resume_watch(connection),
                     Timer::Refresh => state.review_refresh(),
                     Timer::Report => state.send_reports(),
                 }
