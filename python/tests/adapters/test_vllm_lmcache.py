@@ -20,7 +20,6 @@ from vllm_simulation import Engine, create_prompt, run_random_workload
 
 # isort: split
 from vllm.lora.request import LoRARequest
-from vllm.v1.worker import kv_connector_model_runner_mixin as runner
 from vllm.v1.worker.gpu_worker import Worker
 
 pytestmark = pytest.mark.skipif(setup.HAS_OFFLOADING, reason="the connector accepts only vLLM 0.33")
@@ -206,6 +205,9 @@ def schedule_first_chunk(engine, **fields):
 
 
 def test_forward_pass_that_raises_stores_nothing(model_directory, port, tenant, monkeypatch):
+    # Only vLLM 0.33 has this module.
+    from vllm.v1.worker import kv_connector_model_runner_mixin as runner
+
     config = create_config(model_directory, port)
     with LMCacheEngine(config) as engine:
         plan = schedule_first_chunk(engine, cache_salt=tenant)

@@ -277,3 +277,17 @@ fn block_with_a_wrong_checksum_is_reported_to_its_node() {
         Request::ReportCorruption { namespace: keys.identity().namespace().clone(), key: keys.keys()[0] };
     wait_until(|| node.count_requests(|request| *request == expected) == 1);
 }
+
+#[test]
+fn only_an_eighth_of_the_ring_is_avoided_for_silence() {
+    let node = MockNode::start(|_| Vec::new());
+    node.offer_members(48);
+    let client = node.connect_with(Duration::from_millis(500));
+    wait_until(|| node.count_connections() == 48);
+    let outcome = client.lookup(&create_keys(2000), CallOptions { timeout: LONG_TIMEOUT, allow_holes: true });
+    assert!(outcome.blocks.iter().all(|block| block.reason == Reason::NodeStalled));
+    let count_avoided_nodes =
+        || client.get_metrics().get(r#"kvfence_client_avoided_nodes_total{reason="node_stalled"}"#).copied();
+    wait_until(|| count_avoided_nodes() >= Some(6));
+    assert_eq!(count_avoided_nodes(), Some(6));
+}
