@@ -39,6 +39,40 @@ A reserve also names its position and its chain, in place of the node's timing h
   ping now speaks for all connections to a node (`3b7f058`).
 - **Rechecks of the host cache** cost each client a request to every node each second, and now run in rounds 10 s apart.
 
+- **A paused node tipped a machine at 70% CPU over for good** (7 of 7 runs, 400 clients and 48 nodes on 8 cores): every node looked
+  silent, and each of 19,200 connections then ticked every 10 ms. After the changes in [node-health.md](node-health.md) the collapse no
+  longer appeared on 8 or 10 faster cores. Two further bounds followed from the same reading: a connection to an avoided node ticks every
+  250 ms, and at most an eighth of the ring is avoided for silence. On 10 shared cores, the builds with and without them both recovered,
+  so their own gain is not shown.
+
+## Overload on real links
+
+The simulation met the goal at three times the highest load from the start (p99 328 ms), but real processes had a p99 at the deadline.
+A log of each get showed why. While an overload begins, a node's estimate of its link is too high, and gets that were told 50 ms took
+up to 900 ms. A restore that met its deadline then paced the next ones, which made each of their windows wait again.
+
+| Rule | Result |
+|---|---|
+| Trust the announced wait | p99 1,004 ms on 12 nodes |
+| The age of a node's oldest get as its wait | Not built: at three times the load, the queue is three times as long by the time that this age reaches the limit |
+| **The client cancels a get that has not begun at 29% of the timeout** | p99 319 ms on 48 nodes at 2.9 times the highest load; 325 ms in the simulation |
+
+The cost is work behind the new hole: on a busy machine, the links were 99% busy and about 78% of their payload was in a returned prefix.
+
+The same reading found a fault in the first version. A large restore over several connections to one node waited behind its own
+parts, and the node refused the last ones; since the parts were interleaved, the prefix ended after a few blocks. Parts are now
+contiguous, and only a call's sole get to a node has a limit on its wait.
+
+## Smaller decisions
+
+| Question | Choice |
+|---|---|
+| When can a get stand in for the probe? | Without a host cache, if no owner's last wait exceeded a 32nd of the timeout. A limit in bytes was rejected, because the scaled-down benchmark would then take another path than a real cluster. |
+| How is a lease renewed after a long transfer? | By a probe that must find the same commit id. The cluster-wide purge revision of 0.1.0 let another tenant's purge fail a renewal. |
+| Which requests survive the loss of their connection? | Probes, gets and reserves, twice, and only after the old connection's task has ended. An upload that has begun is aborted. |
+| Can an async call borrow its buffer? | Only with a copy, because a leaked future ends the borrow while I/O threads still write. The calls that own their buffers have no copy. |
+| Which ring of another generation is taken? | Only a seed's, and while the old generation still answers, only one that shares a member's name and address. A seed whose own address passes to another cluster with the same name and secret cannot be told from a restart. |
+
 ## The simulation
 
 It drives the production `State`, `Scheduler`, `BlockStore` and membership machine. A block has 48 real bytes that identify its
