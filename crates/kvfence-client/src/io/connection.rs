@@ -4,12 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use kvfence_core::message::Request;
 use kvfence_host_cache::HostCache;
 use kvfence_net::{ClientSecurity, Connection, NetError, connect};
 use tokio::sync::{Notify, mpsc};
 
 use super::events::{Command, EventSink};
-use super::receive::{BlockReceiver, Targets};
+use super::receive::{BlockReceiver, SharedTargets};
 use super::send::Outbox;
 use crate::outcome::Reason;
 use crate::state::{ConnectionId, TICK};
@@ -18,7 +19,7 @@ pub(super) struct ConnectionTask<S> {
     sink: S,
     id: ConnectionId,
     outbox: Outbox,
-    targets: Targets,
+    targets: SharedTargets,
     watch_requested: Notify,
     /// Whether payload has moved since the last tick.
     has_progress: AtomicBool,
@@ -53,11 +54,13 @@ impl<S: EventSink> ConnectionTask<S> {
         loop {
             match commands.recv().await {
                 Some(Command::Send { request_id, request }) => {
-                    self.targets.remove_if_cancelled(&request);
+                    if let Request::Cancel { request_id } = request {
+                        self.targets.lock().remove(request_id);
+                    }
                     self.outbox.push_frame(request_id, request);
                 }
                 Some(Command::Fetch { request_id, request, loan, indexes }) => {
-                    self.targets.insert(request_id, loan, indexes);
+                    self.targets.lock().insert(request_id, loan, indexes);
                     self.outbox.push_frame(request_id, request);
                 }
                 Some(Command::Upload { loan, index, reservation }) => {

@@ -1,6 +1,5 @@
 //! Reads a connection's frames, and copies each block to its caller while hashing it.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -8,68 +7,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use kvfence_core::acceptance::ReceivedBlock;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Admission, Reply, Request, Response};
+use kvfence_core::message::{Reply, Response};
 use kvfence_host_cache::{HostCache, Insertion, Name};
 use kvfence_net::{Frame, NetError, Receiver};
 
 use super::events::{EventSink, Followup};
 use super::loan::Loan;
-use crate::state::ConnectionId;
+use crate::state::{ConnectionId, Targets};
 use crate::sync::Mutex;
 
 /// Events share one hold of the state machine's lock until the socket is empty, or up to these limits.
 const MAX_BATCH_EVENTS: usize = 64;
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
-struct Target {
-    loan: Arc<Loan>,
-    /// The call's block for each key of the get; `None` once no payload may come for it.
-    indexes: Vec<Option<usize>>,
-    remaining_count: usize,
-}
-
-/// Where the blocks of each get go. A block is handed out once, so no reply can overwrite a hit.
-#[derive(Default)]
-pub(super) struct Targets(Mutex<HashMap<u64, Target>>);
-
-impl Targets {
-    pub(super) fn insert(&self, request_id: u64, loan: Arc<Loan>, indexes: Vec<usize>) {
-        let target =
-            Target { loan, remaining_count: indexes.len(), indexes: indexes.into_iter().map(Some).collect() };
-        self.0.lock().insert(request_id, target);
-    }
-
-    pub(super) fn remove_if_cancelled(&self, request: &Request) {
-        if let Request::Cancel { request_id } = request {
-            self.0.lock().remove(request_id);
-        }
-    }
-
-    fn take_block(&self, request_id: u64, position: usize) -> Option<(Arc<Loan>, usize)> {
-        let mut targets = self.0.lock();
-        let target = targets.get_mut(&request_id)?;
-        let block = (target.loan.clone(), target.indexes.get_mut(position)?.take()?);
-        target.remaining_count -= 1;
-        if target.remaining_count == 0 {
-            targets.remove(&request_id);
-        }
-        Some(block)
-    }
-
-    /// Forgets the blocks that `reply` says will not come.
-    fn apply_reply(&self, request_id: u64, reply: &Reply) {
-        match reply {
-            Reply::Admitted { admissions, .. } => {
-                let declined =
-                    admissions.iter().enumerate().filter(|(_, admission)| **admission != Admission::Queued);
-                declined.for_each(|(position, _)| _ = self.take_block(request_id, position));
-            }
-            &Reply::Missing { index } => _ = self.take_block(request_id, index as usize),
-            Reply::Rejected(_) => _ = self.0.lock().remove(&request_id),
-            _ => {}
-        }
-    }
-}
+pub(super) type SharedTargets = Mutex<Targets<Arc<Loan>>>;
 
 /// A block whose payload is arriving, or has arrived.
 struct Arrival {
@@ -103,7 +54,7 @@ enum Event {
 pub(super) struct BlockReceiver<'a, S> {
     sink: &'a S,
     id: ConnectionId,
-    targets: &'a Targets,
+    targets: &'a SharedTargets,
     has_progress: &'a AtomicBool,
     cache: Option<Arc<HostCache>>,
     events: Mutex<Vec<Event>>,
@@ -113,7 +64,7 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
     pub(super) fn new(
         sink: &'a S,
         id: ConnectionId,
-        targets: &'a Targets,
+        targets: &'a SharedTargets,
         has_progress: &'a AtomicBool,
         cache: Option<Arc<HostCache>>,
     ) -> Self {
@@ -146,7 +97,7 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
             let mut current =
                 arrival.as_mut().filter(|arrival| is_payload && arrival.request_id == request_id);
             if current.is_none() && message.reply != Reply::Chunk {
-                self.targets.apply_reply(request_id, &message.reply);
+                self.targets.lock().apply_reply(request_id, &message.reply);
                 self.events.lock().push(Event::Response(request_id, message));
             }
             // A payload that is longer than its block must not pass for the block's exact length.
@@ -174,7 +125,7 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
 
     fn begin_block(&self, request_id: u64, reply: &Reply) -> Option<Arrival> {
         let &Reply::Block { index: position, grant, key, commit } = reply else { return None };
-        let (loan, index) = self.targets.take_block(request_id, position as usize)?;
+        let (loan, index) = self.targets.lock().take_block(request_id, position as usize)?;
         let name = Name {
             namespace: loan.keys.identity().namespace(),
             key: &loan.keys.keys()[index],

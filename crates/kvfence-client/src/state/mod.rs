@@ -33,8 +33,10 @@ mod refresh;
 mod replies;
 mod reports;
 mod symptoms;
+mod targets;
 mod timers;
 mod write;
 
 pub use action::{Action, CallId, CallRequest, ConnectionId, Notice, RingOffer, Settings, TICK};
 pub use machine::State;
+pub use targets::Targets;

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kvfence_client::Reason;
-use kvfence_client::state::{CallId, ConnectionId, RingOffer};
+use kvfence_client::state::{CallId, ConnectionId, RingOffer, Targets};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::{Admission, Commit, Purpose, Reply, Request, ReservationId, Response};
+use kvfence_core::message::{Commit, Purpose, Reply, Request, ReservationId, Response};
 use kvfence_core::time::Timestamp;
 use rand::Rng;
 
@@ -24,14 +24,6 @@ pub(super) enum Endpoint {
     Seed { attempt_id: u64, sent_at: Timestamp },
 }
 
-/// Where the blocks of a get go.
-struct Target {
-    call: CallId,
-    /// `None` once no payload may come for the block.
-    indexes: Vec<Option<usize>>,
-    sent_at: Timestamp,
-}
-
 struct Upload {
     call: CallId,
     index: usize,
@@ -41,7 +33,8 @@ struct Upload {
 
 pub(super) struct Connection {
     socket: SocketId,
-    targets: BTreeMap<u64, Target>,
+    /// Each with its call and the time of its request.
+    targets: Targets<(CallId, Timestamp)>,
     uploads: VecDeque<Upload>,
     /// The payload offsets of both streams at the last tick.
     ticked_offsets: [u64; 2],
@@ -66,31 +59,7 @@ impl Connection {
         indexes: Vec<usize>,
         sent_at: Timestamp,
     ) {
-        self.targets
-            .insert(request_id, Target { call, indexes: indexes.into_iter().map(Some).collect(), sent_at });
-    }
-
-    fn take_block(&mut self, request_id: u64, position: usize) -> Option<(CallId, usize, Timestamp)> {
-        let target = self.targets.get_mut(&request_id)?;
-        let block = (target.call, target.indexes.get_mut(position)?.take()?, target.sent_at);
-        if target.indexes.iter().all(Option::is_none) {
-            self.targets.remove(&request_id);
-        }
-        Some(block)
-    }
-
-    /// Forgets the blocks that `reply` says will not come.
-    fn apply_reply(&mut self, request_id: u64, reply: &Reply) {
-        match reply {
-            Reply::Admitted { admissions, .. } => {
-                let declined =
-                    admissions.iter().enumerate().filter(|(_, admission)| **admission != Admission::Queued);
-                declined.for_each(|(position, _)| _ = self.take_block(request_id, position));
-            }
-            &Reply::Missing { index } => _ = self.take_block(request_id, index as usize),
-            Reply::Rejected(_) => _ = self.targets.remove(&request_id),
-            _ => {}
-        }
+        self.targets.insert(request_id, (call, sent_at), indexes);
     }
 }
 
@@ -140,7 +109,7 @@ impl Client {
         let (socket, cache) = (connection.socket, context.host_caches.get(&self.host));
         let mut forged_commits = None;
         match &request {
-            Request::Cancel { request_id } => _ = connection.targets.remove(request_id),
+            Request::Cancel { request_id } => connection.targets.remove(*request_id),
             &Request::Commit { reservation, .. } => {
                 context.checker.record_commit_request(socket.get_peer(), reservation)
             }
@@ -256,6 +225,7 @@ impl Client {
                 self.connections
                     .get_mut(&id)
                     .expect("the connection exists")
+                    .targets
                     .apply_reply(request_id, &response.reply);
                 self.state.handle_response(now, id, request_id, response);
             }
@@ -274,7 +244,7 @@ impl Client {
     ) -> Option<()> {
         let &Reply::Block { index: position, mut grant, key, mut commit } = reply else { return None };
         let (now, connection) = (context.network.read_clock(self.host), self.connections.get_mut(&id)?);
-        let (call, index, sent_at) = connection.take_block(request_id, position as usize)?;
+        let ((call, sent_at), index) = connection.targets.take_block(request_id, position as usize)?;
         inject_age_defect(&mut commit, context);
         match context.settings.defect {
             Some(Defect::SkipChecksum) => commit.checksum = Checksum::compute(&key, payload),
