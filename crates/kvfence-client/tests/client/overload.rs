@@ -55,7 +55,8 @@ fn silent_node_is_avoided_and_then_readmitted() {
     let is_serving = Arc::new(AtomicBool::new(false));
     let node_is_serving = is_serving.clone();
     let node = MockNode::start(move |request| {
-        if node_is_serving.load(Ordering::SeqCst) { serve_hits(request) } else { Vec::new() }
+        wait_until(|| node_is_serving.load(Ordering::SeqCst));
+        serve_hits(request)
     });
     let client = node.connect_with(Duration::from_millis(200));
     assert_eq!(list_results(&restore_blocks(&client, 1)), [(Status::Timeout, Reason::NodeStalled)]);
