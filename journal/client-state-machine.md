@@ -85,6 +85,7 @@ overload above cannot happen there.
 - The production client made one injected defect undetectable in 5,000 schedules: renewing a block's lease across a purge needs
   a call that outlasts the purge. A schedule that pauses the clients in mid-restore finds it at seed 1,254.
 - The first check of the maximum age used the true time, and failed in 14 of 500 schedules. The age is counted on the owner's clock,
-  which the simulation runs up to 4% slow, and the drift margin covers only the remainder. The check now uses that clock.
+  which the simulation runs up to 4% slow, and the drift margin covered only the remainder. The check used that clock for a while,
+  which weakened the guarantee. Nodes now subtract the margin from the whole age, and the check uses the true time again.
 - Tenants share their keys in the simulation, so that only the namespace separates them. With misdirected responses this gave a
   wrong hit, because the checksum is bound to the key alone. Real keys contain the tenant, so those schedules use one namespace.

@@ -101,7 +101,7 @@ pub struct Attempt {
     pub epoch: Epoch,
     reserved_at: Duration,
     pub is_committed: bool,
-    /// The true time at which the node's clock shows the maximum age.
+    /// The true time at which the block reaches the maximum age.
     pub expires_at: Option<Duration>,
     /// The writer sent the commit, and has not reported that nothing was committed.
     pub is_commit_possible: bool,

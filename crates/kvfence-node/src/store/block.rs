@@ -68,12 +68,17 @@ impl CommittedBlock {
         now.duration_since(Timestamp::from_origin(Duration::from_nanos(self.committed_at_nanoseconds)))
     }
 
+    /// The margin keeps a slow clock on this node from extending `max_age`.
+    fn compute_remaining_age(&self, max_age: Duration, now: Timestamp) -> Duration {
+        subtract_drift_margin(max_age).saturating_sub(self.compute_age(now))
+    }
+
     pub(super) fn is_expired(&self, max_age: Option<Duration>, now: Timestamp) -> bool {
-        max_age.is_some_and(|max_age| self.compute_age(now) >= max_age)
+        max_age.is_some_and(|max_age| self.compute_remaining_age(max_age, now).is_zero())
     }
 
     pub(super) fn describe_commit(&self, max_age: Option<Duration>, now: Timestamp) -> Commit {
-        let remaining_age = max_age.map(|max_age| max_age.saturating_sub(self.compute_age(now)));
+        let remaining_age = max_age.map(|max_age| self.compute_remaining_age(max_age, now));
         Commit {
             id: self.commit_id,
             checksum: self.checksum,

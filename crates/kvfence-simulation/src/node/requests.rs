@@ -314,10 +314,7 @@ impl Node {
         if outcome == CommitOutcome::Committed {
             let attempt = &mut context.checker.attempts[attempt_id];
             attempt.is_committed = true;
-            attempt.expires_at = context
-                .settings
-                .max_age
-                .map(|age| network.now + network.convert_to_delay(self.host, now + age));
+            attempt.expires_at = context.settings.max_age.map(|age| network.now + age);
         }
         if self.sessions.contains_key(&socket) {
             self.send_reply(socket, request_id, Reply::Committed { grant, outcome }, context);

@@ -66,20 +66,20 @@ fn the_time_since_a_purge_covers_only_its_scope_and_outlives_the_epoch() {
 
 #[test]
 fn a_block_expires_at_its_maximum_age_despite_reads_and_duplicate_puts() {
-    let store = BlockStore::new(EPOCH, create_context(2 * MIB, create_age_policies(2000)));
+    let store = BlockStore::new(EPOCH, create_context(2 * MIB, create_age_policies(2400)));
     let (namespace, other, key) =
         (create_namespace("acme", 100), create_namespace("other", 100), create_key(1));
     [&namespace, &other].iter().for_each(|namespace| put_block(&store, namespace, 1));
     let probe =
         |namespace, milliseconds| store.probe(namespace, &key, Purpose::Restore, get_time(milliseconds));
-    // The margin for clock drift is a twelfth.
-    assert_eq!(probe(&namespace, 800).unwrap().remaining_age, Some(Duration::from_millis(1100)));
+    // The margin for clock drift is a twelfth: once for the node's clock, and once for the client's.
+    assert_eq!(probe(&namespace, 1000).unwrap().remaining_age, Some(Duration::from_millis(1100)));
     assert_eq!(store.reserve(&namespace, &key, get_time(1900)).err(), Some(NotReserved::AlreadyPresent));
-    store.run_maintenance(get_time(1999));
-    assert!(probe(&namespace, 1999).is_some());
-    assert!(probe(&namespace, 2000).is_none() && store.get(&namespace, &key, get_time(2000)).is_none());
-    assert!(store.reserve(&namespace, &key, get_time(2000)).is_ok());
-    store.run_maintenance(get_time(2000));
+    store.run_maintenance(get_time(2199));
+    assert!(probe(&namespace, 2199).is_some());
+    assert!(probe(&namespace, 2200).is_none() && store.get(&namespace, &key, get_time(2200)).is_none());
+    assert!(store.reserve(&namespace, &key, get_time(2200)).is_ok());
+    store.run_maintenance(get_time(2200));
     assert_eq!((store.get_usage().block_count, store.context.counters.expired_blocks.get()), (1, 1));
     assert_eq!(probe(&other, 1 << 40).unwrap().remaining_age, None);
 }
