@@ -95,3 +95,39 @@ No checker was changed.
 
 On a three-member etcd with TLS and a password, the history id survived a pause and a revoked token, and changed after a
 full restart. Token expiry by time and TCP keepalive were reasoned about, not run.
+
+## Third review: the redesign since d1ccfc7
+
+This review read the client's driver, its read and write paths, the node's connections, reservations and dispatch, the fused
+copy, and the host cache's tables, files and signal handler. It did not read discovery, the store's index and claims, the
+scheduler's flows and paths, or the host cache's maintenance, and it ran no sanitizer.
+
+| Fault | Effect | Fix | Test |
+|---|---|---|---|
+| Each slot of a store stream was a put with its own start time | Batches that were released after a purge were committed, although their stream began before it | Every call has the stream's start time. The latency metric of these calls now counts from it too. | `streams.rs` |
+| A node sends a block's first bytes and then declares it absent | The client could ask another node while the first still wrote the same memory. No kvfence node sends this. | Admissions end their get's open block | `replies.rs` |
+| A slow clock on the owner extended the maximum age | Hits up to 4% too old in the simulation | The drift margin applies to the whole age | `random_schedules.rs`, in true time |
+
+| Changed test | Strictness |
+|---|---|
+| Write shedding over a socket was removed | Restored in `connection/tests/overload.rs`, with a backlog in the real scheduler. It fails without the shedding. |
+| `reservations_expire_while_the_request_queue_is_full` | **It passed without the expiry that it tests**, because its reader kept freeing the queue. The new version fails without it. |
+| Two tests of pacing and one of readmission were removed | Restored in `client/overload.rs`. The first version of the last dropped a ping and failed 4 times in 100; the mock now pauses. |
+| `Missing` before the admissions; the paused reader's exact bytes | Restored |
+| The lossy node's test demanded no readmission | Relaxed to 1% of the clients; see [node health](node-health.md) |
+| Index memory: 400 bytes a block with 25% tolerance became 500, or 650 with a quota | Same without a quota, **30% less strict with one**. The documented figure changed with it. |
+| `trickle` gives its slow reader a long stall timeout | Same checks. Only its first phase has the default. |
+| A paused node no longer misses purges, so its scenario no longer drops an epoch | A changed requirement. A unit test detects the gap in the log; no directed test covers the drop. |
+| Tests of verdicts, shadow restores, the load monitor, predecessors and work stealing between connections | Removed with their features |
+| Bug reports, the other fault scenarios and their checker, the store, the directed restore tests, the host cache's reader and truncation tests | Same or stricter |
+
+The table of expected blocks existed in the client and in the simulation, and is now `state::Targets`. The other pairs of
+duplicate Rust lines are signatures and lists. The cycle between the node's `config` and `policy_options` is gone, and the
+client has none.
+
+Not fixed:
+
+- Inside `node/store`, `block` imports `claims` and `index`, which name its types.
+  Submodules of `store`, `schedule` and `arena` also use their parent's types.
+- A health check has no timeout of its own. A node that answers keepalives but never the check's ping stays avoided.
+- Commit ids come from one counter for each node, so a tenant can estimate the other tenants' write rate.
