@@ -1,12 +1,13 @@
-//! The state machine's handshakes with a ring of 480 members.
+//! The state machine's handshakes and advice in a ring of 480 members.
 
 use std::collections::BTreeSet;
 use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_client::state::{Action, CallRequest, ConnectionId, RingOffer, Settings, State};
+use kvfence_client::state::{Action, CallRequest, ConnectionId, RingOffer, Settings, State, TICK};
 use kvfence_client::{Identity, Member, Operation, Reason, Ring};
+use kvfence_core::message::Request;
 use kvfence_core::ring::{Epoch, Generation};
 use kvfence_core::time::Timestamp;
 
@@ -48,6 +49,17 @@ fn drain_connects(state: &mut State) -> Vec<(ConnectionId, Arc<str>)> {
     connects.collect()
 }
 
+fn create_lookup(first_token: u32) -> CallRequest {
+    let identity = Identity::builder("acme", "m", "l").build().unwrap();
+    CallRequest {
+        operation: Operation::Lookup,
+        keys: identity.derive_keys(&Vec::from_iter(first_token..first_token + 80 * 256)).unwrap(),
+        started_at: NOW,
+        timeout: Duration::from_secs(1),
+        allow_holes: true,
+    }
+}
+
 #[test]
 fn every_member_gets_one_handshake_and_at_most_48_run_at_once() {
     let mut state = create_state_with_ring();
@@ -70,14 +82,32 @@ fn every_member_gets_one_handshake_and_at_most_48_run_at_once() {
 fn call_does_not_wait_for_queued_handshakes() {
     let mut state = create_state_with_ring();
     drain_connects(&mut state);
-    let identity = Identity::builder("acme", "m", "l").build().unwrap();
-    let request = CallRequest {
-        operation: Operation::Lookup,
-        keys: identity.derive_keys(&Vec::from_iter(0..80 * 256)).unwrap(),
-        started_at: NOW,
-        timeout: Duration::from_secs(1),
-        allow_holes: true,
-    };
-    state.handle_call(NOW, request);
+    state.handle_call(NOW, create_lookup(0));
     assert!(!drain_connects(&mut state).is_empty());
+}
+
+#[test]
+fn advice_about_many_silent_members_goes_to_at_most_8_relays() {
+    let mut state = create_state_with_ring();
+    let (mut relays, mut subjects, mut watched) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+    for tick_index in 0..50 {
+        let now = NOW + TICK * tick_index;
+        if (1..8).contains(&tick_index) {
+            state.handle_call(now, create_lookup(tick_index));
+        }
+        watched.drain(..).for_each(|connection| state.handle_tick(now, connection, false));
+        while let Some(action) = state.poll_action() {
+            match action {
+                Action::Connect { connection, .. } => state.handle_connected(now, connection),
+                Action::Watch { connection } => watched.push(connection),
+                Action::Send { connection, request: Request::Advise(advice), .. } => {
+                    relays.insert(connection);
+                    subjects.insert(advice.epoch.revision);
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(subjects.len() > 30, "advice named only {} members", subjects.len());
+    assert!((2..=8).contains(&relays.len()), "advice went to {} relays", relays.len());
 }

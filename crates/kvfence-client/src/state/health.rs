@@ -40,6 +40,10 @@ const PROBATION: Duration = Duration::from_secs(10);
 const REFERENCE_TIMEOUT: Duration = Duration::from_millis(100);
 /// The number of nodes that pass on a client's advice.
 const RELAY_COUNT: usize = 2;
+/// A larger ring has only a few relays. Each relay writes to every client, and the clients grow with the ring, so
+/// with all members the advice after one short stall is enough load to stall the others.
+const MAX_RING_SIZE_WITH_ALL_RELAYS: usize = 48;
+const LARGE_RING_RELAY_COUNT: usize = 8;
 
 /// How each symptom is checked.
 struct CheckRules {
@@ -185,10 +189,15 @@ impl State {
 
     /// All clients choose the same relays for one epoch, so that those can drop the duplicates.
     fn send_advice(&mut self, advice: Advice) {
-        let members = &self.view.members;
+        let mut members = Vec::from_iter(&self.view.members);
+        if members.len() > MAX_RING_SIZE_WITH_ALL_RELAYS {
+            // Incarnations are random, so the relays are spread over the machines and outlast most ring changes.
+            members.sort_unstable_by_key(|(_, member)| member.epoch.incarnation);
+            members.truncate(LARGE_RING_RELAY_COUNT);
+        }
         let start = (advice.epoch.incarnation % members.len() as u64) as usize;
         let candidates = members.iter().cycle().skip(start).take(members.len());
-        let relays = candidates.filter_map(|&(id, _)| self.find_healthy_connection(id)).take(RELAY_COUNT);
+        let relays = candidates.filter_map(|&&(id, _)| self.find_healthy_connection(id)).take(RELAY_COUNT);
         for connection in Vec::from_iter(relays) {
             self.send_message(connection, Request::Advise(advice));
         }
