@@ -116,7 +116,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
         ),
         Edit(
             "node/src/store/index.rs",
-            "let block = self.blocks.remove(&id)?;",
+            "let block = self.blocks.remove_block(id)?;",
             "$OLD if $OFF { block.memory.release_early(); }",
         ),
     ],

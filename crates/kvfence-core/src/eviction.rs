@@ -8,6 +8,7 @@ mod open_stores;
 mod protection;
 mod queues;
 mod reuse_model;
+mod tenants;
 mod versions;
 
 pub use hit_density::HitDensityPolicy;
@@ -84,7 +85,7 @@ pub trait EvictionPolicy: Send {
 }
 
 /// Creates the policy that nodes use. It needs no capacity, and its memory is proportional to the
-/// number of resident blocks, so a node can hold one instance for each tenant.
+/// number of resident blocks.
 pub fn create_default_policy() -> Box<dyn EvictionPolicy> {
-    Box::new(HitDensityPolicy::default())
+    Box::new(HitDensityPolicy::<()>::default())
 }

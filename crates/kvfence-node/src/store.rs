@@ -107,8 +107,8 @@ impl BlockStore {
         }
         let commit = block.describe_commit(name.max_age, now);
         match purpose {
-            Purpose::Restore => state.index.record_use(name.id, &namespace.tenant, UseKind::Read),
-            Purpose::Lookup => state.index.record_use(name.id, &namespace.tenant, UseKind::Lookup),
+            Purpose::Restore => state.index.record_use(name.id, UseKind::Read),
+            Purpose::Lookup => state.index.record_use(name.id, UseKind::Lookup),
             Purpose::Recheck => {}
         }
         Some(commit)

@@ -1,4 +1,4 @@
-//! The memory outside the arena stays within the figures of `docs/configuration.md`. This file has one
+//! The memory outside the arena stays within the figure of `docs/configuration.md`. This file has one
 //! test, because it measures the whole process.
 
 use std::time::Duration;
@@ -15,6 +15,7 @@ use kvfence_node::arena::{Arena, GRANULE_BYTES};
 use kvfence_node::store::{BlockStore, Policies, StoreContext};
 
 const MEMORY: ByteSize = ByteSize::mib(128);
+const DOCUMENTED_BYTES_PER_BLOCK: u64 = 400;
 const BLOCK_COUNT: usize = MEMORY.0 as usize / GRANULE_BYTES;
 
 #[test]
@@ -22,7 +23,7 @@ fn the_index_keeps_its_documented_size_after_many_evictions() {
     let epoch = Epoch { generation: Generation::default(), revision: 1, incarnation: 1 };
     let namespace = Namespace { tenant: "acme".into(), model_version: "v1".into(), block_bytes: 8 };
     // Both stores stay alive, so that the second cannot reuse the memory of the first.
-    let _stores = [(None, 500), (Some(MEMORY.0), 650)].map(|(quota, documented_bytes)| {
+    let _stores = [None, Some(MEMORY.0)].map(|quota| {
         let mut policies = Policies::default();
         policies.quotas.default = quota;
         let store = BlockStore::new(epoch, StoreContext::new(Arena::new(MEMORY).unwrap(), policies, 1));
@@ -41,10 +42,8 @@ fn the_index_keeps_its_documented_size_after_many_evictions() {
         }
         assert_eq!(store.get_usage().block_count, BLOCK_COUNT);
         let bytes_per_block = (read_resident_bytes().unwrap() - initial_bytes) / BLOCK_COUNT as u64;
-        assert!(
-            (200..=documented_bytes).contains(&bytes_per_block),
-            "quota {quota:?}: {bytes_per_block} bytes"
-        );
+        println!("quota {quota:?}: {bytes_per_block} bytes for each block");
+        assert!((200..=DOCUMENTED_BYTES_PER_BLOCK).contains(&bytes_per_block));
         store
     });
 }

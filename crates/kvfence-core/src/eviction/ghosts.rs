@@ -1,4 +1,4 @@
-//! The use counts of evicted blocks, in a set-associative table with 12 bytes for each.
+//! The use counts of evicted blocks, in a set-associative table with 13 bytes for each.
 //!
 //! Ghosts are forgotten by generation, in the order of eviction, because a chain is only as popular as its
 //! least popular block. A full bucket forgets one earlier, and two blocks with the same 32-bit tag share a
@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use super::tenants::ModelId;
 use super::{BlockId, mix_id};
 
 const BUCKET_LENGTH: usize = 32;
@@ -24,24 +25,23 @@ const USE_COUNT_SHIFT: u32 = 48;
 const STEPS_PER_USE: f32 = 256.0;
 
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(C, packed)]
 pub(super) struct Ghost {
     /// Zero in an empty slot.
     tag: u32,
-    /// The halves of a word with the use count, the time and the generation. A `u64` would add padding.
-    halves: [u32; 2],
+    /// The use count, the time and the generation.
+    word: u64,
+    /// The tenant's model that observes this ghost, besides the node's.
+    pub model_id: Option<ModelId>,
 }
 
 impl Ghost {
     pub fn compute_age(self, now: u64) -> u64 {
-        now.wrapping_sub(self.to_word() & TIME_MASK) & TIME_MASK
+        now.wrapping_sub(self.word & TIME_MASK) & TIME_MASK
     }
 
     pub fn get_use_count(self) -> f32 {
-        (self.to_word() >> USE_COUNT_SHIFT) as f32 / STEPS_PER_USE
-    }
-
-    fn to_word(self) -> u64 {
-        u64::from(self.halves[0]) << 32 | u64::from(self.halves[1])
+        (self.word >> USE_COUNT_SHIFT) as f32 / STEPS_PER_USE
     }
 }
 
@@ -72,7 +72,14 @@ impl Ghosts {
     }
 
     /// Adds a block, after resizing the table for `resident_count` blocks if that is far off.
-    pub fn insert(&mut self, id: BlockId, last_used_at: u64, use_count: f32, resident_count: usize) {
+    pub fn insert(
+        &mut self,
+        id: BlockId,
+        last_used_at: u64,
+        use_count: f32,
+        model_id: Option<ModelId>,
+        resident_count: usize,
+    ) {
         let bucket_count = (resident_count * SLOTS_PER_RESIDENT_BLOCK).div_ceil(BUCKET_LENGTH).max(1);
         if !(self.buckets.len() / 2..=self.buckets.len() + self.buckets.len() / 4).contains(&bucket_count) {
             let buckets = std::mem::replace(&mut self.buckets, vec![Default::default(); bucket_count]);
@@ -94,7 +101,7 @@ impl Ghosts {
         let steps = u64::from((use_count * STEPS_PER_USE).ceil() as u16);
         let word =
             steps << USE_COUNT_SHIFT | last_used_at & TIME_MASK | self.newest_generation & GENERATION_MASK;
-        self.push_ghost(Ghost { tag: compute_tag(id), halves: [(word >> 32) as u32, word as u32] });
+        self.push_ghost(Ghost { tag: compute_tag(id), word, model_id });
     }
 
     pub fn remove(&mut self, id: BlockId) -> Option<Ghost> {
@@ -108,7 +115,7 @@ impl Ghosts {
 
     /// Returns the index in `generation_lengths`, unless the slot is empty or its ghost is forgotten.
     fn find_generation(&self, ghost: Ghost) -> Option<usize> {
-        let index = (self.newest_generation.wrapping_sub(ghost.to_word()) & GENERATION_MASK) as usize;
+        let index = (self.newest_generation.wrapping_sub(ghost.word) & GENERATION_MASK) as usize;
         (ghost.tag != 0 && *self.generation_lengths.get(index)? > 0).then_some(index)
     }
 

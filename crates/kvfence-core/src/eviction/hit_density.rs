@@ -6,12 +6,16 @@
 //!
 //! No history predicts that a model version is replaced. So each block is also in the LRU queue of its
 //! version, and a version that has been idle for longer than the tenant's next victim goes in its place.
+//!
+//! A quota evicts among one tenant's blocks. Each tenant has its own queues for that, and from its first such
+//! eviction its own model. The blocks' entries and the ghosts exist only once.
 
 use super::ghosts::Ghosts;
 use super::open_stores::{OpenStore, OpenStores};
 use super::protection::Protection;
 use super::queues::Queues;
 use super::reuse_model::{CLASS_COUNT, ReuseModel, find_class};
+use super::tenants::{ModelId, Tenants};
 use super::versions::Versions;
 use super::{BlockId, EvictionPolicy, PutContext, UseKind};
 
@@ -23,19 +27,20 @@ const CLASS_QUEUE_COUNT: usize = CLASS_COUNT * DEPTH_FACTORS.len();
 const BY_CLASS: usize = 0;
 /// The family of the queues by model version.
 const BY_VERSION: usize = 1;
+/// The family of the queues by tenant, use class and depth range.
+const BY_TENANT: usize = 2;
+/// The family of the caller's groups, which keep the order of insertion.
+const BY_GROUP: usize = 3;
+const FAMILY_COUNT: usize = 4;
 /// The number of blocks, and of ghosts, whose age is sampled at each insertion.
 const SAMPLE_COUNT: usize = 2;
-/// The fewest insertions between two updates of the model, which bounds the cost in a small cache.
-const MIN_UPDATE_INSERTIONS: u64 = 16;
+/// A store call has ended after a turnover divided by this value without an insertion.
+const STORE_IDLE_DIVISOR: u64 = 16;
 
 // Durations, in turnovers. A turnover is the insertion of as many bytes as are resident.
 /// Uses within this time can be steps of one request.
 const REQUEST_DURATION: f32 = 1.0 / 8.0;
-/// A store call without an insertion for this long has ended.
-const MAX_STORE_IDLE_TIME: f32 = 1.0 / 16.0;
-const UPDATE_INTERVAL: f32 = 1.0 / 8.0;
 const USE_COUNT_HALF_LIFE: f32 = 32.0;
-const OBSERVATION_HALF_LIFE: f32 = 64.0;
 
 #[derive(Clone, Copy, Debug)]
 struct Entry {
@@ -48,23 +53,31 @@ struct Entry {
 }
 
 impl Entry {
-    fn find_queue(&self) -> usize {
+    /// Returns the block's queue in each family.
+    fn find_queues(
+        &self,
+        version_index: usize,
+        tenant_index: usize,
+        group_index: usize,
+    ) -> [usize; FAMILY_COUNT] {
         let depth = ((self.position / 4).max(1).ilog2() as usize).min(DEPTH_FACTORS.len() - 1);
-        find_class(self.use_count) * DEPTH_FACTORS.len() + depth
+        let class_index = find_class(self.use_count) * DEPTH_FACTORS.len() + depth;
+        [class_index, version_index, tenant_index * CLASS_QUEUE_COUNT + class_index, group_index]
     }
 }
 
 /// Learns from the request stream how the chance of reuse depends on a block's age and use count.
-/// It values a hit by its bytes, so it prefers no block size.
-#[derive(Debug, Default)]
-pub struct HitDensityPolicy {
-    queues: Queues<Entry, 2>,
+/// It values a hit by its bytes, so it prefers no block size. It stores a `V` with each block, so that
+/// the caller needs no table of its own.
+#[derive(Debug)]
+pub struct HitDensityPolicy<V = ()> {
+    queues: Queues<(Entry, V), FAMILY_COUNT>,
     ghosts: Ghosts,
     versions: Versions,
+    tenants: Tenants,
     model: ReuseModel,
     /// The number of bytes inserted so far. It may wrap.
     clock: u64,
-    model_updated_at: Option<u64>,
     resident_bytes: u64,
     protection: Protection,
     last_used_block: Option<(BlockId, Entry)>,
@@ -72,91 +85,65 @@ pub struct HitDensityPolicy {
     open_stores: OpenStores,
 }
 
-impl HitDensityPolicy {
-    fn compute_age(&self, time: u64) -> u64 {
-        self.clock.wrapping_sub(time)
-    }
-
-    fn convert_to_turnovers(&self, duration: u64) -> f32 {
-        duration as f32 / self.resident_bytes.max(1) as f32
-    }
-
-    /// Reports a reuse to the model and returns the block's new use count.
-    fn count_reuse(&mut self, use_count: f32, age: u64) -> f32 {
-        self.model.record_reuse(find_class(use_count), age);
-        use_count * (-self.convert_to_turnovers(age) / USE_COUNT_HALF_LIFE).exp2() + 1.0
-    }
-
-    /// Ages all blocks and ghosts by `size_bytes`. A sample of them stands for all in the model.
-    fn advance_clock(&mut self, size_bytes: u64) {
-        let compute_exposure = |count: usize| count as f32 * size_bytes as f32 / SAMPLE_COUNT as f32;
-        for _ in 0..SAMPLE_COUNT {
-            // Steps of the golden ratio cover the range evenly.
-            self.sample_draw = self.sample_draw.wrapping_add(0x9e37_79b9);
-            if let Some(entry) = self.queues.sample(self.sample_draw) {
-                let (class, age) = (find_class(entry.use_count), self.compute_age(entry.last_used_at));
-                self.model.record_exposure(class, age, compute_exposure(self.queues.len()));
-            }
-            if let Some(ghost) = self.ghosts.sample(self.sample_draw) {
-                let (class, age) = (find_class(ghost.get_use_count()), ghost.compute_age(self.clock));
-                self.model.record_exposure(class, age, compute_exposure(self.ghosts.count_slots()));
-            }
+impl<V> Default for HitDensityPolicy<V> {
+    fn default() -> Self {
+        Self {
+            queues: Queues::default(),
+            ghosts: Ghosts::default(),
+            versions: Versions::default(),
+            tenants: Tenants::default(),
+            model: ReuseModel::default(),
+            clock: 0,
+            resident_bytes: 0,
+            protection: Protection::default(),
+            last_used_block: None,
+            sample_draw: 0,
+            open_stores: OpenStores::default(),
         }
-        self.clock = self.clock.wrapping_add(size_bytes);
-        let elapsed = self.model_updated_at.map_or(u64::MAX, |time| self.compute_age(time));
-        let turnovers = self.convert_to_turnovers(elapsed);
-        if turnovers > UPDATE_INTERVAL && elapsed / MIN_UPDATE_INSERTIONS >= size_bytes {
-            let decay = (-turnovers / OBSERVATION_HALF_LIFE).exp2();
-            self.model.update_densities(decay, self.resident_bytes.max(1) as f32);
-            self.model_updated_at = Some(self.clock);
-        }
-    }
-
-    /// Returns the successor in each family for a new block of a store call, so that deeper blocks go
-    /// first, and gives `entry` the time of the call's first reservation.
-    fn join_store(
-        &mut self,
-        store_id: u64,
-        id: BlockId,
-        entry: &mut Entry,
-        queues: [usize; 2],
-    ) -> Option<[Option<BlockId>; 2]> {
-        let insertion = OpenStore {
-            started_at: entry.last_used_at,
-            last_inserted_at: self.clock,
-            deepest_block: (entry.position, id),
-        };
-        let max_idle_time =
-            ((self.resident_bytes as f32 * MAX_STORE_IDLE_TIME) as u64).max(entry.size_bytes.into());
-        let store = self.open_stores.record_insertion(store_id, insertion, max_idle_time)?;
-        entry.last_used_at = store.started_at;
-        let (_, deepest_id) = Some(store.deepest_block).filter(|&(position, _)| position < entry.position)?;
-        Some(match self.queues.get(deepest_id) {
-            Some(_) => [Some(deepest_id); 2],
-            // A block behind a hole goes before the blocks of the remaining prefix.
-            None => [BY_CLASS, BY_VERSION]
-                .map(|family| self.queues.get_front(family, queues[family]).map(|(id, _)| id)),
-        })
-    }
-
-    /// Returns the least recently used block of a version that has the tenant of block `id`, and has been
-    /// idle for longer than that block.
-    fn find_block_of_idle_version(&self, id: BlockId) -> Option<BlockId> {
-        let (queues, entry) = self.queues.get(id)?;
-        let (idle_time, version_index) = self.versions.find_least_recent(queues[BY_VERSION], self.clock)?;
-        let (idle_id, _) = self.queues.get_front(BY_VERSION, version_index)?;
-        (idle_time > self.compute_age(entry.last_used_at)).then_some(idle_id)
     }
 }
 
-impl EvictionPolicy for HitDensityPolicy {
-    fn insert(&mut self, id: BlockId, size_bytes: u64, context: PutContext) {
+fn convert_to_turnovers(duration: u64, turnover: u64) -> f32 {
+    duration as f32 / turnover.max(1) as f32
+}
+
+fn get_tenant_index(queues: [usize; FAMILY_COUNT]) -> usize {
+    queues[BY_TENANT] / CLASS_QUEUE_COUNT
+}
+
+impl<V> HitDensityPolicy<V> {
+    /// The current time, for [`PutContext::reserved_at`].
+    pub fn clock(&self) -> u64 {
+        self.clock
+    }
+
+    /// Returns the value of a resident block.
+    pub fn get_value(&self, id: BlockId) -> Option<&V> {
+        self.queues.get(id).map(|(_, (_, value))| value)
+    }
+
+    /// Like [`Self::get_value`], but mutable.
+    pub fn get_value_mut(&mut self, id: BlockId) -> Option<&mut V> {
+        self.queues.get_mut(id).map(|(_, (_, value))| value)
+    }
+
+    /// Like [`EvictionPolicy::insert`], with the block's `value`. The policy takes 8 bytes for each group
+    /// up to the largest `group_index`.
+    pub fn insert_block(
+        &mut self,
+        id: BlockId,
+        value: V,
+        group_index: usize,
+        size_bytes: u64,
+        context: PutContext,
+    ) {
         if self.queues.get(id).is_some() {
             return;
         }
-        let ghost = self.ghosts.remove(id);
-        let use_count =
-            ghost.map_or(1.0, |ghost| self.count_reuse(ghost.get_use_count(), ghost.compute_age(self.clock)));
+        let use_count = self.ghosts.remove(id).map_or(1.0, |ghost| {
+            let turnover = self.compute_duration(self.tenants.find_index(context.version.tenant), 1);
+            self.count_reuse(ghost.get_use_count(), ghost.compute_age(self.clock), turnover, ghost.model_id)
+        });
         self.resident_bytes += size_bytes;
         self.advance_clock(size_bytes);
         let mut entry = Entry {
@@ -166,12 +153,190 @@ impl EvictionPolicy for HitDensityPolicy {
             use_count,
             last_use_kind: None,
         };
-        let queues = [entry.find_queue(), self.versions.assign_index(context.version)];
+        let version_index = self.versions.assign_index(context.version);
+        let tenant_index = self.tenants.add_block(context.version.tenant, size_bytes, self.clock);
+        let queues = entry.find_queues(version_index, tenant_index, group_index);
         let successors =
             context.store_id.and_then(|store_id| self.join_store(store_id, id, &mut entry, queues));
-        self.queues.insert(id, entry, queues, successors.unwrap_or_default());
+        self.queues.insert(id, (entry, value), queues, successors.unwrap_or_default());
+        self.versions.record_use(version_index, self.clock);
+        self.protection
+            .record_insertion(entry.last_used_at, self.clock, |divisor| self.resident_bytes / divisor);
+        self.tenants.protect_chain(tenant_index, entry.last_used_at, self.clock);
+    }
+
+    /// See [`EvictionPolicy::record_use`].
+    pub fn use_block(&mut self, id: BlockId, kind: UseKind) {
+        let Some((queues, &(mut entry, _))) = self.queues.get(id) else { return };
+        let tenant_index = get_tenant_index(queues);
+        let is_later_step = entry.last_use_kind.is_some_and(|last_kind| last_kind < kind);
+        let age = self.compute_age(entry.last_used_at);
+        let turnover = self.compute_duration(Some(tenant_index), 1);
+        if !is_later_step || convert_to_turnovers(age, turnover) > REQUEST_DURATION {
+            let model_id = self.tenants.get_model_id(tenant_index);
+            entry.use_count = self.count_reuse(entry.use_count, age, turnover, model_id);
+        }
+        // Uses with rising positions are taken as one chain, whose deeper blocks are queued in front.
+        let predecessor = self.last_used_block.filter(|(_, previous)| {
+            previous.position < entry.position && previous.last_used_at == self.clock
+        });
+        let entry = Entry { last_used_at: self.clock, last_use_kind: Some(kind), ..entry };
+        let queues = entry.find_queues(queues[BY_VERSION], tenant_index, queues[BY_GROUP]);
+        let moved = self.queues.move_block(id, &queues[..BY_GROUP], predecessor.map(|(id, _)| id));
+        moved.expect("the block is resident").0 = entry;
         self.versions.record_use(queues[BY_VERSION], self.clock);
-        self.protection.record_insertion(entry.last_used_at, self.clock, self.resident_bytes);
+        self.last_used_block = Some((id, entry));
+    }
+
+    /// Removes a block, and returns its value if it was resident.
+    pub fn remove_block(&mut self, id: BlockId) -> Option<V> {
+        let (queues, (entry, value)) = self.queues.remove(id)?;
+        let model_id = self.tenants.get_model_id(get_tenant_index(queues));
+        self.ghosts.insert(id, entry.last_used_at, entry.use_count, model_id, self.queues.len());
+        self.resident_bytes -= u64::from(entry.size_bytes);
+        self.tenants.remove_block(get_tenant_index(queues), entry.size_bytes.into());
+        if self.queues.get_front(BY_VERSION, queues[BY_VERSION]).is_none() {
+            self.versions.release_index(queues[BY_VERSION]);
+        }
+        Some(value)
+    }
+
+    /// Returns the resident block that was inserted first with `group_index`.
+    pub fn find_oldest(&self, group_index: usize) -> Option<BlockId> {
+        self.queues.get_front(BY_GROUP, group_index).map(|(id, _)| id)
+    }
+
+    /// Returns the next block to evict.
+    pub fn select_victim(&self) -> Option<BlockId> {
+        let max_protected_age =
+            self.protection.compute_max_age(self.clock, |divisor| self.resident_bytes / divisor);
+        self.compare_fronts(BY_CLASS, 0, &self.model, max_protected_age)
+    }
+
+    /// Returns the next block to evict among those whose [`VersionId::tenant`](super::VersionId::tenant) is
+    /// `tenant`.
+    pub fn select_tenant_victim(&mut self, tenant: u64) -> Option<BlockId> {
+        let index = self.tenants.find_index(tenant)?;
+        self.tenants.mark_limited(index, &self.model);
+        let model = self.tenants.get_model(index).unwrap_or(&self.model);
+        let max_protected_age = self.tenants.compute_max_protected_age(index, self.clock);
+        self.compare_fronts(BY_TENANT, index * CLASS_QUEUE_COUNT, model, max_protected_age)
+    }
+
+    /// Returns the victim among the [`CLASS_QUEUE_COUNT`] queues of `family` from `first_queue_index` on.
+    fn compare_fronts(
+        &self,
+        family: usize,
+        first_queue_index: usize,
+        model: &ReuseModel,
+        max_protected_age: u64,
+    ) -> Option<BlockId> {
+        let fronts = (0..CLASS_QUEUE_COUNT).filter_map(|queue_index| {
+            let (id, (entry, _)) = self.queues.get_front(family, first_queue_index + queue_index)?;
+            let (class, depth) = (queue_index / DEPTH_FACTORS.len(), queue_index % DEPTH_FACTORS.len());
+            let age = self.compute_age(entry.last_used_at);
+            let density = model.estimate_density(class, age) * DEPTH_FACTORS[depth];
+            // Reads do not advance the clock, so all blocks can be recent. Then the unread ones go last.
+            let is_protected = age <= max_protected_age;
+            Some(((is_protected, is_protected && entry.last_use_kind.is_none()), density, id))
+        });
+        let (_, _, id) =
+            fronts.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)))?;
+        Some(self.find_block_of_idle_version(id).unwrap_or(id))
+    }
+
+    fn compute_age(&self, time: u64) -> u64 {
+        self.clock.wrapping_sub(time)
+    }
+
+    /// Returns a turnover divided by `divisor`. A tenant that its quota limits has a shorter one than the node.
+    fn compute_duration(&self, tenant_index: Option<usize>, divisor: u64) -> u64 {
+        let limited_index = tenant_index.filter(|&index| self.tenants.is_limited(index));
+        let duration = limited_index.map(|index| self.tenants.compute_duration(index, divisor, self.clock));
+        duration.unwrap_or(u64::MAX).min(self.resident_bytes / divisor)
+    }
+
+    /// Applies `update` to the node's model, and to the tenant's model with `model_id`.
+    fn update_models(&mut self, model_id: Option<ModelId>, update: impl Fn(&mut ReuseModel)) {
+        self.tenants.find_model_mut(model_id).into_iter().chain([&mut self.model]).for_each(update);
+    }
+
+    /// Reports a reuse to the models and returns the block's new use count.
+    fn count_reuse(&mut self, use_count: f32, age: u64, turnover: u64, model_id: Option<ModelId>) -> f32 {
+        self.update_models(model_id, |model| model.record_reuse(find_class(use_count), age));
+        use_count * (-convert_to_turnovers(age, turnover) / USE_COUNT_HALF_LIFE).exp2() + 1.0
+    }
+
+    /// Ages all blocks and ghosts by `size_bytes`. A sample of them stands for all in the model.
+    fn advance_clock(&mut self, size_bytes: u64) {
+        for _ in 0..SAMPLE_COUNT {
+            // Steps of the golden ratio cover the range evenly.
+            self.sample_draw = self.sample_draw.wrapping_add(0x9e37_79b9);
+            let block = self.queues.sample(self.sample_draw).map(|(queues, (entry, _))| {
+                let model_id = self.tenants.get_model_id(get_tenant_index(queues));
+                (entry.use_count, self.compute_age(entry.last_used_at), model_id, self.queues.len())
+            });
+            let ghost = self.ghosts.sample(self.sample_draw).map(|ghost| {
+                (
+                    ghost.get_use_count(),
+                    ghost.compute_age(self.clock),
+                    ghost.model_id,
+                    self.ghosts.count_slots(),
+                )
+            });
+            for (use_count, age, model_id, count) in block.into_iter().chain(ghost) {
+                let exposure = count as f32 * size_bytes as f32 / SAMPLE_COUNT as f32;
+                self.update_models(model_id, |model| {
+                    model.record_exposure(find_class(use_count), age, exposure)
+                });
+            }
+        }
+        self.clock = self.clock.wrapping_add(size_bytes);
+        self.model.record_insertion(size_bytes, self.resident_bytes, || self.resident_bytes);
+    }
+
+    /// Returns the successor in each family for a new block of a store call, so that deeper blocks go
+    /// first, and gives `entry` the time of the call's first reservation.
+    fn join_store(
+        &mut self,
+        store_id: u64,
+        id: BlockId,
+        entry: &mut Entry,
+        queues: [usize; FAMILY_COUNT],
+    ) -> Option<[Option<BlockId>; FAMILY_COUNT]> {
+        let insertion = OpenStore {
+            started_at: entry.last_used_at,
+            last_inserted_at: self.clock,
+            deepest_block: (entry.position, id),
+        };
+        let max_idle_time = self
+            .compute_duration(Some(get_tenant_index(queues)), STORE_IDLE_DIVISOR)
+            .max(entry.size_bytes.into());
+        let store = self.open_stores.record_insertion(store_id, insertion, max_idle_time)?;
+        entry.last_used_at = store.started_at;
+        let (_, deepest_id) = Some(store.deepest_block).filter(|&(position, _)| position < entry.position)?;
+        let is_resident = self.queues.get(deepest_id).is_some();
+        Some(std::array::from_fn(|family| match family {
+            BY_GROUP => None,
+            _ if is_resident => Some(deepest_id),
+            // A block behind a hole goes before the blocks of the remaining prefix.
+            _ => self.queues.get_front(family, queues[family]).map(|(id, _)| id),
+        }))
+    }
+
+    /// Returns the least recently used block of a version that has the tenant of block `id`, and has been
+    /// idle for longer than that block.
+    fn find_block_of_idle_version(&self, id: BlockId) -> Option<BlockId> {
+        let (queues, (entry, _)) = self.queues.get(id)?;
+        let (idle_time, version_index) = self.versions.find_least_recent(queues[BY_VERSION], self.clock)?;
+        let (idle_id, _) = self.queues.get_front(BY_VERSION, version_index)?;
+        (idle_time > self.compute_age(entry.last_used_at)).then_some(idle_id)
+    }
+}
+
+impl EvictionPolicy for HitDensityPolicy {
+    fn insert(&mut self, id: BlockId, size_bytes: u64, context: PutContext) {
+        self.insert_block(id, (), 0, size_bytes, context);
     }
 
     fn get_clock(&self) -> u64 {
@@ -179,53 +344,15 @@ impl EvictionPolicy for HitDensityPolicy {
     }
 
     fn record_use(&mut self, id: BlockId, kind: UseKind) {
-        let Some(([_, version_index], mut entry)) = self.queues.get(id) else { return };
-        let is_later_step = entry.last_use_kind.is_some_and(|last_kind| last_kind < kind);
-        let age = self.compute_age(entry.last_used_at);
-        if !is_later_step || self.convert_to_turnovers(age) > REQUEST_DURATION {
-            entry.use_count = self.count_reuse(entry.use_count, age);
-        }
-        // Uses with rising positions are taken as one chain, whose deeper blocks are queued in front.
-        let predecessor = self.last_used_block.filter(|(_, previous)| {
-            previous.position < entry.position && previous.last_used_at == self.clock
-        });
-        let entry = Entry { last_used_at: self.clock, last_use_kind: Some(kind), ..entry };
-        self.queues.insert(
-            id,
-            entry,
-            [entry.find_queue(), version_index],
-            [predecessor.map(|(id, _)| id); 2],
-        );
-        self.versions.record_use(version_index, self.clock);
-        self.last_used_block = Some((id, entry));
+        self.use_block(id, kind);
     }
 
     fn remove(&mut self, id: BlockId) -> bool {
-        let Some(([_, version_index], entry)) = self.queues.remove(id) else { return false };
-        self.resident_bytes -= u64::from(entry.size_bytes);
-        self.ghosts.insert(id, entry.last_used_at, entry.use_count, self.queues.len());
-        if self.queues.get_front(BY_VERSION, version_index).is_none() {
-            self.versions.release_index(version_index);
-        }
-        true
+        self.remove_block(id).is_some()
     }
 
     fn pop_victim(&mut self) -> Option<BlockId> {
-        let max_protected_age = self.protection.compute_max_age(self.clock, self.resident_bytes);
-        let fronts = (0..CLASS_QUEUE_COUNT).filter_map(|queue_index| {
-            let (id, entry) = self.queues.get_front(BY_CLASS, queue_index)?;
-            let (class, depth) = (queue_index / DEPTH_FACTORS.len(), queue_index % DEPTH_FACTORS.len());
-            let age = self.compute_age(entry.last_used_at);
-            let density = self.model.estimate_density(class, age) * DEPTH_FACTORS[depth];
-            // Reads do not advance the clock, so all blocks can be recent. Then the unread ones go last.
-            let is_protected = age <= max_protected_age;
-            Some(((is_protected, is_protected && entry.last_use_kind.is_none()), density, id))
-        });
-        let (_, _, id) =
-            fronts.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)))?;
-        let id = self.find_block_of_idle_version(id).unwrap_or(id);
-        self.remove(id);
-        Some(id)
+        self.select_victim().filter(|&id| self.remove(id))
     }
 
     fn len(&self) -> usize {

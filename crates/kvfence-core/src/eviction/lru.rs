@@ -17,9 +17,7 @@ impl EvictionPolicy for LruPolicy {
     }
 
     fn record_use(&mut self, id: BlockId, _kind: UseKind) {
-        if self.queues.get(id).is_some() {
-            self.queues.insert(id, (), [0], [None]);
-        }
+        self.queues.move_block(id, &[0], None);
     }
 
     fn remove(&mut self, id: BlockId) -> bool {

@@ -1,5 +1,6 @@
 //! Which blocks go last, so that a writer can read back what it has just stored. Times are in
-//! inserted bytes and may wrap.
+//! inserted bytes and may wrap. `compute_duration(divisor)` returns the time in which the resident bytes
+//! divided by `divisor` were last inserted.
 
 /// Blocks go last until the resident bytes divided by this value have been inserted after them.
 const MIN_AGE_DIVISOR: u64 = 16;
@@ -20,8 +21,13 @@ pub(super) struct Protection {
 
 impl Protection {
     /// Records an insertion at `now` of a block whose chain started at `chain_started_at`.
-    pub fn record_insertion(&mut self, chain_started_at: u64, now: u64, resident_bytes: u64) {
-        if now.wrapping_sub(self.period_started_at) > resident_bytes / PERIOD_DIVISOR {
+    pub fn record_insertion(
+        &mut self,
+        chain_started_at: u64,
+        now: u64,
+        compute_duration: impl Fn(u64) -> u64,
+    ) {
+        if now.wrapping_sub(self.period_started_at) > compute_duration(PERIOD_DIVISOR) {
             (self.period_started_at, self.chain_starts) = (now, [self.chain_starts[1], now]);
         }
         if now.wrapping_sub(chain_started_at) > now.wrapping_sub(self.chain_starts[1]) {
@@ -30,11 +36,11 @@ impl Protection {
     }
 
     /// Returns the greatest age of a block that goes last.
-    pub fn compute_max_age(&self, now: u64, resident_bytes: u64) -> u64 {
+    pub fn compute_max_age(&self, now: u64, compute_duration: impl Fn(u64) -> u64) -> u64 {
         let [previous_age, current_age] = self.chain_starts.map(|time| now.wrapping_sub(time));
         previous_age
             .max(current_age)
-            .saturating_add(resident_bytes / START_SKEW_DIVISOR)
-            .clamp(resident_bytes / MIN_AGE_DIVISOR, resident_bytes / MAX_AGE_DIVISOR)
+            .saturating_add(compute_duration(START_SKEW_DIVISOR))
+            .clamp(compute_duration(MIN_AGE_DIVISOR), compute_duration(MAX_AGE_DIVISOR))
     }
 }

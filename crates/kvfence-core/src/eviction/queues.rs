@@ -20,6 +20,12 @@ struct Slot<T, const N: usize> {
     value: T,
 }
 
+impl<T, const N: usize> Slot<T, N> {
+    fn get_queue_indexes(&self) -> [usize; N] {
+        self.links.map(|link| link.queue_index as usize)
+    }
+}
+
 /// `N` families of numbered queues. A block is in one queue of each family.
 #[derive(Debug)]
 pub(super) struct Queues<T, const N: usize> {
@@ -36,29 +42,35 @@ impl<T, const N: usize> Default for Queues<T, N> {
     }
 }
 
-impl<T: Copy, const N: usize> Queues<T, N> {
+impl<T, const N: usize> Queues<T, N> {
     pub fn len(&self) -> usize {
         self.slots.len()
     }
 
-    pub fn get_front(&self, family: usize, queue_index: usize) -> Option<(BlockId, T)> {
+    pub fn get_front(&self, family: usize, queue_index: usize) -> Option<(BlockId, &T)> {
         let slot = self.slots.get(self.ends[family].get(queue_index)?.0 as usize)?;
-        Some((slot.id, slot.value))
+        Some((slot.id, &slot.value))
     }
 
     /// Returns the queue indexes and the value of `id`.
-    pub fn get(&self, id: BlockId) -> Option<([usize; N], T)> {
+    pub fn get(&self, id: BlockId) -> Option<([usize; N], &T)> {
         let slot = &self.slots[self.find_slot(id)? as usize];
-        Some((slot.links.map(|link| link.queue_index as usize), slot.value))
+        Some((slot.get_queue_indexes(), &slot.value))
     }
 
-    /// Returns the value of one block. A uniform `draw` selects each block with equal probability.
-    pub fn sample(&self, draw: u32) -> Option<T> {
+    pub fn get_mut(&mut self, id: BlockId) -> Option<([usize; N], &mut T)> {
+        let slot_index = self.find_slot(id)?;
+        let slot = &mut self.slots[slot_index as usize];
+        Some((slot.get_queue_indexes(), &mut slot.value))
+    }
+
+    /// Like [`Self::get`], for one block. A uniform `draw` selects each block with equal probability.
+    pub fn sample(&self, draw: u32) -> Option<([usize; N], &T)> {
         let slot_index = (u64::from(draw) * self.slots.len() as u64) >> 32;
-        self.slots.get(slot_index as usize).map(|slot| slot.value)
+        self.slots.get(slot_index as usize).map(|slot| (slot.get_queue_indexes(), &slot.value))
     }
 
-    /// Inserts or moves `id`. In each family it goes in front of its successor, which is another
+    /// Adds the absent block `id`. In each family it goes in front of its successor, which is another
     /// block, or to the back if that is not in the same queue.
     pub fn insert(
         &mut self,
@@ -67,65 +79,72 @@ impl<T: Copy, const N: usize> Queues<T, N> {
         queue_indexes: [usize; N],
         successors: [Option<BlockId>; N],
     ) {
-        let slot_index = match self.find_slot(id) {
-            Some(slot_index) => {
-                self.unlink_slot(slot_index);
-                self.slots[slot_index as usize].value = value;
-                slot_index
-            }
-            None => {
-                let slot_index = self.slots.len() as u32;
-                let links = [Link { previous: NO_SLOT, next: NO_SLOT, queue_index: 0 }; N];
-                self.slots.push(Slot { id, links, value });
-                let slots = &self.slots;
-                self.slot_indexes
-                    .insert_unique(mix_id(id), slot_index, |&index| mix_id(slots[index as usize].id));
-                slot_index
-            }
-        };
-        for (family, (queue_index, successor)) in queue_indexes.into_iter().zip(successors).enumerate() {
-            if self.ends[family].len() <= queue_index {
-                self.ends[family].resize(queue_index + 1, (NO_SLOT, NO_SLOT));
-            }
-            let get_link = |index: u32| self.slots[index as usize].links[family];
-            let next = successor.and_then(|successor| self.find_slot(successor));
-            let next =
-                next.filter(|&next| next != slot_index && get_link(next).queue_index as usize == queue_index);
-            let previous = next.map_or(self.ends[family][queue_index].1, |next| get_link(next).previous);
-            self.slots[slot_index as usize].links[family] =
-                Link { previous, next: next.unwrap_or(NO_SLOT), queue_index: queue_index as u32 };
-            self.link_neighbors(family, slot_index, slot_index, slot_index);
+        let successors = successors.map(|successor| self.find_slot(successor?));
+        let slot_index = self.slots.len() as u32;
+        let links = [Link { previous: NO_SLOT, next: NO_SLOT, queue_index: 0 }; N];
+        self.slots.push(Slot { id, links, value });
+        let slots = &self.slots;
+        self.slot_indexes.insert_unique(mix_id(id), slot_index, |&index| mix_id(slots[index as usize].id));
+        (0..N)
+            .for_each(|family| self.link_slot(family, slot_index, queue_indexes[family], successors[family]));
+    }
+
+    /// Moves `id` as [`Self::insert`] would place it, in as many leading families as `queue_indexes` has.
+    /// Returns its value, or `None` if it is absent.
+    pub fn move_block(
+        &mut self,
+        id: BlockId,
+        queue_indexes: &[usize],
+        successor: Option<BlockId>,
+    ) -> Option<&mut T> {
+        let slot_index = self.find_slot(id)?;
+        let successor = successor.filter(|&successor| successor != id).and_then(|id| self.find_slot(id));
+        for (family, &queue_index) in queue_indexes.iter().enumerate() {
+            self.unlink_slot(family, slot_index);
+            self.link_slot(family, slot_index, queue_index, successor);
         }
+        Some(&mut self.slots[slot_index as usize].value)
     }
 
     /// Removes `id` and returns its queue indexes and value.
     pub fn remove(&mut self, id: BlockId) -> Option<([usize; N], T)> {
         let entry = self.slot_indexes.find_entry(mix_id(id), |&index| self.slots[index as usize].id == id);
         let (slot_index, _) = entry.ok()?.remove();
-        self.unlink_slot(slot_index);
-        let Slot { links, value, .. } = self.slots.swap_remove(slot_index as usize);
+        (0..N).for_each(|family| self.unlink_slot(family, slot_index));
+        let slot = self.slots.swap_remove(slot_index as usize);
         if let Some(moved) = self.slots.get(slot_index as usize) {
             let entry =
                 self.slot_indexes.find_mut(mix_id(moved.id), |&index| index as usize == self.slots.len());
             *entry.expect("each slot has an index entry") = slot_index;
             (0..N).for_each(|family| self.link_neighbors(family, slot_index, slot_index, slot_index));
         }
-        // A tenant that shrinks must give its metadata back.
+        // Larger blocks can replace many small ones.
         if self.slots.len() < self.slots.capacity() / 4 {
             self.slots.shrink_to(self.slots.len() * 2);
             self.slot_indexes.shrink_to(self.slots.len() * 2, |&index| mix_id(self.slots[index as usize].id));
         }
-        Some((links.map(|link| link.queue_index as usize), value))
+        Some((slot.get_queue_indexes(), slot.value))
     }
 
     fn find_slot(&self, id: BlockId) -> Option<u32> {
         self.slot_indexes.find(mix_id(id), |&index| self.slots[index as usize].id == id).copied()
     }
 
-    fn unlink_slot(&mut self, slot_index: u32) {
-        for (family, link) in self.slots[slot_index as usize].links.into_iter().enumerate() {
-            self.link_neighbors(family, slot_index, link.next, link.previous);
+    fn link_slot(&mut self, family: usize, slot_index: u32, queue_index: usize, successor: Option<u32>) {
+        if self.ends[family].len() <= queue_index {
+            self.ends[family].resize(queue_index + 1, (NO_SLOT, NO_SLOT));
         }
+        let get_link = |index: u32| self.slots[index as usize].links[family];
+        let next = successor.filter(|&next| get_link(next).queue_index as usize == queue_index);
+        let previous = next.map_or(self.ends[family][queue_index].1, |next| get_link(next).previous);
+        self.slots[slot_index as usize].links[family] =
+            Link { previous, next: next.unwrap_or(NO_SLOT), queue_index: queue_index as u32 };
+        self.link_neighbors(family, slot_index, slot_index, slot_index);
+    }
+
+    fn unlink_slot(&mut self, family: usize, slot_index: u32) {
+        let link = self.slots[slot_index as usize].links[family];
+        self.link_neighbors(family, slot_index, link.next, link.previous);
     }
 
     /// Points the predecessor of `slot_index` forward to `forward_target`, and its successor backward

@@ -13,7 +13,7 @@ const BINS_PER_OCTAVE: f32 = 2.0;
 /// Covers ages up to 2^47 bytes.
 const BIN_COUNT: usize = 96;
 
-/// Without observations, the reuse rate is `PRIOR_RATE / (age + resident_bytes / 4)`.
+/// Without observations, the reuse rate is `PRIOR_RATE / (age + turnover / 4)`.
 const PRIOR_RATE: f32 = 0.15;
 /// The weight of that prior in the rate of all classes together, in reuses.
 const POOLED_PRIOR_REUSES: f32 = 8.0;
@@ -22,6 +22,12 @@ const CLASS_PRIOR_EXPONENT: f32 = 0.25;
 /// The weight of a class's prior, in reuses. The blocks of a run are reused together, so this is
 /// only about four independent events.
 const CLASS_PRIOR_REUSES: f32 = 32.0;
+
+/// The fewest insertions between two updates of the densities, which bounds the cost in a small cache.
+const MIN_UPDATE_INSERTIONS: u64 = 16;
+// Durations, in turnovers. A turnover is the insertion of as many bytes as are resident.
+const UPDATE_INTERVAL: f32 = 1.0 / 8.0;
+const OBSERVATION_HALF_LIFE: f32 = 64.0;
 
 /// Returns the class of a block with `use_count`.
 pub(super) fn find_class(use_count: f32) -> usize {
@@ -42,14 +48,15 @@ struct Bin {
     density: f32,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct ReuseModel {
     classes: Vec<[Bin; BIN_COUNT]>,
+    bytes_since_update: u64,
 }
 
 impl Default for ReuseModel {
     fn default() -> Self {
-        Self { classes: vec![[Bin::default(); BIN_COUNT]; CLASS_COUNT] }
+        Self { classes: vec![[Bin::default(); BIN_COUNT]; CLASS_COUNT], bytes_since_update: u64::MAX }
     }
 }
 
@@ -69,11 +76,30 @@ impl ReuseModel {
         bins[0].density + (bins[1].density - bins[0].density) * bin.fract()
     }
 
+    /// Counts an insertion, and recomputes the densities if that is due. `compute_turnover` returns the
+    /// time in which `resident_bytes` were last inserted.
+    pub fn record_insertion(
+        &mut self,
+        size_bytes: u64,
+        resident_bytes: u64,
+        compute_turnover: impl Fn() -> u64,
+    ) {
+        self.bytes_since_update = self.bytes_since_update.saturating_add(size_bytes);
+        let turnovers = self.bytes_since_update as f32 / resident_bytes.max(1) as f32;
+        if turnovers > UPDATE_INTERVAL && self.bytes_since_update / MIN_UPDATE_INSERTIONS >= size_bytes {
+            self.update_densities(
+                (-turnovers / OBSERVATION_HALF_LIFE).exp2(),
+                compute_turnover().max(1) as f32,
+            );
+            self.bytes_since_update = 0;
+        }
+    }
+
     /// Recomputes the densities, and then multiplies the observations by `decay`.
-    pub fn update_densities(&mut self, decay: f32, resident_bytes: f32) {
+    fn update_densities(&mut self, decay: f32, turnover: f32) {
         let starts: [f32; BIN_COUNT + 1] =
             std::array::from_fn(|index| (index as f32 / BINS_PER_OCTAVE).exp2());
-        let pooled_rates = self.estimate_pooled_rates(&starts, resident_bytes);
+        let pooled_rates = self.estimate_pooled_rates(&starts, turnover);
         let mut lower_class_densities = [0.0f32; BIN_COUNT];
         for (bins, use_count) in self.classes.iter_mut().zip(CLASS_USE_COUNTS) {
             let prior_factor = use_count.powf(CLASS_PRIOR_EXPONENT);
@@ -88,7 +114,7 @@ impl ReuseModel {
                 (best_hits, best_time) = (hits + survival * best_hits, hits / rate + survival * best_time);
                 // A prefix needs all its nodes to keep it. This bias towards recency makes the nodes'
                 // decisions agree where their estimates differ only by noise.
-                let recency_bias = (2.0 + starts[index] / resident_bytes).sqrt().recip();
+                let recency_bias = (2.0 + starts[index] / turnover).sqrt().recip();
                 // A block is used at least as often as its successors, and must not go before them.
                 bin.density = lower_class_densities[index].max(recency_bias * best_hits / best_time);
                 lower_class_densities[index] = bin.density;
@@ -99,12 +125,12 @@ impl ReuseModel {
     }
 
     /// Returns the reuse rate of all classes together in each bin.
-    fn estimate_pooled_rates(&self, starts: &[f32], resident_bytes: f32) -> [f32; BIN_COUNT] {
+    fn estimate_pooled_rates(&self, starts: &[f32], turnover: f32) -> [f32; BIN_COUNT] {
         let mut max_exposure = 0.0f32;
         std::array::from_fn(|index| {
             let reuse_count: f32 = self.classes.iter().map(|bins| bins[index].reuse_count).sum();
             let exposure: f32 = self.classes.iter().map(|bins| bins[index].exposure).sum();
-            let prior_exposure = POOLED_PRIOR_REUSES * (starts[index] + resident_bytes / 4.0) / PRIOR_RATE;
+            let prior_exposure = POOLED_PRIOR_REUSES * (starts[index] + turnover / 4.0) / PRIOR_RATE;
             // Ages that no remembered block reaches must not look better than the observed ones.
             max_exposure = max_exposure.max(exposure);
             reuse_count / (exposure + prior_exposure) + POOLED_PRIOR_REUSES / (max_exposure + prior_exposure)

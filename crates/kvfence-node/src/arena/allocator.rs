@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
-use super::{PAGE_BYTES, compute_footprint};
+use super::{GRANULE_BYTES, PAGE_BYTES, compute_footprint};
 
 /// Most allocations have one extent, which then needs no heap memory.
 pub(super) type Extents = SmallVec<[Extent; 1]>;
 
-/// A range of the arena within one page. Both fields are multiples of [`GRANULE_BYTES`](super::GRANULE_BYTES).
+/// A range of the arena within one page. Both fields are multiples of [`GRANULE_BYTES`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
     pub(super) offset: usize,
@@ -30,6 +30,10 @@ impl Extent {
         self.offset / PAGE_BYTES
     }
 
+    fn first_granule(self) -> u16 {
+        (self.offset % PAGE_BYTES / GRANULE_BYTES) as u16
+    }
+
     fn end(self) -> usize {
         self.offset + self.length
     }
@@ -43,6 +47,15 @@ pub struct SharedPage {
     pub extents: Vec<(Extent, u64)>,
 }
 
+/// An allocated extent of a shared page, in granules from the start of the page.
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+struct TailExtent {
+    tag: u64,
+    first_granule: u16,
+    granule_count: u16,
+}
+
 #[derive(Default)]
 pub(super) struct Allocator {
     /// The free pages as (is dirty, index). Dirty ones are reused first, which saves their erasure.
@@ -53,8 +66,8 @@ pub(super) struct Allocator {
     /// The same ranges as (length, offset).
     free_ranges_by_length: BTreeSet<(usize, usize)>,
     free_range_bytes: usize,
-    /// The allocated extents of shared pages, as offset to (length, tag).
-    tail_extents: BTreeMap<usize, (usize, u64)>,
+    /// The allocated extents of each shared page, in address order.
+    tail_extents: Vec<Vec<TailExtent>>,
     /// The allocated bytes of each shared page; zero for other pages.
     page_usage: Vec<usize>,
     /// The shared pages as (allocated bytes, index).
@@ -66,6 +79,7 @@ impl Allocator {
         Self {
             free_pages: (0..page_count).map(|index| (false, Reverse(index))).collect(),
             dirty_flags: vec![false; page_count],
+            tail_extents: vec![Vec::new(); page_count],
             page_usage: vec![0; page_count],
             ..Self::default()
         }
@@ -133,8 +147,7 @@ impl Allocator {
         let page_index = extent.page_index();
         self.dirty_flags[page_index] = is_dirty || (extent.length < PAGE_BYTES && self.is_dirty(page_index));
         let mut range = extent;
-        if self.tail_extents.remove(&extent.offset).is_some() {
-            self.set_page_usage(page_index, self.page_usage[page_index] - extent.length);
+        if self.unregister_tail_extent(extent) {
             let page = Extent::span_page(page_index);
             if let Some((&offset, &length)) = self.free_ranges.range(page.offset..range.offset).next_back()
                 && offset + length == range.offset
@@ -160,10 +173,11 @@ impl Allocator {
     pub(super) fn find_sparse_page(&self, rank: usize) -> Option<SharedPage> {
         let &(_, index) =
             self.pages_by_usage.iter().nth(rank).filter(|_| self.free_range_bytes >= PAGE_BYTES)?;
-        let page = Extent::span_page(index);
-        let extents = self.tail_extents.range(page.offset..page.end());
-        let extents = extents.map(|(&offset, &(length, tag))| (Extent { offset, length }, tag)).collect();
-        Some(SharedPage { index, extents })
+        let extents = self.tail_extents[index].iter().map(|tail| {
+            let offset = index * PAGE_BYTES + usize::from(tail.first_granule) * GRANULE_BYTES;
+            (Extent { offset, length: usize::from(tail.granule_count) * GRANULE_BYTES }, tail.tag)
+        });
+        Some(SharedPage { index, extents: extents.collect() })
     }
 
     fn pop_free_page(&mut self) -> Extent {
@@ -172,8 +186,25 @@ impl Allocator {
     }
 
     fn register_tail_extent(&mut self, extent: Extent, tag: u64) {
-        self.tail_extents.insert(extent.offset, (extent.length, tag));
+        let (first_granule, granule_count) = (extent.first_granule(), (extent.length / GRANULE_BYTES) as u16);
+        let tails = &mut self.tail_extents[extent.page_index()];
+        let index = tails.partition_point(|tail| tail.first_granule < first_granule);
+        tails.insert(index, TailExtent { tag, first_granule, granule_count });
         self.set_page_usage(extent.page_index(), self.page_usage[extent.page_index()] + extent.length);
+    }
+
+    /// Returns whether `extent` was in a shared page.
+    fn unregister_tail_extent(&mut self, extent: Extent) -> bool {
+        let tails = &mut self.tail_extents[extent.page_index()];
+        let Ok(index) = tails.binary_search_by_key(&extent.first_granule(), |tail| tail.first_granule) else {
+            return false;
+        };
+        tails.remove(index);
+        if tails.len() <= tails.capacity() / 4 {
+            tails.shrink_to(tails.len() * 2);
+        }
+        self.set_page_usage(extent.page_index(), self.page_usage[extent.page_index()] - extent.length);
+        true
     }
 
     fn set_page_usage(&mut self, page_index: usize, byte_count: usize) {

@@ -17,7 +17,6 @@ use parking_lot::Mutex;
 
 use super::BlockStore;
 use super::claims::Progress;
-use super::index::PolicyClocks;
 use super::partition::Partition;
 use crate::arena::Allocation;
 
@@ -107,7 +106,8 @@ pub(super) struct ClaimGuard {
     pub(super) key: BlockKey,
     pub(super) partition: Arc<Partition>,
     pub(super) progress: Arc<Progress>,
-    pub(super) reserved_at: PolicyClocks,
+    /// The eviction policy's time.
+    pub(super) reserved_at: u64,
     pub(super) is_committed: bool,
 }
 

@@ -1,12 +1,13 @@
 //! The committed blocks, their eviction order and each tenant's share of the memory.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use kvfence_core::eviction::{BlockId, EvictionPolicy, PutContext, UseKind, create_default_policy};
+use kvfence_core::eviction::{BlockId, HitDensityPolicy, PutContext, UseKind};
 use kvfence_core::identity::Namespace;
 use serde::Serialize;
+use slab::Slab;
 
 use super::partition::{Partition, PartitionBlocks, PartitionId};
 use super::{CommittedBlock, StoreContext};
@@ -31,18 +32,9 @@ impl Usage {
     }
 }
 
-/// The clocks of the node's policy and of one tenant's policy.
-#[derive(Clone, Copy, Default)]
-pub(super) struct PolicyClocks {
-    node: Option<u64>,
-    tenant: Option<u64>,
-}
-
 #[derive(Default)]
 struct Tenant {
     usage: Usage,
-    /// The eviction order among this tenant's blocks. Only a tenant with a quota has one.
-    policy: Option<Box<dyn EvictionPolicy>>,
     /// The partitions that are not purged, by model version and block size.
     partitions: BTreeMap<(Arc<str>, usize), PartitionId>,
     purged_partitions: BTreeSet<PartitionId>,
@@ -51,8 +43,9 @@ struct Tenant {
 /// Removal returns the blocks, so that the caller can release their memory outside its lock.
 pub(super) struct Index {
     /// Includes purged and expired blocks until they are removed.
-    blocks: HashMap<BlockId, Arc<CommittedBlock>>,
-    policy: Box<dyn EvictionPolicy>,
+    blocks: HitDensityPolicy<Arc<CommittedBlock>>,
+    /// Assigns [`PartitionBlocks::group_index`].
+    group_indexes: Slab<()>,
     /// The partitions that hold memory.
     partitions: BTreeMap<PartitionId, PartitionBlocks>,
     /// The purged partitions that have committed blocks.
@@ -66,8 +59,8 @@ pub(super) struct Index {
 impl Index {
     pub(super) fn new() -> Self {
         Self {
-            blocks: HashMap::new(),
-            policy: create_default_policy(),
+            blocks: HitDensityPolicy::default(),
+            group_indexes: Slab::new(),
             partitions: BTreeMap::new(),
             purged_partitions: BTreeSet::new(),
             tenants: BTreeMap::new(),
@@ -90,12 +83,8 @@ impl Index {
         self.tenants.get(tenant).map(|tenant| tenant.usage).unwrap_or_default()
     }
 
-    pub(super) fn get_clocks(&self, tenant: &str) -> PolicyClocks {
-        let tenant_policy = self.tenants.get(tenant).and_then(|tenant| tenant.policy.as_ref());
-        PolicyClocks {
-            node: Some(self.policy.get_clock()),
-            tenant: tenant_policy.map(|policy| policy.get_clock()),
-        }
+    pub(super) fn get_clock(&self) -> u64 {
+        self.blocks.clock()
     }
 
     pub(super) fn list_tenants(&self) -> Vec<(Arc<str>, Usage)> {
@@ -104,14 +93,11 @@ impl Index {
 
     /// Returns the block with `id`, which may be purged, expired or another key's.
     pub(super) fn get(&self, id: BlockId) -> Option<&Arc<CommittedBlock>> {
-        self.blocks.get(&id)
+        self.blocks.get_value(id)
     }
 
-    pub(super) fn record_use(&mut self, id: BlockId, tenant: &str, kind: UseKind) {
-        self.policy.record_use(id, kind);
-        if let Some(Tenant { policy: Some(policy), .. }) = self.tenants.get_mut(tenant) {
-            policy.record_use(id, kind);
-        }
+    pub(super) fn record_use(&mut self, id: BlockId, kind: UseKind) {
+        self.blocks.use_block(id, kind);
     }
 
     /// Counts one reserved block, and returns its partition.
@@ -125,7 +111,12 @@ impl Index {
         let name = (namespace.model_version.clone(), namespace.block_bytes);
         let id = *tenant.partitions.entry(name).or_insert(new_id);
         let blocks = self.partitions.entry(id).or_insert_with(|| {
-            PartitionBlocks::new(id, namespace.clone(), context.compute_version_id(namespace))
+            PartitionBlocks::new(
+                id,
+                self.group_indexes.insert(()),
+                namespace.clone(),
+                context.compute_version_id(namespace),
+            )
         });
         blocks.reservation_count += 1;
         let partition = blocks.partition.clone();
@@ -145,32 +136,28 @@ impl Index {
         id: BlockId,
         block: CommittedBlock,
         context: PutContext,
-        reserved_at: PolicyClocks,
     ) -> Option<Arc<CommittedBlock>> {
         let displaced = self.remove(id);
         let (partition, footprint) = (&block.partition, block.partition.footprint);
-        let context = PutContext { version: partition.version, ..context };
-        self.policy.insert(id, footprint as u64, PutContext { reserved_at: reserved_at.node, ..context });
-        let tenant = self.update_usage(partition, |usage| {
+        self.update_usage(partition, |usage| {
             usage.block_count += 1;
             usage.committed_bytes += footprint;
         });
-        if let Some(policy) = &mut tenant.policy {
-            policy.insert(id, footprint as u64, PutContext { reserved_at: reserved_at.tenant, ..context });
-        }
-        self.get_partition_blocks(partition.id).ids_by_commit.insert(block.commit_id.0, id);
+        let blocks = self.get_partition_blocks(partition.id);
+        blocks.block_count += 1;
+        let (group_index, context) =
+            (blocks.group_index, PutContext { version: partition.version, ..context });
         self.remove_reservation(partition);
-        self.blocks.insert(id, Arc::new(block));
+        self.blocks.insert_block(id, Arc::new(block), group_index, footprint as u64, context);
         displaced
     }
 
     pub(super) fn remove(&mut self, id: BlockId) -> Option<Arc<CommittedBlock>> {
-        let block = self.blocks.remove(&id)?;
+        let block = self.blocks.remove_block(id)?;
         let partition = &block.partition;
-        self.policy.remove(id);
-        let ids_by_commit = &mut self.get_partition_blocks(partition.id).ids_by_commit;
-        ids_by_commit.remove(&block.commit_id.0);
-        let is_last = ids_by_commit.is_empty();
+        let blocks = self.get_partition_blocks(partition.id);
+        blocks.block_count -= 1;
+        let is_last = blocks.block_count == 0;
         let tenant = self.update_usage(partition, |usage| {
             if partition.is_purged() {
                 usage.purged_bytes -= partition.footprint;
@@ -179,9 +166,6 @@ impl Index {
                 usage.committed_bytes -= partition.footprint;
             }
         });
-        if let Some(policy) = &mut tenant.policy {
-            policy.remove(id);
-        }
         if is_last {
             tenant.purged_partitions.remove(&partition.id);
             self.purged_partitions.remove(&partition.id);
@@ -200,15 +184,15 @@ impl Index {
         let matches: Vec<_> = tenant.partitions.range(range).map(|(name, &id)| (name.clone(), id)).collect();
         let (mut block_count, mut byte_count) = (0, 0);
         for (name, id) in matches {
-            let PartitionBlocks { partition, ids_by_commit, .. } = &self.partitions[&id];
+            let PartitionBlocks { partition, block_count: purged_count, .. } = &self.partitions[&id];
             partition.mark_purged();
             tenant.partitions.remove(&name);
-            if !ids_by_commit.is_empty() {
+            if *purged_count > 0 {
                 tenant.purged_partitions.insert(id);
                 self.purged_partitions.insert(id);
             }
-            block_count += ids_by_commit.len();
-            byte_count += ids_by_commit.len() * partition.footprint;
+            block_count += purged_count;
+            byte_count += purged_count * partition.footprint;
         }
         for usage in [&mut tenant.usage, &mut self.total] {
             usage.block_count -= block_count;
@@ -225,59 +209,26 @@ impl Index {
 
     /// Removes a purged block, or else the policy's next victim among all blocks.
     pub(super) fn evict(&mut self) -> Option<Arc<CommittedBlock>> {
-        self.remove_purged().or_else(|| self.policy.pop_victim().and_then(|id| self.remove(id)))
+        self.remove_purged().or_else(|| self.remove(self.blocks.select_victim()?))
     }
 
-    /// Like [`Self::evict`], among the blocks of one tenant. Blocks that the tenant's policy does not have
-    /// yet go last, in commit order.
-    pub(super) fn evict_from_tenant(&mut self, tenant_name: &str) -> Option<Arc<CommittedBlock>> {
-        let tenant = self.tenants.get_mut(tenant_name)?;
-        let victim = match (&mut tenant.policy, tenant.purged_partitions.is_empty()) {
-            (Some(policy), true) => policy.pop_victim(),
-            _ => None,
+    /// Like [`Self::evict`], among the blocks of the tenant of `partition`.
+    pub(super) fn evict_from_tenant(&mut self, partition: &Partition) -> Option<Arc<CommittedBlock>> {
+        let id = match self.tenants.get(&partition.namespace.tenant)?.purged_partitions.first() {
+            Some(&purged_id) => self.find_oldest(purged_id),
+            None => self.blocks.select_tenant_victim(partition.version.tenant),
         };
-        let tenant = &self.tenants[tenant_name];
-        let mut partition_ids = tenant.purged_partitions.iter().chain(tenant.partitions.values());
-        let id = victim.or_else(|| partition_ids.find_map(|&id| self.find_oldest(id)))?;
-        self.remove(id)
+        self.remove(id?)
     }
 
     /// Returns the earliest committed block of a partition.
     pub(super) fn find_oldest(&self, partition_id: PartitionId) -> Option<BlockId> {
-        self.partitions.get(&partition_id)?.ids_by_commit.values().next().copied()
+        self.blocks.find_oldest(self.partitions.get(&partition_id)?.group_index)
     }
 
     /// Returns the partition with the lowest id above `partition_id`.
     pub(super) fn find_next_partition(&self, partition_id: PartitionId) -> Option<Arc<Partition>> {
         self.partitions.range(partition_id + 1..).next().map(|(_, blocks)| blocks.partition.clone())
-    }
-
-    /// Creates or removes the eviction order of a tenant that holds memory. Returns the removed one.
-    pub(super) fn set_has_quota(&mut self, tenant: &str, has_quota: bool) -> Option<Box<dyn EvictionPolicy>> {
-        let tenant = self.tenants.get_mut(tenant).filter(|tenant| tenant.policy.is_some() != has_quota)?;
-        for id in tenant.partitions.values() {
-            let blocks = self.partitions.get_mut(id).expect("a tenant's partition has an entry");
-            blocks.commits_without_policy = 0..self.last_serial + 1;
-        }
-        std::mem::replace(&mut tenant.policy, has_quota.then(create_default_policy))
-    }
-
-    /// Enters into the tenant's policy one block that was committed before the tenant had a quota. Returns
-    /// whether the partition had such a block.
-    pub(super) fn backfill_policy(&mut self, partition: &Partition) -> bool {
-        let tenant = self.tenants.get_mut(&partition.namespace.tenant);
-        if let Some(Tenant { policy: Some(policy), .. }) = tenant
-            && let Some(blocks) = self.partitions.get_mut(&partition.id)
-            && let Some(id) = blocks.pop_block_without_policy()
-        {
-            policy.insert(
-                id,
-                partition.footprint as u64,
-                PutContext { version: partition.version, ..PutContext::default() },
-            );
-            return true;
-        }
-        false
     }
 
     /// Moves the extents of one sparsely used page into the others' free ranges. The page becomes
@@ -286,7 +237,7 @@ impl Index {
         let page = (0..).map_while(|rank| arena.find_sparse_page(rank)).find(|page| self.is_movable(page))?;
         let mut evacuation = arena.begin_evacuation(page.index);
         for (extent, id) in page.extents {
-            if let Some(block) = self.blocks.get_mut(&id).and_then(Arc::get_mut) {
+            if let Some(block) = self.blocks.get_value_mut(id).and_then(Arc::get_mut) {
                 evacuation.move_extent(&mut block.memory, extent, id);
             }
         }
@@ -296,7 +247,7 @@ impl Index {
     /// Whether every extent of `page` belongs to a committed block that no reader has pinned.
     fn is_movable(&self, page: &SharedPage) -> bool {
         page.extents.iter().all(|(extent, id)| {
-            let block = self.blocks.get(id);
+            let block = self.get(*id);
             block.is_some_and(|block| Arc::strong_count(block) == 1 && block.memory.contains_extent(*extent))
         })
     }
@@ -315,9 +266,12 @@ impl Index {
     }
 
     fn remove_partition_if_empty(&mut self, partition: &Partition) {
-        if !self.get_partition_blocks(partition.id).is_empty() {
+        let PartitionBlocks { block_count: 0, reservation_count: 0, group_index, .. } =
+            *self.get_partition_blocks(partition.id)
+        else {
             return;
-        }
+        };
+        self.group_indexes.remove(group_index);
         self.partitions.remove(&partition.id);
         let Namespace { tenant: tenant_name, model_version, block_bytes } = &partition.namespace;
         let tenant = self.tenants.get_mut(tenant_name).expect("a partition's tenant has an entry");

@@ -1,6 +1,5 @@
 //! The store's background work. Each step holds the lock for a bounded number of blocks.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
@@ -59,17 +58,13 @@ impl BlockStore {
         self.context.counters.expired_blocks.inc_by(block_count);
     }
 
-    fn apply_quota(&self, partition: &Arc<Partition>) {
+    fn apply_quota(&self, partition: &Partition) {
         let tenant = &partition.namespace.tenant;
-        let quota = self.context.get_quota(tenant);
-        let removed_policy = self.state.lock().index.set_has_quota(tenant, quota.is_some());
-        drop(removed_policy);
-        let Some(quota) = quota else { return };
-        self.run_in_batches(|index| index.backfill_policy(partition).then_some(()));
+        let Some(quota) = self.context.get_quota(tenant) else { return };
         let block_count = self.run_in_batches(|index| {
             let usage = index.get_tenant_usage(tenant);
             let is_exceeded = usage.count_held_bytes() as u64 > quota && usage.purged_bytes == 0;
-            is_exceeded.then(|| index.evict_from_tenant(tenant))?
+            is_exceeded.then(|| index.evict_from_tenant(partition))?
         });
         self.context.counters.quota_evictions.inc_by(block_count);
     }

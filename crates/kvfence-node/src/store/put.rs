@@ -64,7 +64,7 @@ impl BlockStore {
                 }
             }
             if is_present && !is_context {
-                state.index.record_use(name.id, &batch.namespace.tenant, UseKind::DuplicatePut);
+                state.index.record_use(name.id, UseKind::DuplicatePut);
             }
             drop(state);
             run.accepted_count += 1;
@@ -147,7 +147,7 @@ impl BlockStore {
         let mut victims = Vec::new();
         let mut state = self.state.lock();
         if state.find_block(name, now).is_some() {
-            state.index.record_use(name.id, tenant, UseKind::DuplicatePut);
+            state.index.record_use(name.id, UseKind::DuplicatePut);
             return Err(NotReserved::AlreadyPresent);
         }
         let State { index, claims, is_closed, .. } = &mut *state;
@@ -159,12 +159,11 @@ impl BlockStore {
             return Err(NotReserved::Refused(Refusal::QuotaExceeded));
         }
         let partition = index.add_reservation(name.namespace, &self.context);
-        index.set_has_quota(tenant, quota.is_some());
         // The excess over a lowered quota is left to the maintenance.
         let mut evicted_bytes = 0;
         while evicted_bytes < footprint
             && exceeds_quota(index.get_tenant_usage(tenant).count_held_bytes())
-            && let Some(victim) = index.evict_from_tenant(tenant)
+            && let Some(victim) = index.evict_from_tenant(&partition)
         {
             self.context.counters.quota_evictions.inc_by((!victim.partition.is_purged()).into());
             evicted_bytes += victim.partition.footprint;
@@ -176,7 +175,7 @@ impl BlockStore {
             key: *name.key,
             progress: claims.insert(name.id, partition.clone(), slot, now),
             partition,
-            reserved_at: index.get_clocks(tenant),
+            reserved_at: index.get_clock(),
             is_committed: false,
         })
     }
@@ -193,7 +192,7 @@ impl BlockStore {
         let mut state = self.state.lock();
         let first_child = state.claims.remove(name.id, &claim.progress);
         if state.find_block(&name, now).is_some() {
-            state.index.record_use(name.id, &name.namespace.tenant, UseKind::DuplicatePut);
+            state.index.record_use(name.id, UseKind::DuplicatePut);
             return CommitOutcome::AlreadyPresent;
         }
         let Some(first_child) = first_child.filter(|_| !claim.partition.is_purged()) else {
@@ -201,7 +200,11 @@ impl BlockStore {
         };
         let commit_id = CommitId(state.index.issue_serial());
         let block = CommittedBlock::new(claim, memory, checksum, commit_id, first_child, now);
-        let displaced = state.index.insert(claim.id, block, context, claim.reserved_at);
+        let displaced = state.index.insert(
+            claim.id,
+            block,
+            PutContext { reserved_at: Some(claim.reserved_at), ..context },
+        );
         claim.is_committed = true;
         drop((state, displaced));
         CommitOutcome::Committed

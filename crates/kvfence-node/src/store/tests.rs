@@ -71,7 +71,7 @@ impl BlockStore {
         let mut block = Arc::into_inner(index.remove(id).unwrap()).unwrap();
         let first_byte = block.memory.iter_slices().next().unwrap()[0];
         block.memory.write(0, &[!first_byte]);
-        index.insert(id, block, PutContext::default(), Default::default());
+        index.insert(id, block, PutContext::default());
     }
 }
 
