@@ -127,7 +127,6 @@ client has none.
 
 Not fixed:
 
-- Inside `node/store`, `block` imports `claims` and `index`, which name its types.
-  Submodules of `store`, `schedule` and `arena` also use their parent's types.
+- Submodules of the node's `schedule` use their parent's types.
 - A health check has no timeout of its own. A node that answers keepalives but never the check's ping stays avoided.
 - Commit ids come from one counter for each node, so a tenant can estimate the other tenants' write rate.

@@ -10,7 +10,7 @@ use clap::Command;
 use kvfence_net::{Watched, read_text_file};
 use toml::{Table, Value};
 
-use crate::NodeConfig;
+use crate::config::NodeConfig;
 use crate::store::Policies;
 
 /// A running node applies the keys with these endings.

@@ -4,6 +4,7 @@
 //! is written and read outside the store's lock, and memory is released outside it.
 
 mod block;
+mod block_store;
 mod claims;
 mod context;
 mod index;
@@ -13,165 +14,17 @@ mod partition;
 mod policies;
 mod purge_log;
 mod put;
+mod reservation;
 mod reservation_table;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
-use std::time::Duration;
-
-pub use block::{CommittedBlock, Reservation};
-use claims::ClaimTable;
+pub use block::CommittedBlock;
+pub use block_store::BlockStore;
 pub use context::{StoreContext, StoreCounters};
-use index::Index;
 pub use index::Usage;
-use kvfence_core::eviction::{BlockId, UseKind};
-use kvfence_core::identity::Namespace;
-use kvfence_core::keys::BlockKey;
-use kvfence_core::message::{Commit, Purpose};
-use kvfence_core::ring::Epoch;
-use kvfence_core::time::Timestamp;
 pub use maintenance::MAINTENANCE_INTERVAL;
-use parking_lot::{Mutex, RwLock};
 pub use policies::{Policies, TenantLimits};
 pub use put::{NotReserved, ReservedRun};
+pub use reservation::Reservation;
 pub use reservation_table::{RESERVATION_TIMEOUT, ReservationTable};
-
-/// The most blocks removed in one hold of the lock, so that gets do not wait for a large put or purge.
-const MAX_REMOVALS_PER_LOCK: usize = 512;
-
-/// The block that a request names, with its tenant's maximum age.
-struct BlockName<'a> {
-    id: BlockId,
-    namespace: &'a Namespace,
-    key: &'a BlockKey,
-    max_age: Option<Duration>,
-}
-
-struct State {
-    index: Index,
-    claims: ClaimTable,
-    /// Whether a purge has been applied since the maintenance last revoked claims.
-    has_purged_claims: bool,
-    is_closed: bool,
-}
-
-impl State {
-    /// The only way from a name to a readable block. Ids are hashes, so this compares the full name.
-    fn find_block(&self, name: &BlockName, now: Timestamp) -> Option<&Arc<CommittedBlock>> {
-        self.index.get(name.id).filter(|block| {
-            block.key == *name.key
-                && block.partition.namespace == *name.namespace
-                && !block.partition.is_purged()
-                && !block.is_expired(name.max_age, now)
-        })
-    }
-}
-
-/// The blocks of one epoch, indexed by namespace and key.
-pub struct BlockStore {
-    epoch: Epoch,
-    context: StoreContext,
-    state: Mutex<State>,
-    /// Allocations share it, except one that must keep others from the memory it releases. It is
-    /// acquired before `state`.
-    allocation_lock: RwLock<()>,
-}
-
-impl BlockStore {
-    /// Creates an empty store. The arena's previous store holds its memory until it is closed.
-    pub fn new(epoch: Epoch, context: StoreContext) -> Arc<Self> {
-        let (index, claims) = (Index::new(), ClaimTable::default());
-        let state = Mutex::new(State { index, claims, has_purged_claims: false, is_closed: false });
-        Arc::new(Self { epoch, context, state, allocation_lock: RwLock::new(()) })
-    }
-
-    /// The epoch that owns this store.
-    pub fn epoch(&self) -> Epoch {
-        self.epoch
-    }
-
-    /// Returns the block's commit, and records the use that `purpose` stands for.
-    pub fn probe(
-        &self,
-        namespace: &Namespace,
-        key: &BlockKey,
-        purpose: Purpose,
-        now: Timestamp,
-    ) -> Option<Commit> {
-        let name = self.create_name(namespace, key);
-        let mut state = self.state.lock();
-        let block = state.find_block(&name, now)?;
-        if purpose == Purpose::Restore {
-            block.mutable.lock().popularity.record_use(now);
-        }
-        let commit = block.describe_commit(name.max_age, now);
-        match purpose {
-            Purpose::Restore => state.index.record_use(name.id, UseKind::Read),
-            Purpose::Lookup => state.index.record_use(name.id, UseKind::Lookup),
-            Purpose::Recheck => {}
-        }
-        Some(commit)
-    }
-
-    /// Returns the block, pinned until the `Arc` is dropped, and its commit. It records no use.
-    pub fn get(
-        &self,
-        namespace: &Namespace,
-        key: &BlockKey,
-        now: Timestamp,
-    ) -> Option<(Arc<CommittedBlock>, Commit)> {
-        let name = self.create_name(namespace, key);
-        let state = self.state.lock();
-        state.find_block(&name, now).map(|block| (block.clone(), block.describe_commit(name.max_age, now)))
-    }
-
-    /// Makes the blocks of `tenant`, or of one of its model versions, unreadable, and refuses the commits
-    /// of their open reservations. Returns the number of blocks, in a time that does not depend on it.
-    /// Their memory goes to the next reservations, or [`Self::run_maintenance`] releases it.
-    pub fn purge(&self, tenant: &str, model_version: Option<&str>, now: Timestamp) -> usize {
-        // The record comes first: a concurrent reservation is purged, or its writer sees the record.
-        self.context.record_purge(tenant, model_version, now);
-        let mut state = self.state.lock();
-        state.has_purged_claims = true;
-        let block_count = state.index.purge(tenant, model_version);
-        self.context.counters.purged_blocks.inc_by(block_count as u64);
-        block_count
-    }
-
-    /// Returns the time since this node's last purge that covers `namespace`, in any epoch. Call it after
-    /// [`Self::reserve_run`].
-    pub fn get_time_since_purge(&self, namespace: &Namespace, now: Timestamp) -> Option<Duration> {
-        self.context.get_purge_time(namespace).map(|purged_at| now.duration_since(purged_at))
-    }
-
-    /// Removes the block if its bytes no longer match its checksum, and returns whether it did.
-    pub fn remove_if_corrupt(&self, namespace: &Namespace, key: &BlockKey) -> bool {
-        let id = self.create_name(namespace, key).id;
-        let block = self.state.lock().index.get(id).cloned();
-        let Some(block) = block.filter(|block| !block.is_intact()) else { return false };
-        // Declared after `block`, so the memory is released outside the lock.
-        let mut state = self.state.lock();
-        let is_current = state.index.get(id).is_some_and(|current| Arc::ptr_eq(current, &block));
-        if is_current {
-            state.index.remove(id);
-            self.context.counters.corrupt_blocks.inc();
-        }
-        is_current
-    }
-
-    /// Returns the memory of all tenants together.
-    pub fn get_usage(&self) -> Usage {
-        self.state.lock().index.get_total_usage()
-    }
-
-    /// Returns the tenants that hold memory, sorted by name.
-    pub fn list_tenants(&self) -> Vec<(Arc<str>, Usage)> {
-        self.state.lock().index.list_tenants()
-    }
-
-    fn create_name<'a>(&self, namespace: &'a Namespace, key: &'a BlockKey) -> BlockName<'a> {
-        let id = self.context.compute_hash((key, namespace));
-        BlockName { id, namespace, key, max_age: self.context.get_max_age(&namespace.tenant) }
-    }
-}

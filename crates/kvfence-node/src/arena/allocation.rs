@@ -7,8 +7,36 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use kvfence_net::copy::copy_streaming;
 
-use super::allocator::Extents;
-use super::{Arena, Extent, PAGE_BYTES, compute_footprint};
+use super::allocator::{Extent, Extents};
+use super::layout::{PAGE_BYTES, compute_footprint};
+use super::pool::Arena;
+
+impl Arena {
+    /// Allocates `byte_count` bytes, which still hold their previous content. Fails if too few bytes
+    /// or too few whole pages are free. [`Self::find_sparse_page`] reports `tag` with the extents.
+    pub fn allocate(self: &Arc<Self>, byte_count: usize, tag: u64) -> Option<Allocation> {
+        let mut allocator = self.allocator.lock();
+        let extents = allocator.allocate(byte_count, tag)?;
+        let has_stale_bytes = extents.iter().any(|extent| allocator.is_dirty(extent.page_index()));
+        Some(Allocation::new(self.clone(), extents, byte_count, has_stale_bytes))
+    }
+
+    /// Starts to empty a shared page. No further allocation lands in its free ranges.
+    pub fn begin_evacuation(self: &Arc<Self>, page_index: usize) -> Evacuation {
+        let extents = self.allocator.lock().allocate_rest_of_page(page_index, 0);
+        Evacuation(Allocation::new(self.clone(), extents, 0, true))
+    }
+
+    /// Overwrites with zeros all memory that was free before this call, unless it has a new owner. It
+    /// withholds one page at a time from allocations.
+    pub fn erase_free_memory(self: &Arc<Self>) {
+        let mut next_index = 0;
+        while let Some((index, extents)) = { self.allocator.lock().allocate_dirty_memory(next_index) } {
+            drop(Allocation::new(self.clone(), extents, 0, true));
+            next_index = index + 1;
+        }
+    }
+}
 
 /// Exclusive ownership of arena memory, which is released on drop.
 pub struct Allocation {
@@ -22,7 +50,7 @@ pub struct Allocation {
 }
 
 impl Allocation {
-    pub(super) fn new(arena: Arc<Arena>, extents: Extents, byte_count: usize, has_stale_bytes: bool) -> Self {
+    fn new(arena: Arc<Arena>, extents: Extents, byte_count: usize, has_stale_bytes: bool) -> Self {
         Self { arena, extents, byte_count, has_stale_bytes, is_shared: false.into() }
     }
 
@@ -144,7 +172,7 @@ impl Drop for Allocation {
 }
 
 /// Holds the vacated parts of a shared page. Dropping it releases them.
-pub struct Evacuation(pub(super) Allocation);
+pub struct Evacuation(Allocation);
 
 impl Evacuation {
     /// Moves one tail `extent` of `allocation` to other pages. Returns `false`, and changes nothing,

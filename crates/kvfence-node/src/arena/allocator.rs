@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
-use super::{GRANULE_BYTES, PAGE_BYTES, compute_footprint};
+use super::layout::{GRANULE_BYTES, PAGE_BYTES, compute_footprint};
 
 /// Most allocations have one extent, which then needs no heap memory.
 pub(super) type Extents = SmallVec<[Extent; 1]>;

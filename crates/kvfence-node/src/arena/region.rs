@@ -6,7 +6,7 @@ use std::{io, ptr};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
-use super::PAGE_BYTES;
+use super::layout::PAGE_BYTES;
 
 /// The smallest page size of the kernel, which prefaulting falls back to without huge pages.
 const BASE_PAGE_BYTES: usize = 4096;

@@ -1,5 +1,10 @@
+use std::sync::Arc;
+
+use bytesize::ByteSize;
 use proptest::prelude::*;
 
+use super::allocator::Allocator;
+use super::layout::MAX_TAIL_BYTES;
 use super::*;
 
 const PAGE_COUNT: usize = 12;
@@ -124,7 +129,7 @@ impl Arena {
     #[allow(unsafe_code, reason = "reads memory that no allocation owns")]
     pub(crate) fn count_bytes(&self, value: u8) -> usize {
         // SAFETY: the region is initialized, and nothing writes to it during this call.
-        let memory = unsafe { std::slice::from_raw_parts(self.region.get_address(0), self.capacity_bytes) };
+        let memory = unsafe { std::slice::from_raw_parts(self.region.get_address(0), self.capacity_bytes()) };
         memory.iter().filter(|&&byte| byte == value).count()
     }
 }

@@ -9,7 +9,6 @@ use kvfence_core::eviction::BlockId;
 use kvfence_core::first_child::FirstChild;
 use kvfence_core::time::Timestamp;
 
-use super::block::PutSlot;
 use super::partition::Partition;
 
 /// The most concurrent reservations of one key.
@@ -18,6 +17,20 @@ const MAX_CLAIMS_PER_KEY: usize = 2;
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A writer is the only one for at most this long, so that a slow writer cannot hold a key.
 const EXCLUSIVE_PERIOD: Duration = Duration::from_millis(900);
+
+/// The holder of an open put, which another thread can abort.
+pub(super) trait Abortable: Send + Sync {
+    fn abort(&self);
+}
+
+pub(super) type PutHandle = Weak<dyn Abortable>;
+
+/// Aborts the put in `slot`, if it is still open. The caller must not hold the store's lock.
+pub(super) fn abort_put(slot: PutHandle) {
+    if let Some(slot) = slot.upgrade() {
+        slot.abort();
+    }
+}
 
 /// The time of a writer's last activity. Its address identifies the claim.
 pub(super) struct Progress(AtomicU64);
@@ -36,7 +49,7 @@ struct Claim {
     partition: Arc<Partition>,
     created_at: Timestamp,
     progress: Arc<Progress>,
-    slot: Weak<PutSlot>,
+    slot: PutHandle,
 }
 
 impl Claim {
@@ -74,7 +87,7 @@ impl ClaimTable {
     }
 
     /// Removes the claim that has been inactive for longest, if it is stalled.
-    pub(super) fn revoke_stalled(&mut self, id: BlockId, now: Timestamp) -> Option<Weak<PutSlot>> {
+    pub(super) fn revoke_stalled(&mut self, id: BlockId, now: Timestamp) -> Option<PutHandle> {
         let stalled_claims = self.get_claims(id).iter().filter(|claim| claim.is_stalled(now));
         let claim = stalled_claims.min_by_key(|claim| claim.progress.get_time())?;
         let (progress, slot) = (claim.progress.clone(), claim.slot.clone());
@@ -92,7 +105,7 @@ impl ClaimTable {
         &mut self,
         id: BlockId,
         partition: Arc<Partition>,
-        slot: Weak<PutSlot>,
+        slot: PutHandle,
         now: Timestamp,
     ) -> Arc<Progress> {
         let progress = Arc::new(Progress(AtomicU64::new(0)));
@@ -114,7 +127,7 @@ impl ClaimTable {
     }
 
     /// Removes the claims of purged partitions.
-    pub(super) fn revoke_purged(&mut self) -> Vec<Weak<PutSlot>> {
+    pub(super) fn revoke_purged(&mut self) -> Vec<PutHandle> {
         let mut slots = Vec::new();
         self.0.retain(|_, KeyClaims { claims, .. }| {
             slots.extend(claims.extract_if(.., |claim| claim.partition.is_purged()).map(|claim| claim.slot));

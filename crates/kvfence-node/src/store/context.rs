@@ -10,7 +10,7 @@ use kvfence_core::time::Timestamp;
 use parking_lot::RwLock;
 use prometheus_client::metrics::counter::Counter;
 
-use super::Policies;
+use super::policies::Policies;
 use super::purge_log::PurgeLog;
 use crate::arena::Arena;
 

@@ -9,8 +9,9 @@ use kvfence_core::identity::Namespace;
 use serde::Serialize;
 use slab::Slab;
 
+use super::block::CommittedBlock;
+use super::context::StoreContext;
 use super::partition::{Partition, PartitionBlocks, PartitionId};
-use super::{CommittedBlock, StoreContext};
 use crate::arena::{Arena, Evacuation, SharedPage};
 
 /// The memory of one tenant, or of all, in arena bytes.

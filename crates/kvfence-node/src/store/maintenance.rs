@@ -5,10 +5,10 @@ use std::time::Duration;
 use kvfence_core::time::Timestamp;
 use parking_lot::MutexGuard;
 
-use super::block::abort_put;
+use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK};
+use super::claims::abort_put;
 use super::index::Index;
 use super::partition::Partition;
-use super::{BlockStore, MAX_REMOVALS_PER_LOCK};
 
 /// How often a node calls [`BlockStore::run_maintenance`].
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kvfence_core::eviction::BlockId;
 
-use super::{BlockStore, MAX_REMOVALS_PER_LOCK};
+use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK};
 use crate::arena::{Allocation, PAGE_BYTES, compute_footprint};
 
 /// One reservation evicts at most this many blocks whose memory readers still hold.

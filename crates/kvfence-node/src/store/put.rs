@@ -1,18 +1,18 @@
-//! Reserves the blocks of a run, and enters committed blocks into the index.
+//! Reserves the blocks of a run.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use kvfence_core::checksum::Checksum;
 use kvfence_core::eviction::{PutContext, UseKind};
 use kvfence_core::first_child::LaterKey;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::{Batch, CommitId, CommitOutcome, Refusal};
+use kvfence_core::message::{Batch, Refusal};
 use kvfence_core::time::Timestamp;
 
-use super::block::{ClaimGuard, OpenPut, PutSlot, abort_put};
-use super::{BlockName, BlockStore, CommittedBlock, Reservation, State};
-use crate::arena::{Allocation, compute_footprint};
+use super::block_store::{BlockName, BlockStore, State};
+use super::claims::{PutHandle, abort_put};
+use super::reservation::{ClaimGuard, OpenPut, PutSlot, Reservation};
+use crate::arena::compute_footprint;
 
 /// Reservations may hold half of the arena, or this much if that is more.
 const MIN_RESERVED_LIMIT_BYTES: usize = 128 << 20;
@@ -111,7 +111,7 @@ impl BlockStore {
         // Each further attempt follows the removal of a claim.
         loop {
             let slot = Arc::default();
-            let result = self.claim_key(name, Arc::downgrade(&slot), now).and_then(|claim| {
+            let result = self.claim_key(name, Arc::<PutSlot>::downgrade(&slot), now).and_then(|claim| {
                 let memory = self.allocate(name.namespace.block_bytes, name.id);
                 let memory = memory.ok_or(NotReserved::Refused(Refusal::OutOfMemory))?;
                 Ok(Reservation::new(slot, OpenPut { memory, claim }, context))
@@ -133,7 +133,7 @@ impl BlockStore {
     fn claim_key(
         self: &Arc<Self>,
         name: &BlockName,
-        slot: Weak<PutSlot>,
+        slot: PutHandle,
         now: Timestamp,
     ) -> Result<ClaimGuard, NotReserved> {
         let tenant = &name.namespace.tenant;
@@ -178,42 +178,6 @@ impl BlockStore {
             reserved_at: index.get_clock(),
             is_committed: false,
         })
-    }
-
-    /// Enters a verified block into the index, if its writer still holds a claim and is the first.
-    pub(super) fn publish(
-        &self,
-        claim: &mut ClaimGuard,
-        (memory, checksum): (Allocation, Checksum),
-        context: PutContext,
-        now: Timestamp,
-    ) -> CommitOutcome {
-        let name = self.create_name(&claim.partition.namespace, &claim.key);
-        let mut state = self.state.lock();
-        let first_child = state.claims.remove(name.id, &claim.progress);
-        if state.find_block(&name, now).is_some() {
-            state.index.record_use(name.id, UseKind::DuplicatePut);
-            return CommitOutcome::AlreadyPresent;
-        }
-        let Some(first_child) = first_child.filter(|_| !claim.partition.is_purged()) else {
-            return CommitOutcome::Refused(Refusal::UnknownReservation);
-        };
-        let commit_id = CommitId(state.index.issue_serial());
-        let block = CommittedBlock::new(claim, memory, checksum, commit_id, first_child, now);
-        let displaced = state.index.insert(
-            claim.id,
-            block,
-            PutContext { reserved_at: Some(claim.reserved_at), ..context },
-        );
-        claim.is_committed = true;
-        drop((state, displaced));
-        CommitOutcome::Committed
-    }
-
-    pub(super) fn release_claim(&self, claim: &ClaimGuard) {
-        let mut state = self.state.lock();
-        state.claims.remove(claim.id, &claim.progress);
-        state.index.remove_reservation(&claim.partition);
     }
 }
 

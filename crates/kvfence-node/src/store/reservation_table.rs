@@ -6,7 +6,7 @@ use std::time::Duration;
 use kvfence_core::message::ReservationId;
 use kvfence_core::time::Timestamp;
 
-use super::Reservation;
+use super::reservation::Reservation;
 
 /// A reservation without activity for this long is released.
 pub const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);

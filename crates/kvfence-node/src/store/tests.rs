@@ -3,12 +3,16 @@ mod erasure;
 mod policies;
 mod runs;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
 use kvfence_core::eviction::PutContext;
-use kvfence_core::message::{Batch, CommitOutcome, Refusal};
+use kvfence_core::identity::Namespace;
+use kvfence_core::keys::BlockKey;
+use kvfence_core::message::{Batch, CommitOutcome, Purpose, Refusal};
+use kvfence_core::time::Timestamp;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
