@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use kvfence_core::eviction::{
-    EvictionPolicy, LruPolicy, PutContext, UseKind, VersionId, create_default_policy,
+    EvictionPolicy, HitDensityPolicy, LruPolicy, PutContext, UseKind, VersionId, create_default_policy,
 };
 use proptest::prelude::*;
 
@@ -94,7 +94,77 @@ fn a_chain_that_is_stored_again_is_as_recent_as_a_new_one() {
     assert!(victims.iter().all(|&id| id >= 8), "{victims:?}");
 }
 
+/// Inserts a chain whose ids start at `first_id`, within a quota of `max_block_count`.
+fn put_chain_with_quota(
+    policy: &mut HitDensityPolicy,
+    (tenant, block_count, max_block_count): (u64, &mut usize, usize),
+    first_id: u64,
+    length: u32,
+) {
+    let version = VersionId { tenant, model_version: 0 };
+    for (position, id) in (0..length).zip(first_id..) {
+        if *block_count == max_block_count {
+            let victim = policy.select_tenant_victim(tenant).unwrap();
+            assert!(policy.remove(victim) && victim >> 40 == tenant, "tenant {tenant} evicted {victim:#x}");
+        } else {
+            *block_count += 1;
+        }
+        policy.insert(
+            id,
+            4096,
+            PutContext { version, position, store_id: Some(first_id), reserved_at: None },
+        );
+    }
+}
+
+#[test]
+fn a_tenant_at_its_quota_keeps_its_popular_chain_and_its_newest_one_beside_other_writers() {
+    // More tenants than can have a model of their own.
+    let (mut policy, mut block_counts) = (HitDensityPolicy::default(), [0; 300]);
+    for round in 0..20 {
+        for (tenant, block_count) in (0..).zip(&mut block_counts) {
+            let (popular_id, new_id) = (tenant << 40, tenant << 40 | round << 8);
+            put_chain_with_quota(&mut policy, (tenant, block_count, 64), new_id, 16);
+            for id in (popular_id..popular_id + 16).chain(new_id..new_id + 16) {
+                assert!(policy.get_value(id).is_some(), "round {round} evicted {id:#x}");
+            }
+            if round < 12 {
+                (popular_id..popular_id + 16).for_each(|id| policy.record_use(id, UseKind::Read));
+            }
+        }
+    }
+}
+
 proptest! {
+    #[test]
+    fn groups_keep_the_order_of_insertion_and_tenants_lose_only_their_own_blocks(
+        operations in prop::collection::vec((0..6u8, 0..60u64, 0..200u32, 0..4u64), 0..600),
+    ) {
+        let (mut policy, mut resident_ids) = (HitDensityPolicy::default(), Vec::new());
+        for (operation, id, position, store_id) in operations {
+            let version = VersionId { tenant: id % 3, model_version: id % 2 };
+            match operation {
+                0 => {
+                    let victim = policy.select_tenant_victim(version.tenant);
+                    let has_blocks = resident_ids.iter().any(|id| id % 3 == version.tenant);
+                    prop_assert_eq!(victim.map(|id| id % 3), has_blocks.then_some(version.tenant));
+                    prop_assert_eq!(victim.and_then(|id| policy.remove_block(id)), victim.map(|id| !id));
+                    resident_ids.retain(|&id| Some(id) != victim);
+                }
+                1 | 2 => policy.use_block(id, UseKind::Read),
+                _ => {
+                    let context = PutContext { version, position, store_id: Some(store_id), reserved_at: None };
+                    policy.insert_block(id, !id, id as usize % 6, 4096, context);
+                    resident_ids.extend(Some(id).filter(|id| !resident_ids.contains(id)));
+                }
+            }
+            for group_index in 0..6 {
+                let expected = resident_ids.iter().copied().find(|&id| id as usize % 6 == group_index);
+                prop_assert_eq!(policy.find_oldest(group_index), expected);
+            }
+        }
+    }
+
     #[test]
     fn exactly_the_resident_blocks_are_evicted(
         operations in prop::collection::vec((0..8u8, 0..60u64, 1..1u64 << 26, 0..200u32, prop::option::of(0..60u64)), 0..600),
