@@ -1,12 +1,15 @@
 //! Requests that are not about blocks. Each opens a connection of its own.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Rejection, Reply, Request, Response};
 use kvfence_core::ring::Ring;
 use kvfence_net::clock::read_clock;
 use kvfence_net::{ClientSecurity, NetError, connect};
+use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 
 use crate::config::ClientConfig;
@@ -15,6 +18,12 @@ use crate::state::RingOffer;
 const UNEXPECTED_REPLY: NetError = NetError::Protocol("the reply does not fit the request");
 /// How long [`fetch_ring`] waits for further seeds once one has answered.
 const SEED_GRACE_PERIOD: Duration = Duration::from_millis(100);
+/// A purge takes less than two of its node's leases. After this many, another node repeats it.
+const STALL_LEASE_COUNT: u32 = 3;
+/// The same limit for a node without a lease.
+const STALL_TIMEOUT_WITHOUT_LEASE: Duration = Duration::from_secs(2);
+/// The members that can repeat a purge, besides the seeds.
+const EXTRA_SEED_COUNT: usize = 3;
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +40,24 @@ pub enum AdminError {
     Timeout { address: String, timeout: Duration },
 }
 
+impl AdminError {
+    /// Whether another node could give another answer.
+    fn is_node_specific(&self) -> bool {
+        matches!(
+            self,
+            Self::Connection { .. }
+                | Self::Rejected { rejection: Rejection::Failed(_) | Rejection::Overloaded, .. }
+        )
+    }
+}
+
+/// A seed's answer to [`Request::GetRing`].
+struct Seed {
+    address: String,
+    offer: RingOffer,
+    grant: Option<LeaseGrant>,
+}
+
 pub(crate) async fn send_request(
     address: &str,
     security: &ClientSecurity,
@@ -40,11 +67,15 @@ pub(crate) async fn send_request(
 }
 
 pub(crate) async fn request_ring(address: &str, security: &ClientSecurity) -> Result<RingOffer, NetError> {
+    Ok(query_seed(address, security).await?.offer)
+}
+
+async fn query_seed(address: &str, security: &ClientSecurity) -> Result<Seed, NetError> {
     let sent_at = read_clock();
     let Reply::Ring { ring, grant } = send_request(address, security, &Request::GetRing).await? else {
         return Err(UNEXPECTED_REPLY);
     };
-    Ok(RingOffer::new(ring, grant, sent_at, read_clock()))
+    Ok(Seed { address: address.to_owned(), offer: RingOffer::new(ring, grant, sent_at, read_clock()), grant })
 }
 
 async fn limit_time<T>(
@@ -68,16 +99,17 @@ fn describe_reply(address: &str, reply: Reply) -> AdminError {
 }
 
 /// Returns the seed with the best ring: confirmed if possible, then the newest.
-async fn find_best_seed(config: &ClientConfig, timeout: Duration) -> Result<(String, RingOffer), AdminError> {
+async fn find_best_seed(config: &ClientConfig, timeout: Duration) -> Result<Seed, AdminError> {
     let mut requests = JoinSet::new();
     for seed in &config.seeds {
         let (seed, security) = (seed.clone(), config.to_security());
-        requests.spawn(async move {
-            limit_time(&seed, timeout, request_ring(&seed, &security)).await.map(|offer| (seed, offer))
-        });
+        requests.spawn(async move { limit_time(&seed, timeout, query_seed(&seed, &security)).await });
     }
-    let rank = |result: &Result<(String, RingOffer), _>| {
-        result.as_ref().ok().map(|(_, offer)| (offer.confirming_epoch.is_some(), offer.ring.version.revision))
+    let rank = |result: &Result<Seed, _>| {
+        result
+            .as_ref()
+            .ok()
+            .map(|Seed { offer, .. }| (offer.confirming_epoch.is_some(), offer.ring.version.revision))
     };
     let mut best = Err(AdminError::NoSeeds);
     let mut wait_limit = Duration::MAX;
@@ -94,7 +126,7 @@ async fn find_best_seed(config: &ClientConfig, timeout: Duration) -> Result<(Str
 
 /// Returns the newest ring that a seed offers.
 pub async fn fetch_ring(config: &ClientConfig, timeout: Duration) -> Result<Arc<Ring>, AdminError> {
-    Ok(find_best_seed(config, timeout).await?.1.ring)
+    Ok(find_best_seed(config, timeout).await?.offer.ring)
 }
 
 /// Returns the JSON status of the node at `address`.
@@ -112,7 +144,8 @@ pub async fn fetch_status(
 }
 
 /// Removes the blocks of `tenant`, or of one of its model versions. Returns their number once none can be a
-/// hit. If a seed fails and another repeats the purge, the number omits what the first attempt removed.
+/// hit. If the node fails or stalls, another seed or member repeats the purge. The number then omits what
+/// the other attempt removed, and a stalled node can still run its attempt after this call has returned.
 pub async fn purge(
     config: &ClientConfig,
     tenant: &str,
@@ -120,29 +153,44 @@ pub async fn purge(
     timeout: Duration,
 ) -> Result<u64, AdminError> {
     let request = Request::Purge { tenant: tenant.into(), model_version: model_version.map(Into::into) };
-    let (mut config, started_at) = (config.clone(), std::time::Instant::now());
-    loop {
-        let timeout = timeout.saturating_sub(started_at.elapsed());
-        let (address, _) = find_best_seed(&config, timeout).await?;
-        let error = match limit_time(
-            &address,
-            timeout,
-            send_request(&address, &config.to_security(), &request),
-        )
-        .await
-        {
-            Ok(Reply::Purged { block_count }) => return Ok(block_count),
-            Ok(reply) => describe_reply(&address, reply),
-            Err(error) => error,
-        };
-        // A purge can be repeated, so another seed takes over from one that failed.
-        config.seeds.retain(|seed| *seed != address);
-        let is_seed_at_fault = matches!(
-            error,
-            AdminError::Connection { .. } | AdminError::Rejected { rejection: Rejection::Failed(_), .. }
-        );
-        if !is_seed_at_fault || config.seeds.is_empty() {
-            return Err(error);
+    let (mut config, started_at) = (config.clone(), Instant::now());
+    let seed = find_best_seed(&config, timeout).await?;
+    let members = seed.offer.ring.members.choose_multiple(&mut rand::rng(), EXTRA_SEED_COUNT);
+    config.seeds.extend(members.map(|member| member.address.to_string()));
+    purge_with_failover(seed, config, &request, (started_at, timeout)).await
+}
+
+/// Sends `request` to `seed`, and then to the best of the other seeds. The first success of either counts.
+async fn purge_with_failover(
+    Seed { address, grant, .. }: Seed,
+    mut config: ClientConfig,
+    request: &Request,
+    (started_at, timeout): (Instant, Duration),
+) -> Result<u64, AdminError> {
+    let compute_timeout = || timeout.saturating_sub(started_at.elapsed());
+    let security = config.to_security();
+    let mut attempt = pin!(async {
+        match limit_time(&address, compute_timeout(), send_request(&address, &security, request)).await? {
+            Reply::Purged { block_count } => Ok(block_count),
+            reply => Err(describe_reply(&address, reply)),
         }
+    });
+    config.seeds.retain(|seed| *seed != address);
+    let mut failover = Box::pin(async {
+        let seed = find_best_seed(&config, compute_timeout()).await?;
+        purge_with_failover(seed, config, request, (started_at, timeout)).await
+    });
+    let stall_timeout =
+        grant.map_or(STALL_TIMEOUT_WITHOUT_LEASE, |grant| grant.remaining.saturating_mul(STALL_LEASE_COUNT));
+    let result = match tokio::time::timeout(stall_timeout, &mut attempt).await {
+        Ok(result) => result,
+        Err(_) => tokio::select! {
+            result = &mut attempt => result,
+            result = &mut failover => return if result.is_ok() { result } else { attempt.await },
+        },
+    };
+    match result {
+        Err(error) if error.is_node_specific() => failover.await.or(Err(error)),
+        result => result,
     }
 }

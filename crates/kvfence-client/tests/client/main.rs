@@ -1,5 +1,6 @@
 //! Drives a client against scripted nodes on loopback sockets.
 
+mod admin;
 mod calls;
 mod discovery;
 mod mock;

@@ -74,6 +74,11 @@ impl MockNode {
         *self.state.offer.lock().unwrap() = (create_ring(&self.address, epoch), grant);
     }
 
+    /// Sets the lease time of the ring offer, if that has a lease.
+    pub fn set_remaining_lease(&self, remaining: Duration) {
+        self.state.offer.lock().unwrap().1.iter_mut().for_each(|grant| grant.remaining = remaining);
+    }
+
     /// Makes the node offer a ring in which only the node at `address` is a member.
     pub fn offer_other_member(&self, address: &str) {
         self.state.offer.lock().unwrap().0 = create_ring(address, EPOCH);

@@ -1,0 +1,76 @@
+//! Admin calls with seeds that stall or refuse.
+
+use std::time::Duration;
+
+use kvfence_client::admin::{AdminError, fetch_ring, fetch_status, purge};
+use kvfence_core::message::{Rejection, Reply, Request};
+use kvfence_core::ring::Epoch;
+
+use crate::mock::*;
+
+const SHORT_LEASE: Duration = Duration::from_millis(300);
+
+/// Starts a node that answers a purge with `reply` after `delay`. Only the node that `is_preferred` has a lease.
+fn start_node(reply: Option<Reply>, delay: Duration, is_preferred: bool) -> MockNode {
+    let node = MockNode::start(move |_| {
+        std::thread::sleep(delay);
+        Vec::from_iter(reply.clone())
+    });
+    node.offer_ring(Epoch { revision: 1 + u64::from(is_preferred), ..EPOCH }, is_preferred);
+    node.set_remaining_lease(SHORT_LEASE);
+    node
+}
+
+fn start_working_node() -> MockNode {
+    start_node(Some(Reply::Purged { block_count: 7 }), Duration::ZERO, false)
+}
+
+fn count_purges(node: &MockNode) -> usize {
+    node.count_requests(|request| matches!(request, Request::Purge { .. }))
+}
+
+async fn purge_through(seeds: &[&MockNode]) -> Result<u64, AdminError> {
+    purge(&create_config(seeds.iter().map(|seed| &seed.address)), "acme", None, LONG_TIMEOUT).await
+}
+
+#[tokio::test]
+async fn another_seed_or_member_repeats_the_purge_of_a_stalled_seed() {
+    let (stalled, working) = (start_node(None, Duration::ZERO, true), start_working_node());
+    assert_eq!(purge_through(&[&stalled, &working]).await.unwrap(), 7);
+    stalled.offer_other_member(&working.address);
+    assert_eq!(purge_through(&[&stalled]).await.unwrap(), 7);
+    assert_eq!([&stalled, &working].map(count_purges), [2, 2]);
+}
+
+#[tokio::test]
+async fn a_slow_purge_still_counts_if_its_repetition_stalls_or_fails() {
+    for reply in [None, Some(Reply::Rejected(Rejection::Overloaded))] {
+        let slow = start_node(Some(Reply::Purged { block_count: 7 }), 8 * SHORT_LEASE, true);
+        let other = start_node(reply, Duration::ZERO, false);
+        assert_eq!((purge_through(&[&slow, &other]).await.unwrap(), count_purges(&other)), (7, 1));
+    }
+}
+
+#[tokio::test]
+async fn a_rejected_purge_is_repeated_only_if_the_node_is_the_cause() {
+    let failure = Rejection::Failed("no store".into());
+    for (rejection, expected_count) in [(failure, 1), (Rejection::Overloaded, 1), (Rejection::Denied, 0)] {
+        let (first, working) =
+            (start_node(Some(Reply::Rejected(rejection)), Duration::ZERO, true), start_working_node());
+        first.set_remaining_lease(LONG_TIMEOUT);
+        let result = purge_through(&[&first, &working]).await;
+        assert_eq!((result.is_ok(), count_purges(&working)), (expected_count == 1, expected_count));
+    }
+}
+
+#[tokio::test]
+async fn a_seed_that_stalls_in_the_handshake_fails_only_its_own_status() {
+    let (listener, working) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), start_working_node());
+    let address = listener.local_addr().unwrap().to_string();
+    let config = create_config([&address, &working.address]);
+    let calls = async {
+        (fetch_ring(&config, Duration::MAX).await, purge(&config, "acme", None, Duration::MAX).await)
+    };
+    assert!(matches!(tokio::time::timeout(LONG_TIMEOUT, calls).await, Ok((Ok(_), Ok(7)))));
+    assert!(matches!(fetch_status(&address, &config, SHORT_LEASE).await, Err(AdminError::Timeout { .. })));
+}
