@@ -33,6 +33,16 @@ groups:
         annotations:
           summary: Most nodes cannot use the membership store.
 
+      # One heartbeat in 1,024 starts a compaction.
+      - alert: KvfenceCompactionFailing
+        expr: |
+          1024 * sum by (job) (increase(kvfence_membership_compaction_failures_total[1h]))
+            / sum by (job) (increase(kvfence_membership_heartbeats_total[1h])) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Nodes cannot compact etcd's history, which grows until etcd refuses heartbeats.
+
       - alert: KvfenceNodeUnreachableForPeers
         expr: max_over_time(kvfence_membership_address_unreachable[5m]) == 1
         labels: {severity: warning}

@@ -151,3 +151,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: kvfence, reason: bad_credential}
             exp_annotations: {summary: Connections fail with bad_credential.}
+
+  - name: KvfenceCompactionFailing
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_membership_heartbeats_total{job="kvfence", instance="a"}', values: 0+1024x130}
+      - {series: 'kvfence_membership_compaction_failures_total{job="kvfence", instance="a"}', values: 0x30 3x38 4+1x60}
+    alert_rule_test:
+      - {alertname: KvfenceCompactionFailing, eval_time: 60m, exp_alerts: []}
+      - alertname: KvfenceCompactionFailing
+        eval_time: 120m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence}
+            exp_annotations: {summary: "Nodes cannot compact etcd's history, which grows until etcd refuses heartbeats."}

@@ -219,19 +219,35 @@ async fn compaction_by_a_user_without_the_root_role_fails_visibly_and_writes_con
         etcd.run_etcdctl(0, &["get", "x", &format!("--rev={revision}"), "--user=root:root-password"]).is_ok()
     };
     let password_file = tempfile::NamedTempFile::new().unwrap();
-    let write_until = async |user: &str, revision| {
+    let write_until = async |user: &str, mode: &str, revision| {
         fs::write(&password_file, format!("{user}-password")).unwrap();
-        let flags = ["--etcd-user", user, "--etcd-password-file", password_file.path().to_str().unwrap()];
+        let flags = [
+            "--etcd-user",
+            user,
+            "--etcd-password-file",
+            password_file.path().to_str().unwrap(),
+            "--etcd-compaction",
+            mode,
+        ];
         let mut store = connect_to_etcd(&etcd, "cache", &flags);
         while store.execute(&build_put("key")).await.unwrap().revision < revision {}
         store
     };
-    let store = write_until("cache", 2100).await;
+    let store = write_until("cache", "auto", 2100).await;
     wait_until("the failure is counted", || store.count_compaction_failures() == 1).await;
     assert!(has_revision(2));
 
-    let store = write_until("root", 3100).await;
-    wait_until("the compaction has run", || !has_revision(2047)).await;
+    // Older etcd releases let every user compact.
+    let is_permitted = etcd.run_etcdctl(0, &["compact", "3", "--user=cache:cache-password"]).is_ok();
+    println!("etcd lets a user without the role root compact: {is_permitted}");
+    let store = write_until("cache", "always", 3100).await;
+    let get_outcome = || (has_revision(2047), store.count_compaction_failures());
+    wait_until("the compaction has ended", || get_outcome() != (true, 0)).await;
+    assert_eq!(get_outcome(), if is_permitted { (false, 0) } else { (true, 1) });
+
+    etcd.run_etcdctl(0, &["user", "grant-role", "cache", "root", "--user=root:root-password"]).unwrap();
+    let store = write_until("cache", "auto", 4100).await;
+    wait_until("the compaction has run", || !has_revision(3071)).await;
     assert_eq!(store.count_compaction_failures(), 0);
 }
 

@@ -192,23 +192,20 @@ impl EtcdClient {
         }
         let failure_count = self.compaction_failure_count.clone();
         let (session, key_space) = (session.clone(), self.key_space.clone());
-        tokio::spawn(timeout(COMPACTION_TIMEOUT, async move {
-            match compact_history(&session, &key_space, mode, revision).await {
-                Ok(()) => {}
-                Err(error) => {
-                    if failure_count
-                        .fetch_add(1, Ordering::Relaxed)
-                        .is_multiple_of(COMPACTION_WARNING_INTERVAL)
-                    {
-                        tracing::warn!(
-                            %error,
-                            "did not compact etcd's history, which grows until etcd stops taking writes; run etcd \
-                             with --auto-compaction-retention and set --etcd-compaction never"
-                        );
-                    }
-                }
+        tokio::spawn(async move {
+            let result =
+                timeout(COMPACTION_TIMEOUT, compact_history(&session, &key_space, mode, revision)).await;
+            let result = result.with_context(|| format!("etcd did not answer within {COMPACTION_TIMEOUT:?}"));
+            if let Err(error) = result.flatten()
+                && failure_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(COMPACTION_WARNING_INTERVAL)
+            {
+                tracing::warn!(
+                    %error,
+                    "did not compact etcd's history, which grows until etcd stops taking writes; run etcd with \
+                     --auto-compaction-retention and set --etcd-compaction never"
+                );
             }
-        }));
+        });
     }
 }
 

@@ -10,8 +10,10 @@ use evaluation::{Metrics, RULES_PATH, expect_alerts, scrape_metrics};
 use kvfence_client::{Client, ClientConfig, Identity, KeyChain};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::membership::store::{Transaction, Write};
 use kvfence_core::message::{Batch, Purpose, Reply, Request, ReserveOutcome, Response};
-use kvfence_local::{LocalCluster, Process};
+use kvfence_local::{EtcdCluster, EtcdConfig, LocalCluster, Process};
+use kvfence_membership::{MembershipOptions, StoreClient};
 use kvfence_net::{ClientSecurity, Connection, connect};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
@@ -128,6 +130,25 @@ fn lost_membership_store() {
     scenario.cluster.get_coordinator_process().unwrap().kill().unwrap();
     scenario.wait_for_sum("phase=\"fenced\"", 2.0);
     scenario.expect_alerts(&["KvfenceStoreUnreachable", "KvfenceNodeFenced", "KvfenceClusterDegraded"]);
+}
+
+#[test]
+fn etcd_with_keys_of_another_application() {
+    let etcd = EtcdCluster::start(EtcdConfig { member_count: 1, tls: None }).unwrap();
+    let url = etcd.get_membership_url();
+    run_async(async {
+        let flags = ["--membership", &url, "--etcd-prefix=/other", "--member-timeout=120s"];
+        let (_, security) = tokio::sync::watch::channel(ClientSecurity::default());
+        let mut store = StoreClient::new(&MembershipOptions::parse_flags(flags).unwrap(), security).unwrap();
+        let put =
+            Transaction { writes: vec![Write::Put("key".into(), Vec::new())], ..Transaction::default() };
+        // The first compaction is due at revision 2,048.
+        while store.execute(&put).await.unwrap().revision < 2040 {}
+    });
+    let mut scenario = Scenario::start(1, "");
+    let _process = scenario.add_node(&format!("--membership {url}"), |_| ());
+    scenario
+        .expect_alerts_in(scenario.wait_for_sum("compaction_failures", 1.0), &["KvfenceCompactionFailing"]);
 }
 
 #[test]
