@@ -4,7 +4,7 @@
 use std::ffi::c_void;
 use std::{io, ptr};
 
-use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mlock, mmap_anonymous, munmap};
 
 use super::layout::PAGE_BYTES;
 
@@ -18,6 +18,7 @@ pub(super) struct Region {
     mapping: *mut c_void,
     mapping_bytes: usize,
     base: *mut u8,
+    discard_advice: Advice,
 }
 
 // SAFETY: a region only hands out addresses. `Allocation` makes the access to each range exclusive.
@@ -43,7 +44,19 @@ impl Region {
         }
         // SAFETY: the range lies in the new mapping, which is zeroed and has no other reference.
         prefault(unsafe { std::slice::from_raw_parts_mut(base, byte_count) });
-        Ok(Self { mapping, mapping_bytes, base })
+        Ok(Self { mapping, mapping_bytes, base, discard_advice: Advice::LinuxDontNeed })
+    }
+
+    /// Keeps the region out of swap, which would hold copies that no erasure reaches. Call it before the
+    /// first write. It needs Linux 5.18 and a sufficient `RLIMIT_MEMLOCK`.
+    pub(super) fn lock_pages(&mut self) -> io::Result<()> {
+        // SAFETY: both ranges lie in the mapping, and `&mut self` excludes references to its content.
+        unsafe {
+            madvise(self.base.cast(), PAGE_BYTES, Advice::LinuxDontneedLocked)?;
+            mlock(self.base.cast(), self.mapping_bytes - PAGE_BYTES)?;
+        }
+        self.discard_advice = Advice::LinuxDontneedLocked;
+        Ok(())
     }
 
     /// Unmaps the page at `offset`. The next access faults in a new, zeroed one.
@@ -52,7 +65,7 @@ impl Region {
     /// `offset` must be the start of a page of this region, to which no reference exists.
     pub(super) unsafe fn discard_page(&self, offset: usize) -> io::Result<()> {
         // SAFETY: the range lies in the mapping, and the caller excludes references to its content.
-        Ok(unsafe { madvise(self.get_address(offset).cast(), PAGE_BYTES, Advice::LinuxDontNeed) }?)
+        Ok(unsafe { madvise(self.get_address(offset).cast(), PAGE_BYTES, self.discard_advice) }?)
     }
 
     /// Returns the address of the byte at `offset`.
@@ -81,5 +94,27 @@ impl Drop for Region {
     fn drop(&mut self) {
         // SAFETY: every `Allocation` keeps its arena alive, so no reference into the mapping is left.
         _ = unsafe { munmap(self.mapping, self.mapping_bytes) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_locked_page_can_be_discarded() {
+        let mut region = Region::map(PAGE_BYTES).unwrap();
+        region.lock_pages().unwrap();
+        // SAFETY: the page is mapped, and only this test refers to it.
+        unsafe {
+            region.base.write_volatile(1);
+            region.discard_page(0).unwrap();
+            assert_eq!(region.base.read_volatile(), 0);
+            // The kernel refuses to page out a locked range.
+            assert_eq!(
+                madvise(region.base.cast(), PAGE_BYTES, Advice::LinuxPageOut),
+                Err(rustix::io::Errno::INVAL)
+            );
+        }
     }
 }
