@@ -106,7 +106,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
                 pub(crate) fn release_early(&self) {
                     RELEASED.lock().unwrap().push(self as *const Self as usize);
                     let mut allocator = self.arena.allocator.lock();
-                    self.extents.iter().for_each(|&extent| allocator.release(extent, true));
+                    self.extents.iter().for_each(|extent| allocator.release(extent, true));
                 }
             }
             $OLD

@@ -12,6 +12,7 @@
 
 mod allocation;
 mod allocator;
+mod extent_list;
 mod layout;
 mod pool;
 mod region;
