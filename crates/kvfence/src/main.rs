@@ -98,9 +98,15 @@ fn run_command(command: Command, log_queue: &LogQueue) -> Result<()> {
 }
 
 fn parse_arguments() -> Result<Arguments, clap::Error> {
+    let to_usage_error =
+        |error: anyhow::Error| clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n"));
     let command = kvfence_node::apply_config_file(Arguments::command(), "node", std::env::args_os())
-        .map_err(|error| clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n")))?;
-    Arguments::from_arg_matches(&command.try_get_matches()?)
+        .map_err(to_usage_error)?;
+    let arguments = Arguments::from_arg_matches(&command.clone().try_get_matches()?)?;
+    if let (Command::Node(node), Some(definition)) = (&arguments.command, command.find_subcommand("node")) {
+        serve::check_max_ages(&node.options, definition).map_err(to_usage_error)?;
+    }
+    Ok(arguments)
 }
 
 fn parse_node_config() -> Result<kvfence_node::NodeConfig> {

@@ -1,6 +1,6 @@
 //! `kvfence node` and `kvfence coordinator`.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use kvfence_local::CoordinatorAnnouncement;
 use kvfence_node::{NodeConfig, SecurityFiles, SecurityOptions};
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,6 +23,21 @@ pub struct CoordinatorConfig {
 /// Prints from another thread, so that a server keeps running if its standard output is closed or full.
 fn announce_server(announcement: impl serde::Serialize + Send + 'static) {
     tokio::task::spawn_blocking(move || print_json(&announcement));
+}
+
+/// Fails if `config` lacks a tenant's maximum age that the configuration file has. The file's values are the
+/// defaults in `definition`, and a flag replaces all of them.
+pub fn check_max_ages(config: &NodeConfig, definition: &clap::Command) -> Result<()> {
+    let arguments = definition.get_arguments().filter(|argument| argument.get_id() == "tenant_max_age");
+    let values = arguments.flat_map(clap::Arg::get_default_values).filter_map(|value| value.to_str());
+    for (tenant, _) in values.flat_map(|value| value.split(',')).filter_map(|entry| entry.rsplit_once('=')) {
+        ensure!(
+            config.policies.tenant_max_age.iter().any(|(name, _)| name == tenant.trim()),
+            "--tenant-max-age or KVFENCE_TENANT_MAX_AGE replaces the configuration file's table, but omits its \
+             tenant {tenant:?}; set all maximum ages in one of them"
+        );
+    }
+    Ok(())
 }
 
 /// The first stop signal starts a graceful leave, and the second ends the process at once.

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use kvfence_client::{ClientConfig, Identity};
 
-use crate::support::{TIMEOUT, create_client, start_cluster_with_flags, wait_until};
+use crate::support::*;
 
 const KEPT_BYTE: u8 = 0x5a;
 const EXPIRING_BYTE: u8 = 0xa5;
@@ -48,4 +48,18 @@ fn expired_blocks_are_misses_and_leave_the_memory_of_the_node() {
     let pid = cluster.nodes[0].process.pid();
     wait_until("the bytes are erased", || count_filled_bytes(pid, EXPIRING_BYTE) == 0);
     assert!(count_filled_bytes(pid, KEPT_BYTE) >= 4 * 4096);
+}
+
+#[test]
+fn a_flag_can_override_a_maximum_age_of_the_file_but_cannot_drop_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = write_file(directory.path(), "node.toml", "[tenant_max_age]\nacme = '1h'");
+    let flags = format!("--config {path} --tenant-max-age globex=1h");
+    let cluster = start_cluster_with_flags(1, &format!("{flags},acme=2h"));
+    // With this `--memory`, a node that accepted the flags would exit too.
+    let arguments = format!(
+        "node --name new --listen 127.0.0.1:0 --memory 1KiB --membership {} {flags}",
+        cluster.membership_url
+    );
+    expect_error(&mut create_command(&arguments), "omits its tenant \"acme\"");
 }
