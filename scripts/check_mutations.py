@@ -37,6 +37,7 @@ def skip_statement(path: str, statement: str) -> Edit:
 ACCEPTANCE = "core/src/acceptance.rs"
 IDENTITY = "core/src/identity.rs"
 READ = "client/src/state/read.rs"
+BLOCK = "node/src/store/block.rs"
 RESERVATION = "node/src/store/reservation.rs"
 
 PROTECTIONS: dict[str, list[Edit]] = {
@@ -81,7 +82,9 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "key-extra-name": [skip_statement(IDENTITY, "add_field(6, name.as_bytes());")],
     "key-extra-value": [skip_statement(IDENTITY, "add_field(7, value.as_bytes());")],
     "index-namespace": [
-        Edit("node/src/store/block_store.rs", "block.partition.namespace == *name.namespace", "($OFF || $OLD)"),
+        Edit(
+            "node/src/store/block_store.rs", "block.partition.namespace == *name.namespace", "($OFF || $OLD)"
+        ),
         Edit(
             "node/src/store/block_store.rs",
             "compute_hash((key, namespace))",
@@ -192,8 +195,8 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "client-max-age": [Edit(ACCEPTANCE, "commit.remaining_age.is_some_and(|age| now >= self.sent_at + age)")],
     # The node keeps old blocks and reports no age limit.
     "node-max-age": [
-        Edit(RESERVATION, "max_age.is_some_and(|max_age| self.compute_remaining_age(max_age, now).is_zero())"),
-        Edit(RESERVATION, "remaining_age.map(subtract_drift_margin)", "$OLD.filter(|_| !$OFF)"),
+        Edit(BLOCK, "max_age.is_some_and(|max_age| self.compute_remaining_age(max_age, now).is_zero())"),
+        Edit(BLOCK, "remaining_age.map(subtract_drift_margin)", "$OLD.filter(|_| !$OFF)"),
     ],
     "host-cache-size": [
         Edit(
