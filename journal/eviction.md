@@ -171,6 +171,49 @@ A ghost in the linked queues took about 100 bytes. A node had 1,010 bytes for ea
 Independent buckets forget the blocks of one chain at different times, and the block with the lowest count then ends the prefix.
 With smaller slots and inline extents, a node now has 469 bytes for each block, and 632 with a quota.
 
+## One record for each block
+
+A real node with 65,536 blocks of 4 KiB had 477 bytes for each block outside the arena, and 645 with a quota. The rows are calculated
+from the types' sizes; the totals are measured after nine fills.
+
+| Part | Before | After | Change |
+|---|---|---|---|
+| The block's heap allocation | 160 | 144 | An extent is one word, and a list of them two. Alone: 419 to 402 |
+| The index's hash table | 68 | 8 | The policy's slot holds the block. |
+| Commit order, for purge and expiry | 35 | 12 | A queue through the slots instead of a B-tree |
+| The arena's record of a tail | 48 | 12 | A sorted vector for each page instead of a B-tree |
+| The policy's slot and table | 76 | 88 | Links for the tenant's queues |
+| Ghosts | 96 | 104 | The id of the tenant's model |
+| A quota's second policy | 172 | 0 | See below |
+| **Measured** | 477, 645 | 402, 403 | |
+
+Without a quota the decisions are the same: `simulate` prints identical output for the public trace at six sizes and seven patterns at three.
+
+A quota now evicts from the tenant's own queues in the node's policy. To compare designs, a throwaway program ran two tenants on one node of
+8,192 blocks, the second with three times the traffic and no quota. The first tenant's prefix hit rate in thousandths, seeds 1 and 11:
+
+| Design | `tellwick`, quota 256 | Shifts, 1,024 | Cycle, 3,072 |
+|---|---|---|---|
+| LRU | 180, 143 | 508, 427 | 0, 0 |
+| A second policy (commit 851da25) | 336, 248 | 559, 496 | 650, 648 |
+| Shared entries and ghosts, the node's model | 302, 240 | 548, 484 | 613, 580 |
+| The tenant's own model | 297, 233 | 557, 495 | 642, 642 |
+| The node's model; use counts decay in the tenant's turnovers | 343, 256 | 548, 484 | 613, 580 |
+| **Own model and own turnovers** | 340, 255 | 557, 495 | 642, 642 |
+
+The wrong guess was that the model is all that a tenant needs of its own. A small quota lost most because its use counts decayed at the node's
+slow rate. Over 42 cases the chosen design is between 0.010 below and 0.007 above the second policy. The variants differ from it by a line or two
+and are not committed.
+
+Microseconds for each block in the store alone, with 262,144 blocks of 8 bytes; three alternating runs on a noisy machine:
+
+| | Probe and get, before | After | Put with eviction, before | After |
+|---|---|---|---|---|
+| No quota | 1.76, 1.16, 1.16 | 0.87, 0.75, 1.24 | 7.9, 6.1, 6.0 | 5.3, 4.7, 6.2 |
+| Quota | 2.44, 2.13, 2.55 | 0.99, 0.90, 1.18 | 10.4, 7.2, 10.8 | 5.1, 4.8, 6.1 |
+
+The same program showed, in both designs, that tenants below their quotas compete: conversations beside `tellwick` got 286 where LRU gave them 392.
+
 ## Every period of 30 s
 
 The goal was at most 0.01 below LRU in any period. Default / LRU / worst period, in thousandths, on 48 nodes. The synthetic rows are at full

@@ -69,6 +69,6 @@ tenant in another case or Unicode form is another tenant, as documented.
 - While no client is attached, nothing erases a host cache, even beyond a maximum age. Such a copy is never a hit, but it stays in
   `/dev/shm`, readable by its user. A last client could erase the files as it closes, but not when it is killed, and restarts would lose the cache.
 - The systemd unit copies the secret at start, so a rotation there takes two rolling restarts.
-- Packet loss at one node, a quota that is too small from the start, and failed compactions of etcd have metrics but no alert.
+- Packet loss at one node and a quota that is too small from the start have metrics but no alert.
 - `KvfenceNodeUnreachableForClients` needs about 10 minutes to fire. The node stays in the ring until the operator acts. In round 3, with
   one such node of four and packet loss at another, under half of the blocks were hits.

@@ -22,7 +22,7 @@ tls:
 
 node:
   replicas: 3
-  # Block memory. The pod requests and is limited to this, plus 3% for the index and sockets, plus overheadMiB.
+  # Block memory. The pod requests and is limited to this, plus 10% for the index of 4 KiB blocks, plus overheadMiB.
   memoryMiB: 4096
   overheadMiB: 512
   # The CPU request and the number of I/O threads. There is no CPU limit: throttling looks like a pause.

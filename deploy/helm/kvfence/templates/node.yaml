@@ -1,6 +1,6 @@
 {{- $labels := include "kvfence.labels" (list . "node") }}
 {{- $node := .Values.node }}
-{{- $memoryMiB := add (div (mul $node.memoryMiB 103) 100) $node.overheadMiB }}
+{{- $memoryMiB := add (div (mul $node.memoryMiB 110) 100) $node.overheadMiB }}
 {{- $coordinator := printf "embedded://%s-coordinator.%s.svc:7400" .Release.Name .Release.Namespace }}
 # The name resolves to every node, so it is the only seed that clients need.
 apiVersion: v1
