@@ -32,6 +32,8 @@ const MEMBERS_PER_SLOW_NODE: usize = 16;
 /// At most one member in this many is avoided as silent or slow, or the minimum if that is more.
 const MEMBERS_PER_SILENT_NODE: usize = 8;
 const MIN_SILENT_NODE_LIMIT: usize = 4;
+/// Exceeds a packet. With more, the checks of an avoided node would cost several times its traffic of small blocks.
+const MIN_CHECK_BYTES: usize = 16 << 10;
 /// The checks that a slow node must pass in a row.
 const SLOW_NODE_CHECK_COUNT: u32 = 2;
 /// A node that is avoided again within this time keeps its backoff, and must pass the larger check.
@@ -47,9 +49,8 @@ const LARGE_RING_RELAY_COUNT: usize = 8;
 
 /// How each symptom is checked.
 struct CheckRules {
-    /// The payload in blocks, and its minimum, which exceeds a packet.
+    /// The payload in blocks.
     block_count: usize,
-    min_bytes: usize,
     /// Clients spread their checks over this time for each member. Their number grows with the
     /// ring, and their checks together must not fill a healthy node's link, or false advice would come true.
     spread_per_member: Duration,
@@ -61,15 +62,14 @@ struct CheckRules {
 }
 
 fn get_rules(symptom: Symptom) -> CheckRules {
-    let (block_count, min_bytes, spread_ms, suspicion_ms, trust_seconds) = match symptom {
-        Symptom::Delay => (0, 16 << 10, 1, 120, 1),
-        Symptom::Bandwidth => (2, 64 << 10, 35, 360, 10),
+    let (block_count, spread_ms, suspicion_ms, trust_seconds) = match symptom {
+        Symptom::Delay => (0, 1, 120, 1),
+        Symptom::Bandwidth => (2, 35, 360, 10),
     };
     let (spread_per_member, trust_period) =
         (Duration::from_millis(spread_ms), Duration::from_secs(trust_seconds));
     CheckRules {
         block_count,
-        min_bytes,
         spread_per_member,
         suspicion_timeout: Duration::from_millis(suspicion_ms),
         trust_period,
@@ -230,13 +230,12 @@ impl State {
         let connection =
             self.list_open_connections(subject).min_by_key(|id| self.connections[id].get_load_bytes());
         let Some(connection) = connection else { return };
-        let mut rules = get_rules(symptom);
         // A delay shows without payload. Only a readmission needs evidence that full packets pass.
-        if symptom == Symptom::Delay && matches!(self.peers[&subject].health, Health::Suspected { .. }) {
-            rules.min_bytes = 0;
-        }
-        let payload_bytes =
-            (rules.block_count * self.baseline.block_bytes).clamp(rules.min_bytes, MAX_PING_BYTES);
+        let payload_bytes = match self.peers[&subject].health {
+            Health::Suspected { symptom: Symptom::Delay, .. } => 0,
+            _ => (get_rules(symptom).block_count * self.baseline.block_bytes)
+                .clamp(MIN_CHECK_BYTES, MAX_PING_BYTES),
+        };
         let (check_id, control) = (self.allocate_id(), self.choose_healthy_connection(Some(subject)));
         for connection in [Some(connection), control].into_iter().flatten() {
             let request = Request::Ping { payload_bytes: payload_bytes as u32 };
