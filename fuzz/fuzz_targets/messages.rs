@@ -47,7 +47,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(transaction) = decode_message::<Transaction>(&header, bytes) {
         MemoryStore::default().execute(&transaction);
     }
-    if let Some(Request::Get { batch, .. } | Request::Probe { batch, .. } | Request::Reserve { batch, .. }) = decode_message(&header, bytes) {
+    if let Some(Request::Get { batch, .. } | Request::Probe { batch, .. } | Request::Reserve { batch, .. }) =
+        decode_message(&header, bytes)
+    {
         _ = batch.namespace.validate();
     }
     if let Some(Response { reply: Reply::Ring { ring, .. }, .. }) = decode_message(&header, bytes) {
