@@ -43,7 +43,8 @@ pub fn run_demo() -> Result<()> {
         log_filter: "error".into(),
         ..ClusterConfig::new(std::env::current_exe()?, NODE_COUNT, NODE_MEMORY.0)
     })?;
-    let config = ClientConfig::new(cluster.get_seeds());
+    // A host cache would keep gigabytes of stand-in blocks in shared memory after the demo has ended.
+    let config = ClientConfig { host_cache_bytes: Some(0), ..ClientConfig::new(cluster.get_seeds()) };
     let backend = Arc::new(KvfenceBackend::new(config.clone(), None)?);
     let replay = Replay::new(backend, BufferPool::new(BLOCK_BYTES, BUFFER_COUNT, Verification::Full)?)?;
     let core_count = thread::available_parallelism()?.get().min(MAX_LOADED_CORE_COUNT);
