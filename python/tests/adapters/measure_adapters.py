@@ -8,6 +8,7 @@ node-loss: reports the part of each prompt that is still usable after one node i
 import argparse
 import itertools
 import os
+import random
 import signal
 import statistics
 import tempfile
@@ -15,11 +16,13 @@ import time
 import timeit
 from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import torch
 from adapter_subjects import BLOCK_TOKENS, Geometry, create_subjects
 from models import create_model
+from timing import add_size_arguments, format_milliseconds, hold_gil_until, purge_before_large_store
 
 import kvfence
 from kvfence import standin
@@ -31,38 +34,55 @@ from kvfence.testing import LocalCluster
 
 SEGMENT_IDS = itertools.count()
 WARMUP_ROUND_COUNT = 2
+# By MiB in a block: the head count, head width and layer count. The second is Llama-3-8B.
+SHAPES = {2: (1, 64, 32), 32: (8, 128, 32)}
 
 
 def generate_prompt(block_count: int) -> list[int]:
     return standin.generate_tokens(next(SEGMENT_IDS), block_count * BLOCK_TOKENS).tolist()
 
 
-def format_milliseconds(seconds: list[float]) -> str:
-    return f"{statistics.median(seconds) * 1e3:.2f} ms ({min(seconds) * 1e3:.2f}-{max(seconds) * 1e3:.2f})"
+def time_transfer(
+    executor: ThreadPoolExecutor, call: Callable[[], int], block_count: int, is_busy: bool
+) -> float:
+    """Run `call` on a background thread, as the engines do."""
+
+    def run_call() -> float:
+        start_time = time.perf_counter()
+        assert call() == block_count, "the transfer failed"
+        return time.perf_counter() - start_time
+
+    # PyTorch's threads spin for a while, which would slow this measurement.
+    time.sleep(0.03)
+    future = executor.submit(run_call)
+    if is_busy:
+        hold_gil_until(future.done)
+    return future.result()
 
 
 def measure_transfers(arguments: argparse.Namespace) -> None:
-    for block_count in arguments.blocks:
-        # SmolLM2-135M: 5.6 MiB a block.
-        geometry = Geometry(block_count, head_count=3, head_width=64, layer_count=30)
-        samples = defaultdict(list)
-        with (
-            LocalCluster(4, arguments.node_memory) as cluster,
-            create_subjects(cluster.seeds, geometry) as subjects,
-        ):
-            for round_index, name in itertools.product(
-                range(-WARMUP_ROUND_COUNT, arguments.rounds), subjects
-            ):
+    with LocalCluster(3, arguments.node_memory) as cluster:
+        for mebibytes, block_count in itertools.product(arguments.block_mebibytes, arguments.blocks):
+            measure_geometry(cluster, Geometry(block_count, *SHAPES[mebibytes]), arguments.rounds)
+
+
+def measure_geometry(cluster: LocalCluster, geometry: Geometry, round_count: int) -> None:
+    samples, block_count = defaultdict(list), geometry.block_count
+    with create_subjects(cluster.seeds, geometry) as subjects, ThreadPoolExecutor(1) as executor:
+        cases = list(itertools.product((False, True), subjects))
+        for round_index in range(-WARMUP_ROUND_COUNT, round_count):
+            for is_busy, name in random.sample(cases, len(cases)):
+                purge_before_large_store(cluster, "measure", block_count * geometry.block_bytes)
                 for operation, call in subjects[name](generate_prompt(block_count))._asdict().items():
-                    start_time = time.perf_counter()
-                    assert call() == block_count, f"{operation} through {name} failed"
+                    seconds = time_transfer(executor, call, block_count, is_busy)
                     if round_index >= 0:
-                        samples[operation, name].append(time.perf_counter() - start_time)
-        for (operation, name), seconds in sorted(samples.items()):
-            ratio = statistics.median(samples[operation, "plain"]) / statistics.median(seconds)
-            print(
-                f"{block_count} blocks {operation} {name}: {format_milliseconds(seconds)}, speed {ratio:.2f}"
-            )
+                        samples[operation, is_busy, name].append(seconds)
+    for operation, is_busy in itertools.product(("restore", "store"), (False, True)):
+        medians = {name: statistics.median(samples[operation, is_busy, name]) for name in subjects}
+        plain = medians.pop("plain")
+        ratios = " ".join(f"{name} {plain / median:.2f}" for name, median in medians.items())
+        case = f"{block_count}x{geometry.block_bytes >> 20}MiB {operation} {'busy' if is_busy else 'idle'}"
+        print(f"{case}: plain {plain * 1e3:.3g} ms, {ratios}", flush=True)
 
 
 def measure_identity(arguments: argparse.Namespace) -> None:
@@ -113,10 +133,9 @@ def main() -> None:
     }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("measurements", nargs="+", choices=measurements)
-    parser.add_argument("--blocks", type=int, nargs="+", default=[4, 128])
+    add_size_arguments(parser)
     parser.add_argument("--rounds", type=int, default=11)
     parser.add_argument("--prompts", type=int, default=400)
-    parser.add_argument("--node-memory", default="2GiB")
     arguments = parser.parse_args()
     # Every restore is to reach the nodes.
     os.environ["KVFENCE_HOST_CACHE"] = "0"

@@ -10,7 +10,6 @@ import itertools
 import os
 import signal
 import statistics
-import subprocess
 import tempfile
 import time
 from collections import defaultdict
@@ -18,6 +17,7 @@ from functools import partial
 
 import numpy as np
 import torch
+from timing import add_size_arguments, hold_gil_until, purge_before_large_store
 from vllm_driver import Engine, create_prompt
 
 import kvfence
@@ -73,13 +73,31 @@ def time_transfer(start_transfer, transfer, is_load, is_busy):
     time.sleep(0.03)
     start_time = time.perf_counter()
     is_done, wait_for_statuses = start_transfer(transfer, is_load)
-    # This loop never releases the GIL by itself, which is the worst case for another Python thread.
-    while is_busy and not is_done():
-        sum(range(1000))
+    if is_busy:
+        hold_gil_until(is_done)
     statuses = wait_for_statuses()
     seconds = time.perf_counter() - start_time
     assert set(statuses) == {"hit" if is_load else "committed"}, statuses
     return seconds
+
+
+def time_device_copies(device_memory, layout, page_ids):
+    """Return the seconds of a store's and a restore's copies alone, through a buffer of the ring's size."""
+    pages = device_memory.as_strided(layout.shape, layout.strides).view(torch.int64)
+    id_batches = torch.tensor(page_ids, device=pages.device).split(RING_BYTES // layout.page_bytes)
+    rows = torch.zeros(len(id_batches[0]), *pages.shape[1:], dtype=pages.dtype, pin_memory=not pages.is_cpu)
+    times = [time.perf_counter()]
+    for is_load in (False, True):
+        for ids in id_batches:
+            if is_load:
+                pages.index_copy_(0, ids, rows.to(pages.device, non_blocking=True))
+            elif pages.is_cpu:
+                torch.index_select(pages, 0, ids, out=rows)
+            else:
+                rows.copy_(pages.index_select(0, ids), non_blocking=True)
+        torch.get_device_module(pages.device).synchronize()
+        times.append(time.perf_counter())
+    return np.diff(times)
 
 
 def measure_transfers(cluster, client, block_mebibytes, block_count, arguments):
@@ -92,17 +110,7 @@ def measure_transfers(cluster, client, block_mebibytes, block_count, arguments):
     seconds = defaultdict(list)
     for repeat in range(arguments.repeats + 1):
         for is_busy, name in itertools.product((False, True), generator.permutation(list(paths))):
-            # Eviction would otherwise take blocks of the largest transfer before it is restored.
-            purge = [
-                os.environ["KVFENCE_EXECUTABLE"],
-                "purge",
-                "--seeds",
-                cluster.seeds[0],
-                "--tenant",
-                "acme",
-            ]
-            if memory.size > 1 << 30:
-                subprocess.run(purge, check=True, capture_output=True)
+            purge_before_large_store(cluster, "acme", memory.size)
             hashes = [os.urandom(32) for _ in range(block_count)]
             transfer = Transfer(hashes, 0, generator.permutation(page_count).tolist())
             # One word of each 4 KiB shows that the restore wrote the right bytes to the right pages.
@@ -116,13 +124,15 @@ def measure_transfers(cluster, client, block_mebibytes, block_count, arguments):
                 seconds["store", is_busy, name].append(store_seconds)
                 seconds["restore", is_busy, name].append(load_seconds)
     staged.close()
+    copy_seconds = [time_device_copies(device_memory, layout, transfer.page_ids) for _ in range(5)]
+    copy_medians = dict(zip(("store", "restore"), np.median(copy_seconds, axis=0), strict=True))
     for operation, is_busy in itertools.product(("restore", "store"), (False, True)):
         medians = {name: statistics.median(seconds[operation, is_busy, name]) for name in paths}
+        medians["copy"] = copy_medians[operation]
         plain = medians.pop("plain")
         ratios = " ".join(f"{name} {plain / median:.2f}" for name, median in medians.items())
         load = "busy" if is_busy else "idle"
-        rate = memory.size / plain / 1e9
-        print(f"{block_count}x{block_mebibytes}MiB {operation} {load}: plain {rate:.1f} GB/s, {ratios}")
+        print(f"{block_count}x{block_mebibytes}MiB {operation} {load}: plain {plain * 1e3:.3g} ms, {ratios}")
 
 
 def measure_node_loss():
@@ -170,7 +180,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--tokens", type=int, default=8000)
     parser.add_argument("--device", default="cpu", help="where the staged path's pages are")
-    parser.add_argument("--node-memory", default="5GiB")
+    add_size_arguments(parser)
     arguments = parser.parse_args()
     if arguments.measurement == "node-loss":
         measure_node_loss()
@@ -180,7 +190,9 @@ def main() -> None:
             measure_first_token(cluster, arguments.tokens, arguments.repeats)
             return
         with kvfence.Client(cluster.seeds, host_cache_bytes=0) as client:
-            for block_mebibytes, block_count in itertools.product((2, 32), (4, 128)):
+            for block_mebibytes, block_count in itertools.product(
+                arguments.block_mebibytes, arguments.blocks
+            ):
                 measure_transfers(cluster, client, block_mebibytes, block_count, arguments)
 
 
