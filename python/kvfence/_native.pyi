@@ -98,9 +98,17 @@ class Regions:
         """For each page index in turn, select that page of every region, in region order."""
 
     def select_ranges(
-        self, offsets: _Integers, lengths: _Integers, region_indices: _Integers | None = None
+        self,
+        offsets: _Integers,
+        lengths: _Integers,
+        region_indices: _Integers | None = None,
+        *,
+        repeat_count: int = 1,
     ) -> Segments:
-        """Select byte ranges. Without `region_indices`, all are in the first region."""
+        """Select byte ranges. Without `region_indices`, all are in the first region.
+
+        The list is selected `repeat_count` times. In each repetition, each range advances by its length.
+        """
 
     def select_addresses(self, addresses: _Integers, lengths: _Integers) -> Segments:
         """Select byte ranges by absolute address. Each must lie inside one region."""
@@ -210,6 +218,35 @@ class SlotRing:
 
     def cancel(self, stream: int) -> None:
         """End the stream's calls and start no more. Its batches must still be received and released."""
+
+@final
+class PageRing:
+    """Internal to the vLLM connector: a slot ring that copies to or from PyTorch tensors without the GIL.
+
+    `pages` is indexed by page. `rows` is a CPU tensor with one page in each row. `device_slot` has
+    `rows_per_slot` rows and as many int64 elements on the device of `pages`, and may be `None` for the CPU.
+    """
+
+    def __new__(
+        cls,
+        client: Client,
+        operation: Literal["restore", "store"],
+        pages: object,
+        rows: object,
+        rows_per_slot: int,
+        device_slot: tuple[object, object] | None,
+    ) -> Self: ...
+    def submit(self, keys: KeyChain, page_ids: Sequence[int], skipped_count: int, timeout: float) -> int:
+        """Start a stream and return its id. A restore discards `skipped_count` pages before `page_ids`."""
+
+    def is_done(self, stream: int) -> bool: ...
+    def take_outcome(self, stream: int) -> Outcome | None:
+        """Wait until the stream has ended, and forget it. Return `None` if one of its copies failed."""
+
+    def run_copies(self) -> None:
+        """Copy on this thread's device stream, until the ring is closed and its streams have ended."""
+
+    def close(self) -> None: ...
 
 @final
 class Client:

@@ -27,6 +27,15 @@ def test_pages_are_gathered_and_scattered_in_region_order(
     assert not layers[:, [2, 3, 4, 6, 7, 8, 9]].any()
 
 
+def test_repeated_ranges_advance_by_their_lengths(client: kvfence.Client, identity: kvfence.Identity) -> None:
+    keys, state = store_prompt(client, identity, 3)
+    lengths = [100, BLOCK_BYTES - 100]
+    buffers = [np.zeros((3, length), np.uint8) for length in lengths]
+    segments = kvfence.Regions(buffers).select_ranges([0, 0], lengths, [0, 1], repeat_count=3)
+    assert client.restore(keys, segments).prefix_blocks == 3
+    assert np.hstack(buffers).tobytes() == state
+
+
 def test_thousands_of_unaligned_segments(client: kvfence.Client, identity: kvfence.Identity) -> None:
     keys, state = store_prompt(client, identity, 8)
     boundaries = np.sort(np.random.default_rng(1).integers(0, len(state), 5000))
@@ -57,6 +66,7 @@ def test_selection_outside_the_regions_raises() -> None:
         lambda: regions.select_ranges(np.array([2**64 - 1], np.uint64), [2]),
         lambda: regions.select_ranges([0], [1], [1]),
         lambda: regions.select_ranges([0, 1], [1]),
+        lambda: regions.select_ranges([0], [34], repeat_count=3),
         lambda: regions.select_pages([2], 50),
         lambda: regions.select_pages([2**62], 4),
         lambda: regions.select_addresses([address - 1], [2]),

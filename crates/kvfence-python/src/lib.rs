@@ -18,10 +18,12 @@ mod keys;
 mod logging;
 mod memory;
 mod outcome;
+mod page_ring;
 mod process;
 mod regions;
 mod session;
 mod stream;
+mod torch;
 
 use pyo3::prelude::*;
 
@@ -35,6 +37,7 @@ fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<memory::Segments>()?;
     module.add_class::<outcome::BlockOutcome>()?;
     module.add_class::<outcome::Outcome>()?;
+    module.add_class::<page_ring::PageRing>()?;
     module.add_class::<regions::Regions>()?;
     module.add_class::<stream::SlotRing>()?;
     module.add_function(wrap_pyfunction!(logging::set_log_socket, module)?)?;

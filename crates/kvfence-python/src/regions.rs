@@ -37,12 +37,13 @@ impl Regions {
     }
 
     /// Select byte ranges. Without `region_indices`, all are in the first region.
-    #[pyo3(signature = (offsets, lengths, region_indices = None))]
+    #[pyo3(signature = (offsets, lengths, region_indices = None, *, repeat_count = 1))]
     fn select_ranges(
         &self,
         offsets: &Bound<'_, PyAny>,
         lengths: &Bound<'_, PyAny>,
         region_indices: Option<&Bound<'_, PyAny>>,
+        repeat_count: i128,
     ) -> PyResult<Segments> {
         let offsets = extract_integers::<usize>("offsets", offsets)?;
         let lengths = extract_column("lengths", lengths, offsets.len())?;
@@ -50,7 +51,12 @@ impl Regions {
             Some(indices) => extract_column("region_indices", indices, offsets.len())?,
             None => vec![0; offsets.len()],
         };
-        Segments::select(&self.0, (0..offsets.len()).map(|row| (regions[row], offsets[row], lengths[row])))
+        let repeat_count: u32 = convert_integer("repeat_count", repeat_count)?;
+        let selections = (0..offsets.len().saturating_mul(repeat_count as usize)).map(|index| {
+            let (repetition, row) = (index / offsets.len(), index % offsets.len());
+            (regions[row], offsets[row].saturating_add(lengths[row].saturating_mul(repetition)), lengths[row])
+        });
+        Segments::select(&self.0, selections)
     }
 
     /// Select byte ranges by absolute address. Each must lie inside one region.

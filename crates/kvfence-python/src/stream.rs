@@ -27,6 +27,14 @@ pub(crate) struct SlotRing {
     _buffer: Segments,
 }
 
+pub(crate) fn parse_direction(operation: &str) -> PyResult<Direction> {
+    match operation {
+        "restore" => Ok(Direction::Restore),
+        "store" => Ok(Direction::Store),
+        _ => Err(create_value_error(format!("operation is {operation:?}; expected restore or store"))),
+    }
+}
+
 impl SlotRing {
     fn get_ring(&self) -> PyResult<&stream::SlotRing<SlotAddresses>> {
         self.ring.get().ok_or_else(|| create_value_error("a SlotRing cannot be used after fork"))
@@ -37,15 +45,7 @@ impl SlotRing {
 impl SlotRing {
     #[new]
     fn new(client: &Client, operation: &str, buffer: &Bound<'_, PyAny>, slot_bytes: i128) -> PyResult<Self> {
-        let direction = match operation {
-            "restore" => Direction::Restore,
-            "store" => Direction::Store,
-            _ => {
-                return Err(create_value_error(format!(
-                    "operation is {operation:?}; expected restore or store"
-                )));
-            }
-        };
+        let direction = parse_direction(operation)?;
         let buffer = Segments::from_argument(buffer)?;
         let slot_bytes = convert_integer("slot_bytes", slot_bytes)?;
         let slots = buffer.split_slots(slot_bytes)?;

@@ -1,7 +1,9 @@
 """The staged path on each available device: its bytes, and its order relative to the engine's stream."""
 
 import os
-from unittest import mock
+import sys
+import time
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -25,10 +27,11 @@ def memory(request):
     return torch.randint(0, 256, (PAGE_COUNT * LAYOUT.page_bytes,), dtype=torch.uint8, device=request.param)
 
 
-@pytest.fixture
-def pages(client, memory, monkeypatch):
+@pytest.fixture(params=[False, True], ids=["default", "device_slot"])
+def pages(request, client, memory, monkeypatch):
     monkeypatch.setattr(staging, "_SLOT_BYTES", 3 * BLOCK_BYTES)
-    monkeypatch.setattr(staging, "_MAX_DEVICE_COPY_BYTES", 5 * LAYOUT.page_bytes)
+    if request.param:
+        monkeypatch.setattr(staging, "_needs_device_slot", lambda _: True)
     pages = staging.StagedPages(client, memory, LAYOUT, BLOCK_BYTES, 12 * BLOCK_BYTES)
     yield pages
     pages.close()
@@ -48,12 +51,7 @@ def run_transfers(start, transfers):
 
 
 @pytest.mark.parametrize("count", [1, 8])
-@pytest.mark.parametrize("uses_device_code", [False, True])
-def test_concurrent_transfers_keep_their_bytes(tenant, memory, pages, count, uses_device_code):
-    if uses_device_code and memory.is_cpu:
-        for pipeline in (pages._loads, pages._stores):
-            pipeline._stream, pipeline._device_module = mock.Mock(), mock.MagicMock()
-            pipeline._max_copy_rows = 5
+def test_concurrent_transfers_keep_their_bytes(tenant, memory, pages, count):
     transfers, expected = create_transfers(tenant, count), memory.clone()
     assert run_transfers(pages.start_store, transfers) == {"committed"}
     memory.zero_()
@@ -61,14 +59,51 @@ def test_concurrent_transfers_keep_their_bytes(tenant, memory, pages, count, use
     assert torch.equal(memory, expected)
 
 
-def test_failed_copy_stores_nothing_and_loads_no_hit(client, tenant, pages, monkeypatch):
+def test_load_writes_only_the_pages_between_the_skipped_ones_and_the_miss(tenant, memory, pages):
+    ((keys, transfer, timeout),) = create_transfers(tenant)
+    stored_ids = transfer.page_ids[: 20 * PAGES_PER_BLOCK]
+    run_transfers(pages.start_store, [(keys[:20], replace(transfer, page_ids=stored_ids), timeout)])
+    view = memory.as_strided(LAYOUT.shape, LAYOUT.strides)
+    expected = torch.zeros_like(view)
+    expected[stored_ids[3:]] = view[stored_ids[3:]]
+    memory.zero_()
+    load = replace(transfer, page_ids=transfer.page_ids[3:], skipped_page_count=3)
+    assert pages.start_load(keys, load, timeout).wait_for_statuses()[:21] == ["hit"] * 20 + ["miss"]
+    assert torch.equal(view, expected)
+
+
+def test_store_of_an_incomplete_block_is_refused(tenant, pages):
+    ((keys, transfer, timeout),) = create_transfers(tenant)
+    for skipped_count in (0, 1):
+        store = replace(transfer, page_ids=transfer.page_ids[1:], skipped_page_count=skipped_count)
+        with pytest.raises(ValueError, match="255 page_ids"):
+            pages.start_store(keys, store, timeout)
+
+
+def test_transfers_end_while_another_thread_holds_the_gil(tenant, pages):
+    (arguments,), switch_interval = create_transfers(tenant), sys.getswitchinterval()
+    # Both threads need the GIL to start.
+    for start in (pages.start_store, pages.start_load):
+        run_transfers(start, create_transfers(tenant))
+    sys.setswitchinterval(100)
+    try:
+        for start, status in [(pages.start_store, "committed"), (pages.start_load, "hit")]:
+            pending, deadline = start(*arguments), time.monotonic() + 30
+            while not pending.done():
+                assert time.monotonic() < deadline
+            assert set(pending.wait_for_statuses()) == {status}
+    finally:
+        sys.setswitchinterval(switch_interval)
+
+
+# On a GPU, an index that is out of bounds makes all later operations fail.
+@pytest.mark.parametrize("memory", ["cpu"], indirect=True)
+def test_failed_copy_stores_nothing_and_loads_no_hit(client, tenant, pages):
     stored, failed = create_transfers(tenant), create_transfers(tenant)
     run_transfers(pages.start_store, stored)
-    with monkeypatch.context() as patch:
-        patch.setattr(staging._Pipeline, "_copy_batches", lambda *_: 1 / 0)
-        assert (
-            run_transfers(pages.start_store, failed) == run_transfers(pages.start_load, stored) == {"error"}
-        )
+    for start, ((keys, transfer, timeout),) in [(pages.start_store, failed), (pages.start_load, stored)]:
+        invalid = replace(transfer, page_ids=[PAGE_COUNT, *transfer.page_ids[1:]])
+        assert run_transfers(start, [(keys, invalid, timeout)]) == {"error"}
     assert set(client.lookup_blocks(failed[0][0]).statuses) == {"miss"}
     assert run_transfers(pages.start_load, stored) == {"hit"}
 
