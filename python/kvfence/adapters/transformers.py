@@ -14,8 +14,9 @@ from numpy.typing import NDArray
 
 import kvfence
 from kvfence.adapters.allowlist import Refusals
-from kvfence.adapters.common import STORED_STATUSES, compute_digest, view_bytes
+from kvfence.adapters.common import STORED_STATUSES, compute_digest
 from kvfence.adapters.processor import describe_processor
+from kvfence.adapters.state_layout import StateLayout
 from kvfence.adapters.weights import WeightsGuard, compute_weights_digest
 
 # test_transformers.py and test_model_types.py have passed with each of these.
@@ -73,30 +74,23 @@ class PrefixCache:
         self._memory = np.empty(0, np.uint8)
         cache = self._create_cache()
         self._run_model([0], cache)
-        # The keys and values of one token, each with shape [1, heads, 1, width].
-        self._samples = _list_tensors(cache)
-        # The tensor index, the head index and the byte length of each segment of a block.
-        self._block_segments = np.array(
-            [
-                (tensor_index, head_index, block_tokens * sample[0, 0].nbytes)
-                for tensor_index, sample in enumerate(self._samples)
-                for head_index in range(sample.shape[1])
-            ]
-        ).T
+        self._one_token_cache = cache
+        samples = _list_tensors(cache)
+        self._layout = StateLayout(samples, block_tokens)
         self._guard = WeightsGuard(model)
         self._modules = list(model.modules())
         self._attributes = _list_attributes(self._modules)
         self._forward_methods = {type(module): type(module).forward for module in self._modules}
         self._config_fields = copy.deepcopy(vars(model.config))
         self._precision = _describe_precision(model.device)
-        devices = {sample.device for sample in self._samples}
+        devices = {sample.device for sample in samples}
         configuration = model.config.to_dict() | {"_name_or_path": None}
         self.identity = kvfence.Identity(
             tenant=tenant,
             model_version=model_version,
-            layout=f"transformers-{self._samples[0].dtype}",
+            layout=f"transformers-{samples[0].dtype}",
             block_tokens=block_tokens,
-            block_bytes=block_tokens * sum(sample.nbytes for sample in self._samples),
+            block_bytes=self._layout.block_bytes,
             extras={
                 "model": compute_digest(type(model).__name__, configuration, model.dtype),
                 "attention": str(model.config._attn_implementation),
@@ -136,10 +130,7 @@ class PrefixCache:
             # Another thread may have changed the model since the restore.
             self._check_unchanged()
             token_range = slice(restored_blocks * block_tokens, len(keys) * block_tokens)
-            computed_state = [
-                tensor[:, :, token_range].clone(memory_format=torch.contiguous_format)
-                for tensor in _list_tensors(cache)
-            ]
+            computed_state = self._layout.copy_tokens(_list_tensors(cache), token_range)
         return Prefill(logits, cache, keys, restored_blocks, (computed_keys, computed_state))
 
     def restore(
@@ -151,33 +142,24 @@ class PrefixCache:
         """
         if keys.identity != self.identity or keys.start != 0:
             raise ValueError("keys must come from this object's identity and start at the first block")
-        token_count = len(keys) * self.identity.block_tokens
         if not keys:
             self._check_unchanged()
             return self._create_cache(), 0
-        ends = np.cumsum([token_count * sample.nbytes for sample in self._samples])
         if memory is None:
             # Unlike PyTorch, NumPy asks for huge pages.
-            memory = np.empty(ends[-1], np.uint8)
-        buffers = np.split(memory, ends)[:-1]
+            memory = np.empty(len(keys) * self.identity.block_bytes, np.uint8)
+        buffers = self._layout.split_memory(memory, len(keys))
+        segments = self._layout.select_blocks(buffers, len(keys))
         # The check and the preparation overlap the transfer.
-        with closing(
-            self._client.submit_restore(keys, self._select_blocks(buffers, len(keys)), timeout)
-        ) as call:
+        with closing(self._client.submit_restore(keys, segments, timeout)) as call:
             self._check_unchanged()
-            tensors = [
-                torch.from_numpy(buffer).view(sample.dtype).view(1, sample.shape[1], token_count, -1)
-                for buffer, sample in zip(buffers, self._samples, strict=True)
-            ]
-            cache = self._create_cache()
-            for layer, *samples in zip(cache.layers, self._samples[::2], self._samples[1::2], strict=True):
-                layer.lazy_initialization(*samples)
+            cache = copy.copy(self._one_token_cache)
+            cache.layers = [copy.copy(layer) for layer in cache.layers]
             block_count = call.result().prefix_blocks
-        if block_count < len(keys):
-            tensors = [tensor[:, :, : block_count * self.identity.block_tokens] for tensor in tensors]
+        tensors = self._layout.load_tensors(buffers, len(keys), block_count)
         for layer, layer_keys, layer_values in zip(cache.layers, tensors[::2], tensors[1::2], strict=True):
             # `update` would copy the tensors.
-            layer.keys, layer.values = layer_keys.to(layer.device), layer_values.to(layer.device)
+            layer.keys, layer.values = layer_keys, layer_values
         return cache, block_count
 
     def store(self, prefill: Prefill, timeout: float | None = None) -> int:
@@ -187,8 +169,8 @@ class PrefixCache:
             raise ValueError("prefill comes from a PrefixCache with another identity")
         if not keys:
             return 0
-        buffers = [view_bytes(tensor.cpu()) for tensor in tensors]
-        outcome = self._client.store(keys, self._select_blocks(buffers, len(keys)), timeout)
+        buffers = [(tensor if tensor.is_cpu else tensor.cpu()).numpy() for tensor in tensors]
+        outcome = self._client.store(keys, self._layout.select_blocks(buffers, len(keys)), timeout)
         return sum(status in STORED_STATUSES for status in outcome.statuses)
 
     def _check_unchanged(self) -> None:
@@ -214,16 +196,6 @@ class PrefixCache:
         with torch.no_grad():
             output = self._model(input_ids=input_ids, past_key_values=cache, use_cache=True, logits_to_keep=1)
         return output.logits[0, -1]
-
-    def _select_blocks(self, buffers: Sequence[NDArray[np.uint8]], block_count: int) -> kvfence.Segments:
-        """Each of `buffers` holds one tensor. A block has one segment for each head of each tensor."""
-        region_indices, head_indices, lengths = self._block_segments
-        segment_indices = head_indices * block_count + np.arange(block_count)[:, np.newaxis]
-        return kvfence.Regions(buffers).select_ranges(
-            (segment_indices * lengths).ravel(),
-            np.tile(lengths, block_count),
-            np.tile(region_indices, block_count),
-        )
 
 
 def _list_tensors(cache: transformers.DynamicCache) -> list[torch.Tensor]:

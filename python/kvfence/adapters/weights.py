@@ -86,20 +86,20 @@ class WeightsGuard:
             views_by_device.setdefault(tensor.device, []).extend(_select_sample(_flatten_bytes(tensor)))
         # The views keep the memory allocated, so that a new tensor cannot get an old one's address.
         self._view_groups: list[Sequence[torch.Tensor]] = [each for each in views_by_device.values() if each]
-        self._samples = [torch.cat(views, dim=1) for views in self._view_groups]
+        self._samples = self._read_samples()
         self._has_changed = False
 
     def has_changed(self) -> bool:
         """Return whether the model differs now or did at an earlier call."""
         if not self._has_changed and (
-            self._inspect_model()[0] != self._structure
-            or not all(
-                torch.equal(torch.cat(views, dim=1), sample)
-                for views, sample in zip(self._view_groups, self._samples, strict=False)
-            )
+            self._inspect_model()[0] != self._structure or self._read_samples() != self._samples
         ):
             self._has_changed, self._view_groups = True, []
         return self._has_changed
+
+    def _read_samples(self) -> list[bytes]:
+        # `torch.equal` would wake PyTorch's thread pool and compare one byte at a time.
+        return [torch.cat(views, dim=1).numpy(force=True).tobytes() for views in self._view_groups]
 
     def _inspect_model(self) -> tuple[list[object], list[torch.Tensor]]:
         # `parameters()` and `buffers()` would each traverse the model again and build every name.

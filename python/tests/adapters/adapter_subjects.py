@@ -78,13 +78,19 @@ def create_transformers_subject(client: kvfence.Client, geometry: Geometry) -> S
     cache = PrefixCache(client, model.bfloat16(), tenant="measure", model_version="v1")
     # `prefill` reuses its memory in the same way.
     memory = np.ones(geometry.block_count * geometry.block_bytes, np.uint8)
-    shape = (2 * geometry.layer_count, 1, geometry.head_count, -1, geometry.head_width)
-    tensors = list(torch.from_numpy(memory).view(torch.bfloat16).view(shape))
+    tensors = [torch.from_numpy(memory)]
 
     def prepare_calls(tokens: list[int]) -> Calls:
         keys = cache.identity.derive_keys(tokens)
         prefill = Prefill(None, None, keys, 0, (keys, tensors))
-        return Calls(lambda: cache.store(prefill), lambda: cache.restore(keys, memory=memory)[1])
+        # The caller uses the state, so its deallocation is not part of the restore.
+        results = []
+
+        def restore_prompt() -> int:
+            results.append(cache.restore(keys, memory=memory))
+            return results[-1][1]
+
+        return Calls(lambda: cache.store(prefill), restore_prompt)
 
     return prepare_calls
 

@@ -1,0 +1,76 @@
+"""Maps the key and value tensors of a transformers cache to blocks.
+
+Tensors of equal shape, dtype and device form a *stack*, which one PyTorch operation handles. Each operation
+releases the GIL, and regaining it from a busy thread takes milliseconds.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+import kvfence
+
+
+class StateLayout:
+    """`samples` are the tensors of one token, each with shape `[1, heads, 1, width]`.
+
+    A block has one segment for each head of each tensor, in the order of `samples`.
+    """
+
+    def __init__(self, samples: Sequence[torch.Tensor], block_tokens: int) -> None:
+        self._block_tokens = block_tokens
+        self.block_bytes = block_tokens * sum(sample.nbytes for sample in samples)
+        indices_by_kind: dict[object, list[int]] = {}
+        segments = []
+        for index, sample in enumerate(samples):
+            kind, head_count = (sample.shape, sample.dtype, sample.device), sample.shape[1]
+            indices = indices_by_kind.setdefault(kind, [])
+            stack_index, length = (
+                list(indices_by_kind).index(kind),
+                block_tokens * sample.nbytes // head_count,
+            )
+            heads = range(len(indices) * head_count, (len(indices) + 1) * head_count)
+            segments += [(stack_index, head * length, length) for head in heads]
+            indices.append(index)
+        # The segments of stacks that hold one block.
+        self._stack_indices, self._offsets, self._lengths = map(list, zip(*segments, strict=True))
+        self._stacks = [(samples[indices[0]], indices) for indices in indices_by_kind.values()]
+
+    def split_memory(self, memory: NDArray[np.uint8], block_count: int) -> list[NDArray[np.uint8]]:
+        """Return a buffer for each stack."""
+        buffers, end = [], 0
+        for sample, indices in self._stacks:
+            start, end = end, end + len(indices) * sample.nbytes * block_count * self._block_tokens
+            buffers.append(memory[start:end])
+        return buffers
+
+    def select_blocks(self, buffers: Sequence[NDArray[np.uint8]], block_count: int) -> kvfence.Segments:
+        """Each of `buffers` holds one stack with `block_count` blocks."""
+        offsets = [offset * block_count for offset in self._offsets]
+        return kvfence.Regions(buffers).select_ranges(
+            offsets, self._lengths, self._stack_indices, repeat_count=block_count
+        )
+
+    def load_tensors(
+        self, buffers: Sequence[NDArray[np.uint8]], block_count: int, prefix_blocks: int
+    ) -> list[torch.Tensor]:
+        """Return `prefix_blocks` of each tensor on its device. CPU tensors are views of `buffers`."""
+        tensors: dict[int, torch.Tensor] = {}
+        for buffer, (sample, indices) in zip(buffers, self._stacks, strict=True):
+            _, head_count, _, width = sample.shape
+            head_stride = block_count * self._block_tokens * width
+            stack = torch.frombuffer(buffer, dtype=sample.dtype).as_strided(
+                (len(indices), 1, head_count, prefix_blocks * self._block_tokens, width),
+                (head_count * head_stride, head_count * head_stride, head_stride, width, 1),
+            )
+            if not sample.is_cpu:
+                stack = stack.to(sample.device)
+            tensors.update(zip(indices, stack.unbind(), strict=True))
+        return [tensors[index] for index in range(len(tensors))]
+
+    def copy_tokens(self, tensors: Sequence[torch.Tensor], token_range: slice) -> list[torch.Tensor]:
+        """Return a contiguous uint8 copy of `token_range` for each stack."""
+        slices = [[tensors[index][:, :, token_range] for index in indices] for _, indices in self._stacks]
+        return [torch.stack(each).contiguous().view(torch.uint8) for each in slices]
