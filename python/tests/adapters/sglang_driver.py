@@ -37,6 +37,7 @@ class Server:
     kv_dtype: torch.dtype = torch.bfloat16
     is_mla: bool = False
     tp_rank: int = 0
+    ranks: dict[str, int] = field(default_factory=dict)
 
 
 @contextmanager
@@ -63,7 +64,10 @@ def configure_server(server: Server) -> Iterator[None]:
     arguments = {"model_path": str(server.model_directory), "hicache_mem_layout": "page_first"}
     arguments |= {"hicache_ratio": 2.0} | server.arguments
     ranks = {"tp_rank": server.tp_rank, "tp_size": 2, "pp_rank": 0, "pp_size": 1, "attn_dcp_rank": 0}
-    with get_context().override_server_args(tp_size=2, **arguments), get_parallel().override(**ranks):
+    with (
+        get_context().override_server_args(tp_size=2, **arguments),
+        get_parallel().override(**ranks | server.ranks),
+    ):
         yield
 
 
@@ -106,7 +110,7 @@ def copy_pages(pool: Any, indices: torch.Tensor) -> list[torch.Tensor]:
 def write_pages(controller: HiCacheController, page_count: int = PAGE_COUNT) -> list[torch.Tensor]:
     """Back up random pages and return those that SGLang counts as written."""
     pool = controller.mem_pool_host
-    pool.kv_buffer.normal_()
+    pool.kv_buffer.copy_(torch.rand(pool.kv_buffer.shape) * 100)
     indices = pool.alloc(page_count * PAGE_TOKENS)
     hashes = get_storage_hash_str(create_prompt(), page_size=PAGE_TOKENS)
     controller.write_storage(indices, create_prompt().token_ids, hashes[:page_count])

@@ -71,6 +71,49 @@ def test_any_difference_between_servers_misses(server: Server) -> None:
             assert read_pages(controller) == [], other
 
 
+def assert_shared_pages(writer: Server, reader: Server) -> None:
+    """Also assert that the cluster had no page for `writer`."""
+    with start_controller(writer) as controller:
+        assert read_pages(controller) == [], writer
+        expected = write_pages(controller)
+    with start_controller(reader) as controller:
+        assert len(expected) == PAGE_COUNT
+        assert torch.equal(torch.stack(read_pages(controller)), torch.stack(expected)), reader
+
+
+def test_each_number_format_hits_only_its_own_pages(server: Server) -> None:
+    checkpoints = [{"quant_method": "fp8", "activation_scheme": each} for each in ("dynamic", "static")]
+    overrides = [json.dumps({"quantization_config": each}) for each in checkpoints]
+    for each in (
+        *(replace(server, arguments={"quantization": name}) for name in (None, "fp8", "w8a8_int8")),
+        *(replace(server, arguments={"json_model_override_args": each}) for each in overrides),
+        replace(server, arguments={"kv_cache_dtype": "fp8_e4m3"}, kv_dtype=torch.float8_e4m3fn),
+        replace(server, arguments={"kv_cache_dtype": "fp8_e5m2"}, kv_dtype=torch.float8_e5m2),
+    ):
+        assert_shared_pages(each, each)
+
+
+def test_each_pipeline_stage_hits_only_its_own_pages(server: Server) -> None:
+    for rank, size in [(0, 1), (0, 2), (1, 2), (1, 3)]:
+        stage = replace(server, arguments={"pp_size": size}, ranks={"pp_rank": rank, "pp_size": size})
+        assert_shared_pages(stage, stage)
+
+
+def test_data_parallel_replicas_share_pages(server: Server, monkeypatch: pytest.MonkeyPatch) -> None:
+    assert_shared_pages(replace(server, arguments={"dp_size": 2}), server)
+    # Each rank then has all heads, so it must miss the shards above.
+    monkeypatch.setattr("sglang.srt.managers.cache_controller.is_dp_attention_enabled", lambda: True)
+    ranks = {"attn_tp_rank": 0, "attn_tp_size": 1, "attn_dp_size": 2}
+    replica = replace(server, arguments={"attn_dp_size": 2})
+    assert_shared_pages(
+        *(replace(replica, tp_rank=each, ranks=ranks | {"attn_dp_rank": each}) for each in (0, 1))
+    )
+
+
+def test_prefill_server_shares_pages_with_a_complete_server(server: Server) -> None:
+    assert_shared_pages(replace(server, arguments={"disaggregation_mode": "prefill"}), server)
+
+
 @pytest.mark.parametrize(
     ("name", "value", "expected_count"),
     [

@@ -14,7 +14,7 @@ from support import LONG_TIMEOUT, wait_until
 pytest.importorskip("sglang")
 
 import torch
-from sglang.srt.mem_cache.base_prefix_cache import CacheRequestHandle, MatchPrefixParams
+from sglang.srt.mem_cache.base_prefix_cache import CacheRequestHandle, InsertParams, MatchPrefixParams
 from sglang.srt.mem_cache.cache_init_params import CacheInitParams
 from sglang.srt.mem_cache.device_pool_info import MambaStateBufferInfo
 from sglang.srt.mem_cache.hicache_storage import PoolHitPolicy, PoolTransfer
@@ -178,14 +178,11 @@ def test_unknown_pool_is_refused(server: Server) -> None:
         assert controller.storage_backend.batch_exists(HASHES) == 0
 
 
-def test_tree_restores_pages_behind_a_local_prefix(server: Server) -> None:
-    """The reader finds each page only if it derives the same position as the writer."""
-    with start_hybrid_controller(server, []) as controller:
-        write_node(controller, 0, 3, [])
-        write_node(controller, 3, PAGE_COUNT, [])
+@contextmanager
+def start_tree(server: Server) -> Iterator[Any]:
     arguments = {"hicache_storage_backend": "dynamic", "served_model_name": "model"}
     arguments |= {"hicache_storage_backend_extra_config": json.dumps(server.settings)}
-    arguments |= {"hicache_storage_prefetch_policy": "wait_complete"}
+    arguments |= {"hicache_storage_prefetch_policy": "wait_complete", "hicache_write_policy": "write_back"}
     with configure_server(replace(server, arguments=arguments)):
         parameters = CacheInitParams(
             False,
@@ -198,12 +195,42 @@ def test_tree_restores_pages_behind_a_local_prefix(server: Server) -> None:
         tree = UnifiedRadixCache(parameters)
         tree.init_hicache(get_server_args(), parameters)
         try:
-            for page_count in (4, 11, PAGE_COUNT):
-                prefetch_pages(tree, TOKENS[: page_count * PAGE_TOKENS])
-                match = tree.match_prefix(MatchPrefixParams(key=RadixKey(TOKENS)))
-                assert match.host_hit_length == page_count * PAGE_TOKENS
+            yield tree
         finally:
             tree.shutdown()
+
+
+def assert_restored_prefixes(server: Server, page_counts: list[int]) -> None:
+    with start_tree(server) as tree:
+        for page_count in page_counts:
+            prefetch_pages(tree, TOKENS[: page_count * PAGE_TOKENS])
+            match = tree.match_prefix(MatchPrefixParams(key=RadixKey(TOKENS)))
+            assert match.host_hit_length == page_count * PAGE_TOKENS
+
+
+def test_tree_restores_pages_behind_a_local_prefix(server: Server) -> None:
+    """The reader finds each page only if it derives the same position as the writer."""
+    with start_hybrid_controller(server, []) as controller:
+        write_node(controller, 0, 3, [])
+        write_node(controller, 3, PAGE_COUNT, [])
+    assert_restored_prefixes(server, [4, 11, PAGE_COUNT])
+
+
+def test_next_turn_restores_the_generated_tokens(server: Server) -> None:
+    """SGLang inserts a request after its prefill, and again with its answer when it ends."""
+    with start_tree(server) as tree:
+        for token_count in (10 * PAGE_TOKENS, len(TOKENS)):
+            key = RadixKey(TOKENS[:token_count])
+            tree.insert(InsertParams(key=key, value=torch.arange(token_count) + PAGE_TOKENS))
+            node = tree.match_prefix(MatchPrefixParams(key=key)).last_device_node
+            # The tree's own backup would copy from a device first.
+            hashes, prefix = tree.tree_core.get_hash_values(node), tree.tree_core.get_prefix_hash_values(node)
+            with start_hybrid_controller(server, []) as controller:
+                controller.write_storage(
+                    allocate_pages(controller, "kv", len(hashes)), [], hashes, prefix, []
+                )
+                controller.ack_backup_queue.get(timeout=LONG_TIMEOUT)
+    assert_restored_prefixes(server, [PAGE_COUNT])
 
 
 def prefetch_pages(tree: Any, tokens: Any) -> None:

@@ -212,8 +212,9 @@ def test_image_hits_by_content_whatever_its_identifier(config):
 
 @requires_offloading
 @pytest.mark.parametrize("is_first", [True, False])
+@pytest.mark.parametrize("load_policy", [None, "range_aware"])
 def test_state_from_another_connector_is_never_stored(
-    cluster, tenant, model_directory, route, config, is_first
+    cluster, tenant, model_directory, route, config, is_first, load_policy
 ):
     from vllm.distributed.kv_transfer.kv_connector.v1.decode_bench_connector import DecodeBenchConnector
 
@@ -224,6 +225,7 @@ def test_state_from_another_connector_is_never_stored(
     ]
     transfer = {"kv_connector": "MultiConnector", "kv_role": "kv_both", "kv_load_failure_policy": "recompute"}
     transfer["kv_connector_extra_config"] = {"connectors": children if is_first else children[::-1]}
+    transfer["kv_connector_extra_config"]["load_policy"] = load_policy
     multi_config = setup.create_config(model_directory, transfer)
     with mock.patch.object(DecodeBenchConnector, "get_num_new_matched_tokens", return_value=(0, False)):
         assert count_hit_tokens(multi_config) == 0

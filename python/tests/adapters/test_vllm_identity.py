@@ -126,17 +126,8 @@ def test_unsafe_setting_is_refused(create_config, path, value):
 def test_rope_that_depends_on_the_batch_is_refused(
     create_config, tmp_path, rope_type, arguments, is_accepted
 ):
-    rope = {"rope_type": rope_type, "factor": 8.0, "rope_theta": 1e4}
-    fields = {"max_position_embeddings": 288}
-    if rope_type == "longrope":
-        rope |= {
-            "short_factor": [1.0] * 16,
-            "long_factor": [8.0] * 16,
-            "original_max_position_embeddings": 288,
-        }
-        fields = {"max_position_embeddings": 8 * 288}
     with mock.patch.dict("os.environ", VLLM_ALLOW_LONG_MAX_MODEL_LEN="1"):
-        config = create_config(setup.save_model(tmp_path, rope_parameters=rope, **fields), **arguments)
+        config = create_config(setup.save_rope_model(tmp_path, rope_type), **arguments)
     if is_accepted:
         assert [count_hit_tokens(config) for _ in range(2)] == [0, ALL_TOKENS]
     else:
@@ -164,6 +155,21 @@ def test_identity_covers_the_experts_of_other_replicas(create_config, monkeypatc
     monkeypatch.setattr(identity, "get_dp_group", lambda: mock.Mock(world_size=2))
     monkeypatch.setattr(torch.distributed, "all_gather_object", gather_replicas)
     assert count_hit_tokens(config) == expected_tokens
+
+
+def test_each_number_format_hits_only_its_own_state(create_config):
+    for arguments in setup.NUMBER_FORMATS:
+        assert [count_hit_tokens(create_config(**arguments)) for _ in range(2)] == [0, ALL_TOKENS], arguments
+
+
+@pytest.mark.parametrize(("model_type", "expected_tokens"), [("llama", ALL_TOKENS), ("mixtral", 0)])
+def test_replica_count_matters_only_with_experts(create_config, tmp_path, model_type, expected_tokens):
+    directory = setup.save_model(tmp_path, model_type=model_type)
+    config = create_config(directory, data_parallel_size=2)
+    assert count_hit_tokens(config) == 0
+    config.parallel_config.data_parallel_rank = config.parallel_config.data_parallel_index = 1
+    assert count_hit_tokens(config) == ALL_TOKENS
+    assert count_hit_tokens(create_config(directory)) == expected_tokens
 
 
 def test_untested_model_type_needs_the_operators_statement(create_config, tmp_path):
@@ -273,8 +279,9 @@ def test_weights_replaced_between_load_and_hash_are_refused(create_config, tmp_p
 
 @requires_offloading
 @pytest.mark.parametrize("route", [OFFLOADING])
-def test_replaced_draft_model_misses(create_config, tmp_path):
-    speculation = {"method": "eagle", "model": str(tmp_path), "num_speculative_tokens": 2}
+@pytest.mark.parametrize("method", ["eagle", "eagle3"])
+def test_replaced_draft_model_misses(create_config, tmp_path, method):
+    speculation = {"method": method, "model": str(tmp_path), "num_speculative_tokens": 2}
     for seed, expected_tokens in [(1, 0), (1, ALL_TOKENS), (2, 0)]:
         setup.save_model(tmp_path, seed, num_hidden_layers=1)
         assert count_hit_tokens(create_config(speculative_config=dict(speculation))) == expected_tokens

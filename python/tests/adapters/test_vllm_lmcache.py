@@ -16,7 +16,7 @@ os.environ["LMCACHE_TRACK_USAGE"] = "false"
 pytest.importorskip("lmcache")
 
 import vllm_setup as setup
-from vllm_simulation import Engine, create_prompt, run_random_workload
+from vllm_simulation import Engine, create_prompt, generate_tokens, run_random_workload
 
 # isort: split
 from vllm.lora.request import LoRARequest
@@ -30,26 +30,6 @@ HIT_TOKENS = len(PROMPT) // CHUNK_TOKENS * CHUNK_TOKENS
 
 
 class LMCacheEngine(Engine):
-    """LMCache holds a finished request's pages until it reports that their stores have ended."""
-
-    def _create_workers(self, *arguments):
-        super()._create_workers(*arguments)
-        (worker,) = self.workers
-        get_results = worker.get_transfer_results
-
-        def record_results(request_ids):
-            self._results = get_results(request_ids)
-            return self._results
-
-        worker.get_transfer_results = record_results
-        # LMCache moves CPU tensors into shared memory when it registers them.
-        self._layers = [
-            (name, group_id, tensor.view(setup.torch.int64).view(*words.shape).numpy())
-            for (name, group_id, words), tensor in zip(
-                self._layers, worker.worker_adapter.kv_caches.values(), strict=True
-            )
-        ]
-
     def _list_lookups(self, request_id):
         return []
 
@@ -58,9 +38,7 @@ class LMCacheEngine(Engine):
         for transfer in plan.kv_connector_metadata.requests:
             if transfer.direction == "STORE":
                 assert transfer.op.end <= self.scheduler.requests[transfer.request_id].num_computed_tokens
-        output = super()._execute_plan(plan)
-        output.kv_connector_output.finished_sending = self._results.finished_sending
-        return output
+        return super()._execute_plan(plan)
 
 
 @contextmanager
@@ -113,22 +91,25 @@ def port(cluster, model_directory):
         yield port
 
 
-def create_config(model_directory, port, settings=None, **arguments):
+def create_transfer(port, settings=None):
     transfer = {"kv_connector": "KvfenceLMCacheConnector", "kv_role": "kv_both"}
     transfer |= {"kv_connector_module_path": "kvfence.adapters.lmcache.connector"}
     values = {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port, "lmcache.mp.mq_timeout": 120}
-    transfer |= {
+    return transfer | {
         "kv_load_failure_policy": "recompute",
         "kv_connector_extra_config": values | (settings or {}),
     }
-    config = setup.create_config(model_directory, transfer, **arguments)
+
+
+def create_config(model_directory, port, settings=None, **arguments):
+    config = setup.create_config(model_directory, create_transfer(port, settings), **arguments)
     config.cache_config.kv_cache_layout = "LBHNC"
     return config
 
 
-def count_hit_tokens(config, **fields):
-    with LMCacheEngine(config) as engine:
-        return engine.run_prompt(PROMPT, **fields)
+def count_hit_tokens(config, prompt=PROMPT, **fields):
+    with LMCacheEngine(config, [["full"]] * config.parallel_config.tensor_parallel_size) as engine:
+        return engine.run_prompt(prompt, **fields)
 
 
 def store_prompt(config, salt):
@@ -160,6 +141,52 @@ def test_parallel_size_is_in_the_name(model_directory, port):
     assert len(names) == 2
 
 
+def test_each_tensor_parallel_rank_loads_its_own_shard(model_directory, port, tenant):
+    for size in (1, 2, 4):
+        store_prompt(create_config(model_directory, port, tensor_parallel_size=size), tenant)
+
+
+def test_data_parallel_replicas_share(model_directory, port, tenant):
+    config = create_config(model_directory, port, data_parallel_size=2)
+    store_prompt(config, tenant)
+    config.parallel_config.data_parallel_rank = config.parallel_config.data_parallel_index = 1
+    assert count_hit_tokens(config, cache_salt=tenant) == HIT_TOKENS
+
+
+def test_each_number_format_hits_only_its_own_state(model_directory, port, tenant):
+    for arguments in setup.NUMBER_FORMATS:
+        store_prompt(create_config(model_directory, port, **arguments), tenant)
+
+
+def test_rope_factors_are_in_the_name_or_refused(model_directory, port, tenant, monkeypatch):
+    monkeypatch.setenv("VLLM_ALLOW_LONG_MAX_MODEL_LEN", "1")
+    try:
+        with pytest.raises(ValueError, match="rope_type is 'dynamic'"):
+            LMCacheEngine(create_config(setup.save_rope_model(model_directory, "dynamic"), port))
+        store_prompt(create_config(setup.save_rope_model(model_directory, "longrope"), port), tenant)
+        short_factors = create_config(model_directory, port, max_model_len=288)
+        assert count_hit_tokens(short_factors, PROMPT[:280], cache_salt=tenant) == 0
+    finally:
+        setup.save_model(model_directory)
+
+
+def test_next_turn_loads_the_generated_tokens(model_directory, port, tenant):
+    config = create_config(model_directory, port, {"lmcache.mp.save_decode_cache": True})
+    assert count_hit_tokens(config, output_count=2 * CHUNK_TOKENS, cache_salt=tenant) == 0
+    next_turn = generate_tokens(PROMPT, 2 * CHUNK_TOKENS)
+    wait_until(
+        lambda: count_hit_tokens(config, next_turn, cache_salt=tenant) == HIT_TOKENS + 2 * CHUNK_TOKENS
+    )
+
+
+def test_child_of_multi_connector_is_refused(model_directory, port):
+    child = create_transfer(port)
+    transfer = {"kv_connector": "MultiConnector", "kv_role": "kv_both", "kv_load_failure_policy": "recompute"}
+    transfer["kv_connector_extra_config"] = {"connectors": [child]}
+    with pytest.raises(ValueError, match="child of MultiConnector"):
+        LMCacheEngine(setup.create_config(model_directory, transfer))
+
+
 def test_lora_request_neither_loads_nor_stores(model_directory, port, tenant):
     config = create_config(model_directory, port)
     lora = {"lora_request": LoRARequest("adapter", 1, "adapter"), "content": "adapter", "cache_salt": tenant}
@@ -189,12 +216,7 @@ def test_no_unwritten_page_is_stored_after_a_failed_load(model_directory, port, 
         engine.run_prompt(PROMPT[:65], cache_salt=tenant)
         monkeypatch.setattr(engine.workers[0]._worker_guard, "may_load", lambda _: False)
         assert engine.run_prompt(long_prompt, cache_salt=tenant) == 64
-
-    def count_long_hit_tokens():
-        with LMCacheEngine(config) as engine:
-            return engine.run_prompt(long_prompt, cache_salt=tenant)
-
-    wait_until(lambda: count_long_hit_tokens() == 6 * CHUNK_TOKENS)
+    wait_until(lambda: count_hit_tokens(config, long_prompt, cache_salt=tenant) == 6 * CHUNK_TOKENS)
 
 
 def schedule_first_chunk(engine, **fields):

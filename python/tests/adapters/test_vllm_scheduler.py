@@ -7,6 +7,7 @@ from collections import Counter
 
 import pytest
 import vllm_setup as setup
+from models import EXPERTS
 from vllm_setup import BLOCK_TOKENS, DIRECT, OFFLOADING, ROUTES, requires_offloading
 from vllm_simulation import Engine, create_prompt, generate_tokens, run_random_workload
 
@@ -25,9 +26,9 @@ def model_directory(tmp_path_factory):
 
 @pytest.fixture
 def create_config(cluster, tenant, model_directory):
-    def create(route, settings=None, **arguments):
+    def create(route, settings=None, directory=model_directory, **arguments):
         transfer = setup.create_transfer(cluster, tenant, route, **settings or {})
-        return setup.create_config(model_directory, transfer, **arguments)
+        return setup.create_config(directory, transfer, **arguments)
 
     return create
 
@@ -54,7 +55,9 @@ CASES = [
     create_case("tier_mamba_async", OFFLOADING, [["full", "mamba"]], overlap=2),
     create_case("tier_mamba_fine_hashes", OFFLOADING, [["full", "mamba"]], prefix_match_unit=4),
     create_case("tier_ngram", OFFLOADING, [["full", "window"]], **NGRAM, **PRIORITY, **PERIODIC),
-    create_case("tier_eagle", OFFLOADING, is_eagle=True, **PRIORITY),
+    create_case("tier_eagle", OFFLOADING, drafter="eagle", **PRIORITY),
+    create_case("tier_eagle3", OFFLOADING, drafter="eagle3", **PRIORITY),
+    create_case("tier_mtp", OFFLOADING, drafter="mtp", **PRIORITY),
     create_case("tier_pipeline", OFFLOADING, [["full", "window"], ["full", "window"]], overlap=2, **PRIORITY),
 ]
 
@@ -63,9 +66,14 @@ CASES = [
 def create_case_config(create_config, tmp_path):
     def create(route, stages, overlap, arguments):
         arguments = dict(arguments)
-        if arguments.pop("is_eagle", False):
+        drafter = arguments.pop("drafter", None)
+        if drafter == "mtp":
+            fields = EXPERTS | {"num_nextn_predict_layers": 1}
+            arguments["directory"] = setup.save_model(tmp_path / "model", model_type="glm4_moe", **fields)
+            arguments["speculative_config"] = {"method": "mtp", "num_speculative_tokens": 2}
+        elif drafter:
             draft = str(setup.save_model(tmp_path / "draft", seed=2, num_hidden_layers=1))
-            arguments["speculative_config"] = {"method": "eagle", "model": draft, "num_speculative_tokens": 2}
+            arguments["speculative_config"] = {"method": drafter, "model": draft, "num_speculative_tokens": 2}
         settings = {"block_tokens": None} if "mamba" in stages[0] else {}
         config = create_config(route, settings, pipeline_parallel_size=len(stages), **arguments)
         # The CPU platform turns it off.

@@ -34,6 +34,16 @@ OFFLOADING = {
     "kv_connector_module_path": "kvfence.adapters.vllm.offloading",
 }
 NGRAM = {"method": "ngram", "num_speculative_tokens": 3}
+_FP8 = {"quant_method": "fp8", "activation_scheme": "dynamic"}
+# Engine arguments, each of which gives another state.
+NUMBER_FORMATS = [
+    {},
+    {"kv_cache_dtype": "fp8"},
+    {"quantization": "fp8_per_tensor"},
+    {"quantization": "fp8_per_block"},
+    {"hf_overrides": {"quantization_config": _FP8}},
+    {"hf_overrides": {"quantization_config": _FP8 | {"activation_scheme": "static"}}},
+]
 HAS_OFFLOADING = has_offloading()
 requires_offloading = pytest.mark.skipif(not HAS_OFFLOADING, reason="the tier needs vLLM 0.36")
 ROUTES = [pytest.param(DIRECT, id="direct"), pytest.param(OFFLOADING, id="tier", marks=requires_offloading)]
@@ -47,6 +57,15 @@ if HAS_OFFLOADING:
 def save_model(directory, seed=1, model_type="llama", **fields):
     create_model(model_type, seed, **{"head_dim": 32} | fields).bfloat16().save_pretrained(directory)
     return Path(directory)
+
+
+def save_rope_model(directory, rope_type):
+    """The model's original context has 288 tokens."""
+    rope = {"rope_type": rope_type, "factor": 8.0, "rope_theta": 1e4}
+    if rope_type != "longrope":
+        return save_model(directory, rope_parameters=rope, max_position_embeddings=288)
+    rope |= {"short_factor": [1.0] * 16, "long_factor": [8.0] * 16, "original_max_position_embeddings": 288}
+    return save_model(directory, rope_parameters=rope, max_position_embeddings=8 * 288)
 
 
 def create_transfer(cluster, tenant, route, /, **settings):
@@ -93,7 +112,7 @@ def create_worker_connector(config, cache_config):
 def create_caches(config, stages, page_count, head_size):
     """Return the scheduler's `KVCacheConfig`, and that of each worker with its tensors.
 
-    `stages` has the kinds of the layers of each pipeline stage: "full", "mla", "window" or "mamba".
+    `stages` has the kinds of the layers of each worker: "full", "mla", "window" or "mamba".
     """
     config.kv_transfer_config.engine_id = uuid.uuid4().hex
     config.cache_config.num_gpu_blocks = config.cache_config.num_gpu_blocks_override = page_count
@@ -102,7 +121,7 @@ def create_caches(config, stages, page_count, head_size):
         groups = [interface.KVCacheGroupSpec(["layers.0.full"], interface.FullAttentionSpec(**shape))]
         cache_config = interface.KVCacheConfig(page_count, [], groups, kv_cache_layout="LBHNC")
         pages = torch.zeros(page_count, 1, PAGE_TOKENS, 2 * head_size, dtype=torch.bfloat16)
-        return cache_config, [(cache_config, {"layers.0.full": pages})]
+        return cache_config, [(cache_config, {"layers.0.full": pages.clone()}) for _ in stages]
 
     from vllm.v1.core import single_type_kv_cache_manager as managers
     from vllm.v1.core.kv_cache_planning import get_global_kv_cache_groups, plan_kv_cache

@@ -82,8 +82,12 @@ class Engine:
             **stats_argument,
         )
         self.scheduler.kv_event_publisher.publish = lambda batch: self.events.extend(batch.events)
+        stage_size = config.parallel_config.tensor_parallel_size
         self.scheduler.connector.set_xfer_handshake_metadata_pp_aware(
-            {(rank, 0): worker.get_handshake_metadata() for rank, worker in enumerate(self.workers)}
+            {
+                divmod(rank, stage_size): worker.get_handshake_metadata()
+                for rank, worker in enumerate(self.workers)
+            }
         )
         self._aggregator = KVOutputAggregator(len(self.workers))
         hash_function = get_hash_fn_by_name(config.cache_config.prefix_caching_hash_algo)
@@ -102,7 +106,7 @@ class Engine:
                 for name in group.layer_names:
                     # Indexed by page, token and word. The first and last words hold the state.
                     words = tensors[name].view(torch.int64).view(page_count, PAGE_TOKENS, -1).numpy()
-                    self._layers.append((name, group_id, words))
+                    self._layers.append((f"{rank}.{name}", group_id, words))
 
     def add_request(self, prompt, output_count=1, *, content=None, **fields):
         index = next(self._request_ids)
@@ -206,6 +210,9 @@ class Engine:
                 kv_connector_stats=worker.get_kv_connector_stats(),
                 kv_connector_worker_meta=pickle.loads(pickle.dumps(worker.build_connector_worker_meta())),
             )
+            if not setup.HAS_OFFLOADING:
+                # LMCache holds a finished request's pages until it reports that their stores have ended.
+                connector_output.finished_sending = results.finished_sending
             worker.clear_connector_metadata()
             outputs.append(ModelRunnerOutput(request_ids, **fields, kv_connector_output=connector_output))
         return self._aggregator.aggregate(outputs) if len(outputs) > 1 else outputs[0]

@@ -18,7 +18,7 @@ from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPWorkerMetadata
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandshakeMetadata, KVConnectorRole
 
 from kvfence.adapters.allowlist import Refusals
-from kvfence.adapters.common import compute_digest
+from kvfence.adapters.common import compute_digest, find_caller_variable
 from kvfence.adapters.lmcache.pins import PagePins, PendingTransfers
 from kvfence.adapters.lmcache.plugin import SUPPORTED_VERSIONS, create_key_model_name
 from kvfence.adapters.vllm import groups
@@ -78,8 +78,6 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
 
     def set_xfer_handshake_metadata(self, metadata: dict[int, Any]) -> None:
         """Take the name from the workers: only they know their devices and attention kernels."""
-        if not metadata or not all(isinstance(each, _Handshake) for each in metadata.values()):
-            raise ValueError("kvfence received another connector's handshake: do not use MultiConnector")
         self.scheduler_adapter.model_name = metadata[0].model_name
         self._scheduler_guard = create_scheduler_guard(
             self._vllm_config, self._kv_cache_manager, self._options
@@ -215,6 +213,11 @@ def _check_settings(values: dict[str, Any], kv_cache_config: Any) -> None:
         sum(bool(url.strip()) for url in (urls.split(",") if isinstance(urls, str) else urls)) > 1,
         "lmcache.mp.server_urls names several servers, whose ranks have the same keys",
         "use one LMCache server for each engine",
+    )
+    refusals.refuse_if(
+        find_caller_variable("self", "MultiConnector") is not None,
+        "it is a child of MultiConnector",
+        _USE_VLLM_ADAPTER,
     )
     group_count = len(kv_cache_config.kv_cache_groups)
     refusals.require_one_of("the number of KV cache groups", group_count, [1], _USE_VLLM_ADAPTER)

@@ -199,6 +199,8 @@ def _hash_settings(config: Any) -> str:
         models,
         [describe_section(get_setting(config, path), path) for path in _IGNORED_FIELDS],
         [get_setting(config, path) for path in _INCLUDED_SETTINGS],
+        # The replicas split the experts, and their number selects the kernels that combine the results.
+        config.model_config.is_moe and config.parallel_config.data_parallel_size,
     )
 
 
