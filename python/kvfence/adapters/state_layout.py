@@ -22,6 +22,7 @@ class StateLayout:
     def __init__(self, samples: Sequence[torch.Tensor], block_tokens: int) -> None:
         self._block_tokens = block_tokens
         self.block_bytes = block_tokens * sum(sample.nbytes for sample in samples)
+        self.is_cpu = all(sample.is_cpu for sample in samples)
         indices_by_kind: dict[object, list[int]] = {}
         segments = []
         for index, sample in enumerate(samples):

@@ -155,8 +155,10 @@ class PrefixCache:
             self._check_unchanged()
             cache = copy.copy(self._one_token_cache)
             cache.layers = [copy.copy(layer) for layer in cache.layers]
+            tensors = self._layout.load_tensors(buffers, len(keys), len(keys)) if self._layout.is_cpu else []
             block_count = call.result().prefix_blocks
-        tensors = self._layout.load_tensors(buffers, len(keys), block_count)
+        if block_count < len(keys) or not tensors:
+            tensors = self._layout.load_tensors(buffers, len(keys), block_count)
         for layer, layer_keys, layer_values in zip(cache.layers, tensors[::2], tensors[1::2], strict=True):
             # `update` would copy the tensors.
             layer.keys, layer.values = layer_keys, layer_values
