@@ -1,5 +1,8 @@
 """Real forward passes of small random models through each connector. Skipped without a CPU build of vLLM."""
 
+import importlib.util
+import socket
+
 import pytest
 from vllm_driver import Engine, has_cpu_kernels
 
@@ -24,8 +27,8 @@ WINDOW = {"sliding_window": 100, "layer_types": ["sliding_attention", "full_atte
 
 
 @pytest.fixture
-def start_engine(cluster, tenant, tmp_path):
-    def start(route, **arguments):
+def start_engine(cluster, tenant, tmp_path, monkeypatch):
+    def start(route, tenant=tenant, nixl_role=None, **arguments):
         settings = {"seeds": cluster.seeds, "tenant": tenant, "lookup_timeout": 20, "timeout": 20}
         settings |= {"constant_weights": True, "block_tokens": arguments.pop("block_tokens", 128)}
         if route is OFFLOADING:
@@ -33,6 +36,20 @@ def start_engine(cluster, tenant, tmp_path):
         defaults = {"model": str(tmp_path / "model"), "skip_tokenizer_init": True, "max_model_len": 1024}
         defaults |= {"max_num_batched_tokens": 128, "kv_cache_memory_bytes": 64 << 20}
         settings = {name: value for name, value in settings.items() if value}
+        if nixl_role:
+            with socket.create_server(("127.0.0.1", 0)) as listener:
+                monkeypatch.setenv("VLLM_NIXL_SIDE_CHANNEL_PORT", str(listener.getsockname()[1]))
+            children = [
+                {"kv_connector": "NixlConnector", "kv_role": nixl_role, "kv_buffer_device": "cpu"},
+                route
+                | {
+                    "kv_role": "kv_both",
+                    "kv_load_failure_policy": "recompute",
+                    "kv_connector_extra_config": settings,
+                },
+            ]
+            settings = {"connectors": children}
+            route = {"kv_connector": "MultiConnector", "kv_connector_module_path": None}
         return Engine(settings, route, **defaults | arguments)
 
     return start
@@ -78,6 +95,27 @@ def test_second_engine_generates_the_same_output(
     assert set(hit.load_counts) == {"load_hit"}
     assert hit.load_counts["load_hit"] >= 4
     assert hit.outputs == cold_run.outputs
+
+
+@requires_offloading
+@pytest.mark.skipif(not importlib.util.find_spec("nixl"), reason="NIXL is not installed")
+@pytest.mark.parametrize("route", ROUTES)
+def test_prefill_engine_stores_and_decode_engine_does_not(start_engine, tmp_path, tenant, route):
+    create_model(**FIELDS).bfloat16().save_pretrained(tmp_path / "model")
+    with (
+        start_engine(route, nixl_role="kv_producer") as prefill,
+        start_engine(route, f"{tenant}-decode", "kv_consumer") as decode,
+    ):
+        request = {"do_remote_decode": True, "do_remote_prefill": False}
+        handover = prefill.generate(PROMPT, max_tokens=1, extra_args={"kv_transfer_params": request})
+        received = generate_and_clear(decode, extra_args={"kv_transfer_params": handover.transfer_parameters})
+        cold_run = decode.generate(PROMPT)
+        assert not cold_run.load_counts
+        # After a transfer, the last token of the prompt is computed alone, which rounds differently.
+        assert received.outputs[0][0] == pytest.approx(cold_run.outputs[0][0], abs=0.1)
+        prefill.wait_for_stores()
+        hit = prefill.generate(PROMPT)
+        assert (hit.load_counts, hit.outputs) == ({"load_hit": 4}, cold_run.outputs)
 
 
 def save_adapter(model, directory, seed):

@@ -22,6 +22,8 @@ _ENVIRONMENT = {
     "DO_NOT_TRACK": "1",
     "VLLM_HOST_IP": "127.0.0.1",
     "GLOO_SOCKET_IFNAME": "lo",
+    "UCX_NET_DEVICES": "lo",
+    "VLLM_NIXL_SIDE_CHANNEL_HOST": "127.0.0.1",
 }
 
 
@@ -50,6 +52,8 @@ class Generation:
     # By "load_<status>", from vLLM's Prometheus metrics.
     load_counts: Counter[str]
     seconds: float
+    # What a prefill engine hands to a decode engine, for the first prompt.
+    transfer_parameters: dict[str, Any] | None
 
 
 class Engine:
@@ -93,12 +97,12 @@ class Engine:
     ) -> Generation:
         """Generate greedily. Raise `EOFError` if the engine did not start or has died."""
         counts_before = self.get_block_counts()
-        outputs, seconds = self._call(
+        outputs, seconds, transfer_parameters = self._call(
             "generate", prompts, (inputs or {}) | ({"cache_salt": salt} if salt else {}), sampling
         )
         counts = self.get_block_counts() - counts_before
         load_counts = Counter({name: count for name, count in counts.items() if name.startswith("load_")})
-        return Generation(outputs, load_counts, seconds)
+        return Generation(outputs, load_counts, seconds, transfer_parameters)
 
     def get_block_counts(self) -> Counter[str]:
         return self._call("get_block_counts")
@@ -159,7 +163,7 @@ class _Server:
 
     def generate(
         self, prompts: list[list[int]], fields: dict[str, Any], sampling: dict[str, Any]
-    ) -> tuple[list[list[tuple[int, float]]], float]:
+    ) -> tuple[list[list[tuple[int, float]]], float, Any]:
         import vllm
         from vllm.lora.request import LoRARequest
 
@@ -175,10 +179,11 @@ class _Server:
         )
         seconds = time.perf_counter() - start
         completions = [result.outputs[0] for result in results]
-        return [
+        outputs = [
             [(token, step[token].logprob) for token, step in zip(each.token_ids, each.logprobs, strict=True)]
             for each in completions
-        ], seconds
+        ]
+        return outputs, seconds, results[0].kv_transfer_params
 
     def get_block_counts(self) -> Counter[str]:
         # The front end reads the engine's statistics only while it waits for an output.
