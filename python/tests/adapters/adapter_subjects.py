@@ -101,6 +101,7 @@ def create_lmcache_subject(stack: ExitStack, settings: dict[str, Any], geometry:
         engine_connector="KvfenceLMCacheConnector",
         model_name="model",
         chunk_bytes=geometry.block_bytes,
+        max_background_bytes=max(1 << 30, geometry.block_count * geometry.block_bytes),
     )
     stack.callback(connector.close)
     buffers = [memoryview(row) for row in np.ones((geometry.block_count, geometry.block_bytes), np.uint8)]
