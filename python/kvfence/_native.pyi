@@ -12,6 +12,7 @@ __all__ = [
     "Identity",
     "KeyChain",
     "Outcome",
+    "PageRing",
     "Regions",
     "Segments",
     "SlotRing",
