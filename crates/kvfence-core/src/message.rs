@@ -164,8 +164,9 @@ pub enum Reply {
     Ring { ring: Arc<Ring>, grant: Option<LeaseGrant> },
     /// A JSON object that describes the node.
     Status { json: String },
-    /// Each key's commit, if it has one. A get of this tenant would now start after `wait`.
-    Probed { grant: LeaseGrant, wait: Duration, commits: Vec<Option<Commit>> },
+    /// Each key's commit, if it has one. A get of this tenant would now start after `wait`. `demand_bytes` is the
+    /// payload that all gets have asked of the node; it halves in [`POPULARITY_HALF_LIFE`].
+    Probed { grant: LeaseGrant, wait: Duration, demand_bytes: u64, commits: Vec<Option<Commit>> },
     /// The decision on each block of a get. The first queued block is expected to start after `wait`.
     Admitted { wait: Duration, admissions: Vec<Admission> },
     /// Block `index` of a get. The payload is its start, and [`Reply::Chunk`]s with the same request id carry the

@@ -22,7 +22,12 @@ fn convert_to_half_lives(time: Timestamp) -> f64 {
 impl Popularity {
     /// Adds one use at `now`.
     pub fn record_use(&mut self, now: Timestamp) {
-        self.0 = (self.compute_use_count(now) + 1.0).log2() + convert_to_half_lives(now);
+        self.record_uses(1, now);
+    }
+
+    /// Adds `count` uses at `now`.
+    pub fn record_uses(&mut self, count: u64, now: Timestamp) {
+        self.0 = (self.compute_use_count(now) + count as f64).log2() + convert_to_half_lives(now);
     }
 
     /// Returns the use count at `now`, multiplied by [`POPULARITY_PER_USE`].
@@ -30,7 +35,8 @@ impl Popularity {
         (self.compute_use_count(now) * f64::from(POPULARITY_PER_USE)).round() as u32
     }
 
-    fn compute_use_count(self, now: Timestamp) -> f64 {
+    /// Returns the use count at `now`.
+    pub fn compute_use_count(self, now: Timestamp) -> f64 {
         (self.0 - convert_to_half_lives(now)).exp2()
     }
 }

@@ -53,7 +53,15 @@ fn values_match_the_golden_vectors() {
         ("equal placement", format_runs(&[1; 48])),
         ("weighted placement", format_runs(&[1, 2, 3, 4, 100, 100, 50])),
         ("probe", format_frame(&Request::Probe { batch: batch.clone(), purpose: Purpose::Lookup })),
-        ("probed", format_reply(Reply::Probed { grant, wait, commits: vec![Some(commit), None] })),
+        (
+            "probed",
+            format_reply(Reply::Probed {
+                grant,
+                wait,
+                demand_bytes: 1 << 33,
+                commits: vec![Some(commit), None],
+            }),
+        ),
         ("get", format_frame(&Request::Get { batch: batch.clone(), max_wait: wait, is_probed: true })),
         ("reserve", format_frame(&Request::Reserve { batch, first_position: Some(1), store_id: 7 })),
         ("commit", format_frame(&Request::Commit { reservation: ReservationId(300), checksum })),

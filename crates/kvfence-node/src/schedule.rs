@@ -23,6 +23,7 @@ use std::time::Duration;
 
 pub use admission::{Decision, Demand, Load};
 use flow::{Flow, FlowState};
+use kvfence_core::popularity::Popularity;
 use kvfence_core::time::Timestamp;
 use path::Path;
 use shares::Shares;
@@ -127,6 +128,8 @@ pub struct Scheduler {
     backlogged: Vec<ConnectionId>,
     granted: VecDeque<ConnectionId>,
     last_transfer: TransferId,
+    /// Each byte that a get asks for is one use.
+    demand: Popularity,
 }
 
 impl Scheduler {
@@ -143,6 +146,7 @@ impl Scheduler {
             backlogged: Vec::new(),
             granted: VecDeque::new(),
             last_transfer: TransferId(0),
+            demand: Popularity::default(),
         }
     }
 

@@ -54,8 +54,13 @@ impl Answer {
     pub fn for_probe(answers: &[Self], grant: LeaseGrant) -> Self {
         let get_commit =
             |answer: &Self| if let Reply::Block { commit, .. } = answer.reply { Some(commit) } else { None };
-        Reply::Probed { grant, wait: Duration::ZERO, commits: answers.iter().map(get_commit).collect() }
-            .into()
+        Reply::Probed {
+            grant,
+            wait: Duration::ZERO,
+            demand_bytes: 0,
+            commits: answers.iter().map(get_commit).collect(),
+        }
+        .into()
     }
 }
 

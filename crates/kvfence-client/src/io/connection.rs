@@ -59,8 +59,8 @@ impl<S: EventSink> ConnectionTask<S> {
                     }
                     self.outbox.push_frame(request_id, request);
                 }
-                Some(Command::Fetch { request_id, request, loan, indexes }) => {
-                    self.targets.lock().insert(request_id, loan, indexes);
+                Some(Command::Fetch { request_id, request, loan, indexes, cache_weight }) => {
+                    self.targets.lock().insert(request_id, (loan, cache_weight), indexes);
                     self.outbox.push_frame(request_id, request);
                 }
                 Some(Command::Upload { loan, index, reservation }) => {

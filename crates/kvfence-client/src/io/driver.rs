@@ -265,9 +265,15 @@ impl Driver {
             Action::Send { connection, request_id, request } => {
                 (connection, Command::Send { request_id, request })
             }
-            Action::Fetch { connection, request_id, request, call, indexes } => (
+            Action::Fetch { connection, request_id, request, call, indexes, cache_weight } => (
                 connection,
-                Command::Fetch { request_id, request, loan: tables.loans.get(&call)?.clone(), indexes },
+                Command::Fetch {
+                    request_id,
+                    request,
+                    loan: tables.loans.get(&call)?.clone(),
+                    indexes,
+                    cache_weight,
+                },
             ),
             Action::Upload { connection, call, index, reservation } => {
                 (connection, Command::Upload { loan: tables.loans.get(&call)?.clone(), index, reservation })

@@ -7,7 +7,7 @@ use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
 
 use super::loan::Loan;
-use crate::state::State;
+use crate::state::{CacheWeight, State};
 
 /// Work that an event leaves for after the state machine's lock.
 pub(super) type Followup = Box<dyn FnOnce() + Send>;
@@ -39,9 +39,22 @@ pub(super) fn create_event(handle: impl FnOnce(&mut State, Timestamp) + Send + '
 
 /// An action for one connection.
 pub(super) enum Command {
-    Send { request_id: u64, request: Request },
-    Fetch { request_id: u64, request: Request, loan: Arc<Loan>, indexes: Vec<usize> },
-    Upload { loan: Arc<Loan>, index: usize, reservation: ReservationId },
+    Send {
+        request_id: u64,
+        request: Request,
+    },
+    Fetch {
+        request_id: u64,
+        request: Request,
+        loan: Arc<Loan>,
+        indexes: Vec<usize>,
+        cache_weight: CacheWeight,
+    },
+    Upload {
+        loan: Arc<Loan>,
+        index: usize,
+        reservation: ReservationId,
+    },
     Watch,
     Close,
 }

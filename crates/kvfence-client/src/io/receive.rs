@@ -13,14 +13,14 @@ use kvfence_net::{Frame, NetError, Receiver};
 
 use super::events::{EventSink, Followup};
 use super::loan::Loan;
-use crate::state::{ConnectionId, Targets};
+use crate::state::{CacheWeight, ConnectionId, Targets};
 use crate::sync::Mutex;
 
 /// Events share one hold of the state machine's lock until the socket is empty, or up to these limits.
 const MAX_BATCH_EVENTS: usize = 64;
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
-pub(super) type SharedTargets = Mutex<Targets<Arc<Loan>>>;
+pub(super) type SharedTargets = Mutex<Targets<(Arc<Loan>, CacheWeight)>>;
 
 /// A block whose payload is arriving, or has arrived.
 struct Arrival {
@@ -125,13 +125,16 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
 
     fn begin_block(&self, request_id: u64, reply: &Reply) -> Option<Arrival> {
         let &Reply::Block { index: position, grant, key, commit } = reply else { return None };
-        let (loan, index) = self.targets.lock().take_block(request_id, position as usize)?;
+        let ((loan, cache_weight), index) = self.targets.lock().take_block(request_id, position as usize)?;
         let name = Name {
             namespace: loan.keys.identity().namespace(),
             key: &loan.keys.keys()[index],
             epoch: grant.epoch,
         };
-        let insertion = self.cache.as_ref().and_then(|cache| cache.begin_insert(name, &commit));
+        let insertion = self
+            .cache
+            .as_ref()
+            .and_then(|cache| cache.begin_insert(name, &cache_weight.scale_popularity(commit)));
         let block = ReceivedBlock { echoed_key: key, commit, hasher: loan.begin_block(index) };
         Some(Arrival {
             request_id,

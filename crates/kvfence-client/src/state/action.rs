@@ -12,6 +12,7 @@ use kvfence_core::message::{Commit, Request, ReservationId, Symptom};
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
+use super::balance::CacheWeight;
 use crate::outcome::{Operation, Outcome, Reason};
 
 /// The interval of [`Action::Watch`].
@@ -111,7 +112,14 @@ pub enum Action {
     Send { connection: ConnectionId, request_id: u64, request: Request },
     /// Sends a get for the blocks of `call` at `indexes`. Each block is copied to the caller at most once, and then
     /// goes to `handle_block`. Other replies go to `handle_response`.
-    Fetch { connection: ConnectionId, request_id: u64, request: Request, call: CallId, indexes: Vec<usize> },
+    Fetch {
+        connection: ConnectionId,
+        request_id: u64,
+        request: Request,
+        call: CallId,
+        indexes: Vec<usize>,
+        cache_weight: CacheWeight,
+    },
     /// Sends block `index` of `call` as `Data` frames. Answered by `handle_uploaded`.
     Upload { connection: ConnectionId, call: CallId, index: usize, reservation: ReservationId },
     /// Looks for `blocks` of `call` in the host cache. Answered by `handle_cache_search`, and for each block that is

@@ -12,6 +12,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::action::{Action, CallId, ConnectionId, Notice, Settings};
+use super::balance::MeanDemand;
 use super::call::{Call, Step};
 use super::peer::{Connection, Peer, PeerId, View};
 use super::refresh::Refresh;
@@ -71,6 +72,7 @@ impl Budget {
 pub(super) struct Baseline {
     pub(super) reply_seconds: Median,
     pub(super) seconds_per_byte: Median,
+    pub(super) demand: MeanDemand,
     /// The longest recent silence that a node ended by itself, and when it did.
     pub(super) longest_silence: (Duration, Timestamp),
     /// When the last block arrived from any node.

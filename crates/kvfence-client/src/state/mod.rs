@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `calls` | When a call starts and ends |
 //! | `read` | Whom a restore or lookup asks, where its prefix ends, and its window |
+//! | `balance` | Which nodes' blocks the host cache favours |
 //! | `write` | Where a store reserves, and whether it commits |
 //! | `answers` | Whether an answer passes the final check |
 //! | `replies` | Which request a reply answers |
@@ -21,6 +22,7 @@
 
 mod action;
 mod answers;
+mod balance;
 mod call;
 mod calls;
 mod connections;
@@ -38,5 +40,6 @@ mod timers;
 mod write;
 
 pub use action::{Action, CallId, CallRequest, ConnectionId, Notice, RingOffer, Settings, TICK};
+pub use balance::CacheWeight;
 pub use machine::State;
 pub use targets::Targets;

@@ -13,6 +13,7 @@ use kvfence_core::ring::{Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use super::action::{CallId, ConnectionId};
+use super::balance::CacheWeight;
 use crate::outcome::Reason;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +65,7 @@ pub(super) struct Peer {
     pub(super) waiting_runs: BTreeSet<(CallId, usize)>,
     /// The wait that the node last announced.
     pub(super) wait: Duration,
+    pub(super) cache_weight: CacheWeight,
     pub(super) min_round_trip: Option<Duration>,
     /// Increases whenever any connection to the node makes progress.
     pub(super) progress_count: u64,
@@ -87,6 +89,7 @@ impl Peer {
             next_connect_at: Timestamp::ZERO,
             waiting_runs: BTreeSet::new(),
             wait: Duration::ZERO,
+            cache_weight: CacheWeight::default(),
             min_round_trip: None,
             progress_count: 0,
             health: Health::Healthy,

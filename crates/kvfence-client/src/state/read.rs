@@ -175,6 +175,7 @@ impl State {
             && call.gets.iter().all(|get| call.blocks[get.0].owner != owner);
         let max_wait =
             if is_only_get { call.request.timeout.mul_f64(START_SHARE) } else { call.request.timeout };
+        let cache_weight = self.peers[&call.view.members[owner].0].cache_weight;
         let get_boundary = |part_index: usize| part_index * indexes.len() / connections.len();
         for (part_index, &connection) in connections.iter().enumerate() {
             for part in
@@ -191,7 +192,14 @@ impl State {
                 };
                 let request_id = self.register_request(connection, Pending::Get(get));
                 let indexes = part.iter().map(|index| index - call.context_count).collect();
-                self.actions.push_back(Action::Fetch { connection, request_id, request, call: id, indexes });
+                self.actions.push_back(Action::Fetch {
+                    connection,
+                    request_id,
+                    request,
+                    call: id,
+                    indexes,
+                    cache_weight,
+                });
                 call.gets.push((part[0], connection, request_id));
             }
         }

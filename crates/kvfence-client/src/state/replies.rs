@@ -102,7 +102,7 @@ impl State {
         id: ConnectionId,
         peer: PeerId,
         request_id: u64,
-        reply: Reply,
+        mut reply: Reply,
     ) -> Result<(), Misfit> {
         let connection = &self.connections[&id];
         let Some(request) = connection.requests.get(&request_id) else {
@@ -115,6 +115,15 @@ impl State {
         }
         if let Reply::Probed { wait, .. } | Reply::Admitted { wait, .. } = reply {
             self.peers.get_mut(&peer).expect("an open connection has a peer").wait = wait;
+        }
+        if let Reply::Probed { demand_bytes, commits, .. } = &mut reply {
+            let peer = self.peers.get_mut(&peer).expect("an open connection has a peer");
+            let demand = *demand_bytes as f64 / f64::from(peer.member.weight.max(1));
+            peer.cache_weight = self.baseline.demand.record_demand(demand, self.now);
+            commits
+                .iter_mut()
+                .flatten()
+                .for_each(|commit| *commit = peer.cache_weight.scale_popularity(*commit));
         }
         if matches!(reply, Reply::Probed { .. } | Reply::Admitted { .. } | Reply::Reserved { .. }) {
             self.record_round_trip(id, sent_at);
@@ -169,7 +178,7 @@ impl State {
         reply: Reply,
     ) {
         match (pending, reply) {
-            (Pending::Probe { call, indexes }, Reply::Probed { grant, wait, commits }) => {
+            (Pending::Probe { call, indexes }, Reply::Probed { grant, wait, commits, .. }) => {
                 let evidence = self.create_evidence(peer, sent_at, grant);
                 self.apply_probe(call, indexes.into_iter().zip(commits), wait, evidence);
             }

@@ -192,7 +192,12 @@ pub fn serve_probe(
     wait: Duration,
     find_commit: impl Fn(&BlockKey) -> Option<Commit>,
 ) -> Vec<Reply> {
-    vec![Reply::Probed { grant: GRANT, wait, commits: batch.keys.iter().map(find_commit).collect() }]
+    vec![Reply::Probed {
+        grant: GRANT,
+        wait,
+        demand_bytes: 0,
+        commits: batch.keys.iter().map(find_commit).collect(),
+    }]
 }
 
 /// The script of a node that has every block.

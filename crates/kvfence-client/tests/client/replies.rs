@@ -32,7 +32,7 @@ fn reply_that_does_not_fit_its_request_fails_the_call_and_the_client_recovers() 
         vec![admit(2), admit(2)],
         vec![admit(2), Reply::Missing { index: u32::MAX }],
         vec![admit(2), Reply::Block { index: 2, grant: GRANT, key, commit: create_commit(&key) }],
-        vec![Reply::Probed { grant: GRANT, wait: Duration::ZERO, commits: vec![None; 2] }],
+        vec![Reply::Probed { grant: GRANT, wait: Duration::ZERO, demand_bytes: 0, commits: vec![None; 2] }],
         vec![Reply::Committed { grant: GRANT, outcome: CommitOutcome::Committed }],
         vec![create_reservation(2)],
         vec![Reply::Pong { grant: Some(GRANT) }],
@@ -86,7 +86,12 @@ fn probe_reply_of_the_wrong_length_is_not_a_hit() {
     for block_count in [0, 1, 3] {
         let commits = vec![Some(create_commit(&create_keys(1).keys()[0])); block_count];
         let node = MockNode::start(move |_| {
-            vec![Reply::Probed { grant: GRANT, wait: Duration::ZERO, commits: commits.clone() }]
+            vec![Reply::Probed {
+                grant: GRANT,
+                wait: Duration::ZERO,
+                demand_bytes: 0,
+                commits: commits.clone(),
+            }]
         });
         let outcome = node.connect().lookup(&create_keys(2), LONG_TIMEOUT);
         assert_eq!(list_results(&outcome)[0], (Status::Unavailable, Reason::BadFrame));

@@ -244,8 +244,10 @@ impl<'a> Responder<'a> {
         let hit_count = commits[context_count..].iter().flatten().count();
         self.node.metrics.record_probe(purpose, hit_count, commits.len() - context_count - hit_count);
         let tenant = Some(batch.namespace.tenant.clone());
-        let wait = self.scheduled.update(|scheduler, id, now| scheduler.estimate_wait(id, &tenant, now));
-        Ok(Reply::Probed { grant, wait, commits })
+        let (wait, demand_bytes) = self.scheduled.update(|scheduler, id, now| {
+            (scheduler.estimate_wait(id, &tenant, now), scheduler.compute_demand_bytes(now))
+        });
+        Ok(Reply::Probed { grant, wait, demand_bytes, commits })
     }
 
     fn admit_get(

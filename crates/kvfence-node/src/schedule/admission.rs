@@ -119,8 +119,16 @@ impl Scheduler {
         self.create_forecast(connection, tenant, now).estimate_time(0)
     }
 
+    /// Returns the decaying sum of the payload that gets have asked for, whether queued or refused.
+    pub fn compute_demand_bytes(&self, now: Timestamp) -> u64 {
+        self.demand.compute_use_count(now) as u64
+    }
+
     /// Queues the leading blocks of `demand` that can be sent in time. Call [`Self::take_turn`] afterwards.
     pub fn admit(&mut self, connection: ConnectionId, demand: &Demand, now: Timestamp) -> Decision {
+        if demand.tenant.is_some() {
+            self.demand.record_uses(demand.block_count as u64 * demand.block_bytes, now);
+        }
         let forecast = self.create_forecast(connection, &demand.tenant, now);
         let wait = forecast.estimate_time(0);
         // Without a backlog one block always goes, because only traffic corrects a rate that is too low.

@@ -189,7 +189,8 @@ impl Node {
                     blocks.probe(&batch.namespace, key, purpose, now)
                 });
                 let wait = self.scheduler.estimate_wait(id, &Some(batch.namespace.tenant.clone()), now);
-                return Ok(Some(Reply::Probed { grant, wait, commits: commits.collect() }));
+                let demand_bytes = self.scheduler.compute_demand_bytes(now);
+                return Ok(Some(Reply::Probed { grant, wait, demand_bytes, commits: commits.collect() }));
             }
             Request::Get { batch, max_wait, is_probed } => {
                 let purpose = if is_probed { Purpose::Recheck } else { Purpose::Restore };
