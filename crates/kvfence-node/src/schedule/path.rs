@@ -27,6 +27,7 @@ struct Interval {
     busy_time: Duration,
     delivered_bytes: u64,
     min_latency: Option<Duration>,
+    max_in_flight_bytes: u64,
     was_window_full: bool,
 }
 
@@ -111,6 +112,7 @@ impl Path {
         }
         self.updated_at = self.updated_at.max(now);
         self.in_flight_bytes = self.in_flight_bytes - previous_bytes + byte_count;
+        self.interval.max_in_flight_bytes = self.interval.max_in_flight_bytes.max(self.in_flight_bytes);
         self.interval.was_window_full |= self.is_window_full(now);
     }
 
@@ -175,19 +177,19 @@ impl Path {
             self.queued_interval_count = 0;
             self.bytes_per_second = self.bytes_per_second.map(|rate| rate.max(sample));
         } else if has_enough_hosts {
-            self.record_queue(sample, target, now);
+            self.record_queue(sample, interval.max_in_flight_bytes, target, now);
         }
         if let Some(window_bytes) = &mut self.window_bytes
             && interval.was_window_full
             && self.latency < target
         {
-            let factor = target.div_duration_f64(self.latency.max(target / 2));
-            *window_bytes = (*window_bytes as f64 * factor) as u64;
+            let rate = self.bytes_per_second.unwrap_or(sample);
+            *window_bytes += (rate * (target - self.latency).as_secs_f64()) as u64;
         }
     }
 
     /// The bottleneck was never idle, so `sample` is its rate.
-    fn record_queue(&mut self, sample: f64, target: Duration, now: Timestamp) {
+    fn record_queue(&mut self, sample: f64, max_in_flight_bytes: u64, target: Duration, now: Timestamp) {
         if self.queued_interval_count == 0 && !self.is_saturated(now) {
             self.rate_samples.clear();
         }
@@ -210,8 +212,9 @@ impl Path {
             self.base_latencies = [Some(self.latency); 2];
         }
         // The window keeps what slow readers hold beside the queue.
-        let used_bytes = self.in_flight_bytes.min(self.window_bytes.unwrap_or(0)) as f64;
-        let excess_bytes = rate * (self.latency - target).as_secs_f64();
+        let used_bytes = max_in_flight_bytes.min(self.window_bytes.unwrap_or(0)) as f64;
+        // The next interval can show the same queue again, so each removes half of the excess.
+        let excess_bytes = rate * (self.latency - target).as_secs_f64() / 2.0;
         let window_bytes = (used_bytes - excess_bytes).max(rate * target.as_secs_f64());
         self.window_bytes = Some((window_bytes as u64).max(MIN_WINDOW_BYTES));
     }
