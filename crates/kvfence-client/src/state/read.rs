@@ -33,6 +33,8 @@ const PACED_WINDOW_BLOCKS: usize = 4;
 const PACED_WINDOW_SHARE: f64 = 0.25;
 /// A get is split over a further connection for each this many bytes.
 const MIN_PART_BYTES: usize = 1 << 20;
+/// The same while every connection to the node is receiving, so that more parts bring no more threads to work.
+const MIN_BUSY_PART_BYTES: usize = 8 << 20;
 
 /// The blocks to ask each member about, in chain order.
 type Groups = BTreeMap<usize, Vec<usize>>;
@@ -167,15 +169,20 @@ impl State {
     /// Splits `indexes` over the member's least busy connections. A busy link serves the parts in their order.
     fn send_gets(&mut self, id: CallId, call: &mut Call, owner: usize, indexes: &[usize], is_probed: bool) {
         let block_bytes = call.block_bytes();
-        let part_count = (indexes.len() * block_bytes / MIN_PART_BYTES).clamp(1, indexes.len());
-        let connections = self.choose_connections(call.view.members[owner].0, part_count);
+        let peer = call.view.members[owner].0;
+        let is_busy = self.peers[&peer].connections.len()
+            >= self.get_connection_limit(self.view.members.len())
+            && self.peers[&peer].connections.iter().all(|id| self.connections[id].download_bytes > 0);
+        let part_bytes = if is_busy { MIN_BUSY_PART_BYTES } else { MIN_PART_BYTES };
+        let part_count = (indexes.len() * block_bytes / part_bytes).clamp(1, indexes.len());
+        let connections = self.choose_connections(peer, part_count);
         // The node cannot tell that a get waits for the same call's other gets, which is no overload.
         let is_only_get = connections.len() == 1
             && indexes.len() <= MAX_REQUEST_BLOCKS
             && call.gets.iter().all(|get| call.blocks[get.0].owner != owner);
         let max_wait =
             if is_only_get { call.request.timeout.mul_f64(START_SHARE) } else { call.request.timeout };
-        let cache_weight = self.peers[&call.view.members[owner].0].cache_weight;
+        let cache_weight = self.peers[&peer].cache_weight;
         let get_boundary = |part_index: usize| part_index * indexes.len() / connections.len();
         for (part_index, &connection) in connections.iter().enumerate() {
             for part in

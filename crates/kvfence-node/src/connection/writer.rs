@@ -202,7 +202,9 @@ impl<'a> Writer<'a> {
                 let deadline = deadline.get_or_insert_with(|| Instant::now() + self.remaining_timeout);
                 loop {
                     let unwritten_bytes = payload_bytes as u64 + later_bytes;
-                    self.report_at = report_delivery(self.send_queue, self.scheduled, unwritten_bytes);
+                    if self.report_at.is_none_or(|time| time <= Instant::now()) {
+                        self.report_at = report_delivery(self.send_queue, self.scheduled, unwritten_bytes);
+                    }
                     let wake_at = self.report_at.unwrap_or(*deadline).min(*deadline);
                     let is_writable = timeout_at(wake_at, self.writable.0.notified()).await.is_ok();
                     if Instant::now() >= *deadline {
