@@ -55,6 +55,8 @@ pub(super) struct Run {
     pub(super) asked_owners: Vec<usize>,
     /// Stores: the block whose key selected the current member, and that member.
     pub(super) anchor: (usize, usize),
+    /// Stores: whether the rest of the run follows a new block on that member, and is reserved block by block in any order.
+    pub(super) is_placed: bool,
 }
 
 /// Indexes count from the start of the first run. The blocks before the caller's slice are context.
@@ -100,7 +102,13 @@ impl Call {
         let runs = runs.into_iter().map(|run| {
             let indexes = run.positions.start - start..run.positions.end - start;
             blocks[indexes.clone()].iter_mut().for_each(|block| block.owner = run.owner);
-            Run { anchor: (indexes.start, run.owner), indexes, owner: run.owner, asked_owners: Vec::new() }
+            Run {
+                anchor: (indexes.start, run.owner),
+                indexes,
+                owner: run.owner,
+                asked_owners: Vec::new(),
+                is_placed: false,
+            }
         });
         let context_count = slice.start - start;
         Self {
@@ -234,7 +242,7 @@ impl Call {
             let run_index = self.find_run(index);
             let run = &mut self.runs[run_index];
             run.asked_owners.clear();
-            run.anchor = (run.indexes.start, run.owner);
+            (run.anchor, run.is_placed) = ((run.indexes.start, run.owner), false);
         }
     }
 

@@ -39,9 +39,10 @@ pub(super) struct Reserved {
     pub(super) time_since_purge: Option<Duration>,
 }
 
-/// Returns the run's next blocks to reserve. There are none while a reserve awaits its reply.
+/// Returns the run's next blocks to reserve. There are none while an unanswered reserve may split the run.
 fn list_unreserved_blocks(call: &Call, run_index: usize) -> impl Iterator<Item = usize> {
-    let is_waiting = call.list_blocks_in(run_index, Step::Asked).next().is_some();
+    let is_waiting =
+        !call.runs[run_index].is_placed && call.list_blocks_in(run_index, Step::Asked).next().is_some();
     call.list_blocks_in(run_index, Step::Unlocated)
         .filter(move |&index| index >= call.context_count && !is_waiting)
 }
@@ -85,6 +86,17 @@ impl State {
             }
             let charge = call.block_bytes().max(MIN_BLOCK_CHARGE);
             let room_bytes = if is_spread { room_bytes.min(SPREAD_PIECE_BYTES) } else { room_bytes };
+            // A new block has no other child, so the run does not split behind it.
+            call.runs[run_index].is_placed |= is_spread
+                && charge >= SPREAD_PIECE_BYTES
+                && first > anchor
+                && call.get_step(first - 1) == Step::Uploading;
+            let (anchor, room_bytes) = if call.runs[run_index].is_placed {
+                self.peers.get_mut(&peer_id).expect("the peer exists").waiting_runs.insert((id, run_index));
+                (first, 0)
+            } else {
+                (anchor, room_bytes)
+            };
             let end = call.runs[run_index].indexes.end.min(first + (room_bytes / charge).max(1));
             let is_unreserved = |&index: &usize| call.get_step(index) == Step::Unlocated;
             let indexes: Vec<_> =
