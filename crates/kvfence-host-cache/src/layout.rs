@@ -10,7 +10,7 @@ use crate::victims::count_tree_nodes;
 pub(crate) const HEADER_BYTES: usize = 1024;
 /// The words after the header that hold the file's [`Counter`](crate::table::Counter)s.
 pub(crate) const COUNTER_COUNT: usize = 8;
-pub(crate) const RECORD_WORDS: usize = 12;
+pub(crate) const RECORD_WORDS: usize = 13;
 /// One cache line. Buckets are a quarter full on average, so one insertion in a million finds no cell.
 pub(crate) const BUCKET_CELLS: usize = 16;
 /// The bits of a bucket cell that hold a slot index plus one.

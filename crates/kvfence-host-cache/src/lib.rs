@@ -146,7 +146,7 @@ impl HostCache {
         else {
             return false;
         };
-        if table.load_field(slot.index, Field::ExpiryTime) <= read_time_ms() {
+        if table.load_expiry_time(slot.index) <= read_time_ms() {
             return false;
         }
         let (start, block_bytes) =

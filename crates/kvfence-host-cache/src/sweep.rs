@@ -52,7 +52,7 @@ impl Table {
     fn is_worth_keeping(&self, slot: Slot, is_in_grace_period: bool, now_ms: u64) -> bool {
         let confirmation_time = self.load_field(slot.index, Field::ConfirmationTime);
         let label = self.load_label(slot.index);
-        now_ms < self.load_field(slot.index, Field::ExpiryTime)
+        now_ms < self.load_expiry_time(slot.index)
             && (is_in_grace_period
                 || !has_expired(confirmation_time, self.timing.confirmation_timeout, now_ms))
             && self.link_slot(slot.index, &label)

@@ -42,6 +42,7 @@ pub(crate) enum Field {
     CommitId = 8,
     ConfirmationTime,
     ExpiryTime,
+    InvertedExpiryTime,
     Priority,
 }
 
@@ -178,6 +179,11 @@ impl Table {
         self.get_record(index)[field as usize].store(value, Relaxed);
     }
 
+    /// Returns the earlier of the two stored times, so that a damaged word cannot postpone an erasure.
+    pub(crate) fn load_expiry_time(&self, index: usize) -> u64 {
+        self.load_field(index, Field::ExpiryTime).min(!self.load_field(index, Field::InvertedExpiryTime))
+    }
+
     pub(crate) fn load_label(&self, index: usize) -> Label {
         let record = self.get_record(index);
         Label(std::array::from_fn(|word| record[word].load(Relaxed)))
@@ -275,11 +281,9 @@ impl Table {
     pub(crate) fn record_commit(&self, index: usize, commit: &Commit) {
         let now_ms = read_time_ms();
         self.store_field(index, Field::ConfirmationTime, now_ms);
-        self.store_field(
-            index,
-            Field::ExpiryTime,
-            commit.remaining_age.map_or(u64::MAX, |age| add_duration(now_ms, age)),
-        );
+        let expiry_time = commit.remaining_age.map_or(u64::MAX, |age| add_duration(now_ms, age));
+        self.store_field(index, Field::ExpiryTime, expiry_time);
+        self.store_field(index, Field::InvertedExpiryTime, !expiry_time);
         self.store_field(index, Field::Priority, compute_priority(commit).into());
         self.get_recheck_time(index).store(now_ms, Relaxed);
         self.update_victim_tree(index);

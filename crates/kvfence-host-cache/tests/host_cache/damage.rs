@@ -66,6 +66,33 @@ fn damaged_index_loses_no_slot_and_leaves_no_bytes() {
     }
 }
 
+#[test]
+fn no_flipped_bit_in_the_index_postpones_the_maximum_age() {
+    let mut blocks = create_blocks("a", 300 << 10, 1, 1);
+    for word_index in 0.. {
+        let directory = create_directory();
+        let mut settings = create_settings(directory.path(), 400 << 10);
+        settings.timing.grace_period = Duration::MAX;
+        let cache = open_cache(&settings);
+        blocks[0].commit.remaining_age = None;
+        fill_cache(&cache, &blocks);
+        let file = File::options().read(true).write(true).open(&list_files(directory.path())[0]).unwrap();
+        let read_word = |offset| {
+            let mut bytes = [0; 8];
+            file.read_exact_at(&mut bytes, offset).unwrap();
+            u64::from_ne_bytes(bytes)
+        };
+        let Some(offset) = (1024..4096).step_by(8).filter(|&offset| read_word(offset) != 0).nth(word_index)
+        else {
+            return assert!(word_index > 8, "the index has only {word_index} words");
+        };
+        blocks[0].commit.remaining_age = Some(Duration::from_millis(100));
+        assert!(blocks[0].confirm(&cache));
+        file.write_all_at(&(read_word(offset) ^ 1 << 50).to_ne_bytes(), offset).unwrap();
+        wait_until("the bytes are erased", || !contains_bytes(directory.path(), &blocks[0]));
+    }
+}
+
 /// Returns the path that the file of `block` has in `directory`, and that file's content.
 fn create_reference_file(directory: &Path, block: &Block) -> (PathBuf, Vec<u8>) {
     let reference = create_directory();
