@@ -6,7 +6,8 @@ use kvfence_core::time::Timestamp;
 
 use super::flow::Flow;
 use super::shares::{ShareId, Tenant};
-use super::{ConnectionId, Scheduler, TransferId};
+use super::state::Scheduler;
+use super::types::{ConnectionId, TransferId};
 
 /// A saturated thread sheds writes while its queued payload needs longer than this.
 const MAX_THREAD_BACKLOG: Duration = Duration::from_millis(50);

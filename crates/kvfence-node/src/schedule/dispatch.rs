@@ -4,8 +4,9 @@ use kvfence_core::time::Timestamp;
 
 use super::flow::{Flow, FlowState};
 use super::shares::Shares;
+use super::state::Scheduler;
 use super::thread::{Candidate, Thread};
-use super::{ConnectionId, Scheduler, TransferId};
+use super::types::{ConnectionId, TransferId};
 
 /// A turn has this fraction of the window, within the two limits below.
 const TURNS_PER_WINDOW: u64 = 4;

@@ -6,7 +6,7 @@ use kvfence_core::time::Timestamp;
 
 use super::shares::{ShareId, Shares};
 use super::thread::Candidate;
-use super::{ConnectionId, Route, TransferId, Turn};
+use super::types::{ConnectionId, Route, TransferId, Turn};
 
 /// The transfers of one tenant, in arrival order, each with the bytes that no turn covers yet.
 pub(super) struct Queue {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvfence_core::time::Timestamp;
 
 use super::shares::ShareId;
-use super::{ConnectionId, TransferId};
+use super::types::{ConnectionId, TransferId};
 
 const INTERVAL: Duration = Duration::from_millis(20);
 /// The rate is the highest of this many intervals, so a pause of the process does not lower it.

@@ -1,0 +1,175 @@
+//! A connection's calls, from its opening over its turns and reports to its end.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kvfence_core::popularity::Popularity;
+use kvfence_core::time::Timestamp;
+use slab::Slab;
+
+use super::flow::{Flow, FlowState};
+use super::path::Path;
+use super::shares::Shares;
+use super::state::{Host, Scheduler};
+use super::thread::Thread;
+use super::types::{ConnectionId, Delivery, Route, TransferId, Turn, TurnResult};
+
+/// The queueing delay that a window aims for.
+const TARGET_DELAY: Duration = Duration::from_millis(2);
+/// The same on the node's own host, where a shorter delay is the reader waiting for a core.
+const SAME_HOST_TARGET_DELAY: Duration = Duration::from_millis(20);
+/// A queue that delays fewer hosts may be at their own links.
+const MIN_LINK_HOST_COUNT: usize = 3;
+/// A connection is stalled after this long without an acknowledgement, or after four latencies if that is longer.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(50);
+const MIN_REPORT_INTERVAL: Duration = Duration::from_micros(100);
+const MIN_STALLED_REPORT_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Scheduler {
+    /// Without `link_bytes_per_second`, the link's rate is estimated whenever it is saturated.
+    pub fn new(thread_count: usize, link_bytes_per_second: Option<f64>) -> Self {
+        Self {
+            configured_link_rate: link_bytes_per_second,
+            link: Path::new(MIN_LINK_HOST_COUNT, TARGET_DELAY),
+            hosts: Slab::new(),
+            host_indexes: BTreeMap::new(),
+            threads: (0..thread_count).map(|_| Thread::default()).collect(),
+            shares: Shares::default(),
+            flows: Slab::new(),
+            backlogged: Vec::new(),
+            granted: VecDeque::new(),
+            last_transfer: TransferId(0),
+            demand: Popularity::default(),
+        }
+    }
+
+    /// Adds a connection.
+    pub fn open_connection(&mut self, route: Route) -> ConnectionId {
+        let host_index = *self.host_indexes.entry(route.host).or_insert_with(|| {
+            let path = Path::new(1, if route.is_same_host { SAME_HOST_TARGET_DELAY } else { TARGET_DELAY });
+            self.hosts.insert(Host {
+                address: route.host,
+                is_same_host: route.is_same_host,
+                path,
+                connection_count: 0,
+            })
+        });
+        self.hosts[host_index].connection_count += 1;
+        ConnectionId(self.flows.insert(Flow::new(route, host_index)))
+    }
+
+    /// Removes a connection with all its transfers.
+    pub fn close_connection(&mut self, connection: ConnectionId, now: Timestamp) {
+        self.mark_inactive(connection);
+        let flow = &mut self.flows[connection];
+        for queue in std::mem::take(&mut flow.queues) {
+            queue.transfers.iter().for_each(|_| self.shares.remove_transfer(queue.share));
+        }
+        flow.state = FlowState::Inactive;
+        flow.acknowledge(0);
+        self.update_flow(connection, now);
+        self.release_thread(connection);
+        self.granted.retain(|&other| other != connection);
+        let host_index = self.flows.remove(connection.0).host_index;
+        self.hosts[host_index].connection_count -= 1;
+        if self.hosts[host_index].connection_count == 0 {
+            self.host_indexes.remove(&self.hosts.remove(host_index).address);
+        }
+        self.dispatch(now);
+    }
+
+    /// Returns the connection's turn, if it has one. Otherwise it waits until [`Self::pop_granted`] names it.
+    pub fn take_turn(&mut self, connection: ConnectionId, now: Timestamp) -> Option<Turn> {
+        if self.flows[connection].state == FlowState::Inactive {
+            self.mark_ready(connection);
+            self.dispatch(now);
+        }
+        let flow = &mut self.flows[connection];
+        let FlowState::Granted(turn) = flow.state else { return None };
+        flow.state = FlowState::Sending(turn);
+        Some(turn)
+    }
+
+    /// Ends the turn that the connection took. The connection waits for its next one.
+    pub fn finish_turn(&mut self, connection: ConnectionId, result: TurnResult, now: Timestamp) {
+        let flow = &mut self.flows[connection];
+        let FlowState::Sending(turn) = flow.state else { panic!("the connection has not taken a turn") };
+        flow.state = FlowState::Inactive;
+        let unused_bytes = turn.byte_count - result.sent_bytes;
+        flow.shorten_last_turn(unused_bytes);
+        self.shares.refund(flow.charged_share.expect("a turn is charged"), unused_bytes);
+        flow.resize_transfer(turn.transfer, result.remaining_bytes, &mut self.shares);
+        flow.open_transfer = result.is_block_open.then_some(turn.transfer);
+        self.update_flow(connection, now);
+        self.release_thread(connection);
+        self.mark_ready(connection);
+        self.dispatch(now);
+    }
+
+    /// Tells that the connection's socket is full. Other connections get its thread. Within a turn it
+    /// continues with [`Self::resume_turn`], and otherwise with [`Self::take_turn`].
+    pub fn block_connection(&mut self, connection: ConnectionId, now: Timestamp) {
+        self.mark_inactive(connection);
+        self.release_thread(connection);
+        self.dispatch(now);
+    }
+
+    /// Asks for the thread again, once the socket of a blocked turn has room. Returns whether the connection
+    /// has it. Otherwise it waits until [`Self::pop_granted`] names it, and asks again.
+    pub fn resume_turn(&mut self, connection: ConnectionId, now: Timestamp) -> bool {
+        let thread_index = self.flows[connection].thread_index;
+        let thread = &mut self.threads[thread_index];
+        if thread.running != Some(connection) && !thread.resuming.contains(&connection) {
+            thread.resuming.push(connection);
+            self.dispatch(now);
+        }
+        self.threads[thread_index].running == Some(connection)
+    }
+
+    /// Shortens a transfer to `remaining_bytes`, which is 0 unless one of its blocks is open.
+    pub fn cancel(&mut self, connection: ConnectionId, id: TransferId, remaining_bytes: u64, now: Timestamp) {
+        self.change_queues(connection, now, |flow, shares| flow.resize_transfer(id, remaining_bytes, shares));
+    }
+
+    /// Records the state of the connection's socket. Returns the time until the next report is due, or
+    /// `None` if no payload is in flight.
+    pub fn report_delivery(
+        &mut self,
+        connection: ConnectionId,
+        delivery: Delivery,
+        now: Timestamp,
+    ) -> Option<Duration> {
+        let flow = &mut self.flows[connection];
+        let (delivered_bytes, granted_at) = flow.acknowledge(delivery.unacknowledged_bytes);
+        if delivered_bytes > 0 {
+            flow.progress_at = now;
+        }
+        let (host_index, silence) = (flow.host_index, now.duration_since(flow.progress_at));
+        let host_latency = self.hosts[host_index].path.latency();
+        let stall_timeout = MIN_STALL_TIMEOUT.max(4 * host_latency.max(self.link.latency()));
+        let is_in_flight = flow.in_flight_bytes() > 0;
+        flow.is_stalled = is_in_flight && (delivery.is_blocked || silence > stall_timeout);
+        let interval = if flow.is_stalled {
+            MIN_STALLED_REPORT_INTERVAL.max(silence / 4)
+        } else if self.hosts[host_index].is_same_host {
+            SAME_HOST_TARGET_DELAY / 2
+        } else {
+            host_latency.min(self.link.latency()) / 16
+        };
+        self.update_flow(connection, now);
+        if delivered_bytes > 0 {
+            self.hosts[host_index].path.set_upstream(&self.link, now);
+            self.update_paths(host_index, |path| {
+                path.record_delivery(host_index, delivered_bytes, granted_at, now)
+            });
+        }
+        self.dispatch(now);
+        is_in_flight.then(|| interval.clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL))
+    }
+
+    /// Returns a connection that was granted a turn, and should call [`Self::take_turn`] unless it has done so.
+    pub fn pop_granted(&mut self) -> Option<ConnectionId> {
+        self.granted.pop_front()
+    }
+}

@@ -1,0 +1,82 @@
+//! The data of the scheduler.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+use std::ops::{Index, IndexMut};
+
+use kvfence_core::popularity::Popularity;
+use kvfence_core::time::Timestamp;
+use slab::Slab;
+
+use super::flow::Flow;
+use super::path::Path;
+use super::shares::Shares;
+use super::thread::Thread;
+use super::types::{ConnectionId, TransferId};
+
+pub(super) struct Host {
+    pub(super) address: IpAddr,
+    /// Its payload does not pass the link.
+    pub(super) is_same_host: bool,
+    pub(super) path: Path,
+    pub(super) connection_count: usize,
+}
+
+impl Index<ConnectionId> for Slab<Flow> {
+    type Output = Flow;
+
+    fn index(&self, connection: ConnectionId) -> &Flow {
+        &self[connection.0]
+    }
+}
+
+impl IndexMut<ConnectionId> for Slab<Flow> {
+    fn index_mut(&mut self, connection: ConnectionId) -> &mut Flow {
+        &mut self[connection.0]
+    }
+}
+
+/// The order of service of one node. Its methods panic on the id of a closed connection.
+pub struct Scheduler {
+    pub(super) configured_link_rate: Option<f64>,
+    pub(super) link: Path,
+    pub(super) hosts: Slab<Host>,
+    pub(super) host_indexes: BTreeMap<IpAddr, usize>,
+    pub(super) threads: Vec<Thread>,
+    pub(super) shares: Shares,
+    pub(super) flows: Slab<Flow>,
+    /// The connections with payload that is queued or in flight.
+    pub(super) backlogged: Vec<ConnectionId>,
+    pub(super) granted: VecDeque<ConnectionId>,
+    pub(super) last_transfer: TransferId,
+    /// Each byte that a get asks for is one use.
+    pub(super) demand: Popularity,
+}
+
+impl Scheduler {
+    pub(super) fn update_paths(&mut self, host_index: usize, update: impl Fn(&mut Path)) {
+        let host = &mut self.hosts[host_index];
+        update(&mut host.path);
+        if !host.is_same_host {
+            update(&mut self.link);
+        }
+    }
+
+    /// Brings the windows and the list of backlogged connections up to date with a connection's flow.
+    pub(super) fn update_flow(&mut self, connection: ConnectionId, now: Timestamp) {
+        let flow = &mut self.flows[connection];
+        flow.is_stalled &= flow.in_flight_bytes() > 0;
+        let byte_count = if flow.is_stalled { 0 } else { flow.in_flight_bytes() };
+        let (previous_bytes, host_index) =
+            (std::mem::replace(&mut flow.counted_bytes, byte_count), flow.host_index);
+        let is_backlogged = !flow.queues.is_empty() || flow.in_flight_bytes() > 0;
+        match (std::mem::replace(&mut flow.is_listed, is_backlogged), is_backlogged) {
+            (false, true) => self.backlogged.push(connection),
+            (true, false) => self.backlogged.retain(|&other| other != connection),
+            _ => {}
+        }
+        if previous_bytes != byte_count {
+            self.update_paths(host_index, |path| path.update_in_flight(previous_bytes, byte_count, now));
+        }
+    }
+}
