@@ -36,6 +36,7 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [Python bindings](python-bindings.md) | Who owns a buffer, and what do the adapters cost? |
 | [Adapter identity](adapter-identity.md) | What must an adapter know about its engine to rule out a wrong hit? |
 | [Adapter review](adapter-review.md) | Which further ways to a wrong hit did the engines' source show? |
+| [Adapter speed](adapter-speed.md) | What does a busy Python thread cost each adapter, and how does staging avoid the GIL? |
 | [vLLM connector](vllm-connector.md) | How does the connector avoid storing or loading the wrong state? |
 | [vLLM routes](vllm-routes.md) | Why are there two vLLM connectors, and how are GPU pages staged? |
 | [Link benchmark](link-benchmark.md) | How do 48 nodes and 100 hosts on real TCP links fit on one machine? |

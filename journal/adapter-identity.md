@@ -52,3 +52,11 @@ that vLLM has computed.
 
 `store` could have checked the caller's tensors by their write counters, but `.data` and NumPy views bypass those.
 `prefill` copies the computed blocks instead. The check of the model first ran before the restore, and now overlaps it.
+
+## Accepted features without a test
+
+Quantized weights, FP8 KV caches, data parallelism, `eagle3`, `mtp`, NIXL, SGLang's pipeline stages and LMCache's shards and generated
+tokens were accepted from the source alone. Each now has a test, and none showed a wrong hit. NIXL runs in real engines on the CPU. Two rules changed:
+
+- vLLM's identity includes the replica count of a model with experts, because the replicas split the experts and combine their results.
+- LMCache's connector was refused under `MultiConnector` only if another child's handshake displaced its own. It is now always refused there.

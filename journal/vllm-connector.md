@@ -106,6 +106,10 @@ starts no store. It postpones them, because dropping them would leave holes in u
 To keep pages alive, `request_finished` could delay their release, but that does not cover preemption. The planner
 takes its own reference in the block pool instead, bounded by `max_background_bytes`.
 
+`test_roles_limit_direction` sometimes failed, and seemed to read before the store had ended. In fact no store had started: a
+producer does not wait for its lookup, and a request that ended first was never stored. Since f1534c1 the last store does not need the
+lookup. The test then passed 30 runs of 30, and 29 of 30 with the fix removed; `test_request_that_ends_before_its_lookup_is_stored` forces the race.
+
 ## Transfers
 
 `measure_vllm.py transfers`: 3 nodes on loopback, 32 cores (AMD EPYC), random page order, median and range of 21

@@ -39,7 +39,5 @@ The random workloads of `test_vllm_scheduler.py` ran with 25 seeds in each of 16
 
 The old path ran a Python thread for each of four slots and one PyTorch copy for each page. `SlotRing` starts the calls from
 Rust, delivers in order and charges the timeout only while a call runs. It has no thread: calls start when a stream is
-submitted, a slot is released or a call ends. Python copies all ready slots with one indexed operation.
-
-Calling CUDA from Rust would remove Python from the path altogether. It was not built, because no GPU was available to test it.
-The ring's gain has not been measured on an idle machine.
+submitted, a slot is released or a call ends. At first Python copied all ready slots with one indexed operation.
+[adapter-speed.md](adapter-speed.md) has its measurements, and the copies without the GIL that replaced it.

@@ -108,8 +108,9 @@ def measure_transfers(cluster, client, block_mebibytes, block_count, arguments):
     memory = generator.integers(0, 1 << 63, page_count * layout.page_bytes // 8).view(np.uint8)
     paths, staged, device_memory = create_paths(client, identity, layout, memory, arguments.device)
     seconds = defaultdict(list)
+    busy_modes = (True,) if arguments.busy_only else (False, True)
     for repeat in range(arguments.repeats + 1):
-        for is_busy, name in itertools.product((False, True), generator.permutation(list(paths))):
+        for is_busy, name in itertools.product(busy_modes, generator.permutation(list(paths))):
             purge_before_large_store(cluster, "acme", memory.size)
             hashes = [os.urandom(32) for _ in range(block_count)]
             transfer = Transfer(hashes, 0, generator.permutation(page_count).tolist())
@@ -126,7 +127,7 @@ def measure_transfers(cluster, client, block_mebibytes, block_count, arguments):
     staged.close()
     copy_seconds = [time_device_copies(device_memory, layout, transfer.page_ids) for _ in range(5)]
     copy_medians = dict(zip(("store", "restore"), np.median(copy_seconds, axis=0), strict=True))
-    for operation, is_busy in itertools.product(("restore", "store"), (False, True)):
+    for operation, is_busy in itertools.product(("restore", "store"), busy_modes):
         medians = {name: statistics.median(seconds[operation, is_busy, name]) for name in paths}
         medians["copy"] = copy_medians[operation]
         plain = medians.pop("plain")
@@ -180,6 +181,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--tokens", type=int, default=8000)
     parser.add_argument("--device", default="cpu", help="where the staged path's pages are")
+    parser.add_argument("--busy-only", action="store_true", help="skip the cases with an idle main thread")
     add_size_arguments(parser)
     arguments = parser.parse_args()
     if arguments.measurement == "node-loss":
