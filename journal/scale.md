@@ -115,3 +115,43 @@ a core; the tunnel took twice the CPU of all ten. In the third run the same mach
 load averages of up to 26 on 4 cores, which may explain the late calls; `replay` does not record that.
 
 Next to try: more monitors in a large ring, each for a part of the clients, and keeping the connection after a client's own stall.
+
+### Protocol 2, at ten times the peak rate
+
+The target is 300,000 lookups/s of 4 KiB blocks through the loss of 48 of the 480 nodes, with no late call. **Both runs missed it.**
+Each lasted 60 s, without host caches, and a partition cut off the machines of 48 nodes after 20 s. The client machines
+connected in turn over about 30 s. Both runs include the limit of 48 concurrent handshakes and the eight relays of advice.
+
+| | 851da25 | b37dca4 |
+|---|---|---|
+| Smallest check of bandwidth | 64 KiB | 16 KiB |
+| Node machines | 120 with 2 cores and 4 nodes | 80 with 2 cores and 6 nodes |
+| Client machines | 80 with 2 cores | 50 with 4 cores |
+| Clients | 3,500; the other shards gave no result, at least eight of ten because they missed the start time | 4,000 |
+| Lookups/s | 262,200 | 299,700 |
+| Wrong hits | 0 of 8,661,368 | 0 of 9,546,187 |
+| Requests | 157,555 | 180,064 |
+| Late calls | 696 | 14 |
+| Longest restore; longest store | 10,551 ms; 5,210 ms | 1,020 ms; 1,204 ms |
+| Prefix hit rate in the first 2 s | 0.73-0.78 | 0.87 |
+| From 11 to 19 s | 0.62-0.68 | 0.60-0.62 |
+| Until the ring removed the lost nodes | 0.35-0.37 | 0.30-0.31 |
+| In the last 15 s | 0.46-0.49 | 0.45-0.48 |
+| Reachable nodes that lost their lease | 0 | 0 |
+
+The cluster no longer collapses. The two runs differ in their machines, so they do not show what the smaller check gains.
+
+**Late calls.** In the first run, 693 were on one machine that had no idle time for 17 s, with about 30% steal time. The second run
+has no such explanation. All 14 were awaited stores, and a real-time thread on each core of each client machine was never delayed by
+more than 30 ms. Six were on a machine with 22-35% CPU use, where no request was dispatched more than 14 ms late. **The cause is open.**
+An awaited call ends on the one timer thread that all clients of a `Runtime` share. That thread also waits for each client's lock and runs
+queued events, and its run-queue delay was not recorded. On one machine, with 35 clients in a process, 480 nodes, 48 of them paused and a
+timeout of 60 ms, the largest overrun was 4 ms.
+
+**Hit rate.** It falls before any fault. In the second run, 96,893 blocks had `node_suspected`, about one for every second restore. Most advice
+named the nodes of seven machines. Those stayed at 67-91% CPU use, with 13-25% steal time, while clients avoided them; the median machine
+had about 40%. The probable cause is the checks themselves. A node's normal load here is 1.3 MB/s, and one readmission check of 16 KiB from each of
+4,000 clients is 66 MB. Traffic was not measured by kind. Next to try: let a node refuse checks beyond a share of its usual traffic.
+
+For comparison, 400 clients on 64 nodes at the peak rate had a prefix hit rate of 0.86, p99 35 ms and no late call in 60 s (851da25; 16 one-core node
+machines, no fault).
