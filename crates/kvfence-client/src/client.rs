@@ -218,3 +218,27 @@ impl Drop for Client {
         self.close();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn awaited_call_meets_its_deadline_while_the_timers_are_blocked() {
+        let silent_seed = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut config = ClientConfig::new([silent_seed.local_addr().unwrap().to_string()]);
+        config.host_cache_bytes = Some(0);
+        let runtime = Runtime::new(Some(1)).unwrap();
+        runtime.control().spawn(async { std::thread::sleep(Duration::from_secs(5)) });
+        let client = Client::with_runtime(config, &runtime);
+        let identity = crate::Identity::builder("acme", "v1", "fp8").block_bytes(64).build().unwrap();
+        let keys = identity.derive_keys(&[0; 256]).unwrap();
+        let (start, timeout) = (Instant::now(), Duration::from_millis(100));
+        let (outcome, _) = client.submit_store(&keys, vec![0; 64], timeout).unwrap().await;
+        let elapsed = start.elapsed();
+        assert!(
+            (timeout..timeout + Duration::from_millis(50)).contains(&elapsed),
+            "{elapsed:?}: {outcome:?}"
+        );
+    }
+}

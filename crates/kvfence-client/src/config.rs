@@ -91,7 +91,7 @@ impl From<Duration> for CallOptions {
 #[derive(Clone)]
 pub struct Runtime {
     pub(crate) workers: Arc<WorkerPool>,
-    /// One thread for seeds and background work, and one for timers, which nothing else may delay.
+    /// One thread for seeds, timers and background work, and one for deadlines, which nothing else may delay.
     control: Arc<WorkerPool>,
     pub(crate) logger: Arc<Logger>,
 }
@@ -107,7 +107,7 @@ impl Runtime {
         })
     }
 
-    pub(crate) fn timers(&self) -> &Handle {
+    pub(crate) fn deadlines(&self) -> &Handle {
         self.control.get_handle(1)
     }
 

@@ -15,6 +15,7 @@ use tokio::task::AbortHandle;
 
 use super::cached::{CachedRead, run_rechecks};
 use super::connection::ConnectionTask;
+use super::deadlines::Deadlines;
 use super::events::{Command, Event, EventSink, Followup};
 use super::loan::Loan;
 use crate::admin::request_ring;
@@ -70,6 +71,7 @@ struct Shared {
     runtime: Runtime,
     cache: Option<Arc<HostCache>>,
     metrics: Metrics,
+    deadlines: Deadlines,
     timer_changed: Notify,
     ring_changed: Condvar,
 }
@@ -115,14 +117,17 @@ impl Driver {
             runtime: runtime.clone(),
             cache: cache.clone(),
             metrics: Metrics::new(cache.clone()),
+            deadlines: Deadlines::default(),
             timer_changed: Notify::new(),
             ring_changed: Condvar::new(),
         }));
-        let timer = runtime.timers().spawn(driver.clone().run_timer());
+        let timer = runtime.control().spawn(driver.clone().run_timer());
+        let deadlines = runtime.deadlines().spawn(driver.clone().enforce_deadlines());
         let rechecks = cache.map(|cache| {
             runtime.control().spawn(run_rechecks(driver.clone(), cache, runtime.logger.clone()))
         });
-        let tasks = [Some(timer), rechecks].into_iter().flatten().map(|task| task.abort_handle());
+        let tasks =
+            [Some(timer), Some(deadlines), rechecks].into_iter().flatten().map(|task| task.abort_handle());
         driver.update_tables(|tables, _| tables.background_tasks.extend(tasks));
         driver
     }
@@ -149,6 +154,7 @@ impl Driver {
             tables.state.handle_credential_version(now, self.0.security.get_token_version());
             let id = tables.state.handle_call(now, request);
             tables.loans.insert(id, loan.clone());
+            self.0.deadlines.insert(loan.deadline, id);
             id
         });
         (id, loan)
@@ -186,14 +192,20 @@ impl Driver {
         &self.0.runtime
     }
 
+    async fn enforce_deadlines(self) {
+        loop {
+            self.end_call(self.0.deadlines.wait_for_expiry().await, Reason::Deadline);
+        }
+    }
+
     async fn run_timer(self) {
         loop {
-            let delay = self.update_tables(|tables, now| {
+            let wakes_at = self.update_tables(|tables, now| {
                 tables.state.handle_timeout(now);
                 tables.wakes_at = tables.state.poll_timeout();
-                tables.wakes_at.map_or(MAX_TIMEOUT, |time| time.duration_since(now))
+                Instant::now() + tables.wakes_at.map_or(MAX_TIMEOUT, |time| time.duration_since(now))
             });
-            _ = tokio::time::timeout(delay, self.0.timer_changed.notified()).await;
+            _ = tokio::time::timeout_at(wakes_at.into(), self.0.timer_changed.notified()).await;
         }
     }
 
@@ -208,7 +220,7 @@ impl Driver {
     fn delegate_events(&self) {
         if !self.0.events.lock().is_empty() {
             let driver = self.clone();
-            self.0.runtime.timers().spawn(async move { driver.flush() });
+            self.0.runtime.control().spawn(async move { driver.flush() });
         }
     }
 
@@ -256,6 +268,7 @@ impl Driver {
             }
             Action::Finish { call, outcome } => {
                 let loan = tables.loans.remove(&call)?;
+                self.0.deadlines.remove(loan.deadline, call);
                 self.0.metrics.count_call(loan.operation, &outcome, loan.started_at.elapsed());
                 _ = loan.outcome.set(outcome);
                 return Some(Effect::Release(loan));

@@ -6,6 +6,7 @@
 
 mod cached;
 mod connection;
+mod deadlines;
 mod driver;
 mod events;
 mod loan;
