@@ -40,4 +40,5 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [vLLM connector](vllm-connector.md) | How does the connector avoid storing or loading the wrong state? |
 | [vLLM routes](vllm-routes.md) | Why are there two vLLM connectors, and how are GPU pages staged? |
 | [Link benchmark](link-benchmark.md) | How do 48 nodes and 100 hosts on real TCP links fit on one machine? |
+| [Link results](link-results.md) | What limits the load once host caches serve most hits? |
 | [Load generator](load-generator.md) | How are kvfence and other caches measured on equal terms? |
