@@ -15,7 +15,7 @@ use crate::state::read_time_ms;
 use crate::table::Counter;
 
 /// Changes with the layout. Files of other formats are left to their own clients and to [`clear`].
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 pub(crate) const FILE_EXTENSION: &str = "cache";
 const TEMPORARY_EXTENSION: &str = "new";
 

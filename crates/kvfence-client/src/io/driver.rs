@@ -30,6 +30,7 @@ use crate::sync::Mutex;
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 /// A thread runs other threads' events this often in a row, and then returns to its own sockets.
 const MAX_FLUSH_ROUNDS: usize = 4;
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(100);
 
 struct Tables {
     state: State,
@@ -194,7 +195,14 @@ impl Driver {
 
     async fn enforce_deadlines(self) {
         loop {
-            self.end_call(self.0.deadlines.wait_for_expiry().await, Reason::Deadline);
+            let id = self.0.deadlines.wait_for_expiry().await;
+            // Waiting for the lock would delay the runtime's other clients.
+            let Some(tables) = self.0.tables.try_lock() else {
+                self.0.deadlines.insert(Instant::now() + LOCK_RETRY_INTERVAL, id);
+                continue;
+            };
+            self.run_round(tables, |tables, now| tables.state.handle_call_end(now, id, Reason::Deadline));
+            self.delegate_events();
         }
     }
 

@@ -90,6 +90,7 @@ impl State {
             call.runs[run_index].is_placed |= is_spread
                 && charge >= SPREAD_PIECE_BYTES
                 && first > anchor
+                && call.blocks[first - 1].owner == owner
                 && call.get_step(first - 1) == Step::Uploading;
             let (anchor, room_bytes) = if call.runs[run_index].is_placed {
                 self.peers.get_mut(&peer_id).expect("the peer exists").waiting_runs.insert((id, run_index));
