@@ -82,6 +82,10 @@ planned transfers by then. Stores that had started before the reload continue: t
 weights. Code that writes parameters directly is detected by a reset or by a sample. The sample waits for the device, and
 with generated tokens nearly every step has a store, so it is taken only where a user's code can reach the model.
 
+With a real vLLM 0.36, a worker extension's `load_weights` went undetected, and the engine loaded 8 blocks of the old weights. That release binds
+the method to the model instance during the load, which bypasses the hook on the class, and the sample does not see the CPU's repacked weights.
+The guard now also wraps the method on each module of the model and the drafter.
+
 A reset was first detected by the replacement of vLLM's prefix index. vLLM 0.36 clears the index in place, and the test with the
 real scheduler gave a wrong hit. The guard now wraps the pool's method.
 

@@ -147,8 +147,16 @@ def test_other_weights_miss(cluster: LocalCluster, model_directory: Path) -> Non
 
 @pytest.mark.parametrize("method", ["reload_weights", "load_checkpoint", "write_parameter"])
 def test_weight_reload_without_reset_disables_connector(
-    cluster: LocalCluster, writer: Engine, cold_run: Generation, model_directory: Path, method: str
+    cluster: LocalCluster,
+    writer: Engine,
+    cold_run: Generation,
+    model_directory: Path,
+    method: str,
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
+    if method == "reload_weights":
+        # In its default mode, vLLM 0.36 itself refuses to reload the CPU's repacked weights.
+        monkeypatch.setenv("VLLM_RELOAD_MODE", "layerwise")
     change_weights(model_directory)
     new_prompt = create_prompt(seed=len(method))
     with Engine(create_settings(cluster), worker_extension_cls="vllm_driver.WorkerExtension") as engine:

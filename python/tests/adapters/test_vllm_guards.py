@@ -91,6 +91,22 @@ def test_direct_write_by_worker_extension_stops_loads_and_stores(config, is_repl
     check_cache_is_unused_after_update(config, update)
 
 
+@pytest.mark.parametrize("owner", ["model", "submodule", "drafter"])
+def test_load_method_of_an_instance_stops_loads_and_stores(config, owner):
+    """The modules have no parameters, as if vLLM had repacked them, so no sample detects the update."""
+    modules = {"submodule": torch.nn.Module(), "drafter": torch.nn.Module()}
+    modules["model"] = torch.nn.Sequential(modules["submodule"])
+    modules[owner].load_weights = lambda _: None
+
+    def update(engine):
+        engine.workers[0]._worker_guard._inspect_worker(
+            SimpleNamespace(get_model=lambda: modules["model"], get_draft_model=lambda: modules["drafter"])
+        )
+        modules[owner].load_weights([])
+
+    check_cache_is_unused_after_update(config, update)
+
+
 def test_each_update_method_exists():
     assert not [name for name in worker_guard._UPDATE_METHODS if not hasattr(Worker, name)]
 

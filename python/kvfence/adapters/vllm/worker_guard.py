@@ -77,6 +77,10 @@ class WorkerGuard:
         models = [each for each in (worker.get_model(), worker.get_draft_model()) if each is not None]
         for model in models:
             check_loaded_model(model)
+            # vLLM 0.36 binds the method to the instance during the load, which bypasses the class's hook.
+            for module in model.modules():
+                if hasattr(module, "load_weights"):
+                    self._updates.wrap_method(module, "load_weights")
         # A sample waits for the device, so it is taken only where a user's code can reach the model.
         parallel = self._config.parallel_config
         if (
