@@ -4,6 +4,7 @@ import os
 import sys
 import time
 from dataclasses import replace
+from unittest.mock import ANY, Mock, call
 
 import numpy as np
 import pytest
@@ -116,3 +117,17 @@ def test_copies_follow_the_work_that_the_engine_has_queued(tenant, memory, pages
         memory.fill_(value)
         assert run_transfers(start, transfers) == {status}
     assert bool((memory == 7).all())
+
+
+@pytest.mark.parametrize("direction", ["load", "store"])
+def test_copy_stream_waits_for_the_engine_before_a_transfer_starts(tenant, pages, monkeypatch, direction):
+    pipeline, recorder = getattr(pages, f"_{direction}s"), Mock()
+    with monkeypatch.context() as patch:
+        for name in ("ring", "stream", "device_module"):
+            patch.setattr(pipeline, f"_{name}", getattr(recorder, name))
+        getattr(pages, f"start_{direction}")(*create_transfers(tenant)[0])
+    assert recorder.mock_calls == [
+        call.device_module.current_stream(recorder.stream.device),
+        call.stream.wait_stream(recorder.device_module.current_stream.return_value),
+        call.ring.submit(ANY, ANY, 0, 30),
+    ]
