@@ -41,4 +41,5 @@ choice. The figures are those of the day; current ones are in [docs/performance.
 | [vLLM routes](vllm-routes.md) | Why are there two vLLM connectors, and how are GPU pages staged? |
 | [Link benchmark](link-benchmark.md) | How do 48 nodes and 100 hosts on real TCP links fit on one machine? |
 | [Link results](link-results.md) | What limits the load once host caches serve most hits? |
+| [Release measurements](release-measurements.md) | Which targets does 0.2.0 meet, and where is it slower than 0.1.0? |
 | [Load generator](load-generator.md) | How are kvfence and other caches measured on equal terms? |
