@@ -21,9 +21,9 @@ const LOG_PATTERNS: [&str; 3] = [" became ", "sync duration", "slow fdatasync"];
 /// Below the kernel's ephemeral range, so that no `bind` to port 0 takes the port of a stopped member.
 static NEXT_PORT: AtomicU16 = AtomicU16::new(23_790);
 
-/// Returns a new address, because etcd cannot listen on port 0. Binding it to reserve it would be a race:
+/// Returns a new address for a process that cannot use port 0. Binding it to reserve it would be a race:
 /// a process that another thread is spawning keeps a copy of the listener until its `exec`.
-fn allocate_address() -> SocketAddr {
+pub fn allocate_address() -> SocketAddr {
     SocketAddr::from((EtcdCluster::get_host(), NEXT_PORT.fetch_add(1, Ordering::Relaxed)))
 }
 

@@ -19,5 +19,5 @@ mod process;
 pub use admin::{fetch_metric, fetch_page};
 pub use cluster::{Coordinator, CoordinatorAnnouncement, LocalCluster, Node, NodeAnnouncement};
 pub use config::{ClusterConfig, NodeSpec, find_kvfence_executable};
-pub use etcd::{EtcdCluster, EtcdConfig, EtcdTlsFiles};
+pub use etcd::{EtcdCluster, EtcdConfig, EtcdTlsFiles, allocate_address};
 pub use process::{Process, bind_lifetime_to_parent, is_running};

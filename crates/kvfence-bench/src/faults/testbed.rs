@@ -2,7 +2,6 @@
 //! passes a proxy.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,13 +10,15 @@ use anyhow::{Context, Result, ensure};
 use kvfence_client::{ClientConfig, ClientTls};
 use kvfence_core::credential::{Claims, Secrets};
 use kvfence_core::ring::Epoch;
-use kvfence_local::{ClusterConfig, EtcdCluster, EtcdConfig, LocalCluster, find_kvfence_executable};
+use kvfence_local::{
+    ClusterConfig, EtcdCluster, EtcdConfig, LocalCluster, allocate_address, find_kvfence_executable,
+};
 use tokio::runtime::{Handle, Runtime};
 use tokio::task::JoinSet;
 
 use super::history::HistoryWriter;
 use super::observer::Observer;
-use super::proxy::{Proxy, Target, get_free_address};
+use super::proxy::{Proxy, Target};
 use super::raw_client::RawClient;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -192,7 +193,7 @@ impl Testbed {
         let indexes = self.links.len()..self.links.len() + count;
         let store_url = self.cluster.membership_url.clone();
         let (scheme, store_addresses) = store_url.split_once("://").context("the store URL has no scheme")?;
-        let (mut specs, mut port_reservations) = (Vec::new(), Vec::new());
+        let mut specs = Vec::new();
         for index in indexes.clone() {
             let history = (!self.config.uses_tls).then(|| self.history.clone());
             let front = Proxy::start(self.runtime(), Target::Pending, history)?;
@@ -200,18 +201,14 @@ impl Testbed {
                 |address: &str| Proxy::start(self.runtime(), Target::Address(address.into()), None);
             let store: Vec<_> = store_addresses.split(',').map(start_proxy).collect::<Result<_>>()?;
             let mut spec = self.cluster.create_node_spec(index)?;
-            for address in [&mut spec.listen, &mut spec.admin_listen] {
-                let listener = TcpListener::bind(get_free_address())?;
-                *address = listener.local_addr()?.to_string();
-                port_reservations.push(listener);
-            }
+            (spec.listen, spec.admin_listen) =
+                (allocate_address().to_string(), allocate_address().to_string());
             spec.membership_url =
                 format!("{scheme}://{}", store.iter().map(Proxy::address).collect::<Vec<_>>().join(","));
             spec.arguments.push(format!("--advertise={}", front.address()));
             specs.push(spec);
             self.links.push(Links { front, store, poller: None });
         }
-        drop(port_reservations);
         self.cluster.add_nodes(specs)?;
         indexes.for_each(|index| self.set_node_up(index, true));
         Ok(())
