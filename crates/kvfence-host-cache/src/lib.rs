@@ -207,19 +207,21 @@ impl HostCache {
         is_in_ring: impl Fn(&Epoch) -> bool,
         limit: usize,
     ) -> Vec<(Namespace, Epoch, BlockKey)> {
+        self.list_tables().iter().flat_map(|table| table.claim_rechecks(&is_in_ring)).take(limit).collect()
+    }
+
+    /// Lets any new block replace the copies of `epochs`, which have left the ring.
+    pub fn demote_copies(&self, epochs: &[Epoch]) {
+        self.list_tables().iter().for_each(|table| table.demote_copies(epochs));
+    }
+
+    fn list_tables(&self) -> Vec<Arc<Table>> {
         if !self.directory.prepare_access() {
             return Vec::new();
         }
-        let tables: Vec<_> = self
-            .directory
-            .tables
-            .read()
-            .get(&self.cluster_name)
-            .into_iter()
-            .flat_map(|tables| tables.values().cloned())
-            .collect();
-        let tables = tables.iter().filter(|table| self.is_permitted(&table.header.namespace));
-        tables.flat_map(|table| table.claim_rechecks(&is_in_ring)).take(limit).collect()
+        let clusters = self.directory.tables.read();
+        let tables = clusters.get(&self.cluster_name).into_iter().flat_map(|tables| tables.values());
+        tables.filter(|table| self.is_permitted(&table.header.namespace)).cloned().collect()
     }
 }
 

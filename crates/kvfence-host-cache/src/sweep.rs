@@ -28,6 +28,13 @@ impl Table {
             let must_erase = match slot.state.get_phase() {
                 Phase::Unallocated => false,
                 _ if is_in_future(slot.state.get_time_ms(), now_ms) => true,
+                // Damage can give a copy any phase.
+                phase
+                    if self.load_field(slot.index, Field::ConfirmationTime) != 0
+                        && (phase == Phase::Free || now_ms >= self.load_expiry_time(slot.index)) =>
+                {
+                    true
+                }
                 Phase::Free => {
                     // The admission threshold of a slot that was taken from another file decays.
                     let priority = self.get_priority(slot);
@@ -86,6 +93,16 @@ impl Table {
                 self.set_phase(slot, Phase::Stale);
             }
             index += 1;
+        }
+    }
+
+    /// Gives the copies of `epochs` the lowest priority, until an owner confirms them.
+    pub(crate) fn demote_copies(&self, epochs: &[Epoch]) {
+        for slot in self.iterate_slots().filter(|slot| slot.state.get_phase() == Phase::Valid) {
+            if epochs.contains(&self.load_label(slot.index).decode().0) {
+                self.store_field(slot.index, Field::Priority, 1);
+                self.update_victim_tree(slot.index);
+            }
         }
     }
 

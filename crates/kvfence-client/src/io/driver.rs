@@ -51,6 +51,8 @@ enum Effect {
         commands: mpsc::UnboundedReceiver<Command>,
     },
     Release(Arc<Loan>),
+    /// With the previous ring.
+    ReplaceRing(Arc<Ring>),
     Followup(Followup),
     Other(Action, Option<Arc<Loan>>),
 }
@@ -303,8 +305,8 @@ impl Driver {
                 return Some(Effect::Other(action, tables.loans.get(&call).cloned()));
             }
             Action::Notify(Notice::RingChanged) => {
-                self.0.published.lock().ring = tables.state.get_ring().clone();
-                return Some(Effect::Other(action, None));
+                let ring = tables.state.get_ring().clone();
+                return Some(Effect::ReplaceRing(std::mem::replace(&mut self.0.published.lock().ring, ring)));
             }
             action => return Some(Effect::Other(action, None)),
         };
@@ -325,6 +327,17 @@ impl Driver {
                 runtime.workers.get_handle(thread_index).spawn(task);
             }
             Effect::Release(loan) => loan.release(),
+            Effect::ReplaceRing(previous_ring) => {
+                self.report_notice(Notice::RingChanged);
+                let (Some(cache), ring) = (cache.clone(), self.get_ring()) else { return };
+                runtime.control().spawn_blocking(move || {
+                    let epochs = previous_ring.members.iter().map(|member| member.epoch);
+                    let removed_epochs: Vec<_> = epochs.filter(|epoch| !ring.contains_epoch(epoch)).collect();
+                    if !removed_epochs.is_empty() {
+                        cache.demote_copies(&removed_epochs);
+                    }
+                });
+            }
             Effect::Followup(followup) => followup(),
             Effect::Other(Action::ReadCached { call, evidence, blocks }, Some(loan)) => {
                 let cache = cache.clone().expect("only a client with a host cache reads it");

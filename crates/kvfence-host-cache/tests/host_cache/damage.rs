@@ -69,10 +69,11 @@ fn damaged_index_loses_no_slot_and_leaves_no_bytes() {
 #[test]
 fn no_flipped_bit_in_the_index_postpones_the_maximum_age() {
     let mut blocks = create_blocks("a", 300 << 10, 1, 1);
-    for word_index in 0.. {
+    for (word_index, bit) in (0..).flat_map(|index| [0, 1, 2, 50].map(|bit| (index, bit))) {
         let directory = create_directory();
         let mut settings = create_settings(directory.path(), 400 << 10);
         settings.timing.grace_period = Duration::MAX;
+        settings.timing.claim_timeout = Duration::from_secs(600);
         let cache = open_cache(&settings);
         blocks[0].commit.remaining_age = None;
         fill_cache(&cache, &blocks);
@@ -88,7 +89,7 @@ fn no_flipped_bit_in_the_index_postpones_the_maximum_age() {
         };
         blocks[0].commit.remaining_age = Some(Duration::from_millis(100));
         assert!(blocks[0].confirm(&cache));
-        file.write_all_at(&(read_word(offset) ^ 1 << 50).to_ne_bytes(), offset).unwrap();
+        file.write_all_at(&(read_word(offset) ^ 1 << bit).to_ne_bytes(), offset).unwrap();
         wait_until("the bytes are erased", || !contains_bytes(directory.path(), &blocks[0]));
     }
 }

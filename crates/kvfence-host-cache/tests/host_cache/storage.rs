@@ -152,3 +152,17 @@ fn changed_capacity_takes_effect() {
     drop(large_cache);
     wait_until("the directory has shrunk", || measure_allocated_bytes(directory.path()) <= 4 * MIB);
 }
+
+#[test]
+fn popular_copies_of_a_removed_epoch_make_room() {
+    let directory = create_directory();
+    let mut settings = create_settings(directory.path(), 400 << 10);
+    settings.timing.grace_period = std::time::Duration::MAX;
+    let cache = open_cache(&settings);
+    let (old, new) = (create_blocks("a", 300 << 10, 1, 1000), Block::new("a", 300 << 10, 1, 1));
+    fill_cache(&cache, &old);
+    cache.demote_copies(&[kvfence_core::ring::Epoch { incarnation: 1, ..EPOCH }]);
+    assert!(!new.try_insert(&cache));
+    cache.demote_copies(&[EPOCH]);
+    assert!(new.try_insert(&cache));
+}
