@@ -82,3 +82,19 @@ of the slot's state, the reinstallation of the handler, the unblocking of the si
 At first every client claimed the due copies once a second, and copies were due after 10 s. Some copy was due on every node in
 every round, so 400 clients sent 19,000 recheck requests a second, four times the probes of the peak load. Rounds now come every
 10 s and copies are due after 20 s. The price is the erasure time of a purged copy, 38 s instead of 13 s.
+
+## Copies of removed epochs
+
+One run in six of the whole suite failed `store-wipe` with 97 cached hits where it needs 100. That was no noise in the test. Copies of a
+removed epoch can never hit, but kept their priority until the confirmation timeout, so they kept the new epoch's blocks out for a minute.
+Clients now give them the lowest priority when the ring changes. They are not erased then, because another client may have another ring.
+
+| Blocks served by the host cache | At the start | After one new generation | After two | After three |
+|---|---|---|---|---|
+| Before | 40% | 16% | 6% | 1% |
+| After | 42% | 39% | 38% | 43% |
+
+## Damage that postponed an erasure
+
+The independent check flipped bits in the index, and found expired bytes up to 56 s after their maximum age; none was a hit. The expiry time is now
+stored twice. The repeat found 13 s, which fits a flipped phase and the claim timeout. The sweep now applies the expiry time in every phase.
