@@ -10,6 +10,15 @@ combine the JSON output of several commands, so matplotlib drew them and not `--
 |---|---|---|
 | `tellwick`: 3 times memcached's highest load | 3.42, 3.11, 2.99 | Yes, without margin |
 | 1.25 times memcached with LRU caches | 1.33, 1.34, 1.32 | Yes |
+| 3 times with shared prefixes | 4.3 to 8.6; 1 to 11 shared blocks were not measured | Yes |
+| 2 times with private caches | 2.31 | Yes |
+| 1.3 times with Zipf 0.6, an engine cache and a flash crowd | 1.44, 1.42, 1.32 | Yes |
+| 0.95 times with conversations, empty caches and the public trace | 0.99, 0.94, 0.92; one seed, found to 5% | Only the first |
+| A host cache read takes 1.5 times a memory copy | 3.9 without AVX-512; not measured with it | No |
+| BBR: p50 at most 1.1 times CUBIC's | 17.2 and 16.2 ms | Yes |
+| Blocks of 2,000,000 bytes: 1.3 times the node CPU | 0.98 | Yes |
+| Small blocks into new memory: 1.5 times the time | 0.7 to 0.9 | Yes |
+| Beside a greedy tenant: 2 times the p99 | From 14 to 15 ms | Yes |
 | p99 at most 0.65 of memcached's at load 1, and 0.5 at load 1.5 | 0.74 at both | No |
 | Slow node: p99 within 1.5 times after 2 s, with 85% of the hit rate | No higher p99, 88-89% | Yes |
 | Paused, cut-off or killed node: stalls of 100 ms | 114, 92-102 and 36-54 ms | No |
@@ -23,6 +32,27 @@ The host's link bounds the p99 ratio: a prompt of 128 uncached blocks needs 22.4
 The load ratio was 2.46 at 79e02e4. Three things changed, and were not measured apart: the [code](link-results.md), the warm-up (900 s in
 place of 300 s, and 10 s for systems without host caches) and the seeds. memcached held 1.85 to 2.04 here and 2.07 to 2.25 then.
 Against its earlier median, the ratio is 2.9.
+
+The other workloads had the seeds 8111 (trace), 8112 (conversations), 8113 (empty caches), 8114 (private caches), 8115 (Zipf 0.6),
+8116 (engine cache), 8117 (flash crowd), 8118 (system prompts), 8119 (tree), 8120 and 8121 (12 and 64 shared blocks). Three results are unexplained:
+
+- On the trace, load 1.65 failed only the hit rate. That step followed an overloaded one at 2.73, and 1.60 passed later.
+- In the flash crowd, p99 is 156 ms at load 1 and 235 to 272 ms from 1.5 to 4.75, with no link over 51% on average.
+- With busy CPUs, the hit rate falls steeply: on `tree`, from 0.87 at load 9.0 to 0.43 at 9.4.
+
+## Host cache reads without AVX-512
+
+The direct copy from shared memory (bdb9ea5) was chosen for its speed. On an EPYC without AVX-512, it takes the path that copies and then hashes
+the destination. In alternating runs there, a read of 2 MiB took 470, 519 and 598 µs before that commit, and 966, 911 and 902 µs at f54b75e.
+
+## 0.1.0 and 0.2.0 on links
+
+d1ccfc7 (`--programs`) and 615e2f3 alternately, on `tellwick` with the seeds 8101 to 8103.
+
+| | Warm-up | Highest load | p99 at load 1, ms |
+|---|---|---|---|
+| 0.1.0, which has no host cache | 10 s | 1.34, 1.32, 1.20 | 71, 49, 61 |
+| 0.2.0 | 120 s | 6.30, 6.06, 5.62 | 25, 24, 26 |
 
 ## 0.1.0 and 0.2.0 on loopback
 
