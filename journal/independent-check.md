@@ -3,7 +3,7 @@
 `kvfence-bench faults` shares its types and assumptions with the product. This check used a separate recorder and
 checker, written in Python over the `kvfence` package and command by a model that wrote none of the product. They
 are not in the repository. The findings hold for the commits named here. The sections up to "Errors of the check" record
-the first check; the [second check](#second-check) ends with the release candidate.
+the first check. The [second check](#second-check) ends with release 0.1.0, and the [third](#third-check) covers 0.2.0.
 
 ## Method
 
@@ -217,3 +217,66 @@ and 66 of 66 planted violations detected. **Every checked promise held**, with n
 stalls. No block needed the new exception. During the cancellation scenario, steal time was at most 2.9% and CPU pressure at most 51%
 in any second. The stalls of all clients summed to at most 0.6 s in a second, against 19 s in the failed run. The condition therefore
 did not recur, and the cause of the 11 timeouts remains unproven.
+
+## Third check
+
+A model that wrote no product code wrote a new recorder on the public Rust API, and a checker that uses no product code.
+
+### Method
+
+- 26 virtual machines: 16 nodes of 256 MiB behind 400 Mbit/s links, three etcd 3.4.23 members, six client hosts and an observer. Nodes have default
+  flags, a secret and a maximum age of 20 s for one of four tenants. Another tenant, or one of its model versions, is purged about every 16 s.
+- Five client processes on each host share the default host cache, with four different tokens. Two of the 30 have no host cache. One on each
+  host has a long stall timeout and reads single blocks with a timeout of 25 s, so that its requests stay queued through a fault.
+- There are about 2,500 calls a second: blocking, awaited and cancelled, some scattered, with timeouts from 0.2 ms. 17 identities share their tokens, and
+  prompts differ in single tokens, so later blocks differ only through the hash chain. Blocks have 4 KiB, 4,104 bytes, 64 KiB or 2 MiB.
+- Every put attempt writes unique bytes, and every word names its tenant. Every byte of every hit is compared.
+- Removal times come from polling each etcd member every 40 ms. Clocks follow the observer's to about 2 ms, and the rules allow 10 ms.
+- After a call, its buffer is filled with a sentinel, and half of the buffers are also made inaccessible.
+- Each call records its thread's run-queue delay, and a real-time thread on each core records when the process did not run. Only those times excuse a late call.
+
+| Target | Faults, which overlap |
+|---|---|
+| Nodes | Pauses of 0.3 to 20 s; kills of one or four; SIGTERM; power loss; replacement by release 0.1.0 for 20 s; a retired secret |
+| Network | Partitions with clients on both sides; cutoffs from etcd or clients, also in one direction; 9.5 s of delay; 5 or 20 Mbit/s; loss, reordering and duplication; flipped bits |
+| etcd | One, two or all members paused; one or all killed; a wipe |
+| Client hosts | Kills and pauses; cache files with flipped bits, truncated, removed or cleared |
+
+| Promise | Rules |
+|---|---|
+| I1, keys | The bytes are those of one attempt, for this chain and identity. |
+| I2 | That attempt began before the hit and was `committed` or `unknown`, or its writer was killed. A lookup's hit has such an attempt too. |
+| I3 | Hit and commit have one epoch. Nothing is accepted after its removal. No epoch is issued twice or outlives its process. |
+| I4, I5 | No late call; no changed sentinel; no unexpected exit |
+| I6 | Limits on memory, descriptors and cache files. From the second quarter to the last, resident memory grows by at most 10% and 8 MiB, a client's heap by 10% and 0.5 MiB, and descriptors by 10% and 32. |
+| I7 | No hit, miss or commit without permission; no hit 1 s after a secret's retirement; no other tenant's word in a failed read |
+| Purge, maximum age | No hit of an earlier attempt after a purge has returned, or 20 s after the commit |
+| Revalidation | No hit from a stopped or incompatible owner, or of a block that was since rewritten |
+| Erasure | Scans of the cache files every 7 s find no block 2 s after its maximum age, or 62 s after a purge. A killed or paused client on the host extends the first limit to 12 s after that fault. |
+| Outcomes, recovery | `prefix_blocks` matches the statuses. In the last 15 s, the clients with default timeouts use every node and have a hit rate of 0.8. |
+
+Not covered: TLS, etcd restores, `--outage-limit`, the embedded coordinator, quotas, fair shares, frozen clocks, erasure on nodes, Python and the adapters.
+
+### Evidence that the rules can fail
+
+All 28 doctored records were detected, which cover all 26 rules. Local runs also disabled protections in the product, with the edits of `scripts/check_mutations.py`.
+
+| Disabled | Violated |
+|---|---|
+| Together: the status `unknown`, the key's layout, authorization, secret revocation, purge, both checks of the maximum age, the deadline | I1, I2, I7, purge, maximum age, erasure; not I4, as no node stalled |
+| The deadline, by 60 ms, with a paused node | I4 |
+| The tenant in key and index | I1, I7 |
+| Revocation of buffers | I5, by both methods |
+| Revalidation | Revalidation, I3, purge, maximum age, erasure |
+| Both lease checks, and the client's use of the ring | I3, after the correction below |
+
+The control run violated only the rule on growth, which a run of two minutes does not meet because it is still warming up.
+
+### Errors of the check
+
+- The first run reported another tenant's bytes in six failed reads, each after bit flips in that host's files. Tenant marks differed in one bit. They now differ
+  in 16, and no report recurred.
+- One awaited call in that run was 116 ms late, in its process's first second, while other threads prefaulted their buffers. The cause is unproven.
+  Calls now start after that, and no such call recurred.
+- With a stall timeout of 30 s, clients gave up on a paused node after about 11 s, so the disabled lease checks went unnoticed. It is 100 s from e0656a9 on.
+- The rule on erasure accepted any client pause as an excuse, even one that began after the limit. That hid finding 11. The totals use the corrected rule.

@@ -1,6 +1,6 @@
 # Scale
 
-`docs/scale.md` has the current figures and describes the machines. This page has the experiments behind them. Each row
+`docs/scale.md` has the current figures and describes the machines. All sections but the last are from protocol 1. Each row
 is one run, with 64 KiB blocks, 48 one-core nodes and 400 clients on separate virtual machines unless it says otherwise.
 The machines differ in speed by up to a factor of 2, and the seed decides which of them hold the popular prompts, so only
 large differences count.
@@ -147,6 +147,9 @@ more than 30 ms. Six were on a machine with 22-35% CPU use, where no request was
 An awaited call ends on the one timer thread that all clients of a `Runtime` share. That thread also waits for each client's lock and runs
 queued events, and its run-queue delay was not recorded. On one machine, with 35 clients in a process, 480 nodes, 48 of them paused and a
 timeout of 60 ms, the largest overrun was 4 ms.
+
+Since abe1996 and dd85cf1, deadlines have a thread of their own. **No run of 4,000 clients followed, so it is not known whether that removes the late calls.**
+On e0656a9, 400 clients on 48 nodes had no late call in two runs with six nodes cut off. With a timeout of 60 ms, the longest call took 69 ms.
 
 **Hit rate.** It falls before any fault. In the second run, 96,893 blocks had `node_suspected`, about one for every second restore. Most advice
 named the nodes of seven machines. Those stayed at 67-91% CPU use, with 13-25% steal time, while clients avoided them; the median machine
