@@ -280,3 +280,46 @@ The control run violated only the rule on growth, which a run of two minutes doe
   Calls now start after that, and no such call recurred.
 - With a stall timeout of 30 s, clients gave up on a paused node after about 11 s, so the disabled lease checks went unnoticed. It is 100 s from e0656a9 on.
 - The rule on erasure accepted any client pause as an excuse, even one that began after the limit. That hid finding 11. The totals use the corrected rule.
+
+### Totals
+
+One run for each commit, each with a new seed. A first run of 330 s on 851da25, with 27.8 million hits, led to the first two corrections and is left out.
+**Every run failed the rule on growth** (finding 12). On f54b75e, every other rule held.
+
+| | 851da25 | e0656a9 | f54b75e |
+|---|---|---|---|
+| Duration | 1,240 s | 1,920 s | 1,280 s |
+| Calls | 3,143,537 | 4,924,700 | 3,254,809 |
+| Calls that met their deadline or were cancelled | 232,212 | 351,675 | 225,921 |
+| Calls without permission | 29,006 | 43,871 | 29,516 |
+| Hits compared | 102,513,817 | 167,599,924 | 109,492,025 |
+| From host caches | 74,023,965 | 121,640,906 | 82,323,921 |
+| Of 2 MiB | 9,894 | 16,390 | 10,927 |
+| Epochs removed | 182 | 243 | 172 |
+| Blocks requested under a removed epoch, none accepted | 1,050,452 | 1,803,429 | 1,073,450 |
+| Purges confirmed | 70 of 78 | 108 of 116 | 74 of 78 |
+| Late calls in an injected pause of their client; others | 102; 0 | 179; 0 | 92; 0 |
+| Largest overrun of the other calls | 41 ms | 43 ms | 23 ms |
+| Prefix hit rate | 0.62 | 0.66 | 0.64 |
+| Restore p99 from the call's entry, in 50 s without new faults after each 10 minutes | 54, 56 ms | 45, 51, 53 ms | 54, 47 ms |
+| Largest anonymous resident memory of a node; of a client, MiB | 283; 46 | 290; 53 | 286; 62 |
+| Most descriptors of a node; of a client | 91; 83 | 91; 97 | 103; 90 |
+| Longest time from a maximum age to a scan that found the block | **56 s** | **13 s** | None found |
+| Clients that failed the rule on growth | **4** | **6** | **7** |
+
+### Findings
+
+10. After bit flips in a cache file, expired blocks stayed in it for up to 56 s. None was a hit. Since 6bd6a6e, the expiry time is stored twice.
+11. On e0656a9, one put's bytes still stayed for 13 s after bit flips. Since f54b75e, an expired copy is erased in any phase. The runs hit such a bit rarely, so the
+    evidence for both fixes is mainly the test `no_flipped_bit_in_the_index_postpones_the_maximum_age`.
+12. **Open:** a client's resident memory keeps growing, although its live heap stays at a median of 2.1 to 2.7 MiB. The median after 20 minutes was 22, 22 and 33 MiB,
+    and 27 MiB after 32 minutes on e0656a9. It is freed memory in glibc's arenas, of the client or the recorder: after 405 s, three hosts with `MALLOC_ARENA_MAX=1` were level
+    at 7.1-7.7 MiB, and three without it were at 12.4-14.4 MiB. No run was long enough to show a limit. The faster growth on f54b75e was not investigated.
+
+The runs of 4,000 clients had late calls; [scale.md](scale.md#protocol-2-at-ten-times-the-peak-rate) has them.
+
+### Review of changed tests
+
+dbfae8d changes only how the fault testbed chooses ports, and no limit, timing or workload. f54b75e makes the test of flipped bits stricter: it flips four bits of each
+word instead of one, and its claim timeout of 600 s exceeds the test's wait, so that timeout cannot be what erases the bytes. Its new test of removed epochs
+calls `demote_copies` directly, and so does not cover the client's call after a ring change.
