@@ -208,8 +208,8 @@ impl Client {
         options: CallOptions,
         started_at: Instant,
     ) -> CancelOnDrop {
-        let (id, loan) = self.driver.start_call(operation, keys, memory, options, started_at);
-        CancelOnDrop(Call { driver: self.driver.clone(), id, loan })
+        let (id, context) = self.driver.start_call(operation, keys, memory, options, started_at);
+        CancelOnDrop(Call { driver: self.driver.clone(), id, context })
     }
 }
 

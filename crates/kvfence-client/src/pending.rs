@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::io::{Driver, Loan};
+use crate::io::{CallContext, Driver};
 use crate::outcome::{Outcome, Reason};
 use crate::state::CallId;
 
@@ -14,13 +14,13 @@ use crate::state::CallId;
 pub struct Call {
     pub(crate) driver: Driver,
     pub(crate) id: CallId,
-    pub(crate) loan: Arc<Loan>,
+    pub(crate) context: Arc<CallContext>,
 }
 
 impl Call {
     /// Whether the call has ended. Then the client no longer touches its memory.
     pub fn is_done(&self) -> bool {
-        self.loan.get_outcome().is_some()
+        self.context.get_outcome().is_some()
     }
 
     /// Ends the call. When this returns, the client no longer touches its memory.
@@ -30,19 +30,19 @@ impl Call {
 
     /// Blocks until the call ends, which is at its deadline at the latest.
     pub fn wait(&self) -> Outcome {
-        self.wait_until(self.loan.deadline).expect("a call has an outcome at its deadline")
+        self.wait_until(self.context.deadline).expect("a call has an outcome at its deadline")
     }
 
     /// Like [`Self::wait`], but returns `None` if the call is still running after `timeout`.
     pub fn wait_timeout(&self, timeout: Duration) -> Option<Outcome> {
-        self.wait_until(Instant::now().checked_add(timeout).unwrap_or(self.loan.deadline))
+        self.wait_until(Instant::now().checked_add(timeout).unwrap_or(self.context.deadline))
     }
 
     /// Runs `callback` when the call ends, on a thread where it delays no call, or at once if the call has ended.
     pub fn on_done(&self, callback: impl FnOnce() + Send + 'static) {
         let runtime = self.driver.get_runtime().clone();
         let mut callback = Some(callback);
-        let is_registered = self.loan.add_listener(|| {
+        let is_registered = self.context.add_listener(|| {
             let callback = callback.take().expect("the listener is created once");
             let handle = runtime.control().clone();
             // The callback keeps its thread pool alive even if the client is dropped first.
@@ -53,25 +53,25 @@ impl Call {
 
     /// The waiting thread enforces the deadline itself, so that it does not depend on a timer being scheduled.
     fn wait_until(&self, limit: Instant) -> Option<Outcome> {
-        self.loan.wait_until(limit.min(self.loan.deadline));
-        if limit >= self.loan.deadline {
+        self.context.wait_until(limit.min(self.context.deadline));
+        if limit >= self.context.deadline {
             self.end(Reason::Deadline);
         }
-        self.loan.get_outcome().cloned()
+        self.context.get_outcome().cloned()
     }
 
     fn end(&self, reason: Reason) {
         if !self.is_done() {
             self.driver.end_call(self.id, reason);
             // Another thread may have ended the call first, and not have revoked the access yet.
-            self.loan.memory.revoke();
+            self.context.memory.revoke();
         }
     }
 
     /// Completes when the call ends.
     pub(crate) fn wait_async(&self) -> impl Future<Output = ()> + use<> {
         let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
-        self.loan.add_listener(move || Box::new(move || drop(sender)));
+        self.context.add_listener(move || Box::new(move || drop(sender)));
         async { _ = receiver.await }
     }
 }

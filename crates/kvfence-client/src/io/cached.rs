@@ -9,8 +9,8 @@ use kvfence_core::message::Commit;
 use kvfence_host_cache::{HostCache, Name};
 use kvfence_net::WorkerPool;
 
+use super::call_context::CallContext;
 use super::events::{EventSink, create_event};
-use super::loan::Loan;
 use crate::log::Logger;
 use crate::state::CallId;
 
@@ -27,13 +27,13 @@ const MAX_RECHECK_COUNT: usize = 32_768;
 pub(super) struct CachedRead {
     pub(super) cache: Arc<HostCache>,
     pub(super) call: CallId,
-    pub(super) loan: Arc<Loan>,
+    pub(super) context: Arc<CallContext>,
     pub(super) evidence: LeaseEvidence,
 }
 
 impl CachedRead {
     fn get_name(&self, index: usize) -> Name<'_> {
-        let keys = &self.loan.keys;
+        let keys = &self.context.keys;
         Name {
             namespace: keys.identity().namespace(),
             key: &keys.keys()[index],
@@ -53,7 +53,7 @@ impl CachedRead {
         let call = self.call;
         sink.queue(create_event(move |state, now| state.handle_cache_search(now, call, &results)));
         let read = Arc::new(self);
-        for blocks in blocks.chunks(TASK_BYTES.div_ceil(read.loan.block_bytes())) {
+        for blocks in blocks.chunks(TASK_BYTES.div_ceil(read.context.block_bytes())) {
             let (read, sink, blocks) = (read.clone(), sink.clone(), blocks.to_vec());
             workers.spawn(async move {
                 let copied: Vec<_> = blocks
@@ -70,12 +70,12 @@ impl CachedRead {
     }
 
     fn copy_block(&self, index: usize, commit: Commit) -> Option<ReceivedBlock> {
-        let (name, mut hasher) = (self.get_name(index), self.loan.begin_block(index));
+        let (name, mut hasher) = (self.get_name(index), self.context.begin_block(index));
         let echoed_key = *name.key;
         let is_complete =
-            self.cache.read(name, commit.id, |piece| self.loan.write_piece(index, piece, &mut hasher));
+            self.cache.read(name, commit.id, |piece| self.context.write_piece(index, piece, &mut hasher));
         let block = is_complete.then_some(ReceivedBlock { echoed_key, commit, hasher })?;
-        if block.verify(self.loan.block_bytes()).is_err() {
+        if block.verify(self.context.block_bytes()).is_err() {
             self.cache.discard(self.get_name(index));
         }
         Some(block)

@@ -59,12 +59,12 @@ impl<S: EventSink> ConnectionTask<S> {
                     }
                     self.outbox.push_frame(request_id, request);
                 }
-                Some(Command::Fetch { request_id, request, loan, indexes, cache_weight }) => {
-                    self.targets.lock().insert(request_id, (loan, cache_weight), indexes);
+                Some(Command::Fetch { request_id, request, context, indexes, cache_weight }) => {
+                    self.targets.lock().insert(request_id, (context, cache_weight), indexes);
                     self.outbox.push_frame(request_id, request);
                 }
-                Some(Command::Upload { loan, index, reservation }) => {
-                    self.outbox.push_upload(loan, index, reservation)
+                Some(Command::Upload { context, index, reservation }) => {
+                    self.outbox.push_upload(context, index, reservation)
                 }
                 Some(Command::Watch) => self.watch_requested.notify_one(),
                 Some(Command::Close) | None => return,

@@ -14,10 +14,10 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::AbortHandle;
 
 use super::cached::{CachedRead, run_rechecks};
+use super::call_context::CallContext;
 use super::connection::ConnectionTask;
 use super::deadlines::Deadlines;
 use super::events::{Command, Event, EventSink, Followup};
-use super::loan::Loan;
 use crate::admin::request_ring;
 use crate::config::{CallOptions, ClientConfig, Runtime};
 use crate::memory::CallerMemory;
@@ -34,7 +34,7 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_micros(100);
 
 struct Tables {
     state: State,
-    loans: HashMap<CallId, Arc<Loan>>,
+    calls: HashMap<CallId, Arc<CallContext>>,
     connections: HashMap<ConnectionId, mpsc::UnboundedSender<Command>>,
     /// When the timer task wakes next.
     wakes_at: Option<Timestamp>,
@@ -50,11 +50,11 @@ enum Effect {
         thread_index: usize,
         commands: mpsc::UnboundedReceiver<Command>,
     },
-    Release(Arc<Loan>),
+    Release(Arc<CallContext>),
     /// With the previous ring.
     ReplaceRing(Arc<Ring>),
     Followup(Followup),
-    Other(Action, Option<Arc<Loan>>),
+    Other(Action, Option<Arc<CallContext>>),
 }
 
 /// What callers can read without the state machine's lock.
@@ -103,10 +103,10 @@ impl Driver {
             credential_version: security.get_token_version(),
             random_seed: rand::random(),
         };
-        let (loans, connections, wakes_at, background_tasks) = Default::default();
+        let (calls, connections, wakes_at, background_tasks) = Default::default();
         let tables = Tables {
             state: State::new(settings, read_clock()),
-            loans,
+            calls,
             connections,
             wakes_at,
             background_tasks,
@@ -142,10 +142,11 @@ impl Driver {
         memory: CallerMemory,
         options: CallOptions,
         entered_at: Instant,
-    ) -> (CallId, Arc<Loan>) {
+    ) -> (CallId, Arc<CallContext>) {
         let (now, timeout) = (read_clock().duration_since(Timestamp::ZERO), options.timeout.min(MAX_TIMEOUT));
         let started_at = Timestamp::from_origin(now.saturating_sub(entered_at.elapsed()));
-        let loan = Arc::new(Loan::new(operation, keys.clone(), memory, entered_at..entered_at + timeout));
+        let context =
+            Arc::new(CallContext::new(operation, keys.clone(), memory, entered_at..entered_at + timeout));
         let request = CallRequest {
             operation,
             keys: keys.clone(),
@@ -156,11 +157,11 @@ impl Driver {
         let id = self.update_tables(|tables, now| {
             tables.state.handle_credential_version(now, self.0.security.get_token_version());
             let id = tables.state.handle_call(now, request);
-            tables.loans.insert(id, loan.clone());
-            self.0.deadlines.insert(loan.deadline, id);
+            tables.calls.insert(id, context.clone());
+            self.0.deadlines.insert(context.deadline, id);
             id
         });
-        (id, loan)
+        (id, context)
     }
 
     pub(crate) fn end_call(&self, id: CallId, reason: Reason) {
@@ -277,11 +278,11 @@ impl Driver {
                 return Some(Effect::Connect { id, address, thread_index, commands });
             }
             Action::Finish { call, outcome } => {
-                let loan = tables.loans.remove(&call)?;
-                self.0.deadlines.remove(loan.deadline, call);
-                self.0.metrics.count_call(loan.operation, &outcome, loan.started_at.elapsed());
-                _ = loan.outcome.set(outcome);
-                return Some(Effect::Release(loan));
+                let context = tables.calls.remove(&call)?;
+                self.0.deadlines.remove(context.deadline, call);
+                self.0.metrics.count_call(context.operation, &outcome, context.started_at.elapsed());
+                _ = context.outcome.set(outcome);
+                return Some(Effect::Release(context));
             }
             Action::Close { connection } => (connection, Command::Close),
             Action::Watch { connection } => (connection, Command::Watch),
@@ -293,16 +294,17 @@ impl Driver {
                 Command::Fetch {
                     request_id,
                     request,
-                    loan: tables.loans.get(&call)?.clone(),
+                    context: tables.calls.get(&call)?.clone(),
                     indexes,
                     cache_weight,
                 },
             ),
-            Action::Upload { connection, call, index, reservation } => {
-                (connection, Command::Upload { loan: tables.loans.get(&call)?.clone(), index, reservation })
-            }
+            Action::Upload { connection, call, index, reservation } => (
+                connection,
+                Command::Upload { context: tables.calls.get(&call)?.clone(), index, reservation },
+            ),
             Action::ReadCached { call, .. } => {
-                return Some(Effect::Other(action, tables.loans.get(&call).cloned()));
+                return Some(Effect::Other(action, tables.calls.get(&call).cloned()));
             }
             Action::Notify(Notice::RingChanged) => {
                 let ring = tables.state.get_ring().clone();
@@ -326,7 +328,7 @@ impl Driver {
                 );
                 runtime.workers.get_handle(thread_index).spawn(task);
             }
-            Effect::Release(loan) => loan.release(),
+            Effect::Release(context) => context.release(),
             Effect::ReplaceRing(previous_ring) => {
                 self.report_notice(Notice::RingChanged);
                 let (Some(cache), ring) = (cache.clone(), self.get_ring()) else { return };
@@ -339,9 +341,9 @@ impl Driver {
                 });
             }
             Effect::Followup(followup) => followup(),
-            Effect::Other(Action::ReadCached { call, evidence, blocks }, Some(loan)) => {
+            Effect::Other(Action::ReadCached { call, evidence, blocks }, Some(context)) => {
                 let cache = cache.clone().expect("only a client with a host cache reads it");
-                CachedRead { cache, call, loan, evidence }.start(self, &runtime.workers, blocks);
+                CachedRead { cache, call, context, evidence }.start(self, &runtime.workers, blocks);
             }
             Effect::Other(Action::ConfirmCached { namespace, epoch, answers }, _) => {
                 let cache = cache.clone().expect("only a client with a host cache rechecks it");

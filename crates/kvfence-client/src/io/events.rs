@@ -6,7 +6,7 @@ use kvfence_core::message::{Request, ReservationId};
 use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
 
-use super::loan::Loan;
+use super::call_context::CallContext;
 use crate::state::{CacheWeight, State};
 
 /// Work that an event leaves for after the state machine's lock.
@@ -46,12 +46,12 @@ pub(super) enum Command {
     Fetch {
         request_id: u64,
         request: Request,
-        loan: Arc<Loan>,
+        context: Arc<CallContext>,
         indexes: Vec<usize>,
         cache_weight: CacheWeight,
     },
     Upload {
-        loan: Arc<Loan>,
+        context: Arc<CallContext>,
         index: usize,
         reservation: ReservationId,
     },

@@ -5,13 +5,13 @@
 //! outside the lock.
 
 mod cached;
+mod call_context;
 mod connection;
 mod deadlines;
 mod driver;
 mod events;
-mod loan;
 mod receive;
 mod send;
 
+pub(crate) use call_context::CallContext;
 pub(crate) use driver::Driver;
-pub(crate) use loan::Loan;

@@ -11,8 +11,8 @@ use kvfence_core::message::{Reply, Response};
 use kvfence_host_cache::{HostCache, Insertion, Name};
 use kvfence_net::{Frame, NetError, Receiver};
 
+use super::call_context::CallContext;
 use super::events::{EventSink, Followup};
-use super::loan::Loan;
 use crate::state::{CacheWeight, ConnectionId, Targets};
 use crate::sync::Mutex;
 
@@ -20,14 +20,14 @@ use crate::sync::Mutex;
 const MAX_BATCH_EVENTS: usize = 64;
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
-pub(super) type SharedTargets = Mutex<Targets<(Arc<Loan>, CacheWeight)>>;
+pub(super) type SharedTargets = Mutex<Targets<(Arc<CallContext>, CacheWeight)>>;
 
 /// A block whose payload is arriving, or has arrived.
 struct Arrival {
     request_id: u64,
     position: usize,
     grant: LeaseGrant,
-    loan: Arc<Loan>,
+    context: Arc<CallContext>,
     index: usize,
     block: ReceivedBlock,
     received_bytes: usize,
@@ -39,7 +39,7 @@ impl Arrival {
     fn write_piece(&mut self, piece: &[u8]) {
         let is_in_order = self.received_bytes == self.block.hasher.byte_count();
         self.received_bytes += piece.len();
-        if is_in_order && self.loan.write_piece(self.index, piece.into(), &mut self.block.hasher) {
+        if is_in_order && self.context.write_piece(self.index, piece.into(), &mut self.block.hasher) {
             self.insertion.iter_mut().for_each(|insertion| insertion.write(piece));
         }
     }
@@ -101,8 +101,8 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
                 self.events.lock().push(Event::Response(request_id, message));
             }
             // A payload that is longer than its block must not pass for the block's exact length.
-            if let Some(arrival) =
-                current.take_if(|arrival| arrival.received_bytes + payload_bytes > arrival.loan.block_bytes())
+            if let Some(arrival) = current
+                .take_if(|arrival| arrival.received_bytes + payload_bytes > arrival.context.block_bytes())
             {
                 arrival.received_bytes += payload_bytes;
             }
@@ -111,7 +111,7 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
                 current.iter_mut().for_each(|arrival| arrival.write_piece(piece));
             });
             receiving.await?;
-            let complete = arrival.take_if(|arrival| arrival.received_bytes >= arrival.loan.block_bytes());
+            let complete = arrival.take_if(|arrival| arrival.received_bytes >= arrival.context.block_bytes());
             let mut events = self.events.lock();
             events.extend(complete.map(Event::Block));
             batch_bytes += payload_bytes;
@@ -125,22 +125,23 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
 
     fn begin_block(&self, request_id: u64, reply: &Reply) -> Option<Arrival> {
         let &Reply::Block { index: position, grant, key, commit } = reply else { return None };
-        let ((loan, cache_weight), index) = self.targets.lock().take_block(request_id, position as usize)?;
+        let ((context, cache_weight), index) =
+            self.targets.lock().take_block(request_id, position as usize)?;
         let name = Name {
-            namespace: loan.keys.identity().namespace(),
-            key: &loan.keys.keys()[index],
+            namespace: context.keys.identity().namespace(),
+            key: &context.keys.keys()[index],
             epoch: grant.epoch,
         };
         let insertion = self
             .cache
             .as_ref()
             .and_then(|cache| cache.begin_insert(name, &cache_weight.scale_popularity(commit)));
-        let block = ReceivedBlock { echoed_key: key, commit, hasher: loan.begin_block(index) };
+        let block = ReceivedBlock { echoed_key: key, commit, hasher: context.begin_block(index) };
         Some(Arrival {
             request_id,
             position: position as usize,
             grant,
-            loan,
+            context,
             index,
             block,
             received_bytes: 0,

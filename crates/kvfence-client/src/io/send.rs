@@ -12,7 +12,7 @@ use kvfence_core::message::{Request, ReservationId};
 use kvfence_net::{NetError, Sender};
 use tokio::sync::Notify;
 
-use super::loan::Loan;
+use super::call_context::CallContext;
 use crate::sync::Mutex;
 
 /// The payload of one data frame. It is still in the CPU's cache from hashing when the kernel copies it.
@@ -23,7 +23,7 @@ static PADDING: [u8; 16 << 10] = [0; 16 << 10];
 #[derive(Default)]
 pub(super) struct Outbox {
     frames: Mutex<Vec<(u64, Request)>>,
-    uploads: Mutex<VecDeque<(Arc<Loan>, usize, ReservationId)>>,
+    uploads: Mutex<VecDeque<(Arc<CallContext>, usize, ReservationId)>>,
     filled: Notify,
 }
 
@@ -33,8 +33,8 @@ impl Outbox {
         self.filled.notify_one();
     }
 
-    pub(super) fn push_upload(&self, loan: Arc<Loan>, index: usize, reservation: ReservationId) {
-        self.uploads.lock().push_back((loan, index, reservation));
+    pub(super) fn push_upload(&self, context: Arc<CallContext>, index: usize, reservation: ReservationId) {
+        self.uploads.lock().push_back((context, index, reservation));
         self.filled.notify_one();
     }
 
@@ -48,16 +48,18 @@ impl Outbox {
         loop {
             self.queue_frames(sender);
             let upload = self.uploads.lock().pop_front();
-            let Some((loan, index, reservation)) = upload else {
+            let Some((context, index, reservation)) = upload else {
                 sender.flush().await?;
                 self.filled.notified().await;
                 continue;
             };
-            sent_blocks
-                .push((reservation, self.send_block(sender, &loan, index, reservation, has_progress).await?));
-            sent_bytes += loan.block_bytes();
+            sent_blocks.push((
+                reservation,
+                self.send_block(sender, &context, index, reservation, has_progress).await?,
+            ));
+            sent_bytes += context.block_bytes();
             // Small blocks share one event, unless a large one would hold up their commits.
-            let next_bytes = self.uploads.lock().front().map(|(loan, ..)| loan.block_bytes());
+            let next_bytes = self.uploads.lock().front().map(|(context, ..)| context.block_bytes());
             if next_bytes.is_none_or(|next_bytes| sent_bytes + next_bytes > CHUNK_BYTES) {
                 report_uploads(std::mem::take(&mut sent_blocks));
                 sent_bytes = 0;
@@ -76,21 +78,22 @@ impl Outbox {
     async fn send_block(
         &self,
         sender: &mut Sender,
-        loan: &Loan,
+        context: &CallContext,
         index: usize,
         reservation: ReservationId,
         has_progress: &AtomicBool,
     ) -> Result<Option<Checksum>, NetError> {
-        let (range, mut hasher) = (loan.get_block_range(index), BlockHasher::new(&loan.keys.keys()[index]));
+        let (range, mut hasher) =
+            (context.get_block_range(index), BlockHasher::new(&context.keys.keys()[index]));
         for start in range.clone().step_by(CHUNK_BYTES) {
             let chunk = start..range.end.min(start + CHUNK_BYTES);
             let hash = |pieces: &[&[u8]]| pieces.iter().for_each(|piece| hasher.update(piece));
-            if loan.memory.read(chunk.clone(), hash).is_none() {
+            if context.memory.read(chunk.clone(), hash).is_none() {
                 return Ok(None);
             }
             self.queue_frames(sender);
             sender.queue(0, &Request::Data { reservation }, chunk.len());
-            send_chunk(sender, loan, chunk, has_progress).await?;
+            send_chunk(sender, context, chunk, has_progress).await?;
         }
         Ok(Some(hasher.finish()))
     }
@@ -98,17 +101,18 @@ impl Outbox {
 
 async fn send_chunk(
     sender: &mut Sender,
-    loan: &Loan,
+    context: &CallContext,
     mut chunk: Range<usize>,
     has_progress: &AtomicBool,
 ) -> Result<(), NetError> {
     while !chunk.is_empty() {
-        let sent = poll_fn(|context| {
-            let sent = loan
+        let sent = poll_fn(|task_context| {
+            let sent = context
                 .memory
-                .read(chunk.clone(), |pieces| sender.poll_send_payload(context, pieces.iter().copied()));
+                .read(chunk.clone(), |pieces| sender.poll_send_payload(task_context, pieces.iter().copied()));
             sent.unwrap_or_else(|| {
-                sender.poll_send_payload(context, [&PADDING[..chunk.len().min(PADDING.len())]].into_iter())
+                sender
+                    .poll_send_payload(task_context, [&PADDING[..chunk.len().min(PADDING.len())]].into_iter())
             })
         });
         chunk.start += sent.await?;

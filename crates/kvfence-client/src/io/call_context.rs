@@ -15,7 +15,7 @@ use crate::sync::Mutex;
 /// Runs on the thread that ends the call, so it must not block.
 type Listener = Box<dyn FnOnce() + Send>;
 
-pub(crate) struct Loan {
+pub(crate) struct CallContext {
     pub(super) operation: Operation,
     pub(super) keys: KeyChain,
     pub(crate) memory: CallerMemory,
@@ -27,7 +27,7 @@ pub(crate) struct Loan {
     ended: Condvar,
 }
 
-impl Loan {
+impl CallContext {
     pub(super) fn new(
         operation: Operation,
         keys: KeyChain,
