@@ -345,7 +345,7 @@ impl Driver {
                 let cache = cache.clone().expect("only a client with a host cache reads it");
                 CachedRead { cache, call, context, evidence }.start(self, &runtime.workers, blocks);
             }
-            Effect::Other(Action::ConfirmCached { namespace, epoch, answers }, _) => {
+            Effect::Other(Action::ConfirmCached { namespace, epoch, answers, .. }, _) => {
                 let cache = cache.clone().expect("only a client with a host cache rechecks it");
                 runtime.control().spawn_blocking(move || {
                     for (key, commit) in &answers {

@@ -125,8 +125,13 @@ pub enum Action {
     /// Looks for `blocks` of `call` in the host cache. Answered by `handle_cache_search`, and for each block that is
     /// there by `handle_cached_block` with `evidence`.
     ReadCached { call: CallId, evidence: LeaseEvidence, blocks: Vec<(usize, Commit)> },
-    /// Tells the host cache what the node with `epoch` holds now.
-    ConfirmCached { namespace: Namespace, epoch: Epoch, answers: Vec<(BlockKey, Option<Commit>)> },
+    /// Tells the host cache what the node with `epoch` held at some time after `sent_at`.
+    ConfirmCached {
+        namespace: Namespace,
+        epoch: Epoch,
+        sent_at: Timestamp,
+        answers: Vec<(BlockKey, Option<Commit>)>,
+    },
     /// Asks a seed for its ring on a connection of its own. Answered by `handle_seed_answer`.
     FetchRing { attempt_id: u64, seed_index: usize, timeout: Duration },
     /// Revokes the access to the call's memory, and returns `outcome` to the caller.

@@ -193,7 +193,12 @@ impl State {
             }
             (Pending::Recheck { namespace, keys }, Reply::Probed { grant, commits, .. }) => {
                 let answers = keys.into_iter().zip(commits).collect();
-                self.actions.push_back(Action::ConfirmCached { namespace, epoch: grant.epoch, answers });
+                self.actions.push_back(Action::ConfirmCached {
+                    namespace,
+                    epoch: grant.epoch,
+                    sent_at,
+                    answers,
+                });
             }
             (
                 Pending::Reserve { call, indexes, context_count, charge },

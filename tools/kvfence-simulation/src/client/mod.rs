@@ -156,7 +156,7 @@ impl Client {
             Action::ReadCached { call, evidence, blocks } => {
                 self.search_cache(call, evidence, blocks, context)
             }
-            Action::ConfirmCached { namespace, epoch, answers } => {
+            Action::ConfirmCached { namespace, epoch, answers, .. } => {
                 let cache = context.host_caches.get_mut(&self.host).expect("the host has a cache");
                 answers
                     .iter()
