@@ -123,7 +123,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "$OLD if $OFF { block.memory.release_early(); }",
         ),
     ],
-    "buffer-revocation": [skip_statement("client/src/memory.rs", "*self.segments.write() = None;")],
+    "buffer-revocation": [Edit("client/src/access.rs", "(!state.is_revoked)", "($OFF || !state.is_revoked)")],
     "authorization": [
         Edit("node/src/connection/job.rs", "claims.permits(&namespace.tenant, rights)", "$OFF || $OLD")
     ],

@@ -1,4 +1,4 @@
-//! The public calls: checks their arguments and lends the caller's memory to them.
+//! The public calls: checks their arguments and gives them access to the caller's memory.
 #![allow(unsafe_code)]
 
 use std::collections::BTreeMap;
@@ -208,8 +208,8 @@ impl Client {
         options: CallOptions,
         started_at: Instant,
     ) -> CancelOnDrop {
-        let (id, context) = self.driver.start_call(operation, keys, memory, options, started_at);
-        CancelOnDrop(Call { driver: self.driver.clone(), id, context })
+        let context = self.driver.start_call(operation, keys, memory, options, started_at);
+        CancelOnDrop(Call { driver: self.driver.clone(), context })
     }
 }
 

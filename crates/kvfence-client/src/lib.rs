@@ -20,6 +20,7 @@
 //!
 //! `state` makes every decision, and `io` carries them out with sockets, timers and the caller's memory.
 
+mod access;
 pub mod admin;
 mod borrowing;
 mod client;

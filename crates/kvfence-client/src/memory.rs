@@ -9,7 +9,7 @@ use kvfence_net::copy::{Piece, copy_and_hash};
 use kvfence_net::pages::{HUGE_PAGE_BYTES, is_resident, may_fault_huge_page, prepare_huge_page};
 use rustix::mm::{Advice, madvise};
 
-use crate::sync::RwLock;
+use crate::access::AccessControl;
 
 /// A contiguous piece of the caller's memory.
 #[derive(Clone, Copy, Debug)]
@@ -79,8 +79,9 @@ unsafe impl Destination for Vec<u8> {
 
 /// Revocable access to concatenated segments.
 pub(crate) struct CallerMemory {
-    /// Each segment with the offset of its end; `None` once revoked.
-    segments: RwLock<Option<Vec<(usize, Segment)>>>,
+    /// Each segment with the offset of its end.
+    segments: Vec<(usize, Segment)>,
+    pub(crate) access: AccessControl,
     byte_count: usize,
 }
 
@@ -97,7 +98,7 @@ fn find_pieces(segments: &[(usize, Segment)], range: Range<usize>) -> impl Itera
 
 impl CallerMemory {
     /// # Safety
-    /// Until [`Self::revoke`] returns, `segments` must meet the contract of [`Source`] if the
+    /// Until `access` is released, `segments` must meet the contract of [`Source`] if the
     /// call reads them, and that of [`Destination`] if it writes them.
     pub(crate) unsafe fn new(segments: impl IntoIterator<Item = Segment>) -> Self {
         let mut byte_count = 0usize;
@@ -105,27 +106,25 @@ impl CallerMemory {
             byte_count = byte_count.saturating_add(segment.length);
             (byte_count, segment)
         });
-        Self { segments: RwLock::new(Some(segments.collect())), byte_count }
+        Self { segments: segments.collect(), access: AccessControl::default(), byte_count }
     }
 
     pub(crate) fn create_empty() -> Self {
-        Self { segments: RwLock::new(None), byte_count: 0 }
+        Self { segments: Vec::new(), access: AccessControl::default(), byte_count: 0 }
     }
 
     pub(crate) fn byte_count(&self) -> usize {
         self.byte_count
     }
 
-    /// Waits for running copies and prevents later ones.
-    pub(crate) fn revoke(&self) {
-        *self.segments.write() = None;
-    }
-
     /// Faults in the huge pages under `range` of a restore's memory. Such a fault can take longer than
-    /// the deadline's tolerance, so its slow part runs first on other memory, outside the lock.
+    /// the deadline's tolerance, so its slow part runs first on other memory, without access to this one.
     pub(crate) fn prefault(&self, range: Range<usize>) {
+        if self.access.is_released() {
+            return;
+        }
         let mut addresses = Vec::new();
-        for piece in self.segments.read().iter().flat_map(|segments| find_pieces(segments, range.clone())) {
+        for piece in find_pieces(&self.segments, range) {
             let (start, last) = (piece.address.addr(), piece.address.addr() + piece.length - 1);
             let page_starts =
                 (start / HUGE_PAGE_BYTES..=last / HUGE_PAGE_BYTES).map(|page| page * HUGE_PAGE_BYTES);
@@ -138,8 +137,8 @@ impl CallerMemory {
                 continue;
             }
             prepare_huge_page();
-            let Some(_segments) = &*self.segments.read() else { return };
-            // SAFETY: the read lock excludes `revoke`, so the page is mapped, and this advice changes no
+            let Some(_guard) = self.access.acquire() else { return };
+            // SAFETY: the guard delays the release, so the page is mapped, and this advice changes no
             // byte. Kernels before 5.14 refuse it.
             _ = unsafe {
                 madvise(std::ptr::without_provenance_mut(page_address), 1, Advice::LinuxPopulateWrite)
@@ -149,12 +148,12 @@ impl CallerMemory {
 
     /// Copies `source` to `offset` of a restore's memory and adds it to `hasher`. `false` if access is revoked.
     pub(crate) fn write(&self, offset: usize, source: Piece<'_>, hasher: &mut BlockHasher) -> bool {
-        let Some(segments) = &*self.segments.read() else { return false };
+        let Some(_guard) = self.access.acquire() else { return false };
         let mut start = 0;
-        for piece in find_pieces(segments, offset..offset + source.byte_count()) {
+        for piece in find_pieces(&self.segments, offset..offset + source.byte_count()) {
             let source = source.slice(start..start + piece.length);
             start += piece.length;
-            // SAFETY: the read lock excludes `revoke`, so the contract of `new` holds. A block has one
+            // SAFETY: the guard delays the release, so the contract of `new` holds. A block has one
             // source at a time, and gets another only after that one has stopped, so no other thread writes
             // this range.
             let destination = unsafe { std::slice::from_raw_parts_mut(piece.address, piece.length) };
@@ -165,9 +164,9 @@ impl CallerMemory {
 
     /// Passes `range` of a store's memory to `read`, which must not block. `None` if access is revoked.
     pub(crate) fn read<T>(&self, range: Range<usize>, read: impl FnOnce(&[&[u8]]) -> T) -> Option<T> {
-        let guard = self.segments.read();
-        let pieces = find_pieces(guard.as_ref()?, range).map(|piece| {
-            // SAFETY: the read lock excludes `revoke`, so the contract of `new` holds, and the
+        let _guard = self.access.acquire()?;
+        let pieces = find_pieces(&self.segments, range).map(|piece| {
+            // SAFETY: the guard delays the release, so the contract of `new` holds, and the
             // slices cannot outlive `read`.
             unsafe { std::slice::from_raw_parts(piece.address.cast_const(), piece.length) }
         });
@@ -201,13 +200,13 @@ mod tests {
         };
         buffer[0] = 9;
         let address = buffer.as_ptr().addr() + offset;
-        // SAFETY: `buffer` is unused until `revoke` returns.
+        // SAFETY: `buffer` is unused until its release.
         let memory = unsafe { CallerMemory::new([Segment::from(&mut buffer[..])]) };
         assert!(!is_resident(address));
         memory.prefault(0..1);
         memory.prefault(offset..offset + 1);
         assert!(is_resident(address));
-        memory.revoke();
+        memory.access.revoke();
         memory.prefault(offset / 2..offset / 2 + 1);
         assert!(!is_resident(address - offset / 2));
         assert_eq!((buffer[0], buffer[offset]), (9, 0));
@@ -216,13 +215,13 @@ mod tests {
     #[test]
     fn ranges_cross_segments_and_stop_after_revocation() {
         let mut buffers = [vec![0; 3], vec![], vec![0; 1], vec![0; 4]];
-        // SAFETY: `buffers` is unused until `revoke` returns.
+        // SAFETY: `buffers` is unused until its release.
         let memory =
             unsafe { CallerMemory::new(buffers.iter_mut().map(|buffer| Segment::from(&mut buffer[..]))) };
         let mut hasher = BlockHasher::new(&KEY);
         memory.write(1, [1, 2, 3, 4, 5][..].into(), &mut hasher);
         assert_eq!(memory.read(2..7, |pieces| pieces.concat()), Some(vec![2, 3, 4, 5, 0]));
-        memory.revoke();
+        memory.access.revoke();
         memory.write(0, [9; 8][..].into(), &mut hasher);
         assert_eq!(hasher.finish(), Checksum::compute(&KEY, &[1, 2, 3, 4, 5]));
         assert_eq!(memory.read(0..1, |_| ()), None);
@@ -233,7 +232,7 @@ mod tests {
     #[test]
     fn vector_can_move_while_another_thread_writes_it() {
         let mut buffer = vec![0; 64];
-        // SAFETY: `buffer` is only moved until `revoke` returns.
+        // SAFETY: `buffer` is only moved until its release.
         let memory = unsafe { CallerMemory::new(buffer.get_segments_mut()) };
         std::thread::scope(|scope| {
             scope.spawn(|| {
@@ -243,7 +242,8 @@ mod tests {
             });
             let moved = std::hint::black_box(buffer);
             std::thread::yield_now();
-            memory.revoke();
+            memory.access.revoke();
+            memory.access.wait_for_release(std::time::Duration::MAX);
             assert_eq!(moved, [moved[0]; 64]);
         });
     }

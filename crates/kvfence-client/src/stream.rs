@@ -1,7 +1,7 @@
 //! Transfers through a bounded ring of the caller's slots, for memory that the client cannot address.
 //!
 //! A *stream* is one restore or store of any length. The ring splits it into calls of one slot each, and
-//! lends slots to the caller as [`Batch`]es, so that the caller's copies overlap the network.
+//! passes slots to the caller as [`Batch`]es, so that the caller's copies overlap the network.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Condvar};

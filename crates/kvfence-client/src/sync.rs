@@ -3,7 +3,7 @@
 //! `parking_lot` would do the same, but its process-wide table of waiting threads can deadlock the
 //! child of a `fork`. These locks have no state outside themselves.
 
-use std::sync::{self, MutexGuard, PoisonError, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{self, MutexGuard, PoisonError};
 use std::time::Duration;
 
 #[derive(Default)]
@@ -35,22 +35,5 @@ impl<T> Mutex<T> {
         condition: impl FnMut(&mut T) -> bool,
     ) -> MutexGuard<'_, T> {
         changed.wait_timeout_while(self.lock(), timeout, condition).unwrap_or_else(PoisonError::into_inner).0
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct RwLock<T>(sync::RwLock<T>);
-
-impl<T> RwLock<T> {
-    pub(crate) fn new(value: T) -> Self {
-        Self(sync::RwLock::new(value))
-    }
-
-    pub(crate) fn read(&self) -> RwLockReadGuard<'_, T> {
-        self.0.read().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub(crate) fn write(&self) -> RwLockWriteGuard<'_, T> {
-        self.0.write().unwrap_or_else(PoisonError::into_inner)
     }
 }

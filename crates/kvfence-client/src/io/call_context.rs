@@ -1,77 +1,67 @@
-//! What a caller lends to a call, and how it learns of the call's end.
+//! The data of one call that the caller and the I/O threads share.
 
 use std::ops::Range;
-use std::sync::{Condvar, OnceLock};
-use std::time::Instant;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 use kvfence_core::checksum::BlockHasher;
 use kvfence_core::keys::KeyChain;
 use kvfence_net::copy::Piece;
 
 use crate::memory::CallerMemory;
-use crate::outcome::{Operation, Outcome};
-use crate::sync::Mutex;
-
-/// Runs on the thread that ends the call, so it must not block.
-type Listener = Box<dyn FnOnce() + Send>;
+use crate::outcome::{BlockOutcome, Operation, Outcome, Reason, Status};
+use crate::state::{CallId, CallRequest};
 
 pub(crate) struct CallContext {
     pub(super) operation: Operation,
     pub(super) keys: KeyChain,
+    allow_holes: bool,
     pub(crate) memory: CallerMemory,
     pub(super) started_at: Instant,
     pub(crate) deadline: Instant,
-    /// Set under the state machine's lock, so that no reader waits for the thread that ended the call.
+    /// Set when the state machine starts the call.
+    pub(super) id: OnceLock<CallId>,
+    /// Set before the access to `memory` is revoked.
     pub(super) outcome: OnceLock<Outcome>,
-    listeners: Mutex<Vec<Listener>>,
-    ended: Condvar,
 }
 
 impl CallContext {
-    pub(super) fn new(
-        operation: Operation,
-        keys: KeyChain,
-        memory: CallerMemory,
-        times: Range<Instant>,
-    ) -> Self {
-        let (outcome, listeners, ended) = Default::default();
+    pub(super) fn new(request: &CallRequest, memory: CallerMemory, started_at: Instant) -> Self {
         Self {
-            operation,
-            keys,
+            operation: request.operation,
+            keys: request.keys.clone(),
+            allow_holes: request.allow_holes,
             memory,
-            started_at: times.start,
-            deadline: times.end,
-            outcome,
-            listeners,
-            ended,
+            started_at,
+            deadline: started_at + request.timeout,
+            id: OnceLock::new(),
+            outcome: OnceLock::new(),
         }
     }
 
-    /// Returns the outcome of an ended call, after which no thread touches the memory.
+    /// Returns the outcome if the call has ended and no thread accesses its memory any more. Never blocks.
     pub(crate) fn get_outcome(&self) -> Option<&Outcome> {
-        self.outcome.get().inspect(|_| self.memory.revoke())
+        self.outcome.get().filter(|_| self.memory.access.is_released())
     }
 
-    pub(crate) fn wait_until(&self, limit: Instant) {
-        let timeout = limit.saturating_duration_since(Instant::now());
-        drop(self.listeners.wait_while(&self.ended, timeout, |_| self.outcome.get().is_none()));
+    /// Waits up to `timeout` for [`Self::get_outcome`].
+    pub(crate) fn wait_for_outcome(&self, timeout: Duration) -> Option<&Outcome> {
+        self.memory.access.wait_for_release(timeout);
+        self.get_outcome()
     }
 
-    /// Registers the result of `create`, unless the call has ended. Returns whether it did.
-    pub(crate) fn add_listener(&self, create: impl FnOnce() -> Listener) -> bool {
-        let mut listeners = self.listeners.lock();
-        let is_running = self.outcome.get().is_none();
-        listeners.extend(is_running.then(create));
-        drop(listeners);
-        is_running || self.get_outcome().is_none()
-    }
-
-    /// Returns the memory to the caller of an ended call.
-    pub(super) fn release(&self) {
-        self.memory.revoke();
-        let listeners = std::mem::take(&mut *self.listeners.lock());
-        self.ended.notify_all();
-        listeners.into_iter().for_each(|listener| listener());
+    /// Returns an outcome that is correct whatever the call's progress: no block of a read is a hit, and any block
+    /// of a store may be committed.
+    pub(super) fn create_fallback_outcome(&self, reason: Reason) -> Outcome {
+        let blocks = (0..self.keys.len()).map(|index| {
+            let (status, reason) = match self.operation {
+                Operation::Store => (Status::Unknown, reason),
+                _ if index == 0 || self.allow_holes => (reason.to_read_status(), reason),
+                _ => (Status::Skipped, Reason::BehindHole),
+            };
+            BlockOutcome { status, reason, member: None, source: None }
+        });
+        Outcome::from_blocks(blocks.collect())
     }
 
     pub(super) fn block_bytes(&self) -> usize {

@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use kvfence_core::message::Request;
 use kvfence_host_cache::HostCache;
 use kvfence_net::{ClientSecurity, Connection, NetError, connect};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::Notify;
 
-use super::events::{Command, EventSink};
+use super::commands::{Command, CommandQueue};
+use super::events::EventSink;
 use super::receive::{BlockReceiver, SharedTargets};
 use super::send::Outbox;
 use crate::outcome::Reason;
@@ -36,38 +37,39 @@ impl<S: EventSink> ConnectionTask<S> {
         address: Arc<str>,
         security: Arc<ClientSecurity>,
         cache: Option<Arc<HostCache>>,
-        commands: mpsc::UnboundedReceiver<Command>,
+        commands: Arc<CommandQueue>,
     ) {
         let reason = tokio::select! {
             biased;
-            () = self.dispatch_commands(commands) => Reason::ClientClosed,
+            () = self.dispatch_commands(&commands) => Reason::ClientClosed,
             Err(error) = self.exchange_frames(&address, &security, cache) => Reason::from(&error),
             never = self.report_ticks() => match never {},
         };
         // The loops are dropped, so nothing here touches a caller's memory any more.
+        commands.close();
         let id = self.id;
         self.sink.post(move |state, now| state.handle_closed(now, id, reason));
     }
 
     /// Returns when the connection is to be closed.
-    async fn dispatch_commands(&self, mut commands: mpsc::UnboundedReceiver<Command>) {
+    async fn dispatch_commands(&self, commands: &CommandQueue) {
         loop {
-            match commands.recv().await {
-                Some(Command::Send { request_id, request }) => {
+            match commands.pop().await {
+                Command::Send { request_id, request } => {
                     if let Request::Cancel { request_id } = request {
                         self.targets.lock().remove(request_id);
                     }
                     self.outbox.push_frame(request_id, request);
                 }
-                Some(Command::Fetch { request_id, request, context, indexes, cache_weight }) => {
+                Command::Fetch { request_id, request, context, indexes, cache_weight } => {
                     self.targets.lock().insert(request_id, (context, cache_weight), indexes);
                     self.outbox.push_frame(request_id, request);
                 }
-                Some(Command::Upload { context, index, reservation }) => {
+                Command::Upload { context, index, reservation } => {
                     self.outbox.push_upload(context, index, reservation)
                 }
-                Some(Command::Watch) => self.watch_requested.notify_one(),
-                Some(Command::Close) | None => return,
+                Command::Watch => self.watch_requested.notify_one(),
+                Command::Close => return,
             }
         }
     }

@@ -1,19 +1,18 @@
-//! Ends the calls that no thread waits for at their deadlines.
-//!
-//! The state machine has timers for them too. But the thread that runs those serves every timer of every client of
-//! the runtime, and waits for each one's lock.
+//! The running calls, ordered by deadline.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::sync::Notify;
 
-use crate::state::CallId;
+use super::call_context::CallContext;
 use crate::sync::Mutex;
 
 #[derive(Default)]
 struct Table {
-    calls: BTreeSet<(Instant, CallId)>,
+    /// By expiry time and the context's address.
+    calls: BTreeMap<(Instant, usize), Arc<CallContext>>,
     wakes_at: Option<Instant>,
 }
 
@@ -24,33 +23,32 @@ pub(super) struct Deadlines {
 }
 
 impl Deadlines {
-    pub(super) fn insert(&self, deadline: Instant, id: CallId) {
+    pub(super) fn insert(&self, expires_at: Instant, context: Arc<CallContext>) {
         let mut table = self.table.lock();
-        table.calls.insert((deadline, id));
-        if table.wakes_at.is_none_or(|time| deadline < time) {
-            table.wakes_at = Some(deadline);
+        table.calls.insert((expires_at, Arc::as_ptr(&context).addr()), context);
+        if table.wakes_at.is_none_or(|time| expires_at < time) {
+            table.wakes_at = Some(expires_at);
             drop(table);
             self.changed.notify_one();
         }
     }
 
-    pub(super) fn remove(&self, deadline: Instant, id: CallId) {
-        self.table.lock().calls.remove(&(deadline, id));
+    /// Removes the entry that expires at the deadline of `context`.
+    pub(super) fn remove(&self, context: &CallContext) {
+        self.table.lock().calls.remove(&(context.deadline, std::ptr::from_ref(context).addr()));
     }
 
-    /// Removes and returns the next call that reaches its deadline.
-    pub(super) async fn wait_for_expiry(&self) -> CallId {
+    /// Removes and returns the next entry that expires.
+    pub(super) async fn wait_for_expiry(&self) -> (Instant, Arc<CallContext>) {
         loop {
             let wakes_at = {
                 let (mut table, now) = (self.table.lock(), Instant::now());
-                let first = table.calls.first().copied();
-                if let Some((_, id)) = first.filter(|&(deadline, _)| deadline <= now) {
-                    table.calls.pop_first();
-                    return id;
+                if let Some(entry) = table.calls.first_entry().filter(|entry| entry.key().0 <= now) {
+                    return (entry.key().0, entry.remove());
                 }
                 // Keeping the deadline of an ended call spares the following calls a notification.
                 let planned_time = table.wakes_at.filter(|&time| time > now);
-                table.wakes_at = planned_time.or(first.map(|(deadline, _)| deadline));
+                table.wakes_at = planned_time.or(table.calls.keys().next().map(|&(time, _)| time));
                 table.wakes_at
             };
             match wakes_at {

@@ -1,13 +1,11 @@
-//! How tasks reach the state machine, and what they are told to do.
+//! How tasks reach the state machine.
 
 use std::sync::Arc;
 
-use kvfence_core::message::{Request, ReservationId};
 use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
 
-use super::call_context::CallContext;
-use crate::state::{CacheWeight, State};
+use crate::state::State;
 
 /// Work that an event leaves for after the state machine's lock.
 pub(super) type Followup = Box<dyn FnOnce() + Send>;
@@ -35,26 +33,4 @@ pub(super) fn create_event(handle: impl FnOnce(&mut State, Timestamp) + Send + '
         handle(state, now);
         None
     })
-}
-
-/// An action for one connection.
-pub(super) enum Command {
-    Send {
-        request_id: u64,
-        request: Request,
-    },
-    Fetch {
-        request_id: u64,
-        request: Request,
-        context: Arc<CallContext>,
-        indexes: Vec<usize>,
-        cache_weight: CacheWeight,
-    },
-    Upload {
-        context: Arc<CallContext>,
-        index: usize,
-        reservation: ReservationId,
-    },
-    Watch,
-    Close,
 }

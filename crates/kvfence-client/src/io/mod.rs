@@ -1,14 +1,17 @@
 //! Carries out the state machine's actions: sockets, timers, the host cache and the caller's memory.
 //!
 //! One lock guards the state machine. An I/O thread queues its event and never waits for that lock: whichever thread
-//! holds it runs the queued events, and carries out their actions after releasing it. Payload is copied and hashed
-//! outside the lock.
+//! holds it runs the queued events, and carries out their actions after releasing it. A caller's thread never waits
+//! for it either, and runs only its own call. Payload is copied and hashed outside the lock.
 
 mod cached;
 mod call_context;
+mod commands;
 mod connection;
 mod deadlines;
+mod dispatcher;
 mod driver;
+mod effects;
 mod events;
 mod receive;
 mod send;

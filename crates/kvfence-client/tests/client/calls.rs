@@ -149,6 +149,7 @@ fn queue_of_a_silent_node_is_bounded_and_cancelled_calls_leave_it() {
     let node = MockNode::start(|_| Vec::new());
     let (client, keys) = (node.connect(), create_keys(1));
     let calls: Vec<_> = (0..12_000).map(|_| client.submit_lookup(&keys, 10 * LONG_TIMEOUT)).collect();
+    wait_until(|| calls.iter().any(|pending| pending.call().is_done()));
     let outcome = calls.iter().find(|pending| pending.call().is_done()).unwrap().call().wait();
     assert_eq!(list_results(&outcome), [(Status::Unavailable, Reason::QueueFull)]);
     drop(calls);

@@ -1,0 +1,223 @@
+//! Carries out the state machine's actions outside its lock.
+
+use std::sync::{Arc, Condvar};
+use std::time::Duration;
+
+use kvfence_core::ring::Ring;
+use kvfence_host_cache::{HostCache, Name};
+use kvfence_net::ClientSecurity;
+use tokio::sync::Notify;
+
+use super::cached::CachedRead;
+use super::call_context::CallContext;
+use super::commands::CommandQueue;
+use super::connection::ConnectionTask;
+use super::deadlines::Deadlines;
+use super::events::{EventSink, Followup};
+use crate::admin::request_ring;
+use crate::config::{ClientConfig, Runtime};
+use crate::metrics::Metrics;
+use crate::outcome::{Outcome, Reason};
+use crate::state::{Action, ConnectionId, Notice, Settings};
+use crate::sync::Mutex;
+
+/// Longer timeouts are cut to this, so that deadline arithmetic cannot overflow.
+pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// An action with the handles that it needs outside the lock. Effects of different threads run in any order.
+pub(super) enum Effect {
+    WakeConnection(Arc<CommandQueue>),
+    WakeTimer,
+    Connect {
+        id: ConnectionId,
+        address: Arc<str>,
+        thread_index: usize,
+        commands: Arc<CommandQueue>,
+    },
+    RevokeAccess(Arc<CallContext>),
+    /// With the previous ring.
+    ReplaceRing(Arc<Ring>),
+    Followup(Followup),
+    ReportPanic,
+    Other(Action, Option<Arc<CallContext>>),
+}
+
+/// What callers can read without the state machine's lock.
+#[derive(Default)]
+struct Published {
+    ring: Arc<Ring>,
+    is_closed: bool,
+}
+
+/// The parts of a client that need no lock on the state machine.
+pub(super) struct Resources {
+    seeds: Vec<String>,
+    pub(super) security: Arc<ClientSecurity>,
+    pub(super) runtime: Runtime,
+    pub(super) cache: Option<Arc<HostCache>>,
+    pub(super) metrics: Metrics,
+    pub(super) deadlines: Deadlines,
+    pub(super) timer_changed: Notify,
+    published: Mutex<Published>,
+    ring_changed: Condvar,
+}
+
+impl Resources {
+    pub(super) fn new(config: &ClientConfig, runtime: Runtime) -> Self {
+        let cache = config.resolve_host_cache().unwrap_or_else(|error| {
+            runtime.logger.log(move || tracing::error!(%error, "the host cache is off"));
+            None
+        });
+        let security = config.to_security();
+        let cache = cache.map(|settings| {
+            let token = security.get_token();
+            let tenants = token.as_ref().and_then(|token| token.claims().tenants.as_deref());
+            HostCache::open(settings, &config.cluster_name, tenants)
+        });
+        Self {
+            seeds: config.seeds.clone(),
+            security: Arc::new(security),
+            runtime,
+            metrics: Metrics::new(cache.clone()),
+            cache,
+            deadlines: Deadlines::default(),
+            timer_changed: Notify::new(),
+            published: Mutex::default(),
+            ring_changed: Condvar::new(),
+        }
+    }
+
+    pub(super) fn create_settings(&self, config: &ClientConfig) -> Settings {
+        Settings {
+            seed_count: config.seeds.len(),
+            thread_count: self.runtime.workers.thread_count(),
+            connections_per_node: config.connections_per_node,
+            stall_timeout: config.stall_timeout.min(MAX_TIMEOUT),
+            has_host_cache: self.cache.is_some(),
+            credential_version: self.security.get_token_version(),
+            random_seed: rand::random(),
+        }
+    }
+
+    pub(super) fn get_ring(&self) -> Arc<Ring> {
+        self.published.lock().ring.clone()
+    }
+
+    /// Returns the previous ring.
+    pub(super) fn replace_ring(&self, ring: Arc<Ring>) -> Arc<Ring> {
+        std::mem::replace(&mut self.published.lock().ring, ring)
+    }
+
+    pub(super) fn wait_for_ring(&self, timeout: Duration) -> bool {
+        let is_waiting =
+            |published: &mut Published| !published.is_closed && published.ring.members.is_empty();
+        !self.published.wait_while(&self.ring_changed, timeout, is_waiting).ring.members.is_empty()
+    }
+
+    /// Ends every present and later `wait_for_ring`.
+    pub(super) fn close(&self) {
+        self.published.lock().is_closed = true;
+        self.ring_changed.notify_all();
+    }
+
+    /// Records `outcome`, unless the call already has one.
+    pub(super) fn set_outcome(&self, context: &CallContext, outcome: Outcome) {
+        if context.outcome.set(outcome).is_ok() {
+            self.metrics.count_call(context.operation, context.outcome.wait(), context.started_at.elapsed());
+        }
+    }
+
+    pub(super) fn revoke_access(&self, context: &CallContext) {
+        context.memory.access.revoke();
+        self.deadlines.remove(context);
+    }
+
+    pub(super) fn run_effect(self: &Arc<Self>, effect: Effect, sink: &impl EventSink) {
+        let Self { runtime, cache, security, .. } = &**self;
+        match effect {
+            Effect::WakeConnection(commands) => commands.wake(),
+            Effect::WakeTimer => self.timer_changed.notify_one(),
+            Effect::Connect { id, address, thread_index, commands } => {
+                let task = ConnectionTask::new(sink.clone(), id).run(
+                    address,
+                    security.clone(),
+                    cache.clone(),
+                    commands,
+                );
+                runtime.workers.get_handle(thread_index).spawn(task);
+            }
+            Effect::RevokeAccess(context) => self.revoke_access(&context),
+            Effect::ReportPanic => runtime.logger.log(|| {
+                tracing::error!("the client's state machine panicked; its calls failed and it reconnects")
+            }),
+            Effect::ReplaceRing(previous_ring) => {
+                self.report_notice(Notice::RingChanged);
+                let (Some(cache), ring) = (cache.clone(), self.get_ring()) else { return };
+                runtime.control().spawn_blocking(move || {
+                    let epochs = previous_ring.members.iter().map(|member| member.epoch);
+                    let removed_epochs: Vec<_> = epochs.filter(|epoch| !ring.contains_epoch(epoch)).collect();
+                    if !removed_epochs.is_empty() {
+                        cache.demote_copies(&removed_epochs);
+                    }
+                });
+            }
+            Effect::Followup(followup) => followup(),
+            Effect::Other(Action::ReadCached { call, evidence, blocks }, Some(context)) => {
+                let cache = cache.clone().expect("only a client with a host cache reads it");
+                CachedRead { cache, call, context, evidence }.start(sink, &runtime.workers, blocks);
+            }
+            Effect::Other(Action::ConfirmCached { namespace, epoch, answers, .. }, _) => {
+                let cache = cache.clone().expect("only a client with a host cache rechecks it");
+                runtime.control().spawn_blocking(move || {
+                    for (key, commit) in &answers {
+                        cache.confirm(Name { namespace: &namespace, key, epoch }, commit.as_ref());
+                    }
+                });
+            }
+            Effect::Other(Action::FetchRing { attempt_id, seed_index, timeout }, _) => {
+                runtime.control().spawn(self.clone().fetch_ring(
+                    sink.clone(),
+                    attempt_id,
+                    seed_index,
+                    timeout,
+                ));
+            }
+            Effect::Other(Action::Notify(notice), _) => self.report_notice(notice),
+            Effect::Other(..) => {}
+        }
+    }
+
+    async fn fetch_ring(
+        self: Arc<Self>,
+        sink: impl EventSink,
+        attempt_id: u64,
+        seed_index: usize,
+        timeout: Duration,
+    ) {
+        let seed = &self.seeds[seed_index];
+        if let Ok(answer) = tokio::time::timeout(timeout, request_ring(seed, &self.security)).await {
+            let answer = answer.map_err(|error| (Reason::from(&error), format!("{seed}: {error}")));
+            sink.post(move |state, now| state.handle_seed_answer(now, attempt_id, answer));
+        }
+    }
+
+    fn report_notice(&self, notice: Notice) {
+        self.metrics.count_notice(&notice);
+        let logger = &self.runtime.logger;
+        match notice {
+            Notice::RingChanged => self.ring_changed.notify_all(),
+            Notice::RingUnconfirmed { reason, detail } => {
+                let (seeds, detail) = (self.seeds.clone(), detail.unwrap_or_else(|| "no node with a lease answered".into()));
+                logger.log(move || tracing::warn!(?seeds, %reason, ?detail, "cannot reach the cluster; calls miss until a node answers"));
+            }
+            Notice::RingConfirmed => logger.log(|| tracing::info!("the cluster is reachable again")),
+            Notice::NodeAvoided { member, reason } => logger.log(move || {
+                tracing::warn!(node = ?member.name, address = ?member.address, %reason, "node is unavailable");
+            }),
+            Notice::NodeReadmitted(member) => {
+                logger.log(move || tracing::info!(node = ?member.name, "node is available again"));
+            }
+            Notice::ConnectionFailed(_) | Notice::NodeSuspected(_) => {}
+        }
+    }
+}
