@@ -73,3 +73,18 @@ The model of restores has 58,651 states and no violation. Each of its five defec
   started nodes reach the store. Nobody removed it, purges wait for that lease, and the epoch cannot resume. Excluding
   this too would make every new node wait T before it joins.
 - With `--outage-limit`, the assumption of [store-outage.md](store-outage.md) on wipes applies to restores too.
+
+## A standby connection that had closed
+
+Standby connections were checked every 30 s. If a member restarted, and the other two failed within that time, no
+connection outlived the outage although one member had. With a restart 8 s before the outage, 6 of 6 nodes dropped their
+blocks. A member that was still down at the check went without a connection for another 30 s.
+
+| Option | Verdict |
+|---|---|
+| Check every connection after every heartbeat | Three more requests per node and second, and more often one in flight when a partition starts. Not built. |
+| Accept a connection that was opened after the last result | Unsafe: etcd can have been restored in between. Not built. |
+| Notice that the stream was dropped, and open a missing connection once a second | Chosen. A healthy cluster sends nothing more. |
+
+A restarted member now counts again about two heartbeats after it has rejoined its quorum: one opens the connection, and
+the next one confirms the history. The check every 30 s remains for a host that lost power and closed nothing.

@@ -5,7 +5,7 @@ mod support;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kvfence_core::membership::store::{Selector, Transaction, Write};
 use kvfence_local::{EtcdCluster, EtcdConfig, EtcdTlsFiles};
@@ -116,6 +116,39 @@ async fn restart_between_two_transactions_causes_an_error_and_changes_the_histor
     assert!(store.execute(&build_put("key")).await.is_err());
     store.execute(&build_put("key")).await.unwrap();
     assert_ne!(store.get_history_id(), history_id);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn member_that_restarted_shortly_before_a_loss_of_quorum_keeps_the_history_id() {
+    let mut etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
+    let mut store = create_store_client(&etcd.get_membership_url(), &[], ClientSecurity::default());
+    // Five results take longer than the request timeout, and far less than the periodic check.
+    let write_repeatedly = async |store: &mut StoreClient| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        for _ in 0..5 {
+            while let Err(error) = store.execute(&build_put("key")).await {
+                assert!(Instant::now() < deadline, "{error}");
+                sleep(Duration::from_millis(100)).await;
+            }
+            sleep(Duration::from_millis(600)).await;
+        }
+    };
+    write_repeatedly(&mut store).await;
+    let history_id = store.get_history_id();
+
+    // The first attempts to replace the connection fail, because the member is still down.
+    etcd.get_process(2).unwrap().kill().unwrap();
+    write_repeatedly(&mut store).await;
+    etcd.restart_member(2).unwrap();
+    wait_until("member 2 answers", || etcd.run_etcdctl(2, &["get", "key"]).is_ok()).await;
+    write_repeatedly(&mut store).await;
+
+    (0..2).for_each(|index| etcd.get_process(index).unwrap().kill().unwrap());
+    assert!(store.execute(&build_put("key")).await.is_err());
+    sleep(Duration::from_secs(5)).await;
+    (0..2).for_each(|index| etcd.restart_member(index).unwrap());
+    write_repeatedly(&mut store).await;
+    assert_eq!(store.get_history_id(), history_id);
 }
 
 #[tokio::test]

@@ -13,12 +13,13 @@ use anyhow::Result;
 use kvfence_core::membership::store::HistoryId;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Endpoint;
 
-use super::session::{Session, connect_once, probe_member};
+use super::session::{MemberConnection, Session, probe_member};
 use super::wire::{KeyRange, RANGE_METHOD};
 
-/// The standby connections are checked, and replaced if closed, once in this many request timeouts.
+/// An open standby connection is checked once in this many request timeouts, because a host that loses
+/// power does not close it. A closed or missing one is opened again once in every request timeout.
 const REFRESH_INTERVAL_FACTOR: u32 = 30;
 /// After this many request timeouts without a result, the lease from the last heartbeat is about to end.
 const LONG_OUTAGE_FACTOR: u32 = 5;
@@ -33,12 +34,12 @@ pub struct Continuity {
     probe: KeyRange,
     request_timeout: Duration,
     /// By member index. Each was open before a transaction of the current history was sent.
-    standby_channels: BTreeMap<usize, Channel>,
+    standby_connections: BTreeMap<usize, MemberConnection>,
     /// Connections that become standby connections after the next successful transaction.
-    opened_channels: BTreeMap<usize, Channel>,
-    refreshes: JoinSet<Result<Option<(usize, Channel)>>>,
-    /// `None` if a refresh is due.
-    refreshed_at: Option<Instant>,
+    opened_connections: BTreeMap<usize, MemberConnection>,
+    refreshes: JoinSet<Result<Option<(usize, MemberConnection)>>>,
+    /// The start of each member's last refresh. A refresh is due for a member without an entry.
+    refreshed_at: BTreeMap<usize, Instant>,
     last_result_at: Instant,
 }
 
@@ -48,10 +49,10 @@ impl Continuity {
             history_id: HistoryId::default(),
             probe,
             request_timeout,
-            standby_channels: BTreeMap::new(),
-            opened_channels: BTreeMap::new(),
+            standby_connections: BTreeMap::new(),
+            opened_connections: BTreeMap::new(),
             refreshes: JoinSet::new(),
-            refreshed_at: None,
+            refreshed_at: BTreeMap::new(),
             last_result_at: Instant::now(),
         }
     }
@@ -63,7 +64,7 @@ impl Continuity {
     /// Collects the connections that have been opened. Call it before sending a transaction.
     pub fn collect_channels(&mut self) {
         while let Some(refresh) = self.refreshes.try_join_next() {
-            self.opened_channels.extend(refresh.ok().and_then(Result::ok).flatten());
+            self.opened_connections.extend(refresh.ok().and_then(Result::ok).flatten());
         }
     }
 
@@ -71,7 +72,7 @@ impl Continuity {
     /// connection.
     pub async fn record_result(&mut self, session: &Session, is_reconnected: bool) {
         if is_reconnected {
-            self.refreshed_at = None;
+            self.refreshed_at.clear();
             if !self.has_surviving_member(session).await {
                 if self.history_id != HistoryId::default() {
                     tracing::warn!(
@@ -80,21 +81,18 @@ impl Continuity {
                     );
                 }
                 self.history_id.0 += 1;
-                self.standby_channels.clear();
+                self.standby_connections.clear();
             }
         }
-        self.standby_channels.append(&mut self.opened_channels);
+        self.standby_connections.append(&mut self.opened_connections);
         self.last_result_at = Instant::now();
     }
 
-    /// Whether [`Self::start_refresh`] should be called for each member. It then counts as done.
-    pub fn take_due_refresh(&mut self) -> bool {
-        let interval = self.request_timeout * REFRESH_INTERVAL_FACTOR;
-        let is_due = self.refreshed_at.is_none_or(|time| time.elapsed() >= interval);
-        if is_due {
-            self.refreshed_at = Some(Instant::now());
-        }
-        is_due
+    /// Whether [`Self::start_refresh`] should be called for member `index`.
+    pub fn is_refresh_due(&self, index: usize) -> bool {
+        let is_open = self.standby_connections.get(&index).is_some_and(MemberConnection::is_open);
+        let interval = self.request_timeout * if is_open { REFRESH_INTERVAL_FACTOR } else { 1 };
+        self.refreshed_at.get(&index).is_none_or(|time| time.elapsed() >= interval)
     }
 
     /// Opens a connection to member `index` in the background, unless its standby connection answers.
@@ -103,7 +101,8 @@ impl Continuity {
         index: usize,
         endpoint: impl Future<Output = Result<Endpoint>> + Send + 'static,
     ) {
-        let standby = self.standby_channels.get(&index).cloned();
+        self.refreshed_at.insert(index, Instant::now());
+        let standby = self.standby_connections.get(&index).map(|connection| connection.channel.clone());
         let (probe, request_timeout) = (self.probe.clone(), self.request_timeout);
         self.refreshes.spawn(async move {
             if let Some(channel) = standby
@@ -115,12 +114,7 @@ impl Continuity {
                 .await
                 .inspect_err(|error| tracing::warn!(%error, "cannot open a standby connection to etcd"))?;
             // A paused member accepts a connection too, and must keep the one that it has.
-            let open_channel = async {
-                let channel = connect_once(endpoint).await?;
-                probe_member(channel.clone(), probe).await?;
-                Ok(Some((index, channel)))
-            };
-            timeout(request_timeout, open_channel).await?
+            Ok(Some((index, timeout(request_timeout, MemberConnection::open(endpoint, probe)).await??)))
         });
     }
 
@@ -131,8 +125,8 @@ impl Continuity {
         let is_long_outage = self.last_result_at.elapsed() >= request_timeout * LONG_OUTAGE_FACTOR;
         let read_count = if is_long_outage { LONG_OUTAGE_READ_COUNT } else { 1 };
         let mut checks = JoinSet::new();
-        for channel in self.standby_channels.values() {
-            let standby = Session { channel: channel.clone(), token: session.token.clone() };
+        for connection in self.standby_connections.values() {
+            let standby = Session { channel: connection.channel.clone(), token: session.token.clone() };
             let probe = self.probe.clone();
             checks.spawn(async move {
                 for read_index in 0..read_count {

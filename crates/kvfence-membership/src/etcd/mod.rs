@@ -23,7 +23,7 @@ use self::compaction::{COMPACTION_INTERVAL_REVISIONS, compact_history};
 use self::continuity::Continuity;
 use self::key_space::KeySpace;
 pub use self::options::{CompactionMode, EtcdOptions};
-use self::session::{Session, connect_once, describe_status, is_request_error, probe_member};
+use self::session::{MemberConnection, Session, describe_status, is_request_error};
 use self::wire::{KeyRange, TXN_METHOD};
 
 /// etcd checks passwords with bcrypt, which is slow when many nodes start together.
@@ -106,11 +106,10 @@ impl EtcdClient {
 
     /// Runs only after a result, so that the standby connections stay idle during an outage.
     fn refresh_standby_connections(&mut self) {
-        if !self.continuity.take_due_refresh() {
-            return;
-        }
         for (index, address) in self.addresses.iter().enumerate() {
-            self.continuity.start_refresh(index, self.load_endpoint(address));
+            if self.continuity.is_refresh_due(index) {
+                self.continuity.start_refresh(index, self.load_endpoint(address));
+            }
         }
     }
 
@@ -163,8 +162,7 @@ impl EtcdClient {
             let delay = if is_delayed { self.request_timeout / 8 } else { Duration::ZERO };
             let attempt = timeout(self.request_timeout, async move {
                 sleep(delay).await;
-                let channel = connect_once(endpoint.await?).await?;
-                probe_member(channel.clone(), probe).await.map(|()| channel)
+                MemberConnection::open(endpoint.await?, probe).await.map(|connection| connection.channel)
             });
             attempts.spawn(async move { (index, attempt.await.context("no answer").flatten()) });
         }

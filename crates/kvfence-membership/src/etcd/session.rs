@@ -2,10 +2,12 @@
 
 use std::future::ready;
 use std::io;
+use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result, anyhow};
 use hyper_util::rt::TokioIo;
 use prost::Message;
+use tokio_util::io::InspectReader;
 use tonic::client::Grpc;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Channel, Endpoint};
@@ -51,16 +53,35 @@ impl Session {
     }
 }
 
-/// Returns a channel that fails once its connection ends. By default a channel reconnects silently,
-/// which would hide a restart of etcd from the protocol.
-pub async fn connect_once(endpoint: Endpoint) -> Result<Channel> {
-    let authority = endpoint.uri().authority().context("the etcd address has no host")?;
-    let stream = kvfence_net::connect_stream(authority.as_str()).await?;
-    let mut stream = Some(TokioIo::new(stream));
-    let connector = tower::service_fn(move |_| {
-        ready(stream.take().ok_or(io::Error::from(io::ErrorKind::ConnectionReset)))
-    });
-    Ok(endpoint.connect_with_connector(connector).await?)
+/// A channel that fails once its TCP connection ends. By default a channel reconnects silently, which
+/// would hide a restart of etcd from the protocol.
+pub struct MemberConnection {
+    pub channel: Channel,
+    /// Owned by the stream, which the HTTP/2 task drops when the connection ends.
+    stream_guard: Weak<()>,
+}
+
+impl MemberConnection {
+    /// Connects, and checks that the member answers `probe`.
+    pub async fn open(endpoint: Endpoint, probe: KeyRange) -> Result<Self> {
+        let authority = endpoint.uri().authority().context("the etcd address has no host")?;
+        let stream = kvfence_net::connect_stream(authority.as_str()).await?;
+        let guard = Arc::new(());
+        let stream_guard = Arc::downgrade(&guard);
+        let mut stream =
+            Some(TokioIo::new(InspectReader::new(stream, move |_| _ = Arc::strong_count(&guard))));
+        let connector = tower::service_fn(move |_| {
+            ready(stream.take().ok_or(io::Error::from(io::ErrorKind::ConnectionReset)))
+        });
+        let channel = endpoint.connect_with_connector(connector).await?;
+        probe_member(channel.clone(), probe).await?;
+        Ok(Self { channel, stream_guard })
+    }
+
+    /// Whether the connection has not ended. This sends nothing.
+    pub fn is_open(&self) -> bool {
+        self.stream_guard.strong_count() > 0
+    }
 }
 
 /// Checks that the member answers a local read of `range` while it has a leader.
