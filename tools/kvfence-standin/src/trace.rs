@@ -15,8 +15,10 @@ use crate::state::StandinIdentity;
 /// The most tokens in one request of a trace.
 pub const MAX_REQUEST_TOKENS: usize = 1 << 24;
 const MAX_LINE_BYTES: u64 = 16 << 20;
-/// The largest time or timeout in a trace: 30 days.
+/// The largest timeout, and the longest time from the first request to the last: 30 days.
 const MAX_MILLISECONDS: f64 = 30.0 * 86_400_000.0;
+/// The largest arrival time, which is above any Unix time in milliseconds.
+const MAX_ARRIVAL_MILLISECONDS: f64 = 1e13;
 const DEFAULT_DEADLINE_MS: f64 = 1000.0;
 
 const MOONCAKE_BLOCK_TOKENS: usize = 512;
@@ -77,7 +79,8 @@ struct MooncakeLine {
 }
 
 /// Reads and validates a whole trace, so that a bad line is reported before a run starts. Blank
-/// lines, CRLF, a UTF-8 byte order mark and unknown fields are accepted.
+/// lines, CRLF, a UTF-8 byte order mark and unknown fields are accepted. Arrival times count from the
+/// first request, so an excerpt of a trace, or one with Unix times, starts at once.
 pub fn read_trace(reader: impl BufRead, format: TraceFormat) -> Result<Vec<Request>, TraceError> {
     match format {
         TraceFormat::Kvfence => {
@@ -128,14 +131,22 @@ fn read_lines<Line: DeserializeOwned>(
                 request.arrival, previous.arrival
             )));
         }
+        let offset = requests.first().map_or(Duration::ZERO, |first| request.arrival - first.arrival);
+        if offset.as_secs_f64() * 1000.0 > MAX_MILLISECONDS {
+            return Err(build_error(format!(
+                "the time is {offset:?} after the first request's; the limit is {MAX_MILLISECONDS} ms"
+            )));
+        }
         requests.push(request);
     }
+    let start_time = requests.first().map_or(Duration::ZERO, |request| request.arrival);
+    requests.iter_mut().for_each(|request| request.arrival -= start_time);
     Ok(requests)
 }
 
-fn convert_milliseconds(field_name: &str, milliseconds: f64) -> Result<Duration, String> {
-    if !(0.0..=MAX_MILLISECONDS).contains(&milliseconds) {
-        return Err(format!("{field_name} is {milliseconds}; expected a value from 0 to {MAX_MILLISECONDS}"));
+fn convert_milliseconds(field_name: &str, milliseconds: f64, maximum: f64) -> Result<Duration, String> {
+    if !(0.0..=maximum).contains(&milliseconds) {
+        return Err(format!("{field_name} is {milliseconds}; expected a value from 0 to {maximum}"));
     }
     Ok(Duration::from_secs_f64(milliseconds / 1000.0))
 }
@@ -159,13 +170,18 @@ fn convert_kvfence_line(
     let identity = StandinIdentity::new(&line.tenant, &line.model_version, &line.layout);
     let identity = identities.get(&identity).cloned().unwrap_or_else(|| Arc::new(identity));
     identities.insert(identity.clone());
-    let cancel_after = line.cancel_after_ms.map(|value| convert_milliseconds("cancel_after_ms", value));
+    let cancel_after =
+        line.cancel_after_ms.map(|value| convert_milliseconds("cancel_after_ms", value, MAX_MILLISECONDS));
     Ok(Request {
-        arrival: convert_milliseconds("time_ms", line.time_ms)?,
+        arrival: convert_milliseconds("time_ms", line.time_ms, MAX_ARRIVAL_MILLISECONDS)?,
         client: line.client,
         identity,
         segments: line.segments.iter().map(|&(id, token_count)| TokenSegment { id, token_count }).collect(),
-        deadline: convert_milliseconds("deadline_ms", line.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS))?,
+        deadline: convert_milliseconds(
+            "deadline_ms",
+            line.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS),
+            MAX_MILLISECONDS,
+        )?,
         cancel_after: cancel_after.transpose()?,
         engine_blocks: 0,
     })
@@ -198,11 +214,11 @@ fn convert_mooncake_line(line: MooncakeLine, identity: &Arc<StandinIdentity>) ->
         token_count: MOONCAKE_BLOCK_TOKENS.min(line.input_length - offset),
     });
     Ok(Request {
-        arrival: convert_milliseconds("timestamp", line.timestamp)?,
+        arrival: convert_milliseconds("timestamp", line.timestamp, MAX_ARRIVAL_MILLISECONDS)?,
         client: 0,
         identity: identity.clone(),
         segments: segments.collect(),
-        deadline: convert_milliseconds("deadline_ms", DEFAULT_DEADLINE_MS)?,
+        deadline: convert_milliseconds("deadline_ms", DEFAULT_DEADLINE_MS, MAX_MILLISECONDS)?,
         cancel_after: None,
         engine_blocks: 0,
     })

@@ -46,7 +46,7 @@ fn trace_accepts_byte_order_mark_crlf_and_blank_lines() {
     let requests = read_trace(text.as_bytes(), TraceFormat::Kvfence).unwrap();
     assert_eq!(requests.len(), 2);
     assert_eq!(requests[0], requests[1]);
-    assert_eq!((requests[0].arrival.as_micros(), requests[0].deadline.as_millis()), (12_500, 250));
+    assert_eq!((requests[0].arrival.as_micros(), requests[0].deadline.as_millis()), (0, 250));
     assert_eq!(
         requests[0].generate_tokens(),
         [generate_tokens(901, 300), generate_tokens(77123, 640)].concat()
@@ -54,10 +54,24 @@ fn trace_accepts_byte_order_mark_crlf_and_blank_lines() {
 }
 
 #[test]
+fn arrival_times_count_from_the_first_request() {
+    let mooncake_line = r#"{"timestamp": 12.5, "input_length": 800, "hash_ids": [4, 9]}"#;
+    for (line, format) in [(LINE, TraceFormat::Kvfence), (mooncake_line, TraceFormat::Mooncake)] {
+        for start_time in [0_u64, 13_000, 1_800_000_000_000] {
+            let lines = [0, 250].map(|offset| line.replace("12.5", &(start_time + offset).to_string()));
+            let requests = read_trace(lines.join("\n").as_bytes(), format).unwrap();
+            let arrivals: Vec<_> = requests.iter().map(|request| request.arrival.as_millis()).collect();
+            assert_eq!(arrivals, [0, 250], "{format:?} from {start_time}");
+        }
+    }
+}
+
+#[test]
 fn trace_errors_name_the_line_and_the_cause() {
     for (old, new, expected) in [
         ("12.5", "1", "sort the trace"),
         ("12.5", "-1", "time_ms is -1"),
+        ("12.5", "3e9", "after the first request's"),
         ("acme", "", "tenant is empty"),
         ("640", "18446744073709551615", "the limit is"),
         ("\"client\"", "\"user\"", "missing field `client`"),
