@@ -11,7 +11,9 @@ mod reuse_model;
 mod tenants;
 mod versions;
 
-pub use hit_density::HitDensityPolicy;
+use serde::{Deserialize, Serialize};
+
+pub use hit_density::{HitDensityPolicy, Rank};
 pub use lru::LruPolicy;
 
 /// Identifies a block within one policy. Ids must be uniformly distributed hashes.
@@ -53,6 +55,19 @@ pub struct PutContext {
     pub store_id: Option<u64>,
     /// The result of [`EvictionPolicy::get_clock`] when the put began, or `None` if it began just now.
     pub reserved_at: Option<u64>,
+}
+
+/// What a policy has learned about a block, in a form that the policy of another node can take over.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UseHistory {
+    /// The block's position, or 0 if that is unknown.
+    pub position: u32,
+    /// The bytes that the policy has inserted since the block's last use.
+    idle_bytes: u64,
+    /// The decayed number of requests, in 256ths.
+    use_count_steps: u32,
+    /// Whether the block was used after its put.
+    is_used: bool,
 }
 
 /// Chooses which committed block to evict. Every call takes amortized constant time.

@@ -2,11 +2,21 @@
 
 use std::num::NonZeroU64;
 
+use serde::{Deserialize, Serialize};
+
 use crate::keys::BlockKey;
 
 /// The short hash of the one child that a block keeps on its own node. It is set once.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FirstChild(Option<NonZeroU64>);
+
+impl FirstChild {
+    /// Returns `self` if it is set, and otherwise `other`.
+    #[must_use]
+    pub fn or(self, other: Self) -> Self {
+        Self(self.0.or(other.0))
+    }
+}
 
 /// A key of a reserve request, other than the first, which a node always accepts.
 #[derive(Clone, Copy, Debug)]

@@ -2,6 +2,7 @@
 //! arguments, so tests and the simulation run the same code as production.
 
 pub mod acceptance;
+pub mod block_metadata;
 pub mod checksum;
 pub mod credential;
 pub mod eviction;

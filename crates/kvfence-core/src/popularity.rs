@@ -20,6 +20,11 @@ fn convert_to_half_lives(time: Timestamp) -> f64 {
 }
 
 impl Popularity {
+    /// The inverse of [`Self::compute_value`].
+    pub fn from_value(value: u32, now: Timestamp) -> Self {
+        Self((f64::from(value) / f64::from(POPULARITY_PER_USE)).log2() + convert_to_half_lives(now))
+    }
+
     /// Adds one use at `now`.
     pub fn record_use(&mut self, now: Timestamp) {
         self.record_uses(1, now);

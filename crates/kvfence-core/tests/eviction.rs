@@ -104,7 +104,7 @@ fn put_chain_with_quota(
     let version = VersionId { tenant, model_version: 0 };
     for (position, id) in (0..length).zip(first_id..) {
         if *block_count == max_block_count {
-            let victim = policy.select_tenant_victim(tenant).unwrap();
+            let victim = policy.select_tenant_victim(tenant, None).unwrap();
             assert!(policy.remove(victim) && victim >> 40 == tenant, "tenant {tenant} evicted {victim:#x}");
         } else {
             *block_count += 1;
@@ -137,7 +137,7 @@ fn a_tenant_at_its_quota_keeps_its_popular_chain_and_its_newest_one_beside_other
 
 proptest! {
     #[test]
-    fn groups_keep_the_order_of_insertion_and_tenants_lose_only_their_own_blocks(
+    fn tenants_lose_only_their_own_blocks(
         operations in prop::collection::vec((0..6u8, 0..60u64, 0..200u32, 0..4u64), 0..600),
     ) {
         let (mut policy, mut resident_ids) = (HitDensityPolicy::default(), Vec::new());
@@ -145,7 +145,7 @@ proptest! {
             let version = VersionId { tenant: id % 3, model_version: id % 2 };
             match operation {
                 0 => {
-                    let victim = policy.select_tenant_victim(version.tenant);
+                    let victim = policy.select_tenant_victim(version.tenant, None);
                     let has_blocks = resident_ids.iter().any(|id| id % 3 == version.tenant);
                     prop_assert_eq!(victim.map(|id| id % 3), has_blocks.then_some(version.tenant));
                     prop_assert_eq!(victim.and_then(|id| policy.remove_block(id)), victim.map(|id| !id));
@@ -154,13 +154,9 @@ proptest! {
                 1 | 2 => policy.use_block(id, UseKind::Read),
                 _ => {
                     let context = PutContext { version, position, store_id: Some(store_id), reserved_at: None };
-                    policy.insert_block(id, !id, id as usize % 6, 4096, context);
+                    policy.insert_block(id, !id, 4096, context);
                     resident_ids.extend(Some(id).filter(|id| !resident_ids.contains(id)));
                 }
-            }
-            for group_index in 0..6 {
-                let expected = resident_ids.iter().copied().find(|&id| id as usize % 6 == group_index);
-                prop_assert_eq!(policy.find_oldest(group_index), expected);
             }
         }
     }

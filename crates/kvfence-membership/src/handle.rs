@@ -8,7 +8,7 @@ use kvfence_core::limits::MAX_NAME_BYTES;
 use kvfence_core::membership::{Config, Machine, PeerReply, PeerRequest, PurgeError, PurgeScope, Statistics};
 use kvfence_core::placement::RunLayout;
 use kvfence_core::ring::{Epoch, Ring};
-use kvfence_net::ClientSecurity;
+use kvfence_net::{ClientSecurity, Connection, NetError, connect};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::driver::{Command, Driver};
@@ -99,6 +99,13 @@ impl Membership {
     /// Replaces the credential for new connections.
     pub fn set_security(&self, security: ClientSecurity) {
         self.security.send_replace(security);
+    }
+
+    /// Opens a connection to another node, with `Rights::Member` and with TLS if the cluster uses it. The caller
+    /// sets the timeout.
+    pub async fn connect_peer(&self, address: &str) -> Result<Connection, NetError> {
+        let security = self.security.borrow().clone();
+        connect(address, &security).await
     }
 
     /// Returns the phase and the counters.

@@ -3,6 +3,7 @@
 //! A put is [`BlockStore::reserve_run`], [`Reservation::write`] and [`Reservation::commit`]. Payload
 //! is written and read outside the store's lock, and memory is released outside it.
 
+mod age;
 mod block;
 mod block_store;
 mod claims;
@@ -10,6 +11,7 @@ mod context;
 mod index;
 mod maintenance;
 mod memory;
+mod migration;
 mod partition;
 mod policies;
 mod purge_log;
@@ -24,6 +26,7 @@ pub use block_store::BlockStore;
 pub use context::{StoreContext, StoreCounters};
 pub use index::Usage;
 pub use maintenance::MAINTENANCE_INTERVAL;
+pub use migration::BlockHandle;
 pub use policies::{Policies, TenantLimits};
 pub use put::{NotReserved, ReservedRun};
 pub use reservation::Reservation;

@@ -10,6 +10,8 @@
 //! A quota evicts among one tenant's blocks. Each tenant has its own queues for that, and from its first such
 //! eviction its own model. The blocks' entries and the ghosts exist only once.
 
+mod migration;
+
 use super::ghosts::Ghosts;
 use super::open_stores::{OpenStore, OpenStores};
 use super::protection::Protection;
@@ -17,7 +19,7 @@ use super::queues::Queues;
 use super::reuse_model::{CLASS_COUNT, ReuseModel, find_class};
 use super::tenants::{ModelId, Tenants};
 use super::versions::Versions;
-use super::{BlockId, EvictionPolicy, PutContext, UseKind};
+use super::{BlockId, EvictionPolicy, PutContext, UseHistory, UseKind};
 
 /// The density factors of chain positions from 0, 8, 16, 32, 64 and 128. A block is of use only while
 /// all earlier ones are resident, so deeper blocks go first.
@@ -29,9 +31,7 @@ const BY_CLASS: usize = 0;
 const BY_VERSION: usize = 1;
 /// The family of the queues by tenant, use class and depth range.
 const BY_TENANT: usize = 2;
-/// The family of the caller's groups, which keep the order of insertion.
-const BY_GROUP: usize = 3;
-const FAMILY_COUNT: usize = 4;
+const FAMILY_COUNT: usize = 3;
 /// The number of blocks, and of ghosts, whose age is sampled at each insertion.
 const SAMPLE_COUNT: usize = 2;
 /// A store call has ended after a turnover divided by this value without an insertion.
@@ -53,16 +53,42 @@ struct Entry {
 }
 
 impl Entry {
+    fn find_depth(&self) -> usize {
+        ((self.position / 4).max(1).ilog2() as usize).min(DEPTH_FACTORS.len() - 1)
+    }
+
     /// Returns the block's queue in each family.
-    fn find_queues(
-        &self,
-        version_index: usize,
-        tenant_index: usize,
-        group_index: usize,
-    ) -> [usize; FAMILY_COUNT] {
-        let depth = ((self.position / 4).max(1).ilog2() as usize).min(DEPTH_FACTORS.len() - 1);
-        let class_index = find_class(self.use_count) * DEPTH_FACTORS.len() + depth;
-        [class_index, version_index, tenant_index * CLASS_QUEUE_COUNT + class_index, group_index]
+    fn find_queues(&self, version_index: usize, tenant_index: usize) -> [usize; FAMILY_COUNT] {
+        let class_index = find_class(self.use_count) * DEPTH_FACTORS.len() + self.find_depth();
+        [class_index, version_index, tenant_index * CLASS_QUEUE_COUNT + class_index]
+    }
+}
+
+/// The value of a block. The lowest goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    is_protected: bool,
+    /// Reads do not advance the clock, so all blocks can be recent. Then the unread ones go last.
+    is_protected_and_unread: bool,
+    /// Densities are not negative, so their bits have the same order.
+    density_bits: u32,
+}
+
+/// What ranks the blocks of the node, or those of one tenant.
+struct Ranking<'a> {
+    model: &'a ReuseModel,
+    max_protected_age: u64,
+    clock: u64,
+}
+
+impl Ranking<'_> {
+    fn compute_rank(&self, entry: &Entry) -> Rank {
+        let age = self.clock.wrapping_sub(entry.last_used_at);
+        let density =
+            self.model.estimate_density(find_class(entry.use_count), age) * DEPTH_FACTORS[entry.find_depth()];
+        let is_protected = age <= self.max_protected_age;
+        let is_protected_and_unread = is_protected && entry.last_use_kind.is_none();
+        Rank { is_protected, is_protected_and_unread, density_bits: density.to_bits() }
     }
 }
 
@@ -127,16 +153,8 @@ impl<V> HitDensityPolicy<V> {
         self.queues.get_mut(id).map(|(_, (_, value))| value)
     }
 
-    /// Like [`EvictionPolicy::insert`], with the block's `value`. The policy takes 8 bytes for each group
-    /// up to the largest `group_index`.
-    pub fn insert_block(
-        &mut self,
-        id: BlockId,
-        value: V,
-        group_index: usize,
-        size_bytes: u64,
-        context: PutContext,
-    ) {
+    /// Like [`EvictionPolicy::insert`], with the block's `value`.
+    pub fn insert_block(&mut self, id: BlockId, value: V, size_bytes: u64, context: PutContext) {
         if self.queues.get(id).is_some() {
             return;
         }
@@ -154,8 +172,9 @@ impl<V> HitDensityPolicy<V> {
             last_use_kind: None,
         };
         let version_index = self.versions.assign_index(context.version);
-        let tenant_index = self.tenants.add_block(context.version.tenant, size_bytes, self.clock);
-        let queues = entry.find_queues(version_index, tenant_index, group_index);
+        let tenant_index = self.tenants.add_block(context.version.tenant, size_bytes);
+        self.tenants.record_insertion(tenant_index, size_bytes, self.clock);
+        let queues = entry.find_queues(version_index, tenant_index);
         let successors =
             context.store_id.and_then(|store_id| self.join_store(store_id, id, &mut entry, queues));
         self.queues.insert(id, (entry, value), queues, successors.unwrap_or_default());
@@ -181,8 +200,8 @@ impl<V> HitDensityPolicy<V> {
             previous.position < entry.position && previous.last_used_at == self.clock
         });
         let entry = Entry { last_used_at: self.clock, last_use_kind: Some(kind), ..entry };
-        let queues = entry.find_queues(queues[BY_VERSION], tenant_index, queues[BY_GROUP]);
-        let moved = self.queues.move_block(id, &queues[..BY_GROUP], predecessor.map(|(id, _)| id));
+        let queues = entry.find_queues(queues[BY_VERSION], tenant_index);
+        let moved = self.queues.move_block(id, queues, predecessor.map(|(id, _)| id));
         moved.expect("the block is resident").0 = entry;
         self.versions.record_use(queues[BY_VERSION], self.clock);
         self.last_used_block = Some((id, entry));
@@ -201,26 +220,26 @@ impl<V> HitDensityPolicy<V> {
         Some(value)
     }
 
-    /// Returns the resident block that was inserted first with `group_index`.
-    pub fn find_oldest(&self, group_index: usize) -> Option<BlockId> {
-        self.queues.get_front(BY_GROUP, group_index).map(|(id, _)| id)
+    /// Returns the next block to evict, unless it is more valuable than a block with the history `limit`.
+    pub fn select_victim(&self, limit: Option<UseHistory>) -> Option<BlockId> {
+        self.compare_fronts(BY_CLASS, 0, &self.create_ranking(), limit)
     }
 
-    /// Returns the next block to evict.
-    pub fn select_victim(&self) -> Option<BlockId> {
-        let max_protected_age =
-            self.protection.compute_max_age(self.clock, |divisor| self.resident_bytes / divisor);
-        self.compare_fronts(BY_CLASS, 0, &self.model, max_protected_age)
-    }
-
-    /// Returns the next block to evict among those whose [`VersionId::tenant`](super::VersionId::tenant) is
+    /// Like [`Self::select_victim`], among the blocks whose [`VersionId::tenant`](super::VersionId::tenant) is
     /// `tenant`.
-    pub fn select_tenant_victim(&mut self, tenant: u64) -> Option<BlockId> {
+    pub fn select_tenant_victim(&mut self, tenant: u64, limit: Option<UseHistory>) -> Option<BlockId> {
         let index = self.tenants.find_index(tenant)?;
         self.tenants.mark_limited(index, &self.model);
         let model = self.tenants.get_model(index).unwrap_or(&self.model);
         let max_protected_age = self.tenants.compute_max_protected_age(index, self.clock);
-        self.compare_fronts(BY_TENANT, index * CLASS_QUEUE_COUNT, model, max_protected_age)
+        let ranking = Ranking { model, max_protected_age, clock: self.clock };
+        self.compare_fronts(BY_TENANT, index * CLASS_QUEUE_COUNT, &ranking, limit)
+    }
+
+    fn create_ranking(&self) -> Ranking<'_> {
+        let max_protected_age =
+            self.protection.compute_max_age(self.clock, |divisor| self.resident_bytes / divisor);
+        Ranking { model: &self.model, max_protected_age, clock: self.clock }
     }
 
     /// Returns the victim among the [`CLASS_QUEUE_COUNT`] queues of `family` from `first_queue_index` on.
@@ -228,21 +247,17 @@ impl<V> HitDensityPolicy<V> {
         &self,
         family: usize,
         first_queue_index: usize,
-        model: &ReuseModel,
-        max_protected_age: u64,
+        ranking: &Ranking,
+        limit: Option<UseHistory>,
     ) -> Option<BlockId> {
         let fronts = (0..CLASS_QUEUE_COUNT).filter_map(|queue_index| {
             let (id, (entry, _)) = self.queues.get_front(family, first_queue_index + queue_index)?;
-            let (class, depth) = (queue_index / DEPTH_FACTORS.len(), queue_index % DEPTH_FACTORS.len());
-            let age = self.compute_age(entry.last_used_at);
-            let density = model.estimate_density(class, age) * DEPTH_FACTORS[depth];
-            // Reads do not advance the clock, so all blocks can be recent. Then the unread ones go last.
-            let is_protected = age <= max_protected_age;
-            Some(((is_protected, is_protected && entry.last_use_kind.is_none()), density, id))
+            Some((ranking.compute_rank(entry), id))
         });
-        let (_, _, id) =
-            fronts.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)))?;
-        Some(self.find_block_of_idle_version(id).unwrap_or(id))
+        let (rank, id) = fronts.min_by_key(|&(rank, _)| rank)?;
+        limit
+            .is_none_or(|history| rank <= ranking.compute_rank(&Entry::from_history(history, 0, self.clock)))
+            .then(|| self.find_block_of_idle_version(id).unwrap_or(id))
     }
 
     fn compute_age(&self, time: u64) -> u64 {
@@ -316,12 +331,9 @@ impl<V> HitDensityPolicy<V> {
         entry.last_used_at = store.started_at;
         let (_, deepest_id) = Some(store.deepest_block).filter(|&(position, _)| position < entry.position)?;
         let is_resident = self.queues.get(deepest_id).is_some();
-        Some(std::array::from_fn(|family| match family {
-            BY_GROUP => None,
-            _ if is_resident => Some(deepest_id),
-            // A block behind a hole goes before the blocks of the remaining prefix.
-            _ => self.queues.get_front(family, queues[family]).map(|(id, _)| id),
-        }))
+        // A block behind a hole goes before the blocks of the remaining prefix.
+        let find_front = |family| self.queues.get_front(family, queues[family]).map(|(id, _)| id);
+        Some(if is_resident { [Some(deepest_id); FAMILY_COUNT] } else { std::array::from_fn(find_front) })
     }
 
     /// Returns the least recently used block of a version that has the tenant of block `id`, and has been
@@ -336,7 +348,7 @@ impl<V> HitDensityPolicy<V> {
 
 impl EvictionPolicy for HitDensityPolicy {
     fn insert(&mut self, id: BlockId, size_bytes: u64, context: PutContext) {
-        self.insert_block(id, (), 0, size_bytes, context);
+        self.insert_block(id, (), size_bytes, context);
     }
 
     fn get_clock(&self) -> u64 {
@@ -352,7 +364,7 @@ impl EvictionPolicy for HitDensityPolicy {
     }
 
     fn pop_victim(&mut self) -> Option<BlockId> {
-        self.select_victim().filter(|&id| self.remove(id))
+        self.select_victim(None).filter(|&id| self.remove(id))
     }
 
     fn len(&self) -> usize {

@@ -17,7 +17,7 @@ impl EvictionPolicy for LruPolicy {
     }
 
     fn record_use(&mut self, id: BlockId, _kind: UseKind) {
-        self.queues.move_block(id, &[0], None);
+        self.queues.move_block(id, [0], None);
     }
 
     fn remove(&mut self, id: BlockId) -> bool {

@@ -5,6 +5,8 @@ use hashbrown::HashTable;
 use super::{BlockId, mix_id};
 
 const NO_SLOT: u32 = u32::MAX;
+/// [`Queues::find_successor`] samples this many blocks, and then follows at most this many links.
+const SEARCH_LENGTH: usize = 128;
 
 #[derive(Clone, Copy, Debug)]
 struct Link {
@@ -70,6 +72,30 @@ impl<T, const N: usize> Queues<T, N> {
         self.slots.get(slot_index as usize).map(|slot| (slot.get_queue_indexes(), &slot.value))
     }
 
+    /// Returns the block in slot `slot_index`. A removal moves the block of the last slot to a lower one.
+    pub fn get_slot(&self, slot_index: usize) -> Option<(BlockId, &T)> {
+        self.slots.get(slot_index).map(|slot| (slot.id, &slot.value))
+    }
+
+    /// Returns the first block with less than `age` in a queue that is sorted by falling age, or `None` if
+    /// there is none. In a long queue it may return an older block near that one.
+    pub fn find_successor(
+        &self,
+        (family, queue_index): (usize, usize),
+        age: u64,
+        compute_age: impl Fn(&T) -> u64,
+    ) -> Option<BlockId> {
+        let get_slot = |slot_index: u32| self.slots.get(slot_index as usize);
+        let is_older = |slot: &&Slot<T, N>| compute_age(&slot.value) >= age;
+        let (front, back) = *self.ends[family].get(queue_index)?;
+        get_slot(back).filter(|slot| !is_older(slot))?;
+        let samples = self.slots.iter().step_by(self.slots.len().div_ceil(SEARCH_LENGTH));
+        let samples = samples.filter(|slot| slot.links[family].queue_index as usize == queue_index);
+        let start = samples.filter(is_older).min_by_key(|slot| compute_age(&slot.value)).or(get_slot(front));
+        let mut slots = std::iter::successors(start, |slot| get_slot(slot.links[family].next)).enumerate();
+        slots.find(|(step, slot)| *step == SEARCH_LENGTH || !is_older(slot)).map(|(_, slot)| slot.id)
+    }
+
     /// Adds the absent block `id`. In each family it goes in front of its successor, which is another
     /// block, or to the back if that is not in the same queue.
     pub fn insert(
@@ -89,17 +115,16 @@ impl<T, const N: usize> Queues<T, N> {
             .for_each(|family| self.link_slot(family, slot_index, queue_indexes[family], successors[family]));
     }
 
-    /// Moves `id` as [`Self::insert`] would place it, in as many leading families as `queue_indexes` has.
-    /// Returns its value, or `None` if it is absent.
+    /// Moves `id` as [`Self::insert`] would place it. Returns its value, or `None` if it is absent.
     pub fn move_block(
         &mut self,
         id: BlockId,
-        queue_indexes: &[usize],
+        queue_indexes: [usize; N],
         successor: Option<BlockId>,
     ) -> Option<&mut T> {
         let slot_index = self.find_slot(id)?;
         let successor = successor.filter(|&successor| successor != id).and_then(|id| self.find_slot(id));
-        for (family, &queue_index) in queue_indexes.iter().enumerate() {
+        for (family, queue_index) in queue_indexes.into_iter().enumerate() {
             self.unlink_slot(family, slot_index);
             self.link_slot(family, slot_index, queue_index, successor);
         }

@@ -26,13 +26,12 @@ struct Timeline {
 
 impl Timeline {
     fn record_insertion(&mut self, size_bytes: u64, now: u64) {
-        let interval_bytes = self.resident_bytes / CHECKPOINTS_PER_TURNOVER;
+        let interval_bytes = (self.resident_bytes - size_bytes) / CHECKPOINTS_PER_TURNOVER;
         if self.checkpoints.front().is_none_or(|&(bytes, _)| self.count_bytes_since(bytes) >= interval_bytes)
         {
             self.checkpoints.truncate(CHECKPOINTS_PER_TURNOVER as usize - 1);
             self.checkpoints.push_front((self.inserted_bytes, now.wrapping_sub(size_bytes)));
         }
-        self.resident_bytes += size_bytes;
         self.inserted_bytes = self.inserted_bytes.wrapping_add(size_bytes);
     }
 
@@ -74,12 +73,18 @@ impl Tenants {
         self.indexes.get(&hash).copied()
     }
 
-    /// Counts a block whose insertion advanced the node's clock to `now`, and returns its tenant's index.
-    pub fn add_block(&mut self, hash: u64, size_bytes: u64, now: u64) -> usize {
+    /// Counts a resident block, and returns its tenant's index.
+    pub fn add_block(&mut self, hash: u64, size_bytes: u64) -> usize {
         let create_record = || self.records.insert(Tenant { hash, ..Tenant::default() });
         let index = *self.indexes.entry(hash).or_insert_with(create_record);
-        let Tenant { block_count, timeline, model_id, .. } = &mut self.records[index];
-        *block_count += 1;
+        self.records[index].block_count += 1;
+        self.records[index].timeline.resident_bytes += size_bytes;
+        index
+    }
+
+    /// Records that the insertion of a block, which is already counted, advanced the node's clock to `now`.
+    pub fn record_insertion(&mut self, index: usize, size_bytes: u64, now: u64) {
+        let Tenant { timeline, model_id, .. } = &mut self.records[index];
         timeline.record_insertion(size_bytes, now);
         if let Some(id) = *model_id {
             let compute_turnover = || timeline.compute_duration(1, now);
@@ -89,7 +94,6 @@ impl Tenants {
                 compute_turnover,
             );
         }
-        index
     }
 
     pub fn remove_block(&mut self, index: usize, size_bytes: u64) {

@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use crossbeam_utils::atomic::AtomicCell;
 use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::first_child::FirstChild;
+use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::membership::subtract_drift_margin;
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::popularity::Popularity;
 use kvfence_core::time::Timestamp;
-use parking_lot::Mutex;
 
+use super::age::AgeOrigin;
 use super::partition::Partition;
 use crate::arena::Allocation;
 
@@ -21,37 +23,24 @@ pub struct CommittedBlock {
     pub(super) key: BlockKey,
     pub(super) memory: Allocation,
     pub(super) commit_id: CommitId,
-    checksum: Checksum,
-    /// Nanoseconds since [`Timestamp::ZERO`], which take half the size of a `Timestamp`.
-    committed_at_nanoseconds: u64,
-    /// Locked only under the store's lock.
-    pub(super) mutable: Mutex<MutableFields>,
-}
-
-pub(super) struct MutableFields {
-    pub(super) first_child: FirstChild,
-    pub(super) popularity: Popularity,
+    pub(super) checksum: Checksum,
+    pub(super) placement_hash: u64,
+    // These fields change only under the store's lock. A mutex would add 16 bytes to each block.
+    pub(super) first_child: AtomicCell<FirstChild>,
+    pub(super) popularity: AtomicCell<Popularity>,
+    /// Only the index changes it, because it orders the blocks by it.
+    pub(super) age_origin: AtomicCell<AgeOrigin>,
 }
 
 impl CommittedBlock {
-    pub(super) fn new(
-        partition: Arc<Partition>,
-        key: BlockKey,
-        memory: Allocation,
-        checksum: Checksum,
-        commit_id: CommitId,
-        first_child: FirstChild,
-        now: Timestamp,
-    ) -> Self {
-        Self {
-            partition,
-            key,
-            memory,
-            commit_id,
-            checksum,
-            committed_at_nanoseconds: now.duration_since(Timestamp::ZERO).as_nanos() as u64,
-            mutable: Mutex::new(MutableFields { first_child, popularity: Popularity::default() }),
-        }
+    /// The block's namespace.
+    pub fn namespace(&self) -> &Namespace {
+        &self.partition.namespace
+    }
+
+    /// The block's key.
+    pub fn key(&self) -> &BlockKey {
+        &self.key
     }
 
     /// The writer's checksum.
@@ -59,25 +48,22 @@ impl CommittedBlock {
         self.checksum
     }
 
-    fn compute_age(&self, now: Timestamp) -> Duration {
-        now.duration_since(Timestamp::from_origin(Duration::from_nanos(self.committed_at_nanoseconds)))
-    }
-
-    /// The margin keeps a slow clock on this node from extending `max_age`.
-    fn compute_remaining_age(&self, max_age: Duration, now: Timestamp) -> Duration {
-        subtract_drift_margin(max_age).saturating_sub(self.compute_age(now))
+    pub(super) fn record_restore(&self, now: Timestamp) {
+        let mut popularity = self.popularity.load();
+        popularity.record_use(now);
+        self.popularity.store(popularity);
     }
 
     pub(super) fn is_expired(&self, max_age: Option<Duration>, now: Timestamp) -> bool {
-        max_age.is_some_and(|max_age| self.compute_remaining_age(max_age, now).is_zero())
+        self.age_origin.load().is_expired(max_age, now)
     }
 
     pub(super) fn describe_commit(&self, max_age: Option<Duration>, now: Timestamp) -> Commit {
-        let remaining_age = max_age.map(|max_age| self.compute_remaining_age(max_age, now));
+        let remaining_age = max_age.map(|max_age| self.age_origin.load().compute_remaining_age(max_age, now));
         Commit {
             id: self.commit_id,
             checksum: self.checksum,
-            popularity: self.mutable.lock().popularity.compute_value(now),
+            popularity: self.popularity.load().compute_value(now),
             remaining_age: remaining_age.map(subtract_drift_margin),
         }
     }

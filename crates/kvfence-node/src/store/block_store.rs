@@ -11,8 +11,9 @@ use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use parking_lot::{Mutex, RwLock};
 
+use super::age::AgeOrigin;
 use super::block::CommittedBlock;
-use super::claims::ClaimTable;
+use super::claims::{ClaimTable, KeyState};
 use super::context::StoreContext;
 use super::index::{Index, Usage};
 
@@ -44,6 +45,14 @@ impl State {
                 && !block.partition.is_purged()
                 && !block.is_expired(name.max_age, now)
         })
+    }
+
+    /// Makes the key's block, or the one that is being written, at least as old as `age_origin` says.
+    pub(super) fn raise_age(&mut self, name: &BlockName, age_origin: AgeOrigin) {
+        self.index.raise_age(name.id, age_origin);
+        if let Some(KeyState { inherited_origin, .. }) = self.claims.get_key_state(name.id) {
+            *inherited_origin = Some(inherited_origin.map_or(age_origin, |origin| origin.min(age_origin)));
+        }
     }
 }
 
@@ -82,7 +91,7 @@ impl BlockStore {
         let mut state = self.state.lock();
         let block = state.find_block(&name, now)?;
         if purpose == Purpose::Restore {
-            block.mutable.lock().popularity.record_use(now);
+            block.record_restore(now);
         }
         let commit = block.describe_commit(name.max_age, now);
         match purpose {

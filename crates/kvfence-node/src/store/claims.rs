@@ -9,6 +9,7 @@ use kvfence_core::eviction::BlockId;
 use kvfence_core::first_child::FirstChild;
 use kvfence_core::time::Timestamp;
 
+use super::age::AgeOrigin;
 use super::partition::Partition;
 
 /// The most concurrent reservations of one key.
@@ -62,7 +63,15 @@ impl Claim {
 #[derive(Default)]
 struct KeyClaims {
     claims: Vec<Claim>,
-    first_child: FirstChild,
+    state: KeyState,
+}
+
+/// What the node has learned about a key while it was being written. The commit takes it over.
+#[derive(Clone, Copy, Default)]
+pub(super) struct KeyState {
+    pub(super) first_child: FirstChild,
+    /// The earliest origin among the key's other copies.
+    pub(super) inherited_origin: Option<AgeOrigin>,
 }
 
 /// The claims by block id. A reservation whose claim is gone cannot commit. Methods that take a claim
@@ -81,9 +90,9 @@ impl ClaimTable {
         claims.any(|claim| !claim.is_stalled(now) && now < claim.created_at + EXCLUSIVE_PERIOD)
     }
 
-    /// Returns the first child of a key that has a claim.
-    pub(super) fn get_first_child(&mut self, id: BlockId) -> Option<&mut FirstChild> {
-        self.0.get_mut(&id).map(|entry| &mut entry.first_child)
+    /// Returns the state of a key that has a claim.
+    pub(super) fn get_key_state(&mut self, id: BlockId) -> Option<&mut KeyState> {
+        self.0.get_mut(&id).map(|entry| &mut entry.state)
     }
 
     /// Removes the claim that has been inactive for longest, if it is stalled.
@@ -115,15 +124,15 @@ impl ClaimTable {
         progress
     }
 
-    /// Removes a claim. Returns the key's first child if the claim was still there.
-    pub(super) fn remove(&mut self, id: BlockId, progress: &Arc<Progress>) -> Option<FirstChild> {
-        let KeyClaims { claims, first_child } = self.0.get_mut(&id)?;
+    /// Removes a claim. Returns the key's state if the claim was still there.
+    pub(super) fn remove(&mut self, id: BlockId, progress: &Arc<Progress>) -> Option<KeyState> {
+        let KeyClaims { claims, state } = self.0.get_mut(&id)?;
         claims.remove(claims.iter().position(|claim| Arc::ptr_eq(&claim.progress, progress))?);
-        let first_child = *first_child;
+        let state = *state;
         if claims.is_empty() {
             self.0.remove(&id);
         }
-        Some(first_child)
+        Some(state)
     }
 
     /// Removes the claims of purged partitions.

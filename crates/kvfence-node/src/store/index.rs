@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use kvfence_core::eviction::{BlockId, HitDensityPolicy, PutContext, UseKind};
+use kvfence_core::eviction::{BlockId, HitDensityPolicy, PutContext, UseHistory, UseKind};
 use kvfence_core::identity::Namespace;
 use serde::Serialize;
-use slab::Slab;
 
+use super::age::AgeOrigin;
 use super::block::CommittedBlock;
 use super::context::StoreContext;
 use super::partition::{Partition, PartitionBlocks, PartitionId};
@@ -41,12 +41,17 @@ struct Tenant {
     purged_partitions: BTreeSet<PartitionId>,
 }
 
+/// What the eviction policy learns about a block at its commit.
+#[derive(Clone, Copy)]
+pub(super) enum Insertion {
+    Put(PutContext),
+    Move(UseHistory),
+}
+
 /// Removal returns the blocks, so that the caller can release their memory outside its lock.
 pub(super) struct Index {
     /// Includes purged and expired blocks until they are removed.
     blocks: HitDensityPolicy<Arc<CommittedBlock>>,
-    /// Assigns [`PartitionBlocks::group_index`].
-    group_indexes: Slab<()>,
     /// The partitions that hold memory.
     partitions: BTreeMap<PartitionId, PartitionBlocks>,
     /// The purged partitions that have committed blocks.
@@ -61,7 +66,6 @@ impl Index {
     pub(super) fn new() -> Self {
         Self {
             blocks: HitDensityPolicy::default(),
-            group_indexes: Slab::new(),
             partitions: BTreeMap::new(),
             purged_partitions: BTreeSet::new(),
             tenants: BTreeMap::new(),
@@ -84,8 +88,8 @@ impl Index {
         self.tenants.get(tenant).map(|tenant| tenant.usage).unwrap_or_default()
     }
 
-    pub(super) fn get_clock(&self) -> u64 {
-        self.blocks.clock()
+    pub(super) fn get_policy(&self) -> &HitDensityPolicy<Arc<CommittedBlock>> {
+        &self.blocks
     }
 
     pub(super) fn list_tenants(&self) -> Vec<(Arc<str>, Usage)> {
@@ -112,12 +116,7 @@ impl Index {
         let name = (namespace.model_version.clone(), namespace.block_bytes);
         let id = *tenant.partitions.entry(name).or_insert(new_id);
         let blocks = self.partitions.entry(id).or_insert_with(|| {
-            PartitionBlocks::new(
-                id,
-                self.group_indexes.insert(()),
-                namespace.clone(),
-                context.compute_version_id(namespace),
-            )
+            PartitionBlocks::new(id, namespace.clone(), context.compute_version_id(namespace))
         });
         blocks.reservation_count += 1;
         let partition = blocks.partition.clone();
@@ -136,7 +135,7 @@ impl Index {
         &mut self,
         id: BlockId,
         block: CommittedBlock,
-        context: PutContext,
+        insertion: Insertion,
     ) -> Option<Arc<CommittedBlock>> {
         let displaced = self.remove(id);
         let (partition, footprint) = (&block.partition, block.partition.footprint);
@@ -144,21 +143,35 @@ impl Index {
             usage.block_count += 1;
             usage.committed_bytes += footprint;
         });
-        let blocks = self.get_partition_blocks(partition.id);
-        blocks.block_count += 1;
-        let (group_index, context) =
-            (blocks.group_index, PutContext { version: partition.version, ..context });
+        self.get_partition_blocks(partition.id).by_age.insert((block.age_origin.load(), id));
         self.remove_reservation(partition);
-        self.blocks.insert_block(id, Arc::new(block), group_index, footprint as u64, context);
+        let (version, size_bytes, block) = (partition.version, footprint as u64, Arc::new(block));
+        match insertion {
+            Insertion::Put(context) => {
+                self.blocks.insert_block(id, block, size_bytes, PutContext { version, ..context });
+            }
+            Insertion::Move(history) => {
+                self.blocks.insert_moved_block(id, block, size_bytes, version, history)
+            }
+        }
         displaced
+    }
+
+    /// Makes the block with `id` at least as old as `age_origin` says.
+    pub(super) fn raise_age(&mut self, id: BlockId, age_origin: AgeOrigin) {
+        let Some(block) = self.get(id).filter(|block| age_origin < block.age_origin.load()) else { return };
+        let previous_origin = block.age_origin.swap(age_origin);
+        let by_age = &mut self.get_partition_blocks(block.partition.id).by_age;
+        by_age.remove(&(previous_origin, id));
+        by_age.insert((age_origin, id));
     }
 
     pub(super) fn remove(&mut self, id: BlockId) -> Option<Arc<CommittedBlock>> {
         let block = self.blocks.remove_block(id)?;
         let partition = &block.partition;
         let blocks = self.get_partition_blocks(partition.id);
-        blocks.block_count -= 1;
-        let is_last = blocks.block_count == 0;
+        blocks.by_age.remove(&(block.age_origin.load(), id));
+        let is_last = blocks.by_age.is_empty();
         let tenant = self.update_usage(partition, |usage| {
             if partition.is_purged() {
                 usage.purged_bytes -= partition.footprint;
@@ -185,10 +198,11 @@ impl Index {
         let matches: Vec<_> = tenant.partitions.range(range).map(|(name, &id)| (name.clone(), id)).collect();
         let (mut block_count, mut byte_count) = (0, 0);
         for (name, id) in matches {
-            let PartitionBlocks { partition, block_count: purged_count, .. } = &self.partitions[&id];
+            let PartitionBlocks { partition, by_age, .. } = &self.partitions[&id];
+            let purged_count = by_age.len();
             partition.mark_purged();
             tenant.partitions.remove(&name);
-            if *purged_count > 0 {
+            if purged_count > 0 {
                 tenant.purged_partitions.insert(id);
                 self.purged_partitions.insert(id);
             }
@@ -208,23 +222,28 @@ impl Index {
         self.remove(self.find_oldest(*self.purged_partitions.first()?)?)
     }
 
-    /// Removes a purged block, or else the policy's next victim among all blocks.
-    pub(super) fn evict(&mut self) -> Option<Arc<CommittedBlock>> {
-        self.remove_purged().or_else(|| self.remove(self.blocks.select_victim()?))
+    /// Removes a purged block, or else the policy's next victim among all blocks, unless that is more
+    /// valuable than a block with the history `limit`.
+    pub(super) fn evict(&mut self, limit: Option<UseHistory>) -> Option<Arc<CommittedBlock>> {
+        self.remove_purged().or_else(|| self.remove(self.blocks.select_victim(limit)?))
     }
 
     /// Like [`Self::evict`], among the blocks of the tenant of `partition`.
-    pub(super) fn evict_from_tenant(&mut self, partition: &Partition) -> Option<Arc<CommittedBlock>> {
+    pub(super) fn evict_from_tenant(
+        &mut self,
+        partition: &Partition,
+        limit: Option<UseHistory>,
+    ) -> Option<Arc<CommittedBlock>> {
         let id = match self.tenants.get(&partition.namespace.tenant)?.purged_partitions.first() {
             Some(&purged_id) => self.find_oldest(purged_id),
-            None => self.blocks.select_tenant_victim(partition.version.tenant),
+            None => self.blocks.select_tenant_victim(partition.version.tenant, limit),
         };
         self.remove(id?)
     }
 
-    /// Returns the earliest committed block of a partition.
+    /// Returns the oldest block of a partition.
     pub(super) fn find_oldest(&self, partition_id: PartitionId) -> Option<BlockId> {
-        self.blocks.find_oldest(self.partitions.get(&partition_id)?.group_index)
+        self.partitions.get(&partition_id)?.by_age.first().map(|&(_, id)| id)
     }
 
     /// Returns the partition with the lowest id above `partition_id`.
@@ -267,12 +286,10 @@ impl Index {
     }
 
     fn remove_partition_if_empty(&mut self, partition: &Partition) {
-        let PartitionBlocks { block_count: 0, reservation_count: 0, group_index, .. } =
-            *self.get_partition_blocks(partition.id)
-        else {
+        let blocks = self.get_partition_blocks(partition.id);
+        if blocks.reservation_count > 0 || !blocks.by_age.is_empty() {
             return;
-        };
-        self.group_indexes.remove(group_index);
+        }
         self.partitions.remove(&partition.id);
         let Namespace { tenant: tenant_name, model_version, block_bytes } = &partition.namespace;
         let tenant = self.tenants.get_mut(tenant_name).expect("a partition's tenant has an entry");

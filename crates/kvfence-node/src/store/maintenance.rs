@@ -64,7 +64,7 @@ impl BlockStore {
         let block_count = self.run_in_batches(|index| {
             let usage = index.get_tenant_usage(tenant);
             let is_exceeded = usage.count_held_bytes() as u64 > quota && usage.purged_bytes == 0;
-            is_exceeded.then(|| index.evict_from_tenant(partition))?
+            is_exceeded.then(|| index.evict_from_tenant(partition, None))?
         });
         self.context.counters.quota_evictions.inc_by(block_count);
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kvfence_core::eviction::BlockId;
+use kvfence_core::eviction::{BlockId, UseHistory};
 
 use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK};
 use crate::arena::{Allocation, PAGE_BYTES, compute_footprint};
@@ -16,18 +16,32 @@ const MAX_ATTEMPTS_PER_PAGE: usize = 256;
 /// An allocation that finds nothing to evict waits this often for other threads to release victims.
 const MAX_EMPTY_ATTEMPTS: usize = 4;
 
+/// What one reservation may evict.
+struct EvictionBudget {
+    /// It evicts no block that is more valuable than one with this history.
+    limit: Option<UseHistory>,
+    /// The number of its victims whose memory readers still hold.
+    pinned_count: usize,
+}
+
 impl BlockStore {
     /// Allocates a block's memory. If bytes are lacking it evicts, and if only whole pages are
-    /// lacking it compacts, so that a change of the block size evicts no more than it needs.
-    pub(super) fn allocate(&self, byte_count: usize, id: BlockId) -> Option<Allocation> {
+    /// lacking it compacts, so that a change of the block size evicts no more than it needs. See
+    /// [`EvictionBudget::limit`] for `limit`.
+    pub(super) fn allocate(
+        &self,
+        byte_count: usize,
+        id: BlockId,
+        limit: Option<UseHistory>,
+    ) -> Option<Allocation> {
         let arena = &self.context.arena;
-        let mut pinned_count = 0;
+        let mut budget = EvictionBudget { limit, pinned_count: 0 };
         let shared_guard = self.allocation_lock.read();
         for attempt in 0..=CONCURRENT_ATTEMPT_COUNT {
             if let Some(memory) = arena.allocate(byte_count, id) {
                 return Some(memory);
             } else if attempt < CONCURRENT_ATTEMPT_COUNT {
-                self.evict_bytes(self.count_lacking_bytes(byte_count), &mut pinned_count);
+                self.evict_bytes(self.count_lacking_bytes(byte_count), &mut budget);
             }
         }
         drop(shared_guard);
@@ -35,7 +49,7 @@ impl BlockStore {
         let mut memory = arena.allocate(0, id)?;
         while memory.byte_count() < byte_count {
             let piece_bytes = (byte_count - memory.byte_count()).min(PAGE_BYTES);
-            memory.append(self.allocate_exclusively(piece_bytes, id, &mut pinned_count)?);
+            memory.append(self.allocate_exclusively(piece_bytes, id, &mut budget)?);
         }
         Some(memory)
     }
@@ -45,7 +59,7 @@ impl BlockStore {
         &self,
         byte_count: usize,
         id: BlockId,
-        pinned_count: &mut usize,
+        budget: &mut EvictionBudget,
     ) -> Option<Allocation> {
         let _exclusive_guard = self.allocation_lock.write();
         let (arena, mut empty_count) = (&self.context.arena, 0);
@@ -57,7 +71,7 @@ impl BlockStore {
             let evacuation = (lacking_bytes == 0).then(|| self.state.lock().index.compact_page(arena));
             if evacuation.flatten().is_some() {
                 self.context.counters.compacted_pages.inc();
-            } else if self.evict_bytes(lacking_bytes.max(1), pinned_count) == 0 {
+            } else if self.evict_bytes(lacking_bytes.max(1), budget) == 0 {
                 empty_count += 1;
                 if empty_count == MAX_EMPTY_ATTEMPTS {
                     break;
@@ -73,18 +87,18 @@ impl BlockStore {
     }
 
     /// Evicts up to `lacking_bytes` in one hold of the lock, and returns the number of victims.
-    fn evict_bytes(&self, mut lacking_bytes: usize, pinned_count: &mut usize) -> usize {
+    fn evict_bytes(&self, mut lacking_bytes: usize, budget: &mut EvictionBudget) -> usize {
         // Declared before the lock guard, so dropped after it.
         let mut victims = Vec::new();
         let mut state = self.state.lock();
         while lacking_bytes > 0
             && victims.len() < MAX_REMOVALS_PER_LOCK
-            && *pinned_count < MAX_PINNED_VICTIM_COUNT
-            && let Some(victim) = state.index.evict()
+            && budget.pinned_count < MAX_PINNED_VICTIM_COUNT
+            && let Some(victim) = state.index.evict(budget.limit)
         {
             match Arc::strong_count(&victim) {
                 1 => lacking_bytes = lacking_bytes.saturating_sub(victim.partition.footprint),
-                _ => *pinned_count += 1,
+                _ => budget.pinned_count += 1,
             }
             self.context.counters.capacity_evictions.inc_by((!victim.partition.is_purged()).into());
             victims.push(victim);

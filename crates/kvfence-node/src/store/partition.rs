@@ -1,11 +1,13 @@
 //! A partition has the blocks that one namespace reserved between two purges. A purge sets its flag.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use kvfence_core::eviction::VersionId;
+use kvfence_core::eviction::{BlockId, VersionId};
 use kvfence_core::identity::Namespace;
 
+use super::age::AgeOrigin;
 use crate::arena::compute_footprint;
 
 /// Positive and unique within a store.
@@ -35,16 +37,15 @@ impl Partition {
 /// The index's record of a partition.
 pub(super) struct PartitionBlocks {
     pub(super) partition: Arc<Partition>,
-    /// The eviction policy's queue of these blocks in commit order. Unlike the id, it is reused.
-    pub(super) group_index: usize,
-    pub(super) block_count: usize,
+    /// The committed blocks, oldest first. An inherited age makes that differ from the order of commits.
+    pub(super) by_age: BTreeSet<(AgeOrigin, BlockId)>,
     pub(super) reservation_count: usize,
 }
 
 impl PartitionBlocks {
-    pub(super) fn new(id: PartitionId, group_index: usize, namespace: Namespace, version: VersionId) -> Self {
+    pub(super) fn new(id: PartitionId, namespace: Namespace, version: VersionId) -> Self {
         let footprint = compute_footprint(namespace.block_bytes);
         let partition = Arc::new(Partition { id, namespace, version, footprint, is_purged: false.into() });
-        Self { partition, group_index, block_count: 0, reservation_count: 0 }
+        Self { partition, by_age: BTreeSet::new(), reservation_count: 0 }
     }
 }

@@ -11,7 +11,7 @@ use kvfence_core::time::Timestamp;
 
 use super::block_store::{BlockName, BlockStore, State};
 use super::claims::{PutHandle, abort_put};
-use super::reservation::{ClaimGuard, OpenPut, PutSlot, Reservation};
+use super::reservation::{BlockSource, ClaimGuard, OpenPut, PutSlot, Reservation};
 use crate::arena::compute_footprint;
 
 /// Reservations may hold half of the arena, or this much if that is more.
@@ -58,7 +58,7 @@ impl BlockStore {
             let mut state = self.state.lock();
             let is_present = state.find_block(&name, now).is_some();
             if let Some(parent) = parent.as_ref().filter(|_| refusal.is_none()) {
-                let is_held = is_present || state.claims.get_first_child(name.id).is_some();
+                let is_held = is_present || state.claims.get_key_state(name.id).is_some();
                 if !state.try_accept(parent, LaterKey { key, is_held, is_context }, now) {
                     break;
                 }
@@ -74,10 +74,11 @@ impl BlockStore {
                     store_id,
                     ..PutContext::default()
                 };
+                let source = BlockSource::Writer { placement_hash: batch.keys[0].to_short_hash(), context };
                 let result = match refusal {
                     _ if is_present => Err(NotReserved::AlreadyPresent),
                     Some(refusal) => Err(NotReserved::Refused(refusal)),
-                    None if may_reserve() => self.reserve_block(&name, context, now),
+                    None if may_reserve() => self.reserve_block(&name, source, now),
                     None => Err(NotReserved::Refused(Refusal::Overloaded)),
                 };
                 if let Err(NotReserved::Refused(cause)) = result {
@@ -97,25 +98,28 @@ impl BlockStore {
         key: &BlockKey,
         now: Timestamp,
     ) -> Result<Reservation, NotReserved> {
-        self.reserve_block(&self.create_name(namespace, key), PutContext::default(), now)
+        let source =
+            BlockSource::Writer { placement_hash: key.to_short_hash(), context: PutContext::default() };
+        self.reserve_block(&self.create_name(namespace, key), source, now)
     }
 
     /// If a stalled or purged writer of the same key holds the claim or the memory that this needs, its
     /// put is aborted.
-    fn reserve_block(
+    pub(super) fn reserve_block(
         self: &Arc<Self>,
         name: &BlockName,
-        context: PutContext,
+        source: BlockSource,
         now: Timestamp,
     ) -> Result<Reservation, NotReserved> {
         // Each further attempt follows the removal of a claim.
         loop {
             let slot = Arc::default();
-            let result = self.claim_key(name, Arc::<PutSlot>::downgrade(&slot), now).and_then(|claim| {
-                let memory = self.allocate(name.namespace.block_bytes, name.id);
-                let memory = memory.ok_or(NotReserved::Refused(Refusal::OutOfMemory))?;
-                Ok(Reservation::new(slot, OpenPut { memory, claim }, context))
-            });
+            let result =
+                self.claim_key(name, &source, Arc::<PutSlot>::downgrade(&slot), now).and_then(|claim| {
+                    let memory = self.allocate(name.namespace.block_bytes, name.id, source.get_history());
+                    let memory = memory.ok_or(NotReserved::Refused(Refusal::OutOfMemory))?;
+                    Ok(Reservation::new(slot, OpenPut { memory, claim }, source, now))
+                });
             if matches!(result, Ok(_) | Err(NotReserved::AlreadyPresent)) {
                 return result;
             }
@@ -133,6 +137,7 @@ impl BlockStore {
     fn claim_key(
         self: &Arc<Self>,
         name: &BlockName,
+        source: &BlockSource,
         slot: PutHandle,
         now: Timestamp,
     ) -> Result<ClaimGuard, NotReserved> {
@@ -147,7 +152,7 @@ impl BlockStore {
         let mut victims = Vec::new();
         let mut state = self.state.lock();
         if state.find_block(name, now).is_some() {
-            state.index.record_use(name.id, UseKind::DuplicatePut);
+            state.record_duplicate(name, source);
             return Err(NotReserved::AlreadyPresent);
         }
         let State { index, claims, is_closed, .. } = &mut *state;
@@ -161,10 +166,11 @@ impl BlockStore {
         let partition = index.add_reservation(name.namespace, &self.context);
         // The excess over a lowered quota is left to the maintenance.
         let mut evicted_bytes = 0;
-        while evicted_bytes < footprint
-            && exceeds_quota(index.get_tenant_usage(tenant).count_held_bytes())
-            && let Some(victim) = index.evict_from_tenant(&partition)
-        {
+        while evicted_bytes < footprint && exceeds_quota(index.get_tenant_usage(tenant).count_held_bytes()) {
+            let Some(victim) = index.evict_from_tenant(&partition, source.get_history()) else {
+                index.remove_reservation(&partition);
+                return Err(NotReserved::Refused(Refusal::QuotaExceeded));
+            };
             self.context.counters.quota_evictions.inc_by((!victim.partition.is_purged()).into());
             evicted_bytes += victim.partition.footprint;
             victims.push(victim);
@@ -175,7 +181,7 @@ impl BlockStore {
             key: *name.key,
             progress: claims.insert(name.id, partition.clone(), slot, now),
             partition,
-            reserved_at: index.get_clock(),
+            reserved_at: index.get_policy().clock(),
             is_committed: false,
         })
     }
@@ -185,8 +191,13 @@ impl State {
     /// Applies the first-child rule. A committed parent's record has precedence over that of its claims.
     fn try_accept(&mut self, parent: &BlockName, key: LaterKey, now: Timestamp) -> bool {
         match self.find_block(parent, now) {
-            Some(block) => key.try_accept(Some(&mut block.mutable.lock().first_child)),
-            None => key.try_accept(self.claims.get_first_child(parent.id)),
+            Some(block) => {
+                let mut first_child = block.first_child.load();
+                let is_accepted = key.try_accept(Some(&mut first_child));
+                block.first_child.store(first_child);
+                is_accepted
+            }
+            None => key.try_accept(self.claims.get_key_state(parent.id).map(|state| &mut state.first_child)),
         }
     }
 }

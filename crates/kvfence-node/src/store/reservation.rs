@@ -1,21 +1,50 @@
 //! A block that is being written. Only [`Reservation::commit`] turns it into a [`CommittedBlock`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use kvfence_core::block_metadata::BlockMetadata;
 use kvfence_core::checksum::{BlockHasher, Checksum};
-use kvfence_core::eviction::{BlockId, PutContext, UseKind};
+use kvfence_core::eviction::{BlockId, PutContext, UseHistory, UseKind};
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{CommitId, CommitOutcome, Refusal};
+use kvfence_core::popularity::Popularity;
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use kvfence_net::copy::copy_and_hash;
 use parking_lot::Mutex;
 
+use super::age::AgeOrigin;
 use super::block::CommittedBlock;
-use super::block_store::BlockStore;
+use super::block_store::{BlockName, BlockStore, State};
 use super::claims::{Abortable, Progress};
+use super::index::Insertion;
 use super::partition::Partition;
 use crate::arena::Allocation;
+
+/// Where the bytes of a reservation come from.
+#[derive(Clone, Copy)]
+pub(super) enum BlockSource {
+    Writer {
+        placement_hash: u64,
+        context: PutContext,
+    },
+    /// `age_origin` is `metadata.age` on this node's clock.
+    Node {
+        metadata: BlockMetadata,
+        age_origin: AgeOrigin,
+    },
+}
+
+impl BlockSource {
+    /// Returns the history of a moved block, which evicts no block that is more valuable.
+    pub(super) fn get_history(&self) -> Option<UseHistory> {
+        match self {
+            Self::Writer { .. } => None,
+            Self::Node { metadata, .. } => Some(metadata.history),
+        }
+    }
+}
 
 /// A writer's entry in the store's claim table, which is removed on drop.
 pub(super) struct ClaimGuard {
@@ -64,17 +93,20 @@ pub struct Reservation {
     progress: Arc<Progress>,
     epoch: Epoch,
     byte_count: usize,
-    context: PutContext,
+    source: BlockSource,
+    /// The age of a new block begins here, so that it is no younger than a copy which is committed on another
+    /// node during the upload.
+    granted_at: Timestamp,
     /// `None` after more bytes arrived than the block has.
     hasher: Option<BlockHasher>,
 }
 
 impl Reservation {
-    pub(super) fn new(slot: Arc<PutSlot>, put: OpenPut, context: PutContext) -> Self {
+    pub(super) fn new(slot: Arc<PutSlot>, put: OpenPut, source: BlockSource, now: Timestamp) -> Self {
         let (progress, epoch) = (put.claim.progress.clone(), put.claim.store.epoch());
         let (byte_count, hasher) = (put.memory.byte_count(), Some(BlockHasher::new(&put.claim.key)));
         *slot.lock() = Some(put);
-        Self { slot, progress, epoch, byte_count, context, hasher }
+        Self { slot, progress, epoch, byte_count, source, granted_at: now, hasher }
     }
 
     /// The epoch that granted this reservation.
@@ -126,7 +158,8 @@ impl Reservation {
             Some(hasher) if hasher.finish() != checksum => CommitOutcome::Refused(Refusal::ChecksumMismatch),
             Some(_) => {
                 memory.finish_writing();
-                claim.store.clone().publish(&mut claim, (memory, checksum), self.context, now)
+                let store = claim.store.clone();
+                store.publish(&mut claim, (memory, checksum), (&self.source, self.granted_at), now)
             }
         }
     }
@@ -138,36 +171,53 @@ impl BlockStore {
         &self,
         claim: &mut ClaimGuard,
         (memory, checksum): (Allocation, Checksum),
-        context: PutContext,
+        (source, granted_at): (&BlockSource, Timestamp),
         now: Timestamp,
     ) -> CommitOutcome {
         let name = self.create_name(&claim.partition.namespace, &claim.key);
         let mut state = self.state.lock();
-        let first_child = state.claims.remove(name.id, &claim.progress);
+        let key_state = state.claims.remove(name.id, &claim.progress);
         if state.find_block(&name, now).is_some() {
-            state.index.record_use(name.id, UseKind::DuplicatePut);
+            state.record_duplicate(&name, source);
             return CommitOutcome::AlreadyPresent;
         }
-        let Some(first_child) = first_child.filter(|_| !claim.partition.is_purged()) else {
+        let Some(key_state) = key_state.filter(|_| !claim.partition.is_purged()) else {
             return CommitOutcome::Refused(Refusal::UnknownReservation);
         };
-        let commit_id = CommitId(state.index.issue_serial());
-        let block = CommittedBlock::new(
-            claim.partition.clone(),
-            claim.key,
+        let (metadata, age_origin, insertion) = match *source {
+            BlockSource::Writer { placement_hash, context } => (
+                BlockMetadata { placement_hash, ..BlockMetadata::default() },
+                AgeOrigin::new(Duration::ZERO, granted_at),
+                Insertion::Put(PutContext { reserved_at: Some(claim.reserved_at), ..context }),
+            ),
+            BlockSource::Node { metadata, age_origin } => {
+                (metadata, age_origin, Insertion::Move(metadata.history))
+            }
+        };
+        let block = CommittedBlock {
+            partition: claim.partition.clone(),
+            key: claim.key,
             memory,
+            commit_id: CommitId(state.index.issue_serial()),
             checksum,
-            commit_id,
-            first_child,
-            now,
-        );
-        let displaced = state.index.insert(
-            claim.id,
-            block,
-            PutContext { reserved_at: Some(claim.reserved_at), ..context },
-        );
+            placement_hash: metadata.placement_hash,
+            first_child: metadata.first_child.or(key_state.first_child).into(),
+            popularity: Popularity::from_value(metadata.popularity, now).into(),
+            age_origin: key_state.inherited_origin.into_iter().fold(age_origin, Ord::min).into(),
+        };
+        let displaced = state.index.insert(claim.id, block, insertion);
         claim.is_committed = true;
         drop((state, displaced));
         CommitOutcome::Committed
+    }
+}
+
+impl State {
+    /// Records a put or a move of a block that is present. A move is no use, but passes on its age.
+    pub(super) fn record_duplicate(&mut self, name: &BlockName, source: &BlockSource) {
+        match source {
+            BlockSource::Writer { .. } => self.index.record_use(name.id, UseKind::DuplicatePut),
+            BlockSource::Node { age_origin, .. } => self.raise_age(name, *age_origin),
+        }
     }
 }

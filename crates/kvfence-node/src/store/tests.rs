@@ -1,5 +1,6 @@
 mod chains;
 mod erasure;
+mod migration;
 mod policies;
 mod runs;
 
@@ -75,7 +76,7 @@ impl BlockStore {
         let mut block = Arc::into_inner(index.remove(id).unwrap()).unwrap();
         let first_byte = block.memory.iter_slices().next().unwrap()[0];
         block.memory.write(0, &[!first_byte]);
-        index.insert(id, block, PutContext::default());
+        index.insert(id, block, super::index::Insertion::Put(PutContext::default()));
     }
 }
 

@@ -3,7 +3,7 @@
 use super::super::purge_log::MAX_SCOPE_COUNT;
 use super::*;
 
-fn create_age_policies(milliseconds: u64) -> Policies {
+pub(super) fn create_age_policies(milliseconds: u64) -> Policies {
     let tenants = [("acme".into(), Duration::from_millis(milliseconds))].into();
     Policies { max_ages: TenantLimits { default: None, tenants }, ..Policies::default() }
 }

@@ -1,0 +1,158 @@
+//! Blocks that move between two stores.
+
+use super::policies::create_age_policies;
+use super::*;
+
+const BLOCK_BYTES: usize = 4096;
+
+/// Moves a block, with `now` as the time on the clock of each store.
+fn move_block(
+    (source, target): (&BlockStore, &Arc<BlockStore>),
+    handle: BlockHandle,
+    (source_now, target_now): (Timestamp, Timestamp),
+) -> Result<(), NotReserved> {
+    let (block, metadata) = source.export_block(handle, source_now).unwrap();
+    let name = (block.namespace(), block.key());
+    let mut reservation = target.reserve_moved(name, metadata, target_now, target_now)?;
+    block.memory().iter_slices().for_each(|slice| reservation.write(slice));
+    assert_eq!(reservation.commit(block.checksum(), target_now), CommitOutcome::Committed);
+    Ok(())
+}
+
+fn put_block_at(store: &Arc<BlockStore>, namespace: &Namespace, number: u64, milliseconds: u64) {
+    let reservation = store.reserve(namespace, &create_key(number), get_time(milliseconds)).unwrap();
+    assert_eq!(write_and_commit(reservation, namespace, number), CommitOutcome::Committed);
+}
+
+fn list_keys(store: &BlockStore) -> Vec<BlockKey> {
+    let handles = store.list_blocks(|_| true).into_iter();
+    handles.map(|handle| *store.export_block(handle, START).unwrap().0.key()).collect()
+}
+
+#[test]
+fn a_block_keeps_its_placement_hash_position_first_child_and_history_through_a_move() {
+    let ([source, target], namespace) = ([2 * MIB; 2].map(create_store), create_namespace("acme", 100));
+    for (numbers, context_count) in [(1..3, 0), (1..5, 2), (10..12, 0)] {
+        let batch = create_batch(&namespace, numbers.clone(), context_count);
+        let run = source.reserve_run(&batch, Some(8), 1, START, || true);
+        for (number, result) in numbers.skip(context_count as usize).zip(run.results) {
+            write_and_commit(result.unwrap(), &namespace, number);
+        }
+    }
+    (0..3).for_each(|_| assert!(read_block(&source, &namespace, 2)));
+    let handles = source.list_blocks(|hash| hash == create_key(1).to_short_hash());
+    let export_all = |store: &BlockStore, handles: &[BlockHandle]| {
+        let blocks = handles.iter().map(|&handle| store.export_block(handle, START).unwrap());
+        let mut blocks: Vec<_> = blocks.map(|(block, metadata)| (*block.key(), metadata)).collect();
+        blocks.sort_by_key(|(_, metadata)| metadata.history.position);
+        blocks
+    };
+    let exported = export_all(&source, &handles);
+    let positions: Vec<_> =
+        exported.iter().map(|(key, metadata)| (*key, metadata.history.position)).collect();
+    assert_eq!(positions, Vec::from_iter((1..5).map(|number| (create_key(number), number as u32 + 7))));
+    assert_eq!(exported[1].1.popularity, 3 * kvfence_core::message::POPULARITY_PER_USE);
+
+    handles.iter().for_each(|&handle| move_block((&source, &target), handle, (START, START)).unwrap());
+    assert_eq!(export_all(&target, &target.list_blocks(|_| true)), exported);
+    assert!((1..5).all(|number| read_block(&target, &namespace, number)));
+    let other_child = create_batch(&namespace, [1, 99].into_iter(), 0);
+    assert_eq!(target.reserve_run(&other_child, Some(8), 2, START, || true).accepted_count, 1);
+}
+
+#[test]
+fn a_handle_names_only_its_own_readable_commit() {
+    let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 100));
+    put_block(&store, &namespace, 1);
+    let handle = store.list_blocks(|_| true)[0];
+    store.purge("acme", None, START);
+    assert!(store.export_block(handle, START).is_none() && store.list_blocks(|_| true).is_empty());
+    put_block(&store, &namespace, 1);
+    assert!(store.export_block(handle, START).is_none() && !store.remove_block(handle));
+    let handle = store.list_blocks(|_| true)[0];
+    store.context.set_policies(create_age_policies(100));
+    assert!(store.export_block(handle, get_time(100)).is_none());
+    assert!(store.remove_block(handle));
+    assert_empty(&store);
+}
+
+#[test]
+fn a_listing_has_each_remaining_block_once_despite_removals() {
+    let (store, namespace) = (create_store(16 * MIB), create_namespace("acme", BLOCK_BYTES));
+    (0..3000).for_each(|number| put_block(&store, &namespace, number));
+    let mut removed = store.list_blocks(|_| true).into_iter().step_by(3);
+    let listed = store.list_blocks(|_| removed.next().is_none_or(|handle| store.remove_block(handle)));
+    let readable_count = listed.iter().filter_map(|&handle| store.export_block(handle, START)).count();
+    assert_eq!((readable_count, store.get_usage().block_count), (2000, 2000));
+}
+
+#[test]
+fn moved_blocks_come_in_the_order_of_their_value_and_evict_only_less_valuable_ones() {
+    for (memory_bytes, quota, refusal) in
+        [(2 * MIB, None, Refusal::OutOfMemory), (8 * MIB, Some(2 * MIB as u64), Refusal::QuotaExceeded)]
+    {
+        let (source, namespace) = (create_store(8 * MIB), create_namespace("acme", BLOCK_BYTES));
+        let target = BlockStore::new(EPOCH, create_context(memory_bytes, create_quota_policies(quota, &[])));
+        (0..2048).for_each(|number| put_block(&source, &namespace, number));
+        (5000..5512).for_each(|number| put_block(&target, &namespace, number));
+        let read_often = |store: &BlockStore, mut numbers: std::ops::Range<u64>| {
+            numbers.all(|number| (0..20).all(|_| read_block(store, &namespace, number)))
+        };
+        assert!(read_often(&source, 100..164) && read_often(&target, 5000..5064));
+        let keys = list_keys(&source);
+        assert!((100..164).all(|number| keys[..256].contains(&create_key(number))));
+        assert_eq!(keys.last(), Some(&create_key(0)));
+
+        let handles = source.list_blocks(|_| true).into_iter();
+        let results: Vec<_> =
+            handles.map(|handle| move_block((&source, &target), handle, (START, START))).collect();
+        assert_eq!((results[0], results[2047]), (Ok(()), Err(NotReserved::Refused(refusal))));
+        assert!(read_often(&target, 100..164) && read_often(&target, 5000..5064));
+        assert_eq!(
+            target.get_usage(),
+            Usage { block_count: 512, committed_bytes: 2 * MIB, ..Usage::default() }
+        );
+    }
+}
+
+#[test]
+fn a_moved_block_is_evicted_by_its_idle_time_and_not_by_its_arrival() {
+    let (source, target) = (create_store(2 * MIB), create_store(2 * MIB));
+    let namespace = create_namespace("acme", BLOCK_BYTES);
+    (0..512).for_each(|number| put_block(&source, &namespace, number));
+    let mut handles = source.list_blocks(|_| true);
+    rand::seq::SliceRandom::shuffle(&mut handles[..], &mut StdRng::seed_from_u64(1));
+    handles.into_iter().for_each(|handle| move_block((&source, &target), handle, (START, START)).unwrap());
+    (512..612).for_each(|number| put_block(&target, &namespace, number));
+    assert_eq!(
+        Vec::from_iter((0..612).filter(|&number| !read_block(&target, &namespace, number))),
+        Vec::from_iter(0..100)
+    );
+}
+
+#[test]
+fn a_moved_block_keeps_its_age_and_is_released_before_younger_blocks() {
+    let [source, target] =
+        [(); 2].map(|()| BlockStore::new(EPOCH, create_context(2 * MIB, create_age_policies(2400))));
+    let namespace = create_namespace("acme", 100);
+    // The blocks expire after 2200 ms. At the move they are 1000 ms old, and the target's clock reads 100 ms.
+    (1..4).for_each(|number| put_block_at(&source, &namespace, number, 5000));
+    [2, 4].into_iter().for_each(|number| put_block_at(&target, &namespace, number, 50));
+    let writer = target.reserve(&namespace, &create_key(3), get_time(50)).unwrap();
+    let move_number = |number, source_milliseconds| {
+        let handle = source.list_blocks(|hash| hash == create_key(number).to_short_hash())[0];
+        move_block((&source, &target), handle, (get_time(source_milliseconds), get_time(100)))
+    };
+    let expected = [Ok(()), Err(NotReserved::AlreadyPresent), Err(NotReserved::InProgress)];
+    assert_eq!([1, 2, 3].map(|number| move_number(number, 6000)), expected);
+    assert_eq!(write_and_commit(writer, &namespace, 3), CommitOutcome::Committed);
+    // A younger copy changes nothing.
+    assert_eq!(move_number(1, 5000), Err(NotReserved::AlreadyPresent));
+    for (milliseconds, block_count) in [(1299, 4), (1300, 1), (2250, 0)] {
+        let is_readable =
+            |&number: &u64| target.get(&namespace, &create_key(number), get_time(milliseconds)).is_some();
+        assert_eq!((1..5).filter(is_readable).count(), block_count);
+        target.run_maintenance(get_time(milliseconds));
+        assert_eq!(target.get_usage().block_count, block_count);
+    }
+}
