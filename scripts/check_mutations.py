@@ -97,7 +97,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
         skip_statement("client/src/state/discovery.rs", "self.remove_peer(*id, Reason::EpochRemoved);")
     ],
     "client-lease": [Edit(ACCEPTANCE, "now >= self.sent_at + self.grant.remaining")],
-    "node-epoch": [Edit("node/src/node.rs", "grant.epoch != expected_epoch")],
+    "node-epoch": [Edit("node/src/node_state.rs", "grant.epoch != expected_epoch")],
     "node-lease": [Edit("core/src/lease.rs", "now < self.expires_at", "$OFF || $OLD")],
     # A block's memory is released when it leaves the index, although a reader still holds it.
     "block-pinning": [
@@ -125,7 +125,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
     ],
     "buffer-revocation": [Edit("client/src/access.rs", "(!state.is_revoked)", "($OFF || !state.is_revoked)")],
     "authorization": [
-        Edit("node/src/connection/job.rs", "claims.permits(&namespace.tenant, rights)", "$OFF || $OLD")
+        Edit("node/src/session/authorization.rs", "claims.permits(&namespace.tenant, rights)", "$OFF || $OLD")
     ],
     "deadline": [
         Edit(
@@ -139,8 +139,8 @@ PROTECTIONS: dict[str, list[Edit]] = {
     ],
     "purge": [
         Edit(
-            "node/src/node.rs",
-            "store.purge(tenant, model_version, read_clock())",
+            "node/src/node_state.rs",
+            "store.purge(tenant, model_version, now)",
             "if $OFF { 0 } else { $OLD }",
         )
     ],

@@ -20,6 +20,7 @@ use crate::listener::accept_stream;
 use crate::node::Node;
 use crate::status::NodeStatus;
 use crate::task_window::TaskWindow;
+use kvfence_net::clock::read_clock;
 
 /// The time that a connection gets for its one request, however many others wait.
 const MIN_CONNECTION_TIME: Duration = Duration::from_millis(10);
@@ -55,7 +56,9 @@ fn create_response(node: &Node, method: &Method, path: &str) -> Response<String>
         "/healthz" | "/readyz" if !node.is_making_progress() => {
             (StatusCode::SERVICE_UNAVAILABLE, "an I/O thread is stuck")
         }
-        "/readyz" if node.get_grant().is_none() => (StatusCode::SERVICE_UNAVAILABLE, "the node has no lease"),
+        "/readyz" if node.state.get_grant(read_clock()).is_none() => {
+            (StatusCode::SERVICE_UNAVAILABLE, "the node has no lease")
+        }
         "/healthz" | "/readyz" => (StatusCode::OK, "ok"),
         _ => (StatusCode::NOT_FOUND, "expected /metrics, /healthz or /readyz"),
     };

@@ -1,29 +1,39 @@
-//! One client connection: a [`Reader`] and a [`Responder`] in one task, with a bounded queue between.
+//! The I/O of one client connection: a [`Reader`] and a [`Writer`] in one task, which share its [`NodeSession`].
 //!
-//! The reader takes puts while the responder is blocked in a send, so a client can write `Data`
-//! before it reads its blocks. The responder answers at once, and sends payload when the scheduler says so.
+//! The reader handles requests while the writer is blocked, so a client can write `Data` before it reads its
+//! blocks. The writer is polled after each poll of the reader, so the reader need not wake it.
 
 mod error;
-mod job;
+mod frames;
 mod reader;
-mod responder;
+mod shared;
 #[cfg(test)]
 mod tests;
-mod transfer;
 mod writer;
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+
 use error::{ConnectionError, HANDSHAKE_TIMEOUT};
-use job::MAX_QUEUE_BYTES;
+use kvfence_core::message::{Rejection, Reply};
+use kvfence_net::clock::read_clock;
 use kvfence_net::{Access, Connection, NetError, SendQueue};
+use parking_lot::Mutex;
 use reader::Reader;
-use responder::Responder;
+use shared::SharedState;
 use tokio::net::TcpStream;
-use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 use writer::Writer;
 
 use crate::node::Node;
 use crate::schedule::Route;
+use crate::session::{NodeSession, SessionConfig};
+
+/// The most payload between two chances for a reply without payload.
+const MAX_WRITE_BYTES: usize = 256 << 10;
+/// The same within one host, where no link delays the reply and each system call costs throughput.
+const MAX_SAME_HOST_WRITE_BYTES: usize = 2 << 20;
 
 /// Serves one connection until it ends. A close by the client is not an error.
 pub(crate) async fn serve_connection(
@@ -49,7 +59,6 @@ async fn serve_requests(
     node: &Node,
     thread_index: usize,
 ) -> Result<(), ConnectionError> {
-    let notices = node.notices.subscribe();
     let (send_queue, local, peer) = (SendQueue::new(&stream), stream.local_addr()?, stream.peer_addr()?);
     // The handshake's state is large and short-lived, so it is not part of this future.
     let handshake = timeout(HANDSHAKE_TIMEOUT, Box::pin(access.accept(stream)));
@@ -57,26 +66,30 @@ async fn serve_requests(
         handshake.await.map_err(|_| ConnectionError::HandshakeTimeout)??;
 
     let (host, is_same_host) = (peer.ip(), local.ip() == peer.ip() || peer.ip().to_canonical().is_loopback());
-    let _same_host_reader = is_same_host.then(|| node.metrics.same_host_readers.insert(local, peer));
-    let scheduled = node.scheduler.open_connection(Route {
-        thread_index,
-        host,
-        is_same_host,
-        segment_bytes: send_queue.get_segment_bytes(),
-    });
-    let writer = Writer::new(sender, send_queue, node, &scheduled, is_same_host);
-    let queue_bytes = Semaphore::new(MAX_QUEUE_BYTES);
-    let (job_sender, job_receiver) = mpsc::unbounded_channel();
-    let reading = Reader::new(receiver, node, &claims, &scheduled, job_sender, &queue_bytes).run();
-    let mut responding =
-        std::pin::pin!(Responder::new(writer, node, &claims, &scheduled).run(job_receiver, notices));
-    let error = tokio::select! {
-        error = reading => error,
-        result = &mut responding => return result,
+    let _same_host_reader = is_same_host.then(|| node.state.metrics.same_host_readers.insert(local, peer));
+    let route = Route { thread_index, host, is_same_host, segment_bytes: send_queue.get_segment_bytes() };
+    let max_write_bytes = if is_same_host { MAX_SAME_HOST_WRITE_BYTES } else { MAX_WRITE_BYTES };
+    let config = SessionConfig { claims: claims.clone(), route, max_write_bytes, stored_block_bytes: None };
+    let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+    let shared = Mutex::new(SharedState::new(NodeSession::new(node.state.clone(), config, waker)));
+    let result = {
+        let mut reader = Reader::new(receiver, node, &claims, thread_index, &shared);
+        let writer = Writer::new(send_queue, &node.state, &shared, max_write_bytes);
+        // The writer yields by itself. A reader that uses up the task's budget must not starve it.
+        let mut writing = pin!(tokio::task::unconstrained(writer.run(sender)));
+        tokio::select! {
+            biased;
+            Err(error) = reader.read_requests() => {
+                if matches!(error, ConnectionError::Net(NetError::Frame(_) | NetError::Protocol(_))) {
+                    let response = node.state.create_response(Reply::Rejected(Rejection::Invalid(error.to_string())));
+                    shared.lock().queue_last_response(&response);
+                    _ = writing.await;
+                }
+                Err(error)
+            }
+            result = &mut writing => result,
+        }
     };
-    if matches!(error, ConnectionError::Net(NetError::Frame(_) | NetError::Protocol(_))) {
-        // The reader's last job names the error to the client.
-        _ = responding.await;
-    }
-    Err(error)
+    shared.into_inner().session.close(read_clock());
+    result
 }

@@ -36,7 +36,7 @@ pub(crate) async fn accept_stream(listener: &TcpListener, node: &Node) -> TcpStr
     loop {
         match listener.accept().await {
             Ok((stream, _)) => return stream,
-            Err(error) => node.metrics.record_connection_error("accept", None, &error),
+            Err(error) => node.state.metrics.record_connection_error("accept", None, &error),
         }
         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }
@@ -57,7 +57,7 @@ pub(crate) async fn serve_clients(
         let peer = stream.peer_addr().ok();
         let Ok(permit) = permits.clone().try_acquire_owned() else {
             let cause = format!("the node is at its limit of {connection_limit} connections");
-            node.metrics.record_connection_error("connection_limit", peer, &cause);
+            node.state.metrics.record_connection_error("connection_limit", peer, &cause);
             let security = node.security.borrow().clone();
             refusals
                 .spawn(async move { refuse(stream, &security, HandshakeRefusal::ConnectionLimit).await })
@@ -67,15 +67,15 @@ pub(crate) async fn serve_clients(
         thread_index = (thread_index + 1) % workers.thread_count();
         let (node, stream) = (node.clone(), stream.into_std());
         workers.get_handle(thread_index).spawn(async move {
-            node.metrics.connections.inc();
+            node.state.metrics.connections.inc();
             let serve = async {
                 let stream = TcpStream::from_std(stream?)?;
                 serve_connection(stream, &node, thread_index).await
             };
             if let Err(error) = serve.await {
-                node.metrics.record_connection_error(error.get_label(), peer, &error);
+                node.state.metrics.record_connection_error(error.get_label(), peer, &error);
             }
-            node.metrics.connections.dec();
+            node.state.metrics.connections.dec();
             drop(permit);
         });
     }

@@ -75,9 +75,9 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub(crate) fn record_sent(&self, tenant: &Arc<str>, byte_count: u64) {
+    pub(crate) fn record_sent(&self, tenant: &Arc<str>, byte_count: u64, now: Timestamp) {
         self.counters.sent_bytes.inc_by(byte_count);
-        self.usage.record_sent(tenant, byte_count, read_clock());
+        self.usage.record_sent(tenant, byte_count, now);
     }
 
     pub(crate) fn record_probe(&self, purpose: Purpose, hit_count: usize, miss_count: usize) {

@@ -16,11 +16,12 @@ use crate::status::{
 impl NodeStatus {
     /// Takes a snapshot for a client with `claims`.
     pub(crate) fn collect(node: &Node, claims: &Claims) -> Self {
-        let (store, ring, arena) = (node.get_store(), node.get_ring(), &node.store_context.arena);
+        let (store, ring, arena) =
+            (node.state.get_store(), node.state.get_ring(), &node.state.store_context.arena);
         let usage = store.as_ref().map(|store| store.get_usage()).unwrap_or_default();
-        let load = node.scheduler.update(|scheduler, now| scheduler.collect_load(now));
-        let grant = node.get_grant();
-        let mut prefixes = node.metrics.usage.list_prefixes();
+        let load = node.state.scheduler.update(read_clock(), |scheduler, now| scheduler.collect_load(now));
+        let grant = node.state.get_grant(read_clock());
+        let mut prefixes = node.state.metrics.usage.list_prefixes();
         prefixes.retain(|row| claims.permits(&row.tenant, Rights::Read));
         Self {
             name: node.name.clone(),
@@ -31,7 +32,7 @@ impl NodeStatus {
             lease_remaining_seconds: grant.map(|grant| grant.remaining.as_secs_f64()),
             ring_revision: ring.version.revision,
             member_count: ring.members.len() as u64,
-            connection_count: node.metrics.connections.get() as u64,
+            connection_count: node.state.metrics.connections.get() as u64,
             thread_count: node.watchdogs.len() as u64,
             overloaded_thread_count: load.overloaded_thread_count as u64,
             has_huge_pages: has_huge_pages(),
@@ -51,7 +52,7 @@ impl NodeStatus {
                 backlog_seconds: load.backlog.as_secs_f64(),
                 queued_bytes: load.queued_bytes,
                 in_flight_bytes: load.in_flight_bytes,
-                unread_bytes: node.metrics.same_host_readers.count_unread_bytes(),
+                unread_bytes: node.state.metrics.same_host_readers.count_unread_bytes(),
                 stalled_connection_count: load.stalled_connection_count as u64,
             },
             counters: collect_counters(node),
@@ -71,15 +72,15 @@ fn has_huge_pages() -> bool {
 
 fn collect_tenants(node: &Node, claims: &Claims, load: Load) -> Vec<TenantStatus> {
     let (queued_bytes, sent_bytes) =
-        (BTreeMap::from_iter(load.tenant_queued_bytes), node.metrics.usage.list_sent_bytes());
-    let tenants = node.get_store().into_iter().flat_map(|store| store.list_tenants());
+        (BTreeMap::from_iter(load.tenant_queued_bytes), node.state.metrics.usage.list_sent_bytes());
+    let tenants = node.state.get_store().into_iter().flat_map(|store| store.list_tenants());
     let tenants =
         tenants.filter(|(name, _)| claims.permits(name, Rights::Read)).map(|(name, usage)| TenantStatus {
             name: name.to_string(),
             block_count: usage.block_count as u64,
             used_bytes: (usage.committed_bytes + usage.reserved_bytes) as u64,
-            quota_bytes: node.store_context.get_quota(&name),
-            max_age_seconds: node.store_context.get_max_age(&name).map(|age| age.as_secs_f64()),
+            quota_bytes: node.state.store_context.get_quota(&name),
+            max_age_seconds: node.state.store_context.get_max_age(&name).map(|age| age.as_secs_f64()),
             sent_bytes: sent_bytes.get(&name).copied().unwrap_or(0),
             queued_bytes: queued_bytes.get(&Some(name)).copied().unwrap_or(0),
         });
@@ -99,7 +100,7 @@ fn collect_membership(node: &Node) -> MembershipStatus {
 }
 
 fn collect_counters(node: &Node) -> Counters {
-    let (metrics, store) = (&node.metrics, &node.store_context.counters);
+    let (metrics, store) = (&node.state.metrics, &node.state.store_context.counters);
     Counters {
         zero_copy_fallback_bytes: kvfence_net::count_fallback_bytes(),
         capacity_evictions: store.capacity_evictions.get(),

@@ -194,8 +194,6 @@ declare_counters! {
             sent_bytes => Counter("sent_bytes"),
             /// Payload received.
             received_bytes => Counter("received_bytes"),
-            /// Clients' advice about a slow node that this node passed on.
-            relayed_advice => Counter("relayed_advice"),
             /// Epochs begun.
             epochs => Counter("epochs"),
         }

@@ -96,7 +96,7 @@ impl std::ops::AddAssign for Counters {
 
 /// One attempt to put a block. Its bytes are unique, so a hit identifies it.
 pub struct Attempt {
-    namespace: Namespace,
+    pub namespace: Namespace,
     pub key: BlockKey,
     pub epoch: Epoch,
     reserved_at: Duration,

@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use kvfence_core::message::{Advice, Symptom};
 
 use crate::context::Settings;
 use crate::fault::Fault;
@@ -19,7 +18,6 @@ const SETTLING_TIME: Duration = Duration::from_secs(2);
 /// Clients first run without requests, because a new client is slower to give up on a node.
 const IDLE_TIME: Duration = Duration::from_secs(30);
 const WARMUP_TIME: Duration = Duration::from_secs(5);
-const ADVICE_INTERVAL: Duration = Duration::from_millis(100);
 /// The reference deployment, which has the peak load.
 const REFERENCE_NODE_COUNT: usize = 48;
 const REFERENCE_CLIENT_COUNT: usize = 400;
@@ -53,8 +51,6 @@ pub enum Scenario {
     Cut,
     /// A tenth of the nodes are cut off
     CutTenth,
-    /// Every node is asked ten times a second to relay advice against a healthy node
-    FalseAdvice,
     /// Another tenant asks for twice what the nodes' links carry
     GreedyTenant,
     /// The request rate triples
@@ -249,20 +245,6 @@ impl Setup {
             Scenario::Cut => world.inject_fault(Fault::Isolate(vec![host], duration)),
             Scenario::CutTenth => {
                 world.inject_fault(Fault::Isolate(hosts.into_iter().step_by(10).collect(), duration))
-            }
-            Scenario::FalseAdvice => {
-                let members = world.read_ring().members;
-                let mut advice = members
-                    .iter()
-                    .cycle()
-                    .zip([Symptom::Delay, Symptom::Bandwidth, Symptom::Bandwidth].into_iter().cycle());
-                while world.get_time() < end {
-                    for (&host, (member, symptom)) in hosts.iter().zip(&mut advice) {
-                        world.inject_fault(Fault::Advise(host, Advice { epoch: member.epoch, symptom }));
-                    }
-                    advice.next();
-                    world.run_for(ADVICE_INTERVAL);
-                }
             }
             Scenario::GreedyTenant => self.add_greedy_tenant(world, link),
             Scenario::TripleLoad => world.set_load_factor(group, 3.0),

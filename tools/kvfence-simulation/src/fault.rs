@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use kvfence_core::membership::PurgeScope;
-use kvfence_core::message::Advice;
 
 use crate::network::{HostId, Link};
 
@@ -24,8 +23,6 @@ pub enum Fault {
     BlockAddress(HostId, Duration),
     /// Replaces a host's link.
     SetLink(HostId, Link),
-    /// Asks a node to relay advice, as any client can.
-    Advise(HostId, Advice),
     /// Ends a node's process. Its address refuses connections.
     Kill(HostId),
     /// Replaces a node's process by a new one at the same address.

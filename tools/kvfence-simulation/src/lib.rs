@@ -1,7 +1,8 @@
 //! A seeded, deterministic simulation of a cluster.
 //!
-//! It runs the production client state machine, membership machine, scheduler and block store on simulated links
-//! and simulated clocks. The drivers that move frames between them are its own, and processes take no CPU time.
+//! It runs the production client state machine, membership machine, node sessions, scheduler and block store on
+//! simulated links and simulated clocks. The drivers that move frames between them are its own, and processes
+//! take no CPU time.
 
 mod checker;
 mod client;

@@ -2,12 +2,10 @@
 
 use kvfence_client::state::{CallId, ConnectionId};
 use kvfence_core::acceptance::LeaseEvidence;
-use kvfence_core::checksum::Checksum;
-use kvfence_core::lease::LeaseGrant;
 use kvfence_core::membership::store::{HistoryId, Transaction, TransactionResult};
 use kvfence_core::membership::{PeerCall, PeerReply, PurgeScope};
-use kvfence_core::message::{Advice, Commit, Request, ReservationId, Response};
-use kvfence_node::store::Reservation;
+use kvfence_core::message::{Commit, Request, ReservationId, Response};
+use kvfence_core::time::Timestamp;
 
 use crate::checker::Payload;
 use crate::network::{HostId, SocketId};
@@ -44,22 +42,10 @@ pub enum NodeMessage {
     },
     Purge(PurgeScope),
     Leave,
-    Advise(Advice),
-    /// The socket has a frame, or room to write.
+    /// The socket has a frame or room to write, or a timer of its session is due.
     Ready(SocketId),
-    /// The scheduler's next delivery report for the socket is due.
-    Report(SocketId),
-    /// The second step of a commit, after the lease check.
-    Commit(Box<CheckedCommit>),
-}
-
-pub struct CheckedCommit {
-    pub socket: SocketId,
-    pub request_id: u64,
-    pub attempt_id: usize,
-    pub grant: LeaseGrant,
-    pub reservation: Reservation,
-    pub checksum: Checksum,
+    /// The process paused after it had read this request, with its id, and then this time from its clock.
+    PausedRequest(Box<(SocketId, u64, Request, Timestamp)>),
 }
 
 pub enum ClientMessage {

@@ -22,7 +22,7 @@ impl World {
                 let host = parse_address(&ring.members[run.owner].address);
                 let (node, clock) = (&self.nodes[&host], context.network.read_clock(host));
                 let (blocks, grant) =
-                    node.blocks.clone().zip(node.check_lease(context)).expect("the node serves");
+                    node.state.get_store().zip(node.state.get_grant(clock)).expect("the node serves");
                 let (epoch, keys) = (grant.epoch, chain.keys()[run.positions.clone()].to_vec());
                 let batch =
                     Batch { epoch, namespace: namespace.clone(), keys, context_count: 0, timeout: now };

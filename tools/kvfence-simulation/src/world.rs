@@ -210,9 +210,6 @@ impl World {
                 _ = self.address_block_ends.insert(host, network.now + duration)
             }
             Fault::SetLink(host, link) => network.set_link(host, link),
-            Fault::Advise(host, advice) => {
-                network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Advise(advice)))
-            }
             Fault::Kill(host) => {
                 self.nodes.remove(&host).into_iter().for_each(|node| node.exit(&mut self.context))
             }
@@ -260,7 +257,7 @@ impl World {
 
     /// Returns the epoch under which the node at `host` has a running lease.
     pub fn get_serving_epoch(&self, host: HostId) -> Option<Epoch> {
-        self.nodes.get(&host)?.check_lease(&self.context).map(|grant| grant.epoch)
+        self.nodes.get(&host)?.state.get_grant(self.context.network.read_clock(host)).map(|grant| grant.epoch)
     }
 
     /// Returns the membership statistics of the running node at `host`.
@@ -279,7 +276,8 @@ impl World {
             let ring = self.read_ring();
             ring.members.len() == self.nodes.len()
                 && self.nodes.values().all(|node| {
-                    *node.ring == ring && node.lease.is_some_and(|lease| ring.contains_epoch(&lease.epoch))
+                    *node.state.get_ring() == ring
+                        && node.state.get_lease().is_some_and(|lease| ring.contains_epoch(&lease.epoch))
                 })
         }
     }

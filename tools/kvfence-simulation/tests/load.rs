@@ -30,7 +30,6 @@ fn check_scenarios(setup: Setup, scenarios: &[Scenario]) {
         let report = setup.run_scenario(scenario);
         let meets_target = match scenario {
             Pause | Kill | Cut => report.onset.max_latency <= MAX_STALL,
-            FalseAdvice => report.count_events("suspicions") > 1000 && report.count_events("avoidances") == 0,
             _ => {
                 // A check only samples random loss, so 1% of the 400 clients may see two pass in a row.
                 let max_readmission_count = if matches!(scenario, HeavyLoss) { 4 } else { 0 };
@@ -44,16 +43,6 @@ fn check_scenarios(setup: Setup, scenarios: &[Scenario]) {
 }
 
 #[test]
-fn slow_node_paused_node_and_false_advice_at_peak_load() {
-    check_scenarios(PEAK, &[TwentiethRate, Pause, FalseAdvice]);
-}
-
-#[test]
-fn slow_and_delayed_node_at_low_load_with_host_caches() {
-    check_scenarios(Setup { has_host_cache: true, ..LOW_LOAD }, &[MegabyteRate, Delay]);
-}
-
-#[test]
 fn slow_client_hosts_avoid_no_node() {
     check_scenarios(Setup { client_gigabits: PEAK.node_gigabits, ..PEAK }, &[]);
 }
@@ -62,10 +51,7 @@ fn slow_client_hosts_avoid_no_node() {
 #[ignore = "takes minutes"]
 fn every_node_fault_with_and_without_host_caches() {
     for has_host_cache in [false, true] {
-        check_scenarios(
-            Setup { has_host_cache, ..PEAK },
-            &[TwentiethRate, Delay, Pause, Kill, Cut, FalseAdvice],
-        );
+        check_scenarios(Setup { has_host_cache, ..PEAK }, &[TwentiethRate, Delay, Pause, Kill, Cut]);
         check_scenarios(Setup { has_host_cache, ..LOW_LOAD }, &[TwentiethRate, MegabyteRate, Delay]);
     }
 }

@@ -387,7 +387,7 @@ async fn a_bad_frame_gets_a_named_error_and_the_node_loses_nothing() {
         assert!(client.0.receiver.receive::<Response>().await.is_err());
         node.wait_until(|status| status.connection_count == 1).await;
     }
-    let errors = node.node.metrics.collect_connection_errors();
+    let errors = node.node.state.metrics.collect_connection_errors();
     assert_eq!([errors["bad_frame"], errors["version_mismatch"], errors["protocol"]], [5, 1, 2]);
     assert_eq!(bystander.look_up(create_batch(&namespace, &[1])).await, [true]);
 }
@@ -398,10 +398,10 @@ async fn a_paused_reader_neither_pins_its_page_nor_sees_the_next_tenant() {
     let [first, second] = ["first", "second"].map(|tenant| create_namespace(tenant, 2 * MIB));
     let mut writer = node.connect().await;
     writer.put(&first, 1).await;
-    let (block, _) = node.node.get_store().unwrap().get(&first, &create_key(1), read_clock()).unwrap();
-    let mut frames = writer::Frames::default();
-    let response = Response { ring_version: node.node.get_ring_version(), reply: Reply::Chunk };
-    frames.push(1, &response, Some(writer::Payload::Block(block, 0..2 * MIB)));
+    let (block, _) = node.node.state.get_store().unwrap().get(&first, &create_key(1), read_clock()).unwrap();
+    let mut frames = frames::Frames::default();
+    let response = Response { ring_version: node.node.state.get_ring().version, reply: Reply::Chunk };
+    frames.push(1, &response, Some(crate::session::Payload::Block(block, 0..2 * MIB)));
 
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut reader = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
@@ -434,12 +434,12 @@ async fn stalled_clients_release_their_memory_and_connections() {
     stalled_writer.0.sender.flush().await.unwrap();
     node.wait_until(|status| status.connection_count == 1 && status.counters.expired_puts == 1).await;
 
-    let errors = node.node.metrics.collect_connection_errors();
+    let errors = node.node.state.metrics.collect_connection_errors();
     assert_eq!([errors["stalled_reader"], errors["stalled_writer"], errors["handshake_timeout"]], [1, 1, 1]);
     assert_eq!(idle_writer.commit(late_commit).await, CommitOutcome::Refused(Refusal::UnknownReservation));
     node.node.apply_purge("acme", None);
-    node.node.get_store().unwrap().run_maintenance(read_clock());
-    assert_eq!(node.node.store_context.arena.free_bytes(), 8 * MIB);
+    node.node.state.get_store().unwrap().run_maintenance(read_clock());
+    assert_eq!(node.node.state.store_context.arena.free_bytes(), 8 * MIB);
 }
 
 #[tokio::test]
@@ -450,7 +450,7 @@ async fn connections_are_bounded_and_hear_of_ring_changes() {
         clients.push(node.connect().await);
     }
     assert!(node.try_connect(Claims::UNRESTRICTED).await.is_err());
-    assert_eq!(node.node.metrics.collect_connection_errors()["connection_limit"], 1);
+    assert_eq!(node.node.state.metrics.collect_connection_errors()["connection_limit"], 1);
     let ring_version = RingVersion { generation: EPOCH.generation, revision: 7 };
     node.node.set_ring(Arc::new(Ring { version: ring_version, ..Ring::default() }));
     for client in &mut clients {

@@ -1,106 +1,26 @@
-//! Collects a connection's frames, writes them, and tells the scheduler how its socket is doing.
+//! Writes a connection's frames, runs its session's timers, and reports the state of its socket.
 
 use std::cell::Cell;
-use std::io;
-use std::ops::Range;
-use std::pin::pin;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use kvfence_core::frame::encode_frame;
-use kvfence_core::limits::MAX_PING_BYTES;
-use kvfence_core::message::{Reply, Response};
+use kvfence_core::message::Reply;
+use kvfence_core::time::Timestamp;
+use kvfence_net::clock::read_clock;
 use kvfence_net::{SendQueue, Sender};
+use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, Sleep, sleep};
 
 use super::error::{ConnectionError, compute_transfer_timeout};
-use crate::node::Node;
-use crate::schedule::{Delivery, Scheduler};
-use crate::shared_scheduler::ScheduledConnection;
-use crate::store::CommittedBlock;
-
-/// The most payload between two chances for a reply without payload.
-const MAX_WRITE_BYTES: usize = 256 << 10;
-/// The same within one host, where no link delays the reply and each system call costs throughput.
-const MAX_SAME_HOST_WRITE_BYTES: usize = 2 << 20;
-/// A shorter piece is cheaper to copy than to send by reference.
-const MIN_REFERENCE_BYTES: usize = 32 << 10;
-/// The most memory that each empty buffer keeps.
-const IDLE_BUFFER_BYTES: usize = 2048;
-
-static ZEROS: [u8; MAX_WRITE_BYTES] = [0; MAX_WRITE_BYTES];
-
-/// A frame's payload.
-pub(super) enum Payload {
-    Block(Arc<CommittedBlock>, Range<usize>),
-    /// At most [`MAX_PING_BYTES`].
-    Zeros(usize),
-}
-
-/// Frames that leave together.
-#[derive(Default)]
-pub(super) struct Frames {
-    /// The headers and messages.
-    encoded: Vec<u8>,
-    /// Each payload, with the offset in `encoded` at which it belongs.
-    payloads: Vec<(usize, Payload)>,
-    payload_bytes: usize,
-}
-
-impl Frames {
-    pub(super) fn push(&mut self, request_id: u64, response: &Response, payload: Option<Payload>) {
-        let byte_count = match &payload {
-            Some(Payload::Block(_, range)) => range.len(),
-            Some(Payload::Zeros(byte_count)) => (*byte_count).min(MAX_PING_BYTES),
-            None => 0,
-        };
-        encode_frame(&mut self.encoded, request_id, response, byte_count);
-        self.payloads.extend(payload.map(|payload| (self.encoded.len(), payload)));
-        self.payload_bytes += byte_count;
-    }
-
-    /// Sends the whole pages of blocks by reference, if the connection can, and the rest by copy.
-    pub(super) async fn send(&self, sender: &mut Sender) -> io::Result<()> {
-        let (mut pieces, mut encoded_start) = (Vec::with_capacity(2 * self.payloads.len() + 1), 0);
-        for (encoded_end, payload) in &self.payloads {
-            pieces.push(&self.encoded[std::mem::replace(&mut encoded_start, *encoded_end)..*encoded_end]);
-            let (block, range) = match payload {
-                Payload::Block(block, range) => (block, range),
-                Payload::Zeros(byte_count) => {
-                    let offsets = (0..*byte_count).step_by(ZEROS.len());
-                    pieces.extend(offsets.map(|offset| &ZEROS[..ZEROS.len().min(byte_count - offset)]));
-                    continue;
-                }
-            };
-            let is_by_reference = sender.can_send_by_reference() && range.len() >= MIN_REFERENCE_BYTES;
-            let page_count = if is_by_reference { block.memory().share_pages() } else { 0 };
-            let mut offset = 0;
-            for (index, slice) in block.memory().iter_slices().enumerate() {
-                let [start, end] =
-                    [range.start, range.end].map(|at| at.saturating_sub(offset).min(slice.len()));
-                offset += slice.len();
-                if start < end && index < page_count {
-                    sender.send_corked(&std::mem::take(&mut pieces)).await?;
-                    sender.send_by_reference(&slice[start..end]).await?;
-                } else if start < end {
-                    pieces.push(&slice[start..end]);
-                }
-            }
-        }
-        pieces.extend(Some(&self.encoded[encoded_start..]).filter(|rest| !rest.is_empty()));
-        sender.send_payload(&pieces).await
-    }
-
-    fn clear(&mut self) {
-        self.encoded.clear();
-        self.encoded.shrink_to(IDLE_BUFFER_BYTES);
-        self.payloads.clear();
-        self.payloads.shrink_to(IDLE_BUFFER_BYTES / size_of::<(usize, Payload)>());
-        self.payload_bytes = 0;
-    }
-}
+use super::frames::Frames;
+use super::shared::SharedState;
+use crate::node_state::NodeState;
+use crate::schedule::Delivery;
+use crate::session::{OutgoingFrame, Payload};
 
 thread_local! {
     /// The payload that this thread has written since it last polled its sockets.
@@ -120,152 +40,182 @@ impl Wake for Writable {
 }
 
 pub(super) struct Writer<'a> {
-    sender: Sender,
     send_queue: SendQueue,
-    node: &'a Node,
-    scheduled: &'a ScheduledConnection<'a>,
+    node: &'a NodeState,
+    shared: &'a Mutex<SharedState>,
     max_write_bytes: usize,
-    frames: Frames,
     writable: Arc<Writable>,
     /// Wakes `writable`.
     waker: Waker,
     /// The time that the client may still block writes before it is disconnected.
     remaining_timeout: Duration,
-    /// When the scheduler wants the next report; `None` if no payload is in flight.
-    report_at: Option<Instant>,
+    /// The payload of the write in progress. It counts as unacknowledged in full, which only delays the
+    /// reported progress.
+    writing_bytes: u64,
+    timer: Pin<Box<Sleep>>,
+    /// When `timer` wakes the task.
+    wake_at: Option<Timestamp>,
 }
 
 impl<'a> Writer<'a> {
     pub(super) fn new(
-        sender: Sender,
         send_queue: SendQueue,
-        node: &'a Node,
-        scheduled: &'a ScheduledConnection<'a>,
-        is_same_host: bool,
+        node: &'a NodeState,
+        shared: &'a Mutex<SharedState>,
+        max_write_bytes: usize,
     ) -> Self {
-        let max_write_bytes = if is_same_host { MAX_SAME_HOST_WRITE_BYTES } else { MAX_WRITE_BYTES };
-        let (frames, remaining_timeout) = (Frames::default(), compute_transfer_timeout(0));
         let writable = Arc::<Writable>::default();
         Self {
-            waker: writable.clone().into(),
-            writable,
-            sender,
             send_queue,
             node,
-            scheduled,
+            shared,
             max_write_bytes,
-            frames,
-            remaining_timeout,
-            report_at: None,
+            waker: writable.clone().into(),
+            writable,
+            remaining_timeout: compute_transfer_timeout(0),
+            writing_bytes: 0,
+            timer: Box::pin(sleep(Duration::ZERO)),
+            wake_at: None,
         }
     }
 
-    /// The most payload of one write.
-    pub(super) fn max_write_bytes(&self) -> usize {
-        self.max_write_bytes
-    }
-
-    /// The queued bytes without payload.
-    pub(super) fn encoded_bytes(&self) -> usize {
-        self.frames.encoded.len()
-    }
-
-    pub(super) fn report_at(&self) -> Option<Instant> {
-        self.report_at
-    }
-
-    pub(super) fn queue(&mut self, request_id: u64, reply: Reply, payload: Option<Payload>) {
-        if let Reply::Rejected(rejection) = &reply {
-            self.node.metrics.record_rejection(rejection);
-        }
-        self.frames.push(
-            request_id,
-            &Response { ring_version: self.node.get_ring_version(), reply },
-            payload,
-        );
-    }
-
-    /// Gives the client a new timeout, for `byte_count` bytes. It is not renewed while a block is pinned.
-    pub(super) fn renew_timeout(&mut self, byte_count: usize) {
-        self.remaining_timeout = compute_transfer_timeout(byte_count + self.frames.encoded.len());
-    }
-
-    /// Writes the queued frames. `later_bytes` of the running turn follow.
-    pub(super) async fn flush(&mut self, later_bytes: u64) -> Result<(), ConnectionError> {
-        let payload_bytes = self.frames.payload_bytes;
-        {
-            let mut sending = pin!(self.frames.send(&mut self.sender));
-            let mut deadline = None;
-            // The socket wakes `writable` and not this task, so that the scheduler decides when the write continues.
-            while sending.as_mut().poll(&mut Context::from_waker(&self.waker))?.is_pending() {
-                self.scheduled.update(Scheduler::block_connection);
-                let deadline = deadline.get_or_insert_with(|| Instant::now() + self.remaining_timeout);
-                loop {
-                    let unwritten_bytes = payload_bytes as u64 + later_bytes;
-                    if self.report_at.is_none_or(|time| time <= Instant::now()) {
-                        self.report_at = report_delivery(self.send_queue, self.scheduled, unwritten_bytes);
-                    }
-                    let wake_at = self.report_at.unwrap_or(*deadline).min(*deadline);
-                    let is_writable = timeout_at(wake_at, self.writable.0.notified()).await.is_ok();
-                    if Instant::now() >= *deadline {
-                        return Err(ConnectionError::StalledReader);
-                    } else if is_writable {
-                        break;
-                    }
-                }
-                let writable_at = Instant::now();
-                while payload_bytes > 0 && !self.scheduled.update(Scheduler::resume_turn) {
-                    self.scheduled.wait_for_turn().await;
-                }
-                *deadline += writable_at.elapsed();
+    /// Runs until the connection is closing and has nothing to send.
+    pub(super) async fn run(mut self, mut sender: Sender) -> Result<(), ConnectionError> {
+        let mut frames = Frames::default();
+        while let Some(has_grant) = poll_fn(|context| self.poll_next_write(context, &mut frames)).await {
+            self.write_frames(&frames, &mut sender).await?;
+            let byte_count = BYTES_SINCE_YIELD.get() + frames.payload_bytes();
+            frames.clear();
+            let is_grant_finished =
+                has_grant && self.shared.lock().session.finish_write(read_clock(), || self.read_delivery());
+            let should_yield = is_grant_finished && byte_count >= WRITES_PER_YIELD * self.max_write_bytes;
+            BYTES_SINCE_YIELD.set(if should_yield { 0 } else { byte_count });
+            if should_yield {
+                // The runtime resumes a yielded task only after it has polled the sockets and timers.
+                tokio::task::yield_now().await;
             }
-            if let Some(deadline) = deadline {
-                self.remaining_timeout = deadline.saturating_duration_since(Instant::now());
-            }
-        }
-        self.frames.clear();
-        let byte_count = BYTES_SINCE_YIELD.get() + payload_bytes;
-        let should_yield = byte_count >= WRITES_PER_YIELD * self.max_write_bytes && later_bytes == 0;
-        BYTES_SINCE_YIELD.set(if should_yield { 0 } else { byte_count });
-        if should_yield {
-            // The runtime resumes a yielded task only after it has polled the sockets and timers.
-            tokio::task::yield_now().await;
         }
         Ok(())
     }
 
-    /// Returns the state of the socket after a turn that sent `sent_bytes`.
-    pub(super) fn read_delivery(&self, sent_bytes: u64) -> Delivery {
-        if self.report_at.is_none() && sent_bytes <= self.scheduled.segment_bytes() {
-            // The scheduler does not wait for the acknowledgement of one segment.
-            return Delivery { unacknowledged_bytes: sent_bytes, is_blocked: false };
+    /// Moves the next write into the empty `frames`, and returns whether it has a send grant; `None` at the end.
+    fn poll_next_write(&mut self, context: &mut Context<'_>, frames: &mut Frames) -> Poll<Option<bool>> {
+        let (shared, now) = (&mut *self.shared.lock(), read_clock());
+        self.handle_events(shared, context, now);
+        let SharedState { session, pending, .. } = shared;
+        // The timeout is not renewed while the same block stays pinned.
+        let mut renewal_bytes = (!session.is_block_open()).then_some(0);
+        let has_grant = session.begin_write(now, |OutgoingFrame { request_id, response, payload }| {
+            if let (Reply::Block { .. }, Some(Payload::Block(block, _))) = (&response.reply, &payload) {
+                renewal_bytes = Some(block.memory().byte_count());
+            }
+            pending.push(request_id, &response, payload);
+        });
+        if !has_grant && pending.encoded_bytes() == 0 {
+            self.set_timer(shared, None, context, now);
+            return if shared.is_closing { Poll::Ready(None) } else { Poll::Pending };
         }
-        read_delivery(self.send_queue, 0)
+        if shared.is_full() {
+            context.waker().wake_by_ref();
+        }
+        std::mem::swap(&mut shared.pending, frames);
+        if let Some(byte_count) = renewal_bytes {
+            self.remaining_timeout =
+                compute_transfer_timeout(frames.encoded_bytes() + frames.payload_bytes().max(byte_count));
+        }
+        Poll::Ready(Some(has_grant))
     }
 
-    pub(super) fn schedule_report(&mut self, interval: Option<Duration>) {
-        self.report_at = interval.map(|interval| Instant::now() + interval);
+    async fn write_frames(&mut self, frames: &Frames, sender: &mut Sender) -> Result<(), ConnectionError> {
+        let (mut sending, writable) = (pin!(frames.send(sender)), self.writable.clone());
+        self.writing_bytes = frames.payload_bytes() as u64;
+        // The socket wakes `writable` and not this task, so that the scheduler decides when the write continues.
+        while sending.as_mut().poll(&mut Context::from_waker(&self.waker))?.is_pending() {
+            let (deadline, mut notified) = (self.block_write(), pin!(writable.0.notified()));
+            self.wait_until(Some(deadline), |_, context, now| {
+                now >= deadline || notified.as_mut().poll(context).is_ready()
+            })
+            .await;
+            self.remaining_timeout = deadline.duration_since(read_clock());
+            if self.remaining_timeout.is_zero() {
+                return Err(ConnectionError::StalledReader);
+            }
+            self.wait_until(None, |shared, _, now| shared.session.try_resume_write(now)).await;
+        }
+        self.writing_bytes = 0;
+        Ok(())
     }
 
-    /// Must be called at [`Self::report_at`].
-    pub(super) fn report_delivery(&mut self) {
-        self.report_at = report_delivery(self.send_queue, self.scheduled, 0);
+    /// Tells the session that the socket is full, and returns the time by which it must have room.
+    fn block_write(&self) -> Timestamp {
+        let (session, now) = (&mut self.shared.lock().session, read_clock());
+        session.block_write(now);
+        if session.get_report_time().is_none() {
+            session.report_delivery(self.read_delivery(), now);
+        }
+        now + self.remaining_timeout
     }
-}
 
-/// A write in progress counts as `unwritten_bytes` in full, which only delays the reported progress.
-fn read_delivery(send_queue: SendQueue, unwritten_bytes: u64) -> Delivery {
-    let byte_count = send_queue.count_unacknowledged_bytes();
-    let is_blocked = byte_count > 0 && send_queue.count_unsent_bytes() >= byte_count;
-    Delivery { unacknowledged_bytes: byte_count + unwritten_bytes, is_blocked }
-}
+    /// Handles events until `condition` holds. It is checked after every event, and at `deadline`.
+    async fn wait_until(
+        &mut self,
+        deadline: Option<Timestamp>,
+        mut condition: impl FnMut(&mut SharedState, &mut Context<'_>, Timestamp) -> bool,
+    ) {
+        poll_fn(|context| {
+            let (shared, now) = (&mut *self.shared.lock(), read_clock());
+            self.handle_events(shared, context, now);
+            if condition(shared, context, now) {
+                return Poll::Ready(());
+            }
+            self.set_timer(shared, deadline, context, now);
+            Poll::Pending
+        })
+        .await;
+    }
 
-fn report_delivery(
-    send_queue: SendQueue,
-    scheduled: &ScheduledConnection<'_>,
-    unwritten_bytes: u64,
-) -> Option<Instant> {
-    let delivery = read_delivery(send_queue, unwritten_bytes);
-    let interval = scheduled.update(|scheduler, id, now| scheduler.report_delivery(id, delivery, now));
-    interval.map(|interval| Instant::now() + interval)
+    /// Runs the session's due timers, and queues a ring notice and the replies of finished membership calls.
+    fn handle_events(&self, shared: &mut SharedState, context: &mut Context<'_>, now: Timestamp) {
+        let SharedState { session, pending, membership_calls, .. } = shared;
+        session.expire_reservations(now);
+        if session.get_report_time().is_some_and(|time| time <= now) {
+            session.report_delivery(self.read_delivery(), now);
+        }
+        if let Some(response) = session.take_ring_notice(rand::random) {
+            pending.push(0, &response, None);
+        }
+        while !membership_calls.is_empty()
+            && let Poll::Ready(Some(result)) = membership_calls.poll_join_next(context)
+        {
+            if let Ok((request_id, reply)) = result {
+                pending.push(request_id, &self.node.create_response(reply), None);
+            }
+        }
+    }
+
+    /// Makes the task wake by the session's next timer and by `deadline`. An earlier wake time is kept, so
+    /// that most calls do not touch the runtime's timer.
+    fn set_timer(
+        &mut self,
+        SharedState { session, .. }: &SharedState,
+        deadline: Option<Timestamp>,
+        context: &mut Context<'_>,
+        now: Timestamp,
+    ) {
+        let times = [session.get_report_time(), session.get_expiry_time(), deadline];
+        let Some(time) = times.into_iter().flatten().min() else { return };
+        if self.timer.is_elapsed() || self.wake_at.is_none_or(|wake_at| time < wake_at) {
+            self.wake_at = Some(time);
+            self.timer.as_mut().reset(Instant::now() + time.duration_since(now));
+            if self.timer.as_mut().poll(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+        }
+    }
+
+    fn read_delivery(&self) -> Delivery {
+        let byte_count = self.send_queue.count_unacknowledged_bytes();
+        let is_blocked = byte_count > 0 && self.send_queue.count_unsent_bytes() >= byte_count;
+        Delivery { unacknowledged_bytes: byte_count + self.writing_bytes, is_blocked }
+    }
 }

@@ -34,7 +34,7 @@ pub struct Decision {
     pub wait: Duration,
     /// The number of leading blocks that were queued.
     pub block_count: usize,
-    /// Names them in their turns.
+    /// Names them in their grants.
     pub transfer: TransferId,
 }
 
@@ -45,9 +45,9 @@ pub struct Load {
     pub link_bytes_per_second: Option<f64>,
     /// The longest time that the link, a thread or the route to a host needs for its backlog.
     pub backlog: Duration,
-    /// The payload that waits for a turn.
+    /// The payload that waits for a grant.
     pub queued_bytes: u64,
-    /// The payload that has had its turn and is not acknowledged.
+    /// The payload that has had its grant and is not acknowledged.
     pub in_flight_bytes: u64,
     /// The connections whose reader holds up its payload.
     pub stalled_connection_count: usize,
@@ -125,7 +125,7 @@ impl Scheduler {
         self.demand.compute_use_count(now) as u64
     }
 
-    /// Queues the leading blocks of `demand` that can be sent in time. Call [`Self::take_turn`] afterwards.
+    /// Queues the leading blocks of `demand` that can be sent in time. Call [`Self::take_grant`] afterwards.
     pub fn admit(&mut self, connection: ConnectionId, demand: &Demand, now: Timestamp) -> Decision {
         if demand.tenant.is_some() {
             self.demand.record_uses(demand.block_count as u64 * demand.block_bytes, now);

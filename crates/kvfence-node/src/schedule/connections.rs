@@ -1,4 +1,4 @@
-//! A connection's calls, from its opening over its turns and reports to its end.
+//! A connection's calls, from its opening over its grants and reports to its end.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use super::path::Path;
 use super::shares::Shares;
 use super::state::{Host, Scheduler};
 use super::thread::Thread;
-use super::types::{ConnectionId, Delivery, Route, TransferId, Turn, TurnResult};
+use super::types::{ConnectionId, Delivery, Route, SendGrant, SendResult, TransferId};
 
 /// The queueing delay that a window aims for.
 const TARGET_DELAY: Duration = Duration::from_millis(2);
@@ -79,45 +79,45 @@ impl Scheduler {
         self.dispatch(now);
     }
 
-    /// Returns the connection's turn, if it has one. Otherwise it waits until [`Self::pop_granted`] names it.
-    pub fn take_turn(&mut self, connection: ConnectionId, now: Timestamp) -> Option<Turn> {
+    /// Returns the connection's grant, if it has one. Otherwise it waits until [`Self::pop_granted`] names it.
+    pub fn take_grant(&mut self, connection: ConnectionId, now: Timestamp) -> Option<SendGrant> {
         if self.flows[connection].state == FlowState::Inactive {
             self.mark_ready(connection);
             self.dispatch(now);
         }
         let flow = &mut self.flows[connection];
-        let FlowState::Granted(turn) = flow.state else { return None };
-        flow.state = FlowState::Sending(turn);
-        Some(turn)
+        let FlowState::Granted(grant) = flow.state else { return None };
+        flow.state = FlowState::Sending(grant);
+        Some(grant)
     }
 
-    /// Ends the turn that the connection took. The connection waits for its next one.
-    pub fn finish_turn(&mut self, connection: ConnectionId, result: TurnResult, now: Timestamp) {
+    /// Ends the grant that the connection took. The connection waits for its next one.
+    pub fn finish_grant(&mut self, connection: ConnectionId, result: SendResult, now: Timestamp) {
         let flow = &mut self.flows[connection];
-        let FlowState::Sending(turn) = flow.state else { panic!("the connection has not taken a turn") };
+        let FlowState::Sending(grant) = flow.state else { panic!("the connection has not taken a grant") };
         flow.state = FlowState::Inactive;
-        let unused_bytes = turn.byte_count - result.sent_bytes;
-        flow.shorten_last_turn(unused_bytes);
-        self.shares.refund(flow.charged_share.expect("a turn is charged"), unused_bytes);
-        flow.resize_transfer(turn.transfer, result.remaining_bytes, &mut self.shares);
-        flow.open_transfer = result.is_block_open.then_some(turn.transfer);
+        let unused_bytes = grant.byte_count - result.sent_bytes;
+        flow.shorten_last_grant(unused_bytes);
+        self.shares.refund(flow.charged_share.expect("a grant is charged"), unused_bytes);
+        flow.resize_transfer(grant.transfer, result.remaining_bytes, &mut self.shares);
+        flow.open_transfer = result.is_block_open.then_some(grant.transfer);
         self.update_flow(connection, now);
         self.release_thread(connection);
         self.mark_ready(connection);
         self.dispatch(now);
     }
 
-    /// Tells that the connection's socket is full. Other connections get its thread. Within a turn it
-    /// continues with [`Self::resume_turn`], and otherwise with [`Self::take_turn`].
+    /// Tells that the connection's socket is full. Other connections get its thread. Within a grant it
+    /// continues with [`Self::resume_grant`], and otherwise with [`Self::take_grant`].
     pub fn block_connection(&mut self, connection: ConnectionId, now: Timestamp) {
         self.mark_inactive(connection);
         self.release_thread(connection);
         self.dispatch(now);
     }
 
-    /// Asks for the thread again, once the socket of a blocked turn has room. Returns whether the connection
+    /// Asks for the thread again, once the socket of a blocked grant has room. Returns whether the connection
     /// has it. Otherwise it waits until [`Self::pop_granted`] names it, and asks again.
-    pub fn resume_turn(&mut self, connection: ConnectionId, now: Timestamp) -> bool {
+    pub fn resume_grant(&mut self, connection: ConnectionId, now: Timestamp) -> bool {
         let thread_index = self.flows[connection].thread_index;
         let thread = &mut self.threads[thread_index];
         if thread.running != Some(connection) && !thread.resuming.contains(&connection) {
@@ -168,7 +168,7 @@ impl Scheduler {
         is_in_flight.then(|| interval.clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL))
     }
 
-    /// Returns a connection that was granted a turn, and should call [`Self::take_turn`] unless it has done so.
+    /// Returns a connection that got a grant, and should call [`Self::take_grant`] unless it has done so.
     pub fn pop_granted(&mut self) -> Option<ConnectionId> {
         self.granted.pop_front()
     }

@@ -8,10 +8,10 @@ use super::state::Scheduler;
 use super::thread::{Candidate, Thread};
 use super::types::{ConnectionId, TransferId};
 
-/// A turn has this fraction of the window, within the two limits below.
-const TURNS_PER_WINDOW: u64 = 4;
-const MIN_TURN_BYTES: u64 = 16 << 10;
-const MAX_TURN_BYTES: u64 = 2 << 20;
+/// A grant has this fraction of the window, within the two limits below.
+const GRANTS_PER_WINDOW: u64 = 4;
+const MIN_GRANT_BYTES: u64 = 16 << 10;
+const MAX_GRANT_BYTES: u64 = 2 << 20;
 /// A connection with this fraction of the window lets its tenant's later transfers pass. One TCP
 /// connection cannot be relied on to fill the link.
 const CONNECTIONS_PER_WINDOW: u64 = 2;
@@ -26,7 +26,7 @@ struct Choice {
 }
 
 impl Scheduler {
-    /// Lets an inactive connection with a transfer wait for a turn.
+    /// Lets an inactive connection with a transfer wait for a grant.
     pub(super) fn mark_ready(&mut self, connection: ConnectionId) {
         let flow = &mut self.flows[connection];
         if !flow.queues.is_empty() {
@@ -36,7 +36,7 @@ impl Scheduler {
         }
     }
 
-    /// Ends a connection's wait for a turn, and returns whether it was waiting.
+    /// Ends a connection's wait for a grant, and returns whether it was waiting.
     pub(super) fn mark_inactive(&mut self, connection: ConnectionId) -> bool {
         let flow = &mut self.flows[connection];
         let is_ready = flow.state == FlowState::Ready;
@@ -48,7 +48,7 @@ impl Scheduler {
         is_ready
     }
 
-    /// Changes the queues of a connection that may be waiting for a turn.
+    /// Changes the queues of a connection that may be waiting for a grant.
     pub(super) fn change_queues(
         &mut self,
         connection: ConnectionId,
@@ -69,25 +69,25 @@ impl Scheduler {
         thread.resuming.retain(|&other| other != connection);
     }
 
-    /// Grants turns until no idle thread has a connection that may send.
+    /// Issues grants until no idle thread has a connection that may send.
     pub(super) fn dispatch(&mut self, now: Timestamp) {
         while let Some(Choice { transfer, connection, .. }) = self.choose_connection(now) {
             let byte_count =
-                if self.mark_inactive(connection) { self.grant_turn(connection, transfer, now) } else { 0 };
-            self.threads[self.flows[connection].thread_index].begin_turn(connection, byte_count, now);
+                if self.mark_inactive(connection) { self.issue_grant(connection, transfer, now) } else { 0 };
+            self.threads[self.flows[connection].thread_index].begin_grant(connection, byte_count, now);
             self.granted.push_back(connection);
         }
         self.threads.iter_mut().for_each(Thread::check_idle);
     }
 
-    /// A turn that resumes needs only its thread. A new one also needs room in the windows.
+    /// A grant that resumes needs only its thread. A new one also needs room in the windows.
     fn choose_connection(&self, now: Timestamp) -> Option<Choice> {
         let idle_threads = self.threads.iter().filter(|thread| thread.running.is_none());
         let resuming = idle_threads.clone().flat_map(|thread| &thread.resuming).filter_map(|&connection| {
             let flow = &self.flows[connection];
-            let FlowState::Sending(turn) = flow.state else { return None };
+            let FlowState::Sending(grant) = flow.state else { return None };
             let virtual_bytes = self.shares.get_virtual_bytes(flow.charged_share?);
-            Some(Choice { virtual_bytes, has_full_share: false, transfer: turn.transfer, connection })
+            Some(Choice { virtual_bytes, has_full_share: false, transfer: grant.transfer, connection })
         });
         if self.link.is_window_full(now) {
             return resuming.min();
@@ -128,15 +128,15 @@ impl Scheduler {
         (!host.is_window_full(now)).then(|| link_window.min(host.get_window_bytes(now)))
     }
 
-    /// Returns the turn's size.
-    fn grant_turn(&mut self, connection: ConnectionId, transfer: TransferId, now: Timestamp) -> u64 {
+    /// Returns the grant's size.
+    fn issue_grant(&mut self, connection: ConnectionId, transfer: TransferId, now: Timestamp) -> u64 {
         let host_index = self.flows[connection].host_index;
         let window_bytes = self.get_open_window(host_index, now).unwrap_or(0);
-        let turn_bytes = (window_bytes / TURNS_PER_WINDOW).clamp(MIN_TURN_BYTES, MAX_TURN_BYTES);
-        let (share, byte_count) = self.flows[connection].grant_turn(transfer, turn_bytes, now);
-        self.shares.charge(share, byte_count, turn_bytes);
+        let grant_bytes = (window_bytes / GRANTS_PER_WINDOW).clamp(MIN_GRANT_BYTES, MAX_GRANT_BYTES);
+        let (share, byte_count) = self.flows[connection].issue_grant(transfer, grant_bytes, now);
+        self.shares.charge(share, byte_count, grant_bytes);
         self.update_flow(connection, now);
-        self.update_paths(host_index, |path| path.record_turn(now));
+        self.update_paths(host_index, |path| path.record_grant(now));
         byte_count
     }
 }

@@ -6,9 +6,9 @@ use kvfence_core::time::Timestamp;
 
 use super::shares::{ShareId, Shares};
 use super::thread::Candidate;
-use super::types::{ConnectionId, Route, TransferId, Turn};
+use super::types::{ConnectionId, Route, SendGrant, TransferId};
 
-/// The transfers of one tenant, in arrival order, each with the bytes that no turn covers yet.
+/// The transfers of one tenant, in arrival order, each with the bytes that no grant covers yet.
 pub(super) struct Queue {
     pub(super) share: ShareId,
     pub(super) transfers: VecDeque<(TransferId, u64)>,
@@ -21,9 +21,9 @@ pub(super) enum FlowState {
     Inactive,
     /// It is among its thread's candidates, so its queues' first transfers must not change.
     Ready,
-    /// It has a turn that it has not taken yet.
-    Granted(Turn),
-    Sending(Turn),
+    /// It has a grant that it has not taken yet.
+    Granted(SendGrant),
+    Sending(SendGrant),
 }
 
 pub(super) struct Flow {
@@ -31,7 +31,7 @@ pub(super) struct Flow {
     pub(super) host_index: usize,
     pub(super) state: FlowState,
     pub(super) queues: Vec<Queue>,
-    /// The share that was charged for the last turn.
+    /// The share that was charged for the last grant.
     pub(super) charged_share: Option<ShareId>,
     /// The transfer with a partly sent block, which must go next.
     pub(super) open_transfer: Option<TransferId>,
@@ -43,8 +43,8 @@ pub(super) struct Flow {
     /// Whether the scheduler's list of flows with a backlog has this one.
     pub(super) is_listed: bool,
     segment_bytes: u64,
-    /// The unacknowledged bytes of each turn, with its time.
-    turns: VecDeque<(u64, Timestamp)>,
+    /// The unacknowledged bytes of each grant, with its time.
+    grants: VecDeque<(u64, Timestamp)>,
     in_flight_bytes: u64,
 }
 
@@ -62,7 +62,7 @@ impl Flow {
             progress_at: Timestamp::ZERO,
             is_listed: false,
             segment_bytes: route.segment_bytes,
-            turns: VecDeque::new(),
+            grants: VecDeque::new(),
             in_flight_bytes: 0,
         }
     }
@@ -103,45 +103,45 @@ impl Flow {
         })
     }
 
-    /// Grants at most `turn_bytes` of the open transfer, or else of `transfer`, which is first in its queue.
-    pub(super) fn grant_turn(
+    /// Grants at most `grant_bytes` of the open transfer, or else of `transfer`, which is first in its queue.
+    pub(super) fn issue_grant(
         &mut self,
         transfer: TransferId,
-        turn_bytes: u64,
+        grant_bytes: u64,
         now: Timestamp,
     ) -> (ShareId, u64) {
         let transfer = self.open_transfer.unwrap_or(transfer);
         let queue = self.queues.iter_mut().find(|queue| queue.transfers[0].0 == transfer);
         let queue = queue.expect("the transfer is first in its queue");
         let (transfer, remaining_bytes) = &mut queue.transfers[0];
-        let byte_count = turn_bytes.min(*remaining_bytes);
+        let byte_count = grant_bytes.min(*remaining_bytes);
         *remaining_bytes -= byte_count;
         queue.byte_count -= byte_count;
         self.charged_share = Some(queue.share);
-        self.state = FlowState::Granted(Turn { transfer: *transfer, byte_count });
+        self.state = FlowState::Granted(SendGrant { transfer: *transfer, byte_count });
         if self.in_flight_bytes == 0 {
             self.progress_at = now;
         }
         self.in_flight_bytes += byte_count;
-        self.turns.push_back((byte_count, now));
+        self.grants.push_back((byte_count, now));
         (queue.share, byte_count)
     }
 
-    /// Takes back the `byte_count` bytes that the last turn did not use.
-    pub(super) fn shorten_last_turn(&mut self, byte_count: u64) {
-        let Some((turn_bytes, _)) = self.turns.back_mut() else { return };
-        let byte_count = byte_count.min(*turn_bytes);
-        *turn_bytes -= byte_count;
+    /// Takes back the `byte_count` bytes that the last grant did not use.
+    pub(super) fn shorten_last_grant(&mut self, byte_count: u64) {
+        let Some((grant_bytes, _)) = self.grants.back_mut() else { return };
+        let byte_count = byte_count.min(*grant_bytes);
+        *grant_bytes -= byte_count;
         self.in_flight_bytes -= byte_count;
-        if *turn_bytes == 0 {
-            self.turns.pop_back();
+        if *grant_bytes == 0 {
+            self.grants.pop_back();
         }
     }
 
-    /// Returns the newly delivered bytes, and the time of the last turn of which some were acknowledged.
+    /// Returns the newly delivered bytes, and the time of the last grant of which some were acknowledged.
     pub(super) fn acknowledge(&mut self, unacknowledged_bytes: u64) -> (u64, Option<Timestamp>) {
         let previous_bytes = self.in_flight_bytes;
-        let untaken_bytes = if let FlowState::Granted(turn) = self.state { turn.byte_count } else { 0 };
+        let untaken_bytes = if let FlowState::Granted(grant) = self.state { grant.byte_count } else { 0 };
         let granted_at = self.release(unacknowledged_bytes + untaken_bytes);
         // A receiver may delay the acknowledgement of a single segment by 40 ms.
         if unacknowledged_bytes <= self.segment_bytes {
@@ -154,14 +154,14 @@ impl Flow {
     fn release(&mut self, remaining_bytes: u64) -> Option<Timestamp> {
         let mut last_granted_at = None;
         while self.in_flight_bytes > remaining_bytes
-            && let Some((turn_bytes, granted_at)) = self.turns.front_mut()
+            && let Some((grant_bytes, granted_at)) = self.grants.front_mut()
         {
-            let byte_count = (self.in_flight_bytes - remaining_bytes).min(*turn_bytes);
+            let byte_count = (self.in_flight_bytes - remaining_bytes).min(*grant_bytes);
             self.in_flight_bytes -= byte_count;
-            *turn_bytes -= byte_count;
+            *grant_bytes -= byte_count;
             last_granted_at = Some(*granted_at);
-            if *turn_bytes == 0 {
-                self.turns.pop_front();
+            if *grant_bytes == 0 {
+                self.grants.pop_front();
             }
         }
         last_granted_at

@@ -1,6 +1,6 @@
 //! Estimates a network bottleneck's rate, and sizes a window that keeps it busy with a short queue.
 //!
-//! The only input is how long payload takes from its turn to its acknowledgement. A queue at the bottleneck
+//! The only input is how long payload takes from its grant to its acknowledgement. A queue at the bottleneck
 //! delays all payload, so the *lowest* latency of an interval shows it, whatever single readers do.
 
 use std::collections::VecDeque;
@@ -53,7 +53,7 @@ pub(super) struct Path {
     base_latencies: [Option<Duration>; 2],
     base_period_time: Duration,
     draining_until: Timestamp,
-    /// Turns before this time met a drained queue, so their latency does not steer the window.
+    /// Grants before this time met a drained queue, so their latency does not steer the window.
     refilled_at: Timestamp,
     interval: Interval,
     updated_at: Timestamp,
@@ -120,15 +120,15 @@ impl Path {
         self.upstream_latency = if upstream.is_saturated(now) { upstream.latency } else { Duration::ZERO };
     }
 
-    /// The first turn after the queue has drained measures the base latency, and the window reopens behind it.
-    pub(super) fn record_turn(&mut self, now: Timestamp) {
+    /// The first grant after the queue has drained measures the base latency, and the window reopens behind it.
+    pub(super) fn record_grant(&mut self, now: Timestamp) {
         if now < self.draining_until {
             self.draining_until = now;
             self.refilled_at = now + self.compute_target_latency();
         }
     }
 
-    /// Records that `host` acknowledged `byte_count` bytes, the last of them from a turn at `granted_at`.
+    /// Records that `host` acknowledged `byte_count` bytes, the last of them from a grant at `granted_at`.
     pub(super) fn record_delivery(
         &mut self,
         host: usize,

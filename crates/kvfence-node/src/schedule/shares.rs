@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// A tenant that has used less than its share may go first for this many full turns.
-const BURST_TURN_COUNT: u64 = 16;
+/// A tenant that has used less than its share may go first for this many full grants.
+const BURST_GRANT_COUNT: u64 = 16;
 /// Beyond this many tenants, those without a backlog are forgotten.
 const MAX_REMEMBERED_COUNT: usize = 1024;
 
@@ -25,7 +25,7 @@ pub(super) struct Shares {
     ids: BTreeMap<Tenant, ShareId>,
     shares: Vec<Share>,
     free_ids: Vec<ShareId>,
-    /// The highest start tag of any turn.
+    /// The highest start tag of any grant.
     virtual_bytes: u64,
     active_count: usize,
 }
@@ -75,15 +75,16 @@ impl Shares {
         self.shares[id.0].virtual_bytes
     }
 
-    /// Charges a turn of `byte_count` bytes. A full turn now has `turn_bytes`.
-    pub(super) fn charge(&mut self, id: ShareId, byte_count: u64, turn_bytes: u64) {
+    /// Charges a grant of `byte_count` bytes. A full grant now has `grant_bytes`.
+    pub(super) fn charge(&mut self, id: ShareId, byte_count: u64, grant_bytes: u64) {
         let share = &mut self.shares[id.0];
-        let start = share.virtual_bytes.max(self.virtual_bytes.saturating_sub(BURST_TURN_COUNT * turn_bytes));
+        let start =
+            share.virtual_bytes.max(self.virtual_bytes.saturating_sub(BURST_GRANT_COUNT * grant_bytes));
         share.virtual_bytes = start + byte_count;
         self.virtual_bytes = self.virtual_bytes.max(start);
     }
 
-    /// Takes back the charge for `byte_count` bytes that a turn did not use.
+    /// Takes back the charge for `byte_count` bytes that a grant did not use.
     pub(super) fn refund(&mut self, id: ShareId, byte_count: u64) {
         let share = &mut self.shares[id.0];
         share.virtual_bytes = share.virtual_bytes.saturating_sub(byte_count);

@@ -1,4 +1,4 @@
-//! An I/O thread serves one turn at a time. This measures its rate while it always has a next one.
+//! An I/O thread serves one grant at a time. This measures its rate while it always has a next one.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ struct BusyPeriod {
     samples: [f64; SAMPLE_COUNT],
 }
 
-/// The oldest transfer of one tenant on a connection that can take a turn.
+/// The oldest transfer of one tenant on a connection that can take a grant.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Candidate {
     pub(super) share: ShareId,
@@ -30,11 +30,11 @@ pub(super) struct Candidate {
 
 #[derive(Default)]
 pub(super) struct Thread {
-    /// The connection whose turn is running.
+    /// The connection whose grant is running.
     pub(super) running: Option<ConnectionId>,
     /// Sorted.
     candidates: Vec<Candidate>,
-    /// The connections whose socket was full during their turn, and has room again.
+    /// The connections whose socket was full during their grant, and has room again.
     pub(super) resuming: Vec<ConnectionId>,
     busy_period: Option<BusyPeriod>,
 }
@@ -58,7 +58,7 @@ impl Thread {
         })
     }
 
-    pub(super) fn begin_turn(&mut self, connection: ConnectionId, byte_count: u64, now: Timestamp) {
+    pub(super) fn begin_grant(&mut self, connection: ConnectionId, byte_count: u64, now: Timestamp) {
         self.running = Some(connection);
         self.resuming.retain(|&other| other != connection);
         let period = self.busy_period.get_or_insert(BusyPeriod {
@@ -75,7 +75,7 @@ impl Thread {
         period.interval_bytes += byte_count;
     }
 
-    /// Ends the busy period if no turn is running.
+    /// Ends the busy period if no grant is running.
     pub(super) fn check_idle(&mut self) {
         if self.running.is_none() {
             self.busy_period = None;

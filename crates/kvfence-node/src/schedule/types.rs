@@ -25,28 +25,28 @@ pub struct Route {
 
 /// The right to send payload now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Turn {
+pub struct SendGrant {
     /// The transfer to continue. It may have been cancelled since.
     pub transfer: TransferId,
     /// The most bytes to send.
     pub byte_count: u64,
 }
 
-/// What a connection did with its [`Turn`].
+/// What a connection did with its [`SendGrant`].
 #[derive(Clone, Copy, Debug, Default)]
-pub struct TurnResult {
+pub struct SendResult {
     /// The payload that it sent.
     pub sent_bytes: u64,
     /// The payload that the transfer still has.
     pub remaining_bytes: u64,
-    /// Whether it stopped within a block, so that its next turn must be for the same transfer.
+    /// Whether it stopped within a block, so that its next grant must be for the same transfer.
     pub is_block_open: bool,
 }
 
 /// The state of a connection's socket.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Delivery {
-    /// The bytes of all taken turns that the client has not acknowledged, whether sent or not.
+    /// The bytes of all taken grants that the client has not acknowledged, whether sent or not.
     pub unacknowledged_bytes: u64,
     /// Whether bytes wait although none is on its way, as behind a closed receive window.
     pub is_blocked: bool,

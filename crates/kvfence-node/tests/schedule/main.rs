@@ -4,7 +4,7 @@ mod model;
 
 use std::time::Duration;
 
-use kvfence_node::schedule::{ConnectionId, Demand, Route, Scheduler, TurnResult};
+use kvfence_node::schedule::{ConnectionId, Demand, Route, Scheduler, SendResult};
 use model::{CONNECTIONS_PER_HOST, Get, Model};
 
 /// 25 Gbit/s.
@@ -188,7 +188,7 @@ fn a_configured_rate_admits_the_blocks_that_fit_the_timeout_and_the_wait() {
 }
 
 #[test]
-fn a_blocked_turn_resumes_only_after_a_tenant_that_has_sent_less() {
+fn a_blocked_grant_resumes_only_after_a_tenant_that_has_sent_less() {
     let (mut scheduler, now) = (Scheduler::new(1, None), Default::default());
     let route = Route { thread_index: 0, host: [10, 0, 0, 1].into(), is_same_host: true, segment_bytes: 1 };
     let [blocked, running, light] = ["greedy", "greedy", "light"].map(|tenant| {
@@ -198,13 +198,13 @@ fn a_blocked_turn_resumes_only_after_a_tenant_that_has_sent_less() {
         scheduler.admit(connection, &demand, now);
         connection
     });
-    let result = TurnResult { sent_bytes: BLOCK_BYTES, ..TurnResult::default() };
-    assert!(scheduler.take_turn(blocked, now).is_some() && scheduler.take_turn(running, now).is_none());
+    let result = SendResult { sent_bytes: BLOCK_BYTES, ..SendResult::default() };
+    assert!(scheduler.take_grant(blocked, now).is_some() && scheduler.take_grant(running, now).is_none());
     scheduler.block_connection(blocked, now);
-    assert!(scheduler.take_turn(running, now).is_some());
-    assert!(!scheduler.resume_turn(blocked, now) && scheduler.take_turn(light, now).is_none());
-    scheduler.finish_turn(running, result, now);
-    assert!(!scheduler.resume_turn(blocked, now) && scheduler.take_turn(light, now).is_some());
-    scheduler.finish_turn(light, result, now);
-    assert!(scheduler.resume_turn(blocked, now));
+    assert!(scheduler.take_grant(running, now).is_some());
+    assert!(!scheduler.resume_grant(blocked, now) && scheduler.take_grant(light, now).is_none());
+    scheduler.finish_grant(running, result, now);
+    assert!(!scheduler.resume_grant(blocked, now) && scheduler.take_grant(light, now).is_some());
+    scheduler.finish_grant(light, result, now);
+    assert!(scheduler.resume_grant(blocked, now));
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 use kvfence_node::schedule::{
-    ConnectionId, Decision, Delivery, Demand, Route, Scheduler, TransferId, Turn, TurnResult,
+    ConnectionId, Decision, Delivery, Demand, Route, Scheduler, SendGrant, SendResult, TransferId,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -38,8 +38,8 @@ impl Get {
 
 #[derive(Default)]
 struct Socket {
-    /// The turn, and the time at which the thread has written it.
-    turn: Option<(Turn, Timestamp)>,
+    /// The grant, and the time at which the thread has written it.
+    grant: Option<(SendGrant, Timestamp)>,
     is_blocked: bool,
     written_bytes: u64,
     sent_bytes: u64,
@@ -172,15 +172,15 @@ impl Model {
 
     fn drive_connection(&mut self, connection: usize) {
         let (id, now) = (ConnectionId(connection), self.now);
-        if self.sockets[connection].turn.is_none()
-            && let Some(turn) = self.scheduler.take_turn(id, now)
+        if self.sockets[connection].grant.is_none()
+            && let Some(grant) = self.scheduler.take_grant(id, now)
         {
-            let written_at = now + Duration::from_secs_f64(turn.byte_count as f64 / self.thread_rate);
-            let (socket, get) = (&mut self.sockets[connection], self.gets.get_mut(&turn.transfer).unwrap());
-            socket.turn = Some((turn, written_at));
-            socket.written_bytes += turn.byte_count;
-            get.remaining_bytes -= turn.byte_count;
-            socket.ends.extend((get.remaining_bytes == 0).then_some((socket.written_bytes, turn.transfer)));
+            let written_at = now + Duration::from_secs_f64(grant.byte_count as f64 / self.thread_rate);
+            let (socket, get) = (&mut self.sockets[connection], self.gets.get_mut(&grant.transfer).unwrap());
+            socket.grant = Some((grant, written_at));
+            socket.written_bytes += grant.byte_count;
+            get.remaining_bytes -= grant.byte_count;
+            socket.ends.extend((get.remaining_bytes == 0).then_some((socket.written_bytes, grant.transfer)));
         }
         let socket = &mut self.sockets[connection];
         let is_paused = self.paused_connections.contains(&connection);
@@ -192,13 +192,13 @@ impl Model {
             socket.sent_bytes += byte_count;
         }
         let mut is_report_due = socket.report_at.is_some_and(|report_at| now >= report_at);
-        if let Some((turn, _)) = socket.turn.filter(|&(_, written_at)| now >= written_at) {
+        if let Some((grant, _)) = socket.grant.filter(|&(_, written_at)| now >= written_at) {
             if socket.written_bytes - socket.sent_bytes <= SOCKET_BUFFER_BYTES {
-                let remaining_bytes = self.gets[&turn.transfer].remaining_bytes;
+                let remaining_bytes = self.gets[&grant.transfer].remaining_bytes;
                 let is_block_open = !remaining_bytes.is_multiple_of(self.block_bytes);
-                let result = TurnResult { sent_bytes: turn.byte_count, remaining_bytes, is_block_open };
-                self.scheduler.finish_turn(id, result, now);
-                (socket.turn, socket.is_blocked, is_report_due) = (None, false, true);
+                let result = SendResult { sent_bytes: grant.byte_count, remaining_bytes, is_block_open };
+                self.scheduler.finish_grant(id, result, now);
+                (socket.grant, socket.is_blocked, is_report_due) = (None, false, true);
             } else if !std::mem::replace(&mut socket.is_blocked, true) {
                 self.scheduler.block_connection(id, now);
                 is_report_due = true;
@@ -211,10 +211,10 @@ impl Model {
                 self.scheduler.report_delivery(id, Delivery { unacknowledged_bytes, is_blocked }, now);
             socket.report_at = interval.map(|interval| now + interval.max(MIN_TIMER));
         }
-        // A connection that waits for a turn is driven again when it gets one.
+        // A connection that waits for a grant is driven again when it gets one.
         self.active_connections.retain(|&other| other != connection);
         self.active_connections
-            .extend((socket.turn.is_some() || socket.report_at.is_some()).then_some(connection));
+            .extend((socket.grant.is_some() || socket.report_at.is_some()).then_some(connection));
     }
 
     fn drain_link(&mut self) {

@@ -1,26 +1,27 @@
-//! A node process: the driver of the production membership machine, scheduler and block store.
+//! A node process: the driver of the production membership machine and sessions.
 
-mod requests;
-mod transfers;
+mod connections;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use connections::{Connection, WakeQueue};
+use kvfence_core::checksum::Checksum;
+use kvfence_core::identity::Namespace;
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::store::{HistoryId, TransactionResult};
 use kvfence_core::membership::{Config, Machine, Output, PeerCall, PeerReply, PeerRequest, PurgeScope};
-use kvfence_core::ring::Ring;
+use kvfence_core::message::Request;
 use kvfence_core::time::Timestamp;
-use kvfence_node::advice::AdviceLimiter;
-use kvfence_node::schedule::{ConnectionId, Scheduler};
+use kvfence_node::NodeState;
 use kvfence_node::store::BlockStore;
 use rand::Rng;
-use requests::Sessions;
 
+use crate::checker::{PAYLOAD_BYTES, generate_payload};
 use crate::context::{Context, parse_address};
 use crate::fault::Defect;
-use crate::message::{Message, NodeMessage};
+use crate::message::{Frame, Message, NodeMessage};
 use crate::network::{HostId, STORE_HOST, SocketId};
 
 /// The I/O threads of a node. They take no time.
@@ -30,13 +31,9 @@ pub struct Node {
     host: HostId,
     process_id: u64,
     pub machine: Machine,
-    pub lease: Option<Lease>,
-    pub ring: Arc<Ring>,
-    pub blocks: Option<Arc<BlockStore>>,
-    scheduler: Scheduler,
-    sessions: Sessions,
-    sockets: BTreeMap<ConnectionId, SocketId>,
-    advice_limiter: AdviceLimiter,
+    pub state: Arc<NodeState>,
+    connections: BTreeMap<SocketId, Box<Connection>>,
+    wake_queue: WakeQueue,
     /// The id of the transaction in flight, and the true time of its timeout.
     transaction: Option<(u64, Duration)>,
     /// The store's restart count when the current connection to it was opened.
@@ -59,13 +56,9 @@ impl Node {
             host,
             process_id: context.network.allocate_id(),
             machine: Machine::new(config, context.network.random.random()),
-            lease: None,
-            ring: Arc::default(),
-            blocks: None,
-            scheduler: Scheduler::new(THREAD_COUNT, None),
-            sessions: Sessions::new(),
-            sockets: BTreeMap::new(),
-            advice_limiter: AdviceLimiter::default(),
+            state: NodeState::new(context.store_context.clone(), THREAD_COUNT, None),
+            connections: BTreeMap::new(),
+            wake_queue: WakeQueue::default(),
             transaction: None,
             connection: None,
             wake_at: Duration::ZERO,
@@ -84,6 +77,98 @@ impl Node {
         self.machine.poll(context.network.read_clock(self.host));
         let is_drained = self.apply_outputs(context);
         self.schedule_wake(is_drained, context);
+    }
+
+    /// Resets the connections, as the kernel does when the process ends.
+    pub fn exit(self, context: &mut Context) {
+        self.connections.into_keys().for_each(|socket| context.network.close_socket(socket));
+    }
+
+    /// Handles a message of the data path, and returns any other message.
+    fn serve_clients(&mut self, message: NodeMessage, context: &mut Context) -> Option<NodeMessage> {
+        let now = context.network.read_clock(self.host);
+        if context.has_defect(Defect::SkipLeaseCheck) {
+            let extend = |lease: Lease| Lease {
+                expires_at: lease.expires_at.max(now + Duration::from_secs(1)),
+                ..lease
+            };
+            self.state.set_lease(self.state.get_lease().map(extend));
+        }
+        let socket = match message {
+            NodeMessage::Ready(socket) => socket,
+            NodeMessage::PausedRequest(paused) => {
+                let (socket, request_id, request, read_at) = *paused;
+                self.connections.get_mut(&socket)?.handle_request(request_id, request, read_at, context);
+                socket
+            }
+            message => return Some(message),
+        };
+        while !context.network.is_paused(self.host)
+            && let Some(frame) = context.network.read_frame(socket)
+        {
+            self.handle_frame(socket, frame, now, context);
+        }
+        if context.network.is_paused(self.host) {
+            context.network.schedule(self.host, Duration::ZERO, Message::Node(NodeMessage::Ready(socket)));
+        } else {
+            self.advance_connections(Some(socket), context);
+        }
+        None
+    }
+
+    fn handle_frame(&mut self, socket: SocketId, frame: Frame, now: Timestamp, context: &mut Context) {
+        match (frame, self.connections.get_mut(&socket)) {
+            (Frame::Hello, _) => {
+                let thread_index = self.connections.len() % THREAD_COUNT;
+                let connection =
+                    Connection::open(socket, &self.state, thread_index, &self.wake_queue, context);
+                self.connections.insert(socket, Box::new(connection));
+            }
+            (Frame::Request(request_id, request @ Request::Commit { .. }), Some(_))
+                if context.network.draw_pause(self.host) =>
+            {
+                let message = NodeMessage::PausedRequest(Box::new((socket, request_id, request, now)));
+                context.network.schedule(self.host, Duration::ZERO, Message::Node(message));
+            }
+            (Frame::Request(request_id, request), Some(connection)) => {
+                connection.commit_aborted_put(&request, now, context);
+                connection.handle_request(request_id, request, now, context);
+            }
+            (Frame::Data(id, payload), Some(connection)) => {
+                connection.get_session().receive_data(id, &payload, now)
+            }
+            _ => {
+                self.connections.remove(&socket).into_iter().for_each(|connection| connection.close(now));
+                context.network.close_socket(socket);
+            }
+        }
+    }
+
+    /// Advances the connection of `socket`, and then each one whose session was woken.
+    fn advance_connections(&mut self, mut socket: Option<SocketId>, context: &mut Context) {
+        let now = context.network.read_clock(self.host);
+        while let Some(socket) = socket.take().or_else(|| self.wake_queue.pop_socket()) {
+            if let Some(connection) = self.connections.get_mut(&socket) {
+                connection.advance(now, context);
+            }
+        }
+    }
+
+    /// Stores the blocks that were committed under `previous` in the new epoch's store.
+    fn copy_blocks(&self, previous: &BlockStore, context: &Context) {
+        let (store, now) =
+            (self.state.get_store().expect("an epoch has begun"), context.network.read_clock(self.host));
+        for (attempt_id, attempt) in context.checker.attempts.iter().enumerate() {
+            let namespace = Namespace { block_bytes: PAYLOAD_BYTES, ..attempt.namespace.clone() };
+            if attempt.is_committed
+                && attempt.epoch == previous.epoch()
+                && let Ok(mut reservation) = store.reserve(&namespace, &attempt.key, now)
+            {
+                let payload = generate_payload(attempt_id);
+                reservation.write(&payload);
+                reservation.commit(Checksum::compute(&attempt.key, &payload), now);
+            }
+        }
     }
 
     fn feed_machine(&mut self, message: NodeMessage, context: &mut Context) {
@@ -158,19 +243,21 @@ impl Node {
             Output::CallPeer(call) => self.call_peer(call, context),
             Output::BeginEpoch(epoch) => {
                 context.checker.record_epoch_begin(epoch);
-                self.blocks.get_or_insert_with(|| BlockStore::new(epoch, context.store_context.clone()));
+                // Only a defect leaves a store here.
+                let previous = self.state.end_epoch();
+                self.state.begin_epoch(epoch);
+                previous.inspect(|previous| self.copy_blocks(previous, context));
             }
             Output::EndEpoch if context.has_defect(Defect::KeepBlocksAcrossEpochs) => {}
-            Output::EndEpoch => self.blocks.take().expect("an epoch has begun").close(),
+            Output::EndEpoch => self.state.end_epoch().expect("an epoch has begun").close(),
             Output::ApplyPurge(..) if context.has_defect(Defect::SkipPurge) => {}
             Output::ApplyPurge(position, PurgeScope { tenant, model_version }) => {
-                let blocks = self.blocks.as_ref().expect("an epoch has begun");
-                let block_count =
-                    blocks.purge(&tenant, model_version.as_deref(), context.network.read_clock(self.host));
-                self.machine.record_purge_count(position, block_count as u64);
+                let clock = context.network.read_clock(self.host);
+                let block_count = self.state.apply_purge(&tenant, model_version.as_deref(), clock);
+                self.machine.record_purge_count(position, block_count);
             }
             Output::SetLease(lease) => {
-                self.lease = lease;
+                self.state.set_lease(lease);
                 if let Some(Lease { epoch, expires_at, .. }) = lease {
                     let lease_end = now + context.network.convert_to_delay(self.host, expires_at);
                     context.checker.record_lease(epoch, lease_end, self.is_handling_peer_reply, now);
@@ -178,9 +265,8 @@ impl Node {
             }
             Output::ReportUnreachable(_) => {}
             Output::SetRing(ring) => {
-                if std::mem::replace(&mut self.ring, ring).version != self.ring.version {
-                    self.announce_ring(context);
-                }
+                self.state.set_ring(ring);
+                self.advance_connections(None, context);
             }
             Output::FinishPurge(id, result) => {
                 let (scope, started_at) = self.purges.remove(&id).expect("a purge finishes once");

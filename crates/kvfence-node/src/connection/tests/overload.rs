@@ -1,14 +1,14 @@
 //! A node whose I/O threads are saturated.
 
 use super::*;
-use crate::schedule::{Delivery, Demand, Scheduler, TurnResult};
+use crate::schedule::{Delivery, Demand, Scheduler, SendResult};
 use crate::shared_scheduler::ScheduledConnection;
 
 /// More than a thread can send during a test.
 const BACKLOG_BYTES: u64 = 1 << 40;
 
 /// Queues a transfer without a socket on the thread with `thread_index`.
-fn create_backlog(node: &Node, thread_index: usize) -> ScheduledConnection<'_> {
+fn create_backlog(node: &Node, thread_index: usize) -> ScheduledConnection {
     let route = Route { thread_index, host: [127, 0, 0, 2].into(), is_same_host: true, segment_bytes: 1500 };
     let demand = Demand {
         tenant: Some("other".into()),
@@ -17,24 +17,27 @@ fn create_backlog(node: &Node, thread_index: usize) -> ScheduledConnection<'_> {
         max_wait: Duration::MAX,
         timeout: Duration::MAX,
     };
-    let connection = node.scheduler.open_connection(route);
-    assert_eq!(connection.update(|scheduler, id, now| scheduler.admit(id, &demand, now)).block_count, 1);
+    let connection = node.state.scheduler.open_connection(route, std::task::Waker::noop().clone());
+    assert_eq!(
+        connection.update(read_clock(), |scheduler, id, now| scheduler.admit(id, &demand, now)).block_count,
+        1
+    );
     connection
 }
 
-/// Takes one turn of each backlog every 10 ms. The backlogs never shrink, so their threads are never idle.
-async fn take_turns(backlogs: &[ScheduledConnection<'_>]) {
+/// Takes one grant of each backlog every 10 ms. The backlogs never shrink, so their threads are never idle.
+async fn take_grants(backlogs: &[ScheduledConnection]) {
     loop {
         for connection in backlogs {
-            let Some(turn) = connection.update(Scheduler::take_turn) else { continue };
-            let result = TurnResult {
-                sent_bytes: turn.byte_count,
+            let Some(grant) = connection.update(read_clock(), Scheduler::take_grant) else { continue };
+            let result = SendResult {
+                sent_bytes: grant.byte_count,
                 remaining_bytes: BACKLOG_BYTES,
                 is_block_open: false,
             };
-            connection.update(|scheduler, id, now| {
+            connection.update(read_clock(), |scheduler, id, now| {
                 scheduler.report_delivery(id, Delivery::default(), now);
-                scheduler.finish_turn(id, result, now);
+                scheduler.finish_grant(id, result, now);
             });
         }
         tokio::time::sleep(Duration::from_millis(10)).await;
@@ -57,7 +60,7 @@ async fn an_overloaded_thread_sheds_writes_serves_reads_and_recovers() {
     };
     tokio::select! {
         () = check_overload => {}
-        () = take_turns(&backlogs) => {}
+        () = take_grants(&backlogs) => {}
     }
 
     drop(backlogs);

@@ -13,17 +13,17 @@ fn create_report(namespace: &Namespace, purpose: Purpose, counts: [u64; 3]) -> R
 }
 
 #[tokio::test]
-async fn advice_about_a_member_is_relayed_and_other_advice_is_not() {
+async fn advice_is_accepted_and_not_relayed() {
     let node = TestNode::start(2 * MIB).await;
     let member =
         Member { name: "cache-0".into(), address: node.address.as_str().into(), weight: 1, epoch: EPOCH };
     node.node.set_ring(Arc::new(Ring { members: vec![member], ..Ring::default() }));
     let (mut reporter, mut listener) = (node.connect().await, node.connect().await);
-    let expected = Advice { epoch: EPOCH, symptom: Symptom::Delay };
-    for advice in [Advice { epoch: Epoch { revision: 9, ..EPOCH }, ..expected }, expected] {
-        reporter.send(&Request::Advise(advice), &[]).await;
+    reporter.send(&Request::Advise(Advice { epoch: EPOCH, symptom: Symptom::Delay }), &[]).await;
+    for client in [&mut reporter, &mut listener] {
+        client.send(&PING, &[]).await;
+        assert!(matches!(client.receive().await, Reply::Pong { .. }));
     }
-    assert_eq!(listener.receive().await, Reply::Advice(expected));
 }
 
 #[tokio::test]

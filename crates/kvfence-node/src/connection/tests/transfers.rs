@@ -3,7 +3,7 @@
 use kvfence_core::limits::MAX_PING_BYTES;
 
 use super::*;
-use crate::connection::responder::MAX_TRANSFER_MEMORY_BYTES;
+use crate::session::MAX_TRANSFER_MEMORY_BYTES;
 
 /// More than the sockets of one connection hold.
 const LARGE_BLOCK_BYTES: usize = 32 * MIB;

@@ -1,0 +1,139 @@
+//! The state that all sessions of a node share, and the check that admits a data request. It has no socket,
+//! clock or thread.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use kvfence_core::lease::{Lease, LeaseGrant};
+use kvfence_core::message::{Rejection, Reply, Response};
+use kvfence_core::ring::{Epoch, Ring};
+use kvfence_core::time::Timestamp;
+use parking_lot::RwLock;
+
+use crate::metrics::Metrics;
+use crate::shared_scheduler::SharedScheduler;
+use crate::store::{BlockStore, StoreContext};
+
+/// What the membership protocol has granted.
+#[derive(Default)]
+struct Registration {
+    store: Option<Arc<BlockStore>>,
+    lease: Option<Lease>,
+    ring: Arc<Ring>,
+}
+
+/// A node's lease, ring, blocks, scheduler and metrics.
+pub struct NodeState {
+    pub(crate) store_context: StoreContext,
+    pub(crate) metrics: Metrics,
+    pub(crate) scheduler: Arc<SharedScheduler>,
+    registration: RwLock<Registration>,
+    ring_change_count: AtomicU64,
+}
+
+impl NodeState {
+    /// Without `link_bytes_per_second`, the scheduler estimates the link's rate.
+    pub fn new(
+        store_context: StoreContext,
+        thread_count: usize,
+        link_bytes_per_second: Option<f64>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            store_context,
+            metrics: Metrics::default(),
+            scheduler: SharedScheduler::new(thread_count, link_bytes_per_second),
+            registration: RwLock::default(),
+            ring_change_count: AtomicU64::new(0),
+        })
+    }
+
+    /// The only way from a data request to the blocks: needs a running lease for `expected_epoch`.
+    pub fn check_lease(
+        &self,
+        expected_epoch: Epoch,
+        now: Timestamp,
+    ) -> Result<(Arc<BlockStore>, LeaseGrant), Rejection> {
+        let registration = self.registration.read();
+        let grant = registration.lease.and_then(|lease| lease.check(now)).ok_or(Rejection::NoLease)?;
+        let store = registration.store.as_ref().filter(|store| store.epoch() == grant.epoch);
+        let store = store.ok_or(Rejection::NoLease)?;
+        if grant.epoch != expected_epoch {
+            return Err(Rejection::EpochMismatch);
+        }
+        Ok((store.clone(), grant))
+    }
+
+    /// Returns the last lease that was set, even if it has ended.
+    pub fn get_lease(&self) -> Option<Lease> {
+        self.registration.read().lease
+    }
+
+    /// Returns the running lease; `None` if the node is fenced.
+    pub fn get_grant(&self, now: Timestamp) -> Option<LeaseGrant> {
+        self.get_lease()?.check(now)
+    }
+
+    /// Returns the current epoch's store without a lease check, for accounting and purges.
+    pub fn get_store(&self) -> Option<Arc<BlockStore>> {
+        self.registration.read().store.clone()
+    }
+
+    /// Returns the node's ring.
+    pub fn get_ring(&self) -> Arc<Ring> {
+        self.registration.read().ring.clone()
+    }
+
+    pub(crate) fn get_ring_change_count(&self) -> u64 {
+        self.ring_change_count.load(Ordering::Acquire)
+    }
+
+    /// Adds the ring version to `reply`, and counts it if it is a rejection.
+    pub fn create_response(&self, reply: Reply) -> Response {
+        if let Reply::Rejected(rejection) = &reply {
+            self.metrics.record_rejection(rejection);
+        }
+        Response { ring_version: self.registration.read().ring.version, reply }
+    }
+
+    /// Creates the empty store of `epoch`. The previous epoch must have ended.
+    pub fn begin_epoch(&self, epoch: Epoch) {
+        self.registration.write().store = Some(BlockStore::new(epoch, self.store_context.clone()));
+        self.metrics.counters.epochs.inc();
+    }
+
+    /// Ends the lease, and returns the store, which no request can reach any more. The caller closes it.
+    #[must_use]
+    pub fn end_epoch(&self) -> Option<Arc<BlockStore>> {
+        let mut registration = self.registration.write();
+        registration.lease = None;
+        registration.store.take()
+    }
+
+    /// Purges the blocks of `tenant`, or of one of its model versions, and returns their number.
+    pub fn apply_purge(&self, tenant: &str, model_version: Option<&str>, now: Timestamp) -> u64 {
+        let block_count = match self.get_store() {
+            Some(store) => store.purge(tenant, model_version, now),
+            None => {
+                self.store_context.record_purge(tenant, model_version, now);
+                0
+            }
+        };
+        block_count as u64
+    }
+
+    /// Replaces the lease.
+    pub fn set_lease(&self, lease: Option<Lease>) {
+        self.registration.write().lease = lease;
+    }
+
+    /// Replaces the ring. If the version changes, it wakes all sessions and returns the previous ring.
+    pub fn set_ring(&self, ring: Arc<Ring>) -> Option<Arc<Ring>> {
+        let version = ring.version;
+        let previous = std::mem::replace(&mut self.registration.write().ring, ring);
+        (previous.version != version).then(|| {
+            self.ring_change_count.fetch_add(1, Ordering::Release);
+            self.scheduler.wake_connections();
+            previous
+        })
+    }
+}

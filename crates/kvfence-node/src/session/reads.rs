@@ -1,0 +1,95 @@
+//! Answers authorized probes, and decides which blocks of a get are queued.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfence_core::message::{Admission, Batch, Purpose, Rejection, Reply};
+use kvfence_core::time::Timestamp;
+
+use super::transfer::{Transfer, check_read};
+use super::transfer_queue::TransferQueue;
+use crate::node_state::NodeState;
+use crate::schedule::{Decision, Demand};
+
+pub(super) struct GetRequest {
+    pub(super) request_id: u64,
+    pub(super) batch: Batch,
+    /// The payload of each block.
+    pub(super) block_bytes: usize,
+    pub(super) max_wait: Duration,
+    pub(super) is_probed: bool,
+}
+
+pub(super) fn probe_blocks(
+    node: &NodeState,
+    transfers: &TransferQueue,
+    batch: &Batch,
+    purpose: Purpose,
+    now: Timestamp,
+) -> Result<Reply, Rejection> {
+    let (store, grant) = check_read(node, batch, now + batch.timeout, now)?;
+    let context_count = batch.context_count as usize;
+    let commits = batch.keys.iter().enumerate().map(|(index, key)| {
+        let purpose = if index < context_count { Purpose::Recheck } else { purpose };
+        store.probe(&batch.namespace, key, purpose, now)
+    });
+    let commits: Vec<_> = commits.collect();
+    let hit_count = commits[context_count..].iter().flatten().count();
+    node.metrics.record_probe(purpose, hit_count, commits.len() - context_count - hit_count);
+    let tenant = Some(batch.namespace.tenant.clone());
+    let (wait, demand_bytes) = transfers.scheduled().update(now, |scheduler, id, now| {
+        (scheduler.estimate_wait(id, &tenant, now), scheduler.compute_demand_bytes(now))
+    });
+    Ok(Reply::Probed { grant, wait, demand_bytes, commits })
+}
+
+pub(super) fn admit_get(
+    node: &NodeState,
+    transfers: &mut TransferQueue,
+    GetRequest { request_id, batch, block_bytes, max_wait, is_probed }: GetRequest,
+    now: Timestamp,
+) -> Result<Reply, Rejection> {
+    let deadline = now + batch.timeout;
+    let (store, _) = check_read(node, &batch, deadline, now)?;
+    let (mut admissions, mut indexes) = (Vec::with_capacity(batch.keys.len()), VecDeque::new());
+    for (index, key) in (0..).zip(&batch.keys) {
+        let is_context = index < batch.context_count;
+        let purpose = if is_probed || is_context { Purpose::Recheck } else { Purpose::Restore };
+        let is_present = store.probe(&batch.namespace, key, purpose, now).is_some();
+        admissions.push(if is_present { Admission::Refused } else { Admission::Absent });
+        indexes.extend((is_present && !is_context).then_some(index));
+    }
+    let demand = Demand {
+        tenant: Some(batch.namespace.tenant.clone()),
+        block_bytes: block_bytes as u64,
+        block_count: indexes.len(),
+        max_wait,
+        timeout: deadline.duration_since(now),
+    };
+    let Decision { wait, block_count, transfer } = transfers.admit(demand, now);
+    let counters = &node.metrics.counters;
+    counters.get_misses.inc_by((batch.keys.len() - batch.context_count as usize - indexes.len()) as u64);
+    counters.refused_gets.inc_by((indexes.len() - block_count) as u64);
+    indexes.truncate(block_count);
+    indexes.iter().for_each(|&index| admissions[index as usize] = Admission::Queued);
+    if block_count > 0 {
+        transfers.insert(transfer, request_id, Transfer::from_get(batch, block_bytes, deadline, indexes));
+    }
+    Ok(Reply::Admitted { wait, admissions })
+}
+
+pub(super) fn admit_ping(
+    transfers: &mut TransferQueue,
+    request_id: u64,
+    payload_bytes: usize,
+    now: Timestamp,
+) -> Result<(), Rejection> {
+    let (max_wait, timeout) = (Duration::MAX, Duration::MAX);
+    let demand =
+        Demand { tenant: None, block_bytes: payload_bytes as u64, block_count: 1, max_wait, timeout };
+    let Decision { block_count: 1, transfer, .. } = transfers.admit(demand, now) else {
+        return Err(Rejection::Overloaded);
+    };
+    transfers.insert(transfer, request_id, Transfer::Ping { remaining_bytes: payload_bytes });
+    Ok(())
+}
