@@ -132,6 +132,14 @@ impl Secrets {
         other.0.iter().any(|secret| self.0.contains(secret))
     }
 
+    /// Whether `text` ends in a secret that is not one of these and has no line end, so that it may be the
+    /// start of a longer one.
+    pub fn may_be_truncated(&self, text: &str) -> bool {
+        let (_, last_line) = text.rsplit_once('\n').unwrap_or(("", text));
+        !list_content_lines(last_line).is_empty()
+            && !last_line.parse().is_ok_and(|secrets| self.contains_any(&secrets))
+    }
+
     /// Returns the secrets for which `proofs` show that a client holds the key for `claims`, if there are any.
     pub fn select_proven(&self, claims: &Claims, nonces: &Nonces, proofs: &[[u8; 32]]) -> Option<Self> {
         let is_proven = |secret: &[u8; 32]| {
@@ -255,6 +263,32 @@ mod tests {
         let secrets: Secrets = "literal: # rotated in January".parse().unwrap();
         let token = secrets.issue_token(Claims { tenants: None, rights: Rights::Admin });
         assert_eq!(token.encode(), "kvf1.AAIBnvfMuZfCmp08kPRNBG_y2ZGwVUQ12uyp_49hLLRfSa4");
+    }
+
+    #[test]
+    fn no_part_of_a_secret_or_a_token_is_accepted_as_a_new_one() {
+        let (old, new) = (SECRET, "another-secret-of-this-test-only");
+        let previous: Secrets = old.parse().unwrap();
+        let keys = parse_keys(&format!("{old}\n{new}")).unwrap();
+        for text in [
+            format!("{old}\r\n# new\r\nliteral: {new}\r\n"),
+            format!("{new}\n{old}"),
+            format!("{new}\n# end"),
+        ] {
+            assert!(!previous.may_be_truncated(&text), "{text:?}");
+            for part in
+                (0..text.len()).map(|length| &text[..length]).filter(|part| !previous.may_be_truncated(part))
+            {
+                assert!(
+                    parse_keys(part).unwrap_or_default().iter().all(|key| keys.contains(key)),
+                    "{part:?}"
+                );
+            }
+        }
+        let token = previous
+            .issue_token(Claims { tenants: Some(vec!["acme".into()]), rights: Rights::Read })
+            .encode();
+        assert!((0..token.len()).all(|length| token[..length].parse::<Token>().is_err()));
     }
 
     #[test]

@@ -33,5 +33,5 @@ pub use socket::{Connection, bind_listener, raise_descriptor_limit};
 pub use splice::count_fallback_bytes;
 pub use tls::{ClientTls, ServerTls};
 pub use token_file::TokenFile;
-pub use watched::{Watched, count_unusable_files, read_text_file};
+pub use watched::{Watched, count_unusable_files, describe_truncation, read_text_file};
 pub use workers::{WorkerPool, get_default_thread_count};

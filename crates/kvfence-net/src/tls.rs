@@ -9,14 +9,20 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::watched::{Watched, read_file};
+use crate::watched::{Watched, describe_truncation, read_file};
 
 fn describe_error(path: &Path, error: impl fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidInput, format!("cannot use TLS file {}: {error}", path.display()))
 }
 
 fn read_pem_file(path: &Path) -> io::Result<Vec<u8>> {
-    read_file(path).map_err(|error| describe_error(path, error))
+    let bytes = read_file(path).map_err(|error| describe_error(path, error))?;
+    // The parser takes a part of a first line for text between the sections.
+    let last_line = bytes.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+    if !last_line.is_empty() && b"-----BEGIN ".starts_with(last_line) {
+        return Err(describe_error(path, "it ends in the first line of a section"));
+    }
+    Ok(bytes)
 }
 
 fn load_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
@@ -47,16 +53,32 @@ fn load_client_config(authority_file: &Path) -> io::Result<rustls::ClientConfig>
         .with_no_client_auth())
 }
 
+struct ServerConfig {
+    config: Arc<rustls::ServerConfig>,
+    chain_length: usize,
+}
+
 /// Fails if the key does not belong to the certificate, as between the updates of the two files.
-fn load_server_config(certificate_file: &Path, key_file: &Path) -> io::Result<rustls::ServerConfig> {
+fn load_server_config(
+    certificate_file: &Path,
+    key_file: &Path,
+    previous: Option<&ServerConfig>,
+) -> io::Result<ServerConfig> {
+    let chain = load_certificates(certificate_file)?;
+    let chain_length = chain.len();
+    if let Some(previous) = previous.filter(|previous| chain_length < previous.chain_length) {
+        let symptom = format!("its chain has {chain_length} certificates and had {}", previous.chain_length);
+        return Err(describe_error(certificate_file, describe_truncation(symptom)));
+    }
     let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_file)?);
     let key = key.map_err(|error| describe_error(key_file, error))?;
-    rustls::ServerConfig::builder_with_provider(create_provider())
+    let config = rustls::ServerConfig::builder_with_provider(create_provider())
         .with_safe_default_protocol_versions()
         .map_err(io::Error::other)?
         .with_no_client_auth()
-        .with_single_cert(load_certificates(certificate_file)?, key)
-        .map_err(|error| describe_error(certificate_file, error))
+        .with_single_cert(chain, key)
+        .map_err(|error| describe_error(certificate_file, error))?;
+    Ok(ServerConfig { config: Arc::new(config), chain_length })
 }
 
 /// The authorities that a client trusts.
@@ -70,7 +92,8 @@ impl ClientTls {
     /// Trusts the certificates in `authority_file`, and keeps following that file. A server's certificate
     /// must be valid for `server_name` or, without one, for the host of its address.
     pub fn load(authority_file: &Path, server_name: Option<&str>) -> io::Result<Self> {
-        let config = Watched::load(&[authority_file], |paths| load_client_config(&paths[0]))?;
+        // A file that ends after any certificate is accepted, because the removal of an authority must not wait.
+        let config = Watched::load(&[authority_file], |paths, _| load_client_config(&paths[0]))?;
         Ok(Self { config, server_name: server_name.map(parse_server_name).transpose()? })
     }
 
@@ -89,16 +112,54 @@ fn parse_server_name(name: &str) -> io::Result<ServerName<'static>> {
 
 /// A server's certificate and key.
 #[derive(Clone, Debug)]
-pub struct ServerTls(Watched<rustls::ServerConfig>);
+pub struct ServerTls(Watched<ServerConfig>);
 
 impl ServerTls {
     /// Loads a certificate chain and its private key, and keeps following both files.
     pub fn load(certificate_file: &Path, key_file: &Path) -> io::Result<Self> {
-        Watched::load(&[certificate_file, key_file], |paths| load_server_config(&paths[0], &paths[1]))
-            .map(Self)
+        Watched::load(&[certificate_file, key_file], |paths, previous| {
+            load_server_config(&paths[0], &paths[1], previous)
+        })
+        .map(Self)
     }
 
     pub(crate) async fn accept(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
-        Ok(TlsAcceptor::from(self.0.get()).accept(stream).await?.into())
+        Ok(TlsAcceptor::from(self.0.get().config.clone()).accept(stream).await?.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn no_part_of_a_rewritten_chain_or_key_is_accepted_and_an_authority_file_ends_with_a_certificate() {
+        let directory = tempfile::tempdir().unwrap();
+        let request =
+            "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=a -keyout key -out chain";
+        let output =
+            Command::new("openssl").args(request.split(' ')).current_dir(&directory).output().unwrap();
+        assert!(output.status.success());
+        let [chain_path, key_path] = ["chain", "key"].map(|name| directory.path().join(name));
+        let [certificate, key] = [&chain_path, &key_path].map(|path| fs::read_to_string(path).unwrap());
+        let chain = certificate.repeat(2);
+        fs::write(&chain_path, &chain).unwrap();
+        let previous = load_server_config(&chain_path, &key_path, None).unwrap();
+        for (path, text) in [(&key_path, &key), (&chain_path, &chain)] {
+            for length in 0..=text.len() {
+                fs::write(path, &text[..length]).unwrap();
+                let result = load_server_config(&chain_path, &key_path, Some(&previous));
+                assert_eq!(result.is_ok(), length >= text.trim_end().len(), "{length} bytes of {path:?}");
+                let has_whole_certificates = text[..length].trim_end().ends_with("-----END CERTIFICATE-----");
+                assert_eq!(
+                    load_client_config(path).is_ok(),
+                    has_whole_certificates,
+                    "{length} bytes of {path:?}"
+                );
+            }
+        }
     }
 }

@@ -14,7 +14,8 @@ pub struct TokenFile(pub(crate) Watched<Token>);
 impl TokenFile {
     /// Reads `path` and keeps following it.
     pub fn load(path: &Path) -> io::Result<Self> {
-        Watched::load(&[path], |paths| read_token(&paths[0])).map(Self)
+        // No part of a token is a token, so an incomplete file is invalid.
+        Watched::load(&[path], |paths, _| read_token(&paths[0])).map(Self)
     }
 }
 

@@ -2,9 +2,13 @@
 //!
 //! A thread compares the files' contents by path. That covers writes in place, renames, and the swap of a
 //! symbolic link with which Kubernetes updates a volume, on any file system.
+//!
+//! A write in place can stall or fail at any byte, and what it leaves may still be valid. The loader of such a file
+//! therefore gets the previous value, and refuses a change that a missing end could explain.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -26,9 +30,17 @@ pub fn count_unusable_files() -> u64 {
     UNUSABLE_FILE_COUNT.load(Relaxed)
 }
 
-/// The hash of each file; `None` for one that is unreadable or not a regular file.
-type Fingerprint = Vec<Option<blake3::Hash>>;
-type Loader<T> = dyn Fn(&[PathBuf]) -> io::Result<T> + Send + Sync;
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct FileState {
+    /// The device and the inode.
+    file_id: (u64, u64),
+    hash: blake3::Hash,
+    is_empty: bool,
+}
+
+/// The state of each file; `None` for one that is unreadable or not a regular file.
+type Fingerprint = Vec<Option<FileState>>;
+type Loader<T> = dyn Fn(&[PathBuf], Option<&T>) -> io::Result<T> + Send + Sync;
 
 /// Returns the bytes of a credential or settings file, without a byte order mark.
 pub(crate) fn read_file(path: &Path) -> io::Result<Vec<u8>> {
@@ -44,10 +56,27 @@ pub fn read_text_file(path: &Path) -> io::Result<String> {
     io::read_to_string(&read_file(path)?[..])
 }
 
+/// Returns the error for a file that was written in place and shows `symptom` of a missing end.
+pub fn describe_truncation(symptom: impl fmt::Display) -> io::Error {
+    io::Error::other(format!(
+        "it was written in place and may be incomplete, because {symptom}; if it is complete, write it \
+         under another name and rename it"
+    ))
+}
+
 fn compute_fingerprint(paths: &[PathBuf]) -> Fingerprint {
-    // Reading a pipe would consume it, so a pipe is loaded once.
-    let hash_file = |path: &PathBuf| Some(blake3::hash(&path.is_file().then(|| read_file(path).ok())??));
-    paths.iter().map(hash_file).collect()
+    let read_state = |path: &PathBuf| {
+        // Reading a pipe would consume it, so a pipe is loaded once.
+        let metadata = path.metadata().ok().filter(Metadata::is_file)?;
+        let bytes = read_file(path).ok()?;
+        let file_id = (metadata.dev(), metadata.ino());
+        Some(FileState { file_id, hash: blake3::hash(&bytes), is_empty: bytes.is_empty() })
+    };
+    paths.iter().map(read_state).collect()
+}
+
+fn list_hashes(fingerprint: &Fingerprint) -> Vec<Option<blake3::Hash>> {
+    fingerprint.iter().map(|state| state.map(|state| state.hash)).collect()
 }
 
 struct Snapshot<T> {
@@ -70,14 +99,15 @@ struct Shared<T> {
 pub struct Watched<T>(Arc<Shared<T>>);
 
 impl<T: Send + Sync + 'static> Watched<T> {
-    /// Calls `load` with the absolute `paths`, now and after each change of their contents.
+    /// Calls `load` with the absolute `paths`, now and after each change of their contents. Its second
+    /// argument is the current value if a file may be incomplete, because no other file has replaced it.
     pub fn load(
         paths: &[&Path],
-        load: impl Fn(&[PathBuf]) -> io::Result<T> + Send + Sync + 'static,
+        load: impl Fn(&[PathBuf], Option<&T>) -> io::Result<T> + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let paths = paths.iter().map(std::path::absolute).collect::<io::Result<Vec<_>>>()?;
         let fingerprint = compute_fingerprint(&paths);
-        let snapshot = Snapshot { value: Arc::new(load(&paths)?), fingerprint, version: 0 };
+        let snapshot = Snapshot { value: Arc::new(load(&paths, None)?), fingerprint, version: 0 };
         let watched = Self(Arc::new(Shared {
             paths,
             load: Box::new(load),
@@ -119,20 +149,26 @@ impl<T: Send + Sync + 'static> Watched<T> {
 }
 
 fn run_poller<T>(shared: &Weak<Shared<T>>) {
-    let mut poller = Poller::default();
+    let Some(mut poller) = shared.upgrade().map(|shared| Poller::new(&shared)) else { return };
     while shared.upgrade().map(|shared| poller.poll_files(&shared)).is_some() {
         thread::sleep(POLL_INTERVAL);
     }
     poller.set_error(None);
 }
 
-#[derive(Default)]
 struct Poller {
     previous_fingerprint: Fingerprint,
+    /// For each file, whether its last change since the current value was a write in place.
+    is_rewritten: Vec<bool>,
     reported_error: Option<String>,
 }
 
 impl Poller {
+    fn new<T>(shared: &Shared<T>) -> Self {
+        let previous_fingerprint = shared.current.load().fingerprint.clone();
+        Self { previous_fingerprint, is_rewritten: vec![false; shared.paths.len()], reported_error: None }
+    }
+
     fn set_error(&mut self, error: Option<String>) {
         match (&self.reported_error, &error) {
             (None, Some(_)) => _ = UNUSABLE_FILE_COUNT.fetch_add(1, Relaxed),
@@ -145,15 +181,21 @@ impl Poller {
     fn poll_files<T>(&mut self, shared: &Shared<T>) {
         let (fingerprint, current) = (compute_fingerprint(&shared.paths), shared.current.load_full());
         if fingerprint != self.previous_fingerprint {
+            let changes = self.previous_fingerprint.iter().zip(&fingerprint).zip(&mut self.is_rewritten);
+            for ((old, new), is_rewritten) in changes.filter(|((old, new), _)| old != new) {
+                *is_rewritten =
+                    old.zip(*new).is_none_or(|(old, new)| old.file_id == new.file_id || new.is_empty);
+            }
             self.previous_fingerprint = fingerprint;
             self.set_error(None);
             return;
         }
-        if fingerprint == current.fingerprint {
+        if list_hashes(&fingerprint) == list_hashes(&current.fingerprint) {
             return;
         }
         // A failure is retried at each poll, because its cause may lie outside the files.
-        let result = (shared.load)(&shared.paths);
+        let result =
+            (shared.load)(&shared.paths, self.is_rewritten.contains(&true).then_some(&current.value));
         if compute_fingerprint(&shared.paths) != fingerprint {
             return;
         }
@@ -161,6 +203,7 @@ impl Poller {
             Ok(value) => {
                 let snapshot = Snapshot { value: Arc::new(value), fingerprint, version: current.version + 1 };
                 shared.current.store(Arc::new(snapshot));
+                self.is_rewritten.fill(false);
                 shared.changed.notify_one();
                 self.set_error(None);
                 tracing::info!(files = ?shared.paths, "reloaded changed files");
@@ -194,14 +237,18 @@ mod tests {
 
     use super::*;
 
-    fn load_number(paths: &[PathBuf]) -> io::Result<u32> {
-        read_text_file(&paths[0])?.parse().map_err(io::Error::other)
+    /// Refuses a rewritten number that is the start of the previous one.
+    fn load_number(paths: &[PathBuf], previous: Option<&u32>) -> io::Result<u32> {
+        let text = read_text_file(&paths[0])?;
+        let is_truncated = previous.is_some_and(|previous| previous.to_string().starts_with(&text));
+        text.parse().ok().filter(|_| !is_truncated).ok_or_else(|| io::Error::other("no complete number"))
     }
 
     /// Returns a value without a thread, for a test's own [`Poller`].
     fn create_unpolled(path: &Path) -> Shared<u32> {
         let paths = vec![path.to_owned()];
-        let (fingerprint, value) = (compute_fingerprint(&paths), Arc::new(load_number(&paths).unwrap()));
+        let (fingerprint, value) =
+            (compute_fingerprint(&paths), Arc::new(load_number(&paths, None).unwrap()));
         let current = ArcSwap::from_pointee(Snapshot { value, fingerprint, version: 0 });
         let (load, polling_process_id) = (Box::new(load_number), AtomicU32::new(0));
         Shared { paths, load, current, polling_process_id, changed: Notify::new() }
@@ -211,7 +258,8 @@ mod tests {
     fn only_valid_contents_that_two_polls_saw_take_effect() {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, "1").unwrap();
-        let (shared, mut poller) = (create_unpolled(file.path()), Poller::default());
+        let shared = create_unpolled(file.path());
+        let mut poller = Poller::new(&shared);
         let steps = [("2", 1), ("23", 1), ("23", 23), ("x", 23), ("x", 23), ("4", 23), ("4", 4), ("4", 4)];
         for (index, (text, expected)) in steps.into_iter().enumerate() {
             fs::write(&file, text).unwrap();
@@ -226,12 +274,39 @@ mod tests {
     }
 
     #[test]
+    fn only_a_file_that_replaced_the_previous_one_counts_as_complete() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, other_path] = ["value", "other"].map(|name| directory.path().join(name));
+        fs::write(&path, "1234").unwrap();
+        let shared = create_unpolled(&path);
+        let mut poller = Poller::new(&shared);
+        let mut poll_value = || {
+            (0..2).for_each(|_| poller.poll_files(&shared));
+            *shared.current.load().value
+        };
+        let replace_file = |text| fs::write(&other_path, text).and_then(|()| fs::rename(&other_path, &path));
+        fs::write(&path, "123").unwrap();
+        assert_eq!(poll_value(), 1234);
+        replace_file("123").unwrap();
+        assert_eq!(poll_value(), 123);
+        // A new file that is written after it got its name.
+        replace_file("").unwrap();
+        assert_eq!(poll_value(), 123);
+        fs::write(&path, "12").unwrap();
+        assert_eq!(poll_value(), 123);
+        fs::remove_file(&path).unwrap();
+        assert_eq!(poll_value(), 123);
+        fs::write(&path, "1").unwrap();
+        assert_eq!(poll_value(), 123);
+    }
+
+    #[test]
     fn pipe_is_read_once() {
         let (reader, mut writer) = io::pipe().unwrap();
         writer.write_all(b"7").unwrap();
         drop(writer);
         let shared = create_unpolled(Path::new(&format!("/proc/self/fd/{}", reader.as_raw_fd())));
-        let mut poller = Poller::default();
+        let mut poller = Poller::new(&shared);
         (0..3).for_each(|_| poller.poll_files(&shared));
         assert_eq!((*shared.current.load().value, poller.reported_error), (7, None));
     }

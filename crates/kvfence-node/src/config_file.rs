@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use clap::Command;
-use kvfence_net::{Watched, read_text_file};
+use kvfence_net::{Watched, describe_truncation, read_text_file};
 use toml::{Table, Value};
 
 use crate::config::NodeConfig;
-use crate::store::Policies;
+use crate::store::{Policies, TenantLimits};
 
 /// A running node applies the keys with these endings.
 const RELOADABLE_FLAG_SUFFIXES: [&str; 2] = ["-quota", "-max-age"];
@@ -25,8 +25,13 @@ pub fn watch_config_file(
     // A pipe cannot be read again.
     let Some(path) = config.config.as_deref().filter(|path| path.is_file()) else { return Ok(None) };
     let initial_table = read_table(path)?;
-    let load = move |path: &Path| {
+    let load = move |path: &Path, previous: Option<&Policies>| {
         let (policies, table) = (parse_config()?.policies.collect_policies()?, read_table(path)?);
+        if let Some(previous) = previous
+            && let Some(symptom) = find_truncation(&read_text_file(path)?, previous, &policies)
+        {
+            bail!(describe_truncation(symptom));
+        }
         let keys = list_restart_keys(&initial_table, &table);
         if !keys.is_empty() {
             tracing::warn!(?keys, "these changed keys of the configuration file need a restart");
@@ -34,10 +39,30 @@ pub fn watch_config_file(
         anyhow::Ok(policies)
     };
     let describe_error = |path: &Path, error| io::Error::other(format!("{}: {error:#}", path.display()));
-    let watched = Watched::load(&[path], move |paths| {
-        load(&paths[0]).map_err(|error| describe_error(&paths[0], error))
+    let watched = Watched::load(&[path], move |paths, previous| {
+        load(&paths[0], previous).map_err(|error| describe_error(&paths[0], error))
     });
     Ok(Some(watched?))
+}
+
+/// Returns a change from `old` to `new` that a missing end of `text` would explain.
+fn find_truncation(text: &str, old: &Policies, new: &Policies) -> Option<String> {
+    let has_open_number =
+        format!("{text}1").parse::<Table>().is_ok_and(|table| text.parse().ok() != Some(table));
+    // The missing end may have had exceptions from the new default.
+    let is_raised = old.max_ages.default.zip(new.max_ages.default).is_some_and(|(old, new)| old < new);
+    find_removed_limit("maximum age", &old.max_ages, &new.max_ages)
+        .or_else(|| find_removed_limit("quota", &old.quotas, &new.quotas))
+        .or_else(|| is_raised.then(|| "it raises the default maximum age".to_owned()))
+        .or_else(|| has_open_number.then(|| "it ends in a number without a line end".to_owned()))
+}
+
+fn find_removed_limit<T>(name: &str, old: &TenantLimits<T>, new: &TenantLimits<T>) -> Option<String> {
+    if old.default.is_some() && new.default.is_none() {
+        return Some(format!("it removes the default {name}"));
+    }
+    let tenant = old.tenants.keys().find(|&tenant| !new.tenants.contains_key(tenant))?;
+    Some(format!("it removes the {name} of tenant {tenant:?}"))
 }
 
 fn list_restart_keys<'a>(old: &'a Table, new: &'a Table) -> BTreeSet<&'a String> {
@@ -100,5 +125,35 @@ fn format_scalar(key: &str, value: &Value) -> anyhow::Result<String> {
         Value::String(text) => Ok(text.clone()),
         Value::Array(_) | Value::Table(_) => bail!("key {key:?} has a nested {}", value.type_str()),
         value => Ok(value.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+
+    use super::*;
+    use crate::PolicyOptions;
+
+    fn parse_policies(text: &str) -> anyhow::Result<Policies> {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&file, text)?;
+        let command = set_defaults(PolicyOptions::augment_args(Command::new("node")), file.path())?;
+        PolicyOptions::from_arg_matches(&command.try_get_matches_from(["node"])?)?.collect_policies()
+    }
+
+    #[test]
+    fn no_part_of_a_rewritten_file_removes_or_shortens_a_limit() {
+        let text = "default_tenant_max_age = '1h'\n[tenant_max_age]\nacme = '10s'\nglobex = '20s'\n\
+                    [tenant_quota]\nacme = 1048576 # One MiB";
+        let old = parse_policies(text).unwrap();
+        assert_eq!(find_truncation(text, &old, &old), None);
+        for part in (0..text.len()).map(|length| &text[..length]) {
+            let new = parse_policies(part).ok().filter(|new| find_truncation(part, &old, new).is_none());
+            assert!(new.is_none_or(|new| new == old), "{part:?}");
+        }
+        for (text, is_accepted) in [(text.replace("1h", "2h"), false), (text.replace("10s", "2h"), true)] {
+            assert_eq!(find_truncation(&text, &old, &parse_policies(&text).unwrap()).is_none(), is_accepted);
+        }
     }
 }

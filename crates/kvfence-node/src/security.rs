@@ -1,9 +1,11 @@
 //! A server's security settings, which follow their files.
 
 use std::io;
+use std::path::Path;
 
+use anyhow::Context;
 use kvfence_core::credential::Secrets;
-use kvfence_net::{ServerSecurity, Watched};
+use kvfence_net::{ServerSecurity, Watched, describe_truncation, read_text_file};
 
 use crate::config::{SecurityOptions, read_secrets};
 
@@ -20,8 +22,8 @@ impl SecurityFiles {
         let without_secrets =
             SecurityOptions { secret_file: None, ..options.clone() }.load_server_security()?;
         let secrets = options.secret_file.as_deref().map(|path| {
-            Watched::load(&[path], |paths| {
-                read_secrets(&paths[0]).map_err(|error| io::Error::other(format!("{error:#}")))
+            Watched::load(&[path], |paths, previous| {
+                reload_secrets(&paths[0], previous).map_err(|error| io::Error::other(format!("{error:#}")))
             })
         });
         Ok(Self { without_secrets, secrets: secrets.transpose()? })
@@ -40,5 +42,17 @@ impl SecurityFiles {
             None => std::future::pending().await,
         }
         self.get_security()
+    }
+}
+
+/// A file that ends after any whole secret is accepted, because a revocation must not wait.
+fn reload_secrets(path: &Path, previous: Option<&Secrets>) -> anyhow::Result<Secrets> {
+    let secrets = read_secrets(path)?;
+    match previous {
+        Some(previous) if previous.may_be_truncated(&read_text_file(path)?) => {
+            Err(describe_truncation("its last line is a new secret without a line end"))
+                .with_context(|| format!("cannot use secret file {}", path.display()))
+        }
+        _ => Ok(secrets),
     }
 }

@@ -52,6 +52,10 @@ fn removing_a_secret_closes_only_its_connections() {
     wait_for_log(directory.path(), "expected at least 16");
     assert!(is_open(&mut old_connection) && try_connect(address, &old_security).is_some());
 
+    write("secret", &NEW_SECRET[..20]);
+    wait_for_log(directory.path(), "a new secret without a line end");
+    assert!(is_open(&mut old_connection) && try_connect(address, &old_security).is_some());
+
     write("secret", &format!("{NEW_SECRET}\n{OLD_SECRET}\n"));
     wait_until("the new secret is valid", || try_connect(address, &new_security).is_some());
     write("token", &issue_token(NEW_SECRET).encode());
@@ -130,5 +134,10 @@ fn quotas_and_maximum_ages_follow_the_configuration_file() {
     assert_eq!(client.lookup(&keys, TIMEOUT).prefix_blocks, PROMPT_BLOCKS);
 
     write_config("default_tenant_max_age = '1s'");
+    wait_for_log(directory.path(), "it removes the quota of tenant");
+    assert_eq!(fetch_quota(), Some(4 << 20));
+
+    let new_path = write_file(directory.path(), "new.toml", "default_tenant_max_age = '1s'");
+    fs::rename(new_path, directory.path().join("node.toml")).unwrap();
     wait_until("the blocks expire", || client.lookup(&keys, TIMEOUT).prefix_blocks == 0);
 }
