@@ -106,6 +106,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is in the ring, but clients use only the other nodes."
 
+      - record: kvfence:cluster_client_blocks:rate5m
+        expr: sum by (job) (kvfence:client_blocks:rate5m)
+
+      # The nodes are healthy and no hit rate exists, so no other rule on their metrics fires.
+      - alert: KvfenceClusterUnused
+        expr: kvfence:cluster_client_blocks:rate5m < 0.02 * (avg_over_time(kvfence:cluster_client_blocks:rate5m[1d]) > 1)
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "Clients have stopped using {{ $labels.job }}."
+
       - alert: KvfenceGetsRefused
         expr: |
           sum by (job, instance) (rate(kvfence_get_blocks_total{result="refused"}[5m]))
@@ -174,3 +185,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Connections fail with {{ $labels.reason }}."
+
+  # These rules need the engines' own /metrics; see prometheus.yml.
+  - name: kvfence-engines
+    rules:
+      - alert: KvfenceAdapterDisabled
+        expr: max by (job, instance, adapter, reason) (kvfence_adapter_disabled) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.adapter }} adapter of {{ $labels.instance }} has turned itself off: {{ $labels.reason }}."
+
+      # A client that never reached the cluster is invisible to the nodes.
+      - alert: KvfenceClientFailing
+        expr: |
+          sum by (job, instance) (rate(kvfence_client_blocks_total{status=~"timeout|unavailable|fenced|corrupt|denied|aborted|unknown"}[5m]))
+            / sum by (job, instance) (rate(kvfence_client_blocks_total{status!="skipped"}[5m])) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the cache operations of {{ $labels.instance }} fail."

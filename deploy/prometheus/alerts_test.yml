@@ -164,3 +164,52 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: kvfence}
             exp_annotations: {summary: "Nodes cannot compact etcd's history, which grows until etcd refuses heartbeats."}
+
+  - name: KvfenceClusterUnused
+    interval: 1m
+    input_series:
+      # The traffic of one cluster stops, that of another falls to a tenth, and a third never had any.
+      - {series: 'kvfence:client_blocks:rate5m{job="kvfence", instance="a"}', values: 30000x120 0x720}
+      - {series: 'kvfence:client_blocks:rate5m{job="kvfence-night", instance="b"}', values: 30000x120 3000x720}
+      - {series: 'kvfence:client_blocks:rate5m{job="kvfence-new", instance="c"}', values: 0x840}
+    alert_rule_test:
+      - {alertname: KvfenceClusterUnused, eval_time: 129m, exp_alerts: []}
+      - alertname: KvfenceClusterUnused
+        eval_time: 135m
+        exp_alerts: &unused
+          - exp_labels: {severity: critical, job: kvfence}
+            exp_annotations: {summary: Clients have stopped using kvfence.}
+      - {alertname: KvfenceClusterUnused, eval_time: 840m, exp_alerts: *unused}
+
+  - name: KvfenceAdapterDisabled
+    interval: 1m
+    input_series:
+      - series: 'kvfence_adapter_disabled{job="engines", instance="a", adapter="vllm", reason="untested_release", engine="0"}'
+        values: 1x5
+      - series: 'kvfence_adapter_disabled{job="engines", instance="a", adapter="vllm", reason="untested_release", engine="1"}'
+        values: 1x5
+      - series: 'kvfence_adapter_disabled{job="engines", instance="b", adapter="vllm", reason="weights_changed", engine="0"}'
+        values: 0x5
+    alert_rule_test:
+      - {alertname: KvfenceAdapterDisabled, eval_time: 0m, exp_alerts: []}
+      - alertname: KvfenceAdapterDisabled
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: engines, instance: a, adapter: vllm, reason: untested_release}
+            exp_annotations: {summary: "The vllm adapter of a has turned itself off: untested_release."}
+
+  - name: KvfenceClientFailing
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_client_blocks_total{job="engines", instance="a", status="denied"}', values: 0+90x20}
+      - {series: 'kvfence_client_blocks_total{job="engines", instance="a", status="hit"}', values: 0+10x20}
+      - {series: 'kvfence_client_blocks_total{job="engines", instance="a", status="skipped"}', values: 0+900x20}
+      - {series: 'kvfence_client_blocks_total{job="engines", instance="b", status="miss"}', values: 0+90x20}
+      - {series: 'kvfence_client_blocks_total{job="engines", instance="b", status="timeout"}', values: 0+10x20}
+    alert_rule_test:
+      - {alertname: KvfenceClientFailing, eval_time: 9m, exp_alerts: []}
+      - alertname: KvfenceClientFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: engines, instance: a}
+            exp_annotations: {summary: 90% of the cache operations of a fail.}

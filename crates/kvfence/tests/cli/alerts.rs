@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use evaluation::{Metrics, RULES_PATH, expect_alerts, scrape_metrics};
+use evaluation::{Metrics, RULES_PATH, expect_alerts, parse_metrics, scrape_metrics};
 use kvfence_client::{Client, ClientConfig, Identity, KeyChain};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::BlockKey;
@@ -190,6 +190,37 @@ fn clients_that_reach_only_the_other_node() {
         call(&mut connection, Request::Probe { batch, purpose: Purpose::Restore }).await;
     });
     scenario.expect_alerts(&["KvfenceNodeUnreachableForClients"]);
+}
+
+#[test]
+fn clients_that_stop_using_the_cluster() {
+    Scenario::start(2, "").expect_alerts(&["KvfenceClusterUnused"]);
+}
+
+#[test]
+fn client_that_loses_the_cluster() {
+    let mut scenario = Scenario::start(1, "");
+    let scrape_client = |client: &Client| {
+        let lines = client.get_metrics().into_iter().map(|(series, value)| format!("{series} {value}\n"));
+        parse_metrics(&lines.collect::<String>(), "engines", 0)
+    };
+    let healthy_scrape = scrape_client(&scenario.client);
+    scenario.cluster.kill_node(0).unwrap();
+    assert_eq!(scenario.client.lookup(&scenario.keys, Duration::from_secs(1)).prefix_blocks, 0);
+    expect_alerts(
+        [Metrics::new(), healthy_scrape, scrape_client(&scenario.client)],
+        &["KvfenceClientFailing"],
+    );
+}
+
+/// `python/tests/adapters` checks that the adapters export this series.
+#[test]
+fn adapter_that_turns_itself_off() {
+    let text = r#"kvfence_adapter_disabled{adapter="vllm",reason="untested_release"} 1.0"#;
+    expect_alerts(
+        [Metrics::new(), Metrics::new(), parse_metrics(text, "engines", 0)],
+        &["KvfenceAdapterDisabled"],
+    );
 }
 
 #[test]

@@ -30,9 +30,10 @@ fn list_dashboard_queries() -> Vec<String> {
     targets.map(|target| target["expr"].as_str().unwrap().to_owned()).collect()
 }
 
-/// Returns each `kvfence_NAME` or `kvfence_NAME{...}` in the alert rules.
+/// Returns each `kvfence_NAME` or `kvfence_NAME{...}` in the alert rules for nodes.
 fn list_alert_selectors() -> Vec<String> {
     let text = fs::read_to_string(format!("{DEPLOY_DIRECTORY}/prometheus/alerts.yml")).unwrap();
+    let (text, _) = text.split_once("- name: kvfence-engines").unwrap();
     let selectors = text
         .match_indices("kvfence_")
         .map(|(start, _)| text[start..].split([' ', '[', ')', '\n']).next().unwrap().to_owned());

@@ -20,16 +20,18 @@ pub fn scrape_metrics(admin_addresses: &[String]) -> Metrics {
     for (index, address) in admin_addresses.iter().enumerate() {
         let page = fetch_page(address, "/metrics");
         let text = format!("up {}\n{}", u8::from(page.is_ok()), page.unwrap_or_default());
-        for line in text.lines().filter(|line| !line.starts_with('#')) {
-            let (series, value) = line.rsplit_once(' ').unwrap();
-            let (name, labels) = series.split_once('{').unwrap_or((series, "}"));
-            metrics.insert(
-                format!(r#"{name}{{job="kvfence",instance="{index}",{labels}"#),
-                value.parse().unwrap(),
-            );
-        }
+        metrics.extend(parse_metrics(&text, "kvfence", index));
     }
     metrics
+}
+
+pub fn parse_metrics(text: &str, job: &str, instance: usize) -> Metrics {
+    let samples = text.lines().filter(|line| !line.starts_with('#')).map(|line| {
+        let (series, value) = line.rsplit_once(' ').unwrap();
+        let (name, labels) = series.split_once('{').unwrap_or((series, "}"));
+        (format!(r#"{name}{{job="{job}",instance="{instance}",{labels}"#), value.parse().unwrap())
+    });
+    samples.collect()
 }
 
 /// Returns the alerts that fire before and after the fault. Each second of the healthy time repeats
