@@ -143,8 +143,8 @@ impl<T: Send + Sync + 'static> Watched<T> {
             return Ok(());
         }
         let shared = Arc::downgrade(&self.0);
-        let thread = thread::Builder::new().name("kvfence-files".into()).spawn(move || run_poller(&shared));
-        thread.map(drop).inspect_err(|_| self.0.polling_process_id.store(0, Relaxed))
+        let thread = crate::spawn_thread("kvfence-files", move || run_poller(&shared));
+        thread.inspect_err(|_| self.0.polling_process_id.store(0, Relaxed))
     }
 }
 

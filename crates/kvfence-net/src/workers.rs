@@ -2,7 +2,6 @@
 
 use std::future::Future;
 use std::io;
-use std::mem::MaybeUninit;
 use std::num::NonZero;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -10,24 +9,13 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
+use crate::threads::{block_signals, spawn_thread};
+
 const MAX_DEFAULT_THREAD_COUNT: usize = 32;
 
 /// Returns the number of usable cores, at most 32.
 pub fn get_default_thread_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get).min(MAX_DEFAULT_THREAD_COUNT)
-}
-
-/// Makes a write to a closed socket on this thread only fail with `EPIPE`. `splice` and the `writev` under TLS have
-/// no `MSG_NOSIGNAL`, and the program that embeds a client may not ignore `SIGPIPE`.
-#[allow(unsafe_code, reason = "sets the signal mask for socket calls")]
-fn block_sigpipe() {
-    let mut signals = MaybeUninit::uninit();
-    // SAFETY: `sigemptyset` initializes `signals` before the other calls read it.
-    unsafe {
-        libc::sigemptyset(signals.as_mut_ptr());
-        libc::sigaddset(signals.as_mut_ptr(), libc::SIGPIPE);
-        libc::pthread_sigmask(libc::SIG_BLOCK, signals.as_ptr(), std::ptr::null_mut());
-    }
 }
 
 /// Threads that each run a single-threaded tokio runtime. A task stays on its thread, so create
@@ -42,12 +30,15 @@ impl WorkerPool {
     /// Starts `thread_count` threads, at least one, named `name`.
     pub fn new(name: &str, thread_count: usize) -> io::Result<Self> {
         let workers = (0..thread_count.max(1)).map(|_| {
-            let runtime = Builder::new_current_thread().enable_all().build()?;
+            let runtime = Builder::new_current_thread()
+                .enable_all()
+                .thread_name(name)
+                .on_thread_start(|| _ = block_signals())
+                .build()?;
             let (handle, (stop_sender, stop_receiver)) = (runtime.handle().clone(), oneshot::channel());
-            std::thread::Builder::new().name(name.to_owned()).spawn(move || {
-                block_sigpipe();
+            spawn_thread(name, move || {
                 _ = runtime.block_on(stop_receiver);
-                // A name lookup that hangs must not keep this thread alive.
+                // A blocking task that hangs must not keep this thread alive.
                 runtime.shutdown_background();
             })?;
             Ok((handle, stop_sender))
