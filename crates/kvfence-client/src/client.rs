@@ -10,12 +10,13 @@ use kvfence_core::keys::KeyChain;
 use kvfence_core::ring::Ring;
 use prometheus_client::registry::Registry;
 
-use crate::config::{CallOptions, ClientConfig, Runtime};
+use crate::config::{CallOptions, ClientConfig};
 use crate::io::Driver;
 use crate::memory::{CallerMemory, Destination, Segment, Source};
 use crate::metrics::list_series;
 use crate::outcome::{Operation, Outcome};
 use crate::pending::{Call, CancelOnDrop, Pending};
+use crate::runtime::Runtime;
 
 /// A programming error in a call's arguments. Cluster failures are statuses, never errors.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

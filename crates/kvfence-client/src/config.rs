@@ -1,17 +1,11 @@
-//! Settings of a client and of a call, and the threads that clients run on.
+//! Settings of a client and of a call.
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::credential::Token;
-use kvfence_net::{
-    ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, TokenFile, WorkerPool, get_default_thread_count,
-};
-use tokio::runtime::Handle;
-
-use crate::log::Logger;
+use kvfence_net::{ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, TokenFile};
 
 /// How a client reaches its cluster.
 #[derive(Clone, Debug)]
@@ -84,34 +78,5 @@ pub struct CallOptions {
 impl From<Duration> for CallOptions {
     fn from(timeout: Duration) -> Self {
         Self { timeout, allow_holes: false }
-    }
-}
-
-/// The threads that clients run on. Clones share them.
-#[derive(Clone)]
-pub struct Runtime {
-    pub(crate) workers: Arc<WorkerPool>,
-    /// One thread for seeds, timers and background work, and one for deadlines, which nothing else may delay.
-    control: Arc<WorkerPool>,
-    pub(crate) logger: Arc<Logger>,
-}
-
-impl Runtime {
-    /// Starts `thread_count` I/O threads; by default one for each core, at most 32.
-    pub fn new(thread_count: Option<usize>) -> io::Result<Self> {
-        let workers = WorkerPool::new("kvfence-io", thread_count.unwrap_or_else(get_default_thread_count))?;
-        Ok(Self {
-            workers: Arc::new(workers),
-            control: Arc::new(WorkerPool::new("kvfence-control", 2)?),
-            logger: Arc::default(),
-        })
-    }
-
-    pub(crate) fn deadlines(&self) -> &Handle {
-        self.control.get_handle(1)
-    }
-
-    pub(crate) fn control(&self) -> &Handle {
-        self.control.get_handle(0)
     }
 }

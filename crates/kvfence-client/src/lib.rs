@@ -23,6 +23,7 @@
 mod access;
 pub mod admin;
 mod borrowing;
+mod callbacks;
 mod client;
 #[cfg(feature = "clap")]
 mod cluster_options;
@@ -33,6 +34,7 @@ mod memory;
 pub mod metrics;
 mod outcome;
 mod pending;
+mod runtime;
 // Public for the simulation, without any promise of stability.
 #[doc(hidden)]
 pub mod state;
@@ -42,7 +44,7 @@ mod sync;
 pub use client::{Client, UsageError};
 #[cfg(feature = "clap")]
 pub use cluster_options::ClusterOptions;
-pub use config::{CallOptions, ClientConfig, Runtime};
+pub use config::{CallOptions, ClientConfig};
 pub use kvfence_core::credential::Token;
 pub use kvfence_core::identity::Identity;
 pub use kvfence_core::keys::{HashOrder, KeyChain};
@@ -51,3 +53,4 @@ pub use kvfence_net::{ClientTls, TokenFile};
 pub use memory::{Destination, Segment, Source};
 pub use outcome::{BlockOutcome, BlockSource, Operation, Outcome, Reason, Status};
 pub use pending::{Call, Pending};
+pub use runtime::Runtime;

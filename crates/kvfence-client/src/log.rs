@@ -18,8 +18,9 @@ impl Logger {
         let mut sender = self.0.lock();
         let sender = sender.get_or_insert_with(|| {
             let (sender, receiver) = sync_channel::<Message>(QUEUE_LENGTH);
-            let builder = std::thread::Builder::new().name("kvfence-log".to_owned());
-            _ = builder.spawn(move || receiver.into_iter().for_each(|message| message()));
+            _ = kvfence_net::spawn_thread("kvfence-log", move || {
+                receiver.into_iter().for_each(|message| message())
+            });
             sender
         });
         _ = sender.try_send(Box::new(message));

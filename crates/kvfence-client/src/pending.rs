@@ -49,7 +49,10 @@ impl Call {
         // The callback keeps its thread pool alive even if the client is dropped first.
         let runtime = self.driver.get_runtime().clone();
         self.context.memory.access.on_release(move || {
-            runtime.control().clone().spawn_blocking(move || (callback(), drop(runtime)));
+            runtime.callbacks.clone().submit(move || {
+                let _runtime = runtime;
+                callback();
+            });
         });
     }
 

@@ -82,7 +82,7 @@ impl CachedRead {
     }
 }
 
-/// Asks the owners about the cached blocks that are due, until the client is closed.
+/// Asks the owners about the cached blocks that are due, until the client is closed. It blocks its thread.
 pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, logger: Arc<Logger>) {
     let (mut has_reported_problem, mut has_more) = (false, false);
     for round_index in 0.. {
@@ -95,19 +95,15 @@ pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, lo
                 tracing::warn!(?problem, "the host cache cannot attach or grow; nodes send the blocks")
             });
         }
-        let (sink, cache) = (sink.clone(), cache.clone());
-        let recheck = tokio::task::spawn_blocking(move || {
-            let ring = sink.get_ring();
-            let blocks = cache.claim_rechecks(|epoch| ring.contains_epoch(epoch), MAX_RECHECK_COUNT);
-            let mut groups = HashMap::<_, Vec<_>>::new();
-            blocks.iter().for_each(|(namespace, epoch, key)| {
-                groups.entry((namespace.clone(), *epoch)).or_default().push(*key)
-            });
-            for ((namespace, epoch), keys) in groups {
-                sink.post(move |state, now| state.handle_recheck(now, &namespace, epoch, &keys));
-            }
-            blocks.len()
+        let ring = sink.get_ring();
+        let blocks = cache.claim_rechecks(|epoch| ring.contains_epoch(epoch), MAX_RECHECK_COUNT);
+        let mut groups = HashMap::<_, Vec<_>>::new();
+        blocks.iter().for_each(|(namespace, epoch, key)| {
+            groups.entry((namespace.clone(), *epoch)).or_default().push(*key)
         });
-        has_more = recheck.await.is_ok_and(|block_count| block_count == MAX_RECHECK_COUNT);
+        for ((namespace, epoch), keys) in groups {
+            sink.post(move |state, now| state.handle_recheck(now, &namespace, epoch, &keys));
+        }
+        has_more = blocks.len() == MAX_RECHECK_COUNT;
     }
 }

@@ -193,7 +193,8 @@ mod tests {
     use kvfence_core::message::Request;
 
     use super::*;
-    use crate::config::{ClientConfig, Runtime};
+    use crate::config::ClientConfig;
+    use crate::runtime::Runtime;
 
     #[tokio::test]
     async fn order_of_commands_does_not_depend_on_the_order_of_effects() {

@@ -14,10 +14,11 @@ use super::call_context::CallContext;
 use super::dispatcher::{Dispatcher, Input};
 use super::effects::{MAX_TIMEOUT, Resources};
 use super::events::{Event, EventSink};
-use crate::config::{CallOptions, ClientConfig, Runtime};
+use crate::config::{CallOptions, ClientConfig};
 use crate::memory::CallerMemory;
 use crate::metrics::Metrics;
 use crate::outcome::{Operation, Outcome, Reason};
+use crate::runtime::Runtime;
 use crate::state::CallRequest;
 use crate::sync::Mutex;
 
@@ -55,7 +56,7 @@ impl Driver {
         let timer = runtime.control().spawn(driver.clone().run_timer());
         let deadlines = runtime.deadlines().spawn(driver.clone().enforce_deadlines());
         let rechecks = resources.cache.clone().map(|cache| {
-            runtime.control().spawn(run_rechecks(driver.clone(), cache, runtime.logger.clone()))
+            runtime.maintenance().spawn(run_rechecks(driver.clone(), cache, runtime.logger.clone()))
         });
         let tasks = [timer, deadlines].into_iter().chain(rechecks).map(|task| task.abort_handle());
         driver.shared.background_tasks.lock().extend(tasks);

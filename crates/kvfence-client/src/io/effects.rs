@@ -15,9 +15,10 @@ use super::connection::ConnectionTask;
 use super::deadlines::Deadlines;
 use super::events::{EventSink, Followup};
 use crate::admin::request_ring;
-use crate::config::{ClientConfig, Runtime};
+use crate::config::ClientConfig;
 use crate::metrics::Metrics;
 use crate::outcome::{Outcome, Reason};
+use crate::runtime::Runtime;
 use crate::state::{Action, ConnectionId, Notice, Settings};
 use crate::sync::Mutex;
 
@@ -72,7 +73,8 @@ impl Resources {
         let cache = cache.map(|settings| {
             let token = security.get_token();
             let tenants = token.as_ref().and_then(|token| token.claims().tenants.as_deref());
-            HostCache::open(settings, &config.cluster_name, tenants)
+            // The cache may start a thread.
+            kvfence_net::run_with_blocked_signals(|| HostCache::open(settings, &config.cluster_name, tenants))
         });
         Self {
             seeds: config.seeds.clone(),
@@ -153,7 +155,7 @@ impl Resources {
             Effect::ReplaceRing(previous_ring) => {
                 self.report_notice(Notice::RingChanged);
                 let (Some(cache), ring) = (cache.clone(), self.get_ring()) else { return };
-                runtime.control().spawn_blocking(move || {
+                runtime.maintenance().spawn(async move {
                     let epochs = previous_ring.members.iter().map(|member| member.epoch);
                     let removed_epochs: Vec<_> = epochs.filter(|epoch| !ring.contains_epoch(epoch)).collect();
                     if !removed_epochs.is_empty() {
@@ -168,7 +170,7 @@ impl Resources {
             }
             Effect::Other(Action::ConfirmCached { namespace, epoch, answers, .. }, _) => {
                 let cache = cache.clone().expect("only a client with a host cache rechecks it");
-                runtime.control().spawn_blocking(move || {
+                runtime.maintenance().spawn(async move {
                     for (key, commit) in &answers {
                         cache.confirm(Name { namespace: &namespace, key, epoch }, commit.as_ref());
                     }

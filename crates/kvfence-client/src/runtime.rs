@@ -1,0 +1,49 @@
+//! The threads that clients run on.
+
+use std::io;
+use std::sync::Arc;
+
+use kvfence_net::{WorkerPool, get_default_thread_count};
+use tokio::runtime::Handle;
+
+use crate::callbacks::CallbackPool;
+use crate::log::Logger;
+
+/// The threads that clients run on. Clones share them.
+#[derive(Clone)]
+pub struct Runtime {
+    pub(crate) workers: Arc<WorkerPool>,
+    control: Arc<WorkerPool>,
+    pub(crate) callbacks: Arc<CallbackPool>,
+    pub(crate) logger: Arc<Logger>,
+}
+
+impl Runtime {
+    /// Starts `thread_count` I/O threads; by default one for each core, at most 32.
+    pub fn new(thread_count: Option<usize>) -> io::Result<Self> {
+        let workers = WorkerPool::new("kvfence-io", thread_count.unwrap_or_else(get_default_thread_count))?;
+        let control = WorkerPool::new("kvfence-control", 3)?;
+        Ok(Self {
+            workers: Arc::new(workers),
+            callbacks: CallbackPool::new(control.get_handle(0).clone()),
+            control: Arc::new(control),
+            logger: Arc::default(),
+        })
+    }
+
+    /// The thread for seeds and timers.
+    pub(crate) fn control(&self) -> &Handle {
+        self.control.get_handle(0)
+    }
+
+    /// The thread for deadlines, which nothing else may delay.
+    pub(crate) fn deadlines(&self) -> &Handle {
+        self.control.get_handle(1)
+    }
+
+    /// The thread for scans of the host cache, which may block. They allocate megabytes, and glibc keeps freed memory
+    /// for each thread, so they must not move between threads.
+    pub(crate) fn maintenance(&self) -> &Handle {
+        self.control.get_handle(2)
+    }
+}
