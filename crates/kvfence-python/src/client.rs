@@ -15,7 +15,8 @@ use pyo3::types::{PyDict, PyTuple};
 use crate::arguments::{convert_integer, convert_timeout, create_value_error};
 use crate::background::release_copy;
 use crate::completion::CompletionQueue;
-use crate::handle::{Handle, SIGNAL_CHECK_INTERVAL, Submission};
+use crate::handle::{Handle, Submission};
+use crate::interrupt::run_interruptibly;
 use crate::keys::KeyChain;
 use crate::memory::Segments;
 use crate::outcome::Outcome;
@@ -42,6 +43,7 @@ pub(crate) struct Client {
 impl Client {
     /// Returns this process's session. The first call in a forked child starts one.
     pub(crate) fn get_session(&self) -> PyResult<Arc<Session>> {
+        Python::attach(crate::logging::start_forwarding)?;
         let mut guard = acquire_lock(&self.session);
         let slot = guard.as_mut().ok_or_else(|| create_value_error("the client is closed"))?;
         if let Some(session) = slot.get() {
@@ -102,18 +104,26 @@ impl Client {
         let expected_bytes = block_count * keys.0.identity().block_bytes();
         check_range("the byte length of buffer", memory.byte_count, expected_bytes, expected_bytes)
             .map_err(create_value_error)?;
-        let session = self.get_session()?;
-        let Some(charge) = session.background.try_charge(memory.byte_count, self.max_background_bytes) else {
-            session.background.dropped_blocks.fetch_add(block_count as u64, Relaxed);
+        let background = self.get_session()?.background.clone();
+        let Some(charge) = background.try_charge(memory.byte_count, self.max_background_bytes) else {
+            background.dropped_blocks.fetch_add(block_count as u64, Relaxed);
             return Handle::create_unsubmitted(py, block_count, Status::Refused, "background_limit");
         };
         let deadline = Instant::now() + options.timeout;
-        let mut bytes = copy.then(|| py.detach(|| memory.copy_bytes(deadline)));
+        let mut bytes = copy.then(|| Vec::with_capacity(expected_bytes));
+        let copying = bytes.as_mut().map(|bytes| {
+            run_interruptibly(py, options.timeout, |interval| {
+                Ok(py.detach(|| memory.continue_copy(bytes, Instant::now() + interval)).then_some(()))
+            })
+        });
         let options = CallOptions { timeout: deadline.saturating_duration_since(Instant::now()), ..options };
         if let Some(partial_copy) = bytes.take_if(|bytes| bytes.len() < expected_bytes) {
             release_copy(partial_copy, expected_bytes);
+            copying.transpose()?;
             return Handle::create_unsubmitted(py, block_count, Status::Aborted, Reason::Deadline.as_str());
         }
+        // After the copy, because a signal handler may have forked.
+        let session = self.get_session()?;
         let (mut submission, memory, detached) = if let Some(bytes) = bytes {
             let pending = session.client.submit_store(&keys.0, bytes, options).map_err(create_value_error)?;
             let mut submission = Submission::new(session, pending);
@@ -326,16 +336,11 @@ impl Client {
     /// Wait until the client has a ring; return whether it has.
     #[pyo3(signature = (timeout = None))]
     fn wait_until_ready(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<bool> {
-        let deadline = Instant::now() + self.create_options(timeout, false)?.timeout;
-        loop {
+        let ring = run_interruptibly(py, self.create_options(timeout, false)?.timeout, |interval| {
             let session = self.get_session()?;
-            let interval = deadline.saturating_duration_since(Instant::now()).min(SIGNAL_CHECK_INTERVAL);
-            let is_ready = py.detach(move || session.client.wait_until_ready(interval));
-            if is_ready || Instant::now() >= deadline {
-                return Ok(is_ready);
-            }
-            py.check_signals()?;
-        }
+            Ok(py.detach(move || session.client.wait_until_ready(interval)).then_some(()))
+        });
+        Ok(ring?.is_some())
     }
 
     /// Return the metrics of this client in this process that have an integer value.

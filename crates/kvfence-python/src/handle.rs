@@ -2,20 +2,17 @@
 
 use std::any::Any;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use kvfence_client::{Call, Pending, Status};
 use pyo3::exceptions::PyStopIteration;
 use pyo3::prelude::*;
 
 use crate::background::Charge;
+use crate::interrupt::wait_interruptibly;
 use crate::memory::Segments;
 use crate::outcome::Outcome;
 use crate::process::{ProcessLocal, acquire_lock};
 use crate::session::Session;
-
-/// How often a blocked thread takes the GIL to run signal handlers.
-pub(crate) const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The client's side of a call.
 pub(crate) struct Submission {
@@ -119,21 +116,13 @@ impl Drop for Handle {
 impl Handle {
     /// Wait until the call ends. If a signal handler raises meanwhile, the call is cancelled.
     pub(crate) fn result(&self, py: Python<'_>) -> PyResult<Py<Outcome>> {
-        loop {
-            if let Some(outcome) = self.poll_outcome(py)? {
-                return Ok(outcome);
+        let outcome = wait_interruptibly(py, |interval| {
+            if let Some(call) = self.get_call().filter(|call| !call.is_done()) {
+                py.detach(|| call.wait_timeout(interval));
             }
-            if let Some(call) = self.get_call()
-                && py.detach(|| call.wait_timeout(SIGNAL_CHECK_INTERVAL)).is_none()
-            {
-                // A signal handler may fork.
-                drop(call);
-                if let Err(error) = py.check_signals() {
-                    self.cancel(py)?;
-                    return Err(error);
-                }
-            }
-        }
+            self.poll_outcome(py)
+        });
+        outcome.or_else(|error| self.cancel(py).and(Err(error)))
     }
 
     /// Whether the call has ended, so that the buffer is the caller's again.

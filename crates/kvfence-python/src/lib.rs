@@ -14,6 +14,7 @@ mod background;
 mod client;
 mod completion;
 mod handle;
+mod interrupt;
 mod keys;
 mod logging;
 mod memory;
@@ -40,6 +41,5 @@ fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<page_ring::PageRing>()?;
     module.add_class::<regions::Regions>()?;
     module.add_class::<stream::SlotRing>()?;
-    module.add_function(wrap_pyfunction!(logging::set_log_socket, module)?)?;
     module.add("__version__", env!("CARGO_PKG_VERSION"))
 }

@@ -1,40 +1,63 @@
 //! Sends the client's log events to `python/kvfence/_logging.py`.
 //!
-//! They pass through a socket, so the thread that logs needs neither the GIL nor a lock, and never waits
-//! for a handler.
-#![allow(unsafe_code, reason = "borrows a descriptor that Python never closes")]
+//! They pass through a queue, so the thread that logs needs no GIL and never waits for a handler.
 
-use std::os::fd::{BorrowedFd, RawFd};
-use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex};
 
+use arc_swap::ArcSwapOption;
 use pyo3::prelude::*;
-use rustix::net::{SendFlags, send};
 use tracing::level_filters::LevelFilter;
 use tracing::span::{Attributes, Id, Record};
 use tracing::{Event, Metadata, Subscriber};
 use tracing_subscriber::fmt::FormatFields;
 use tracing_subscriber::fmt::format::{DefaultFields, Writer};
 
-/// Negative until Python has opened the socket.
-static LOG_SOCKET: AtomicI32 = AtomicI32::new(-1);
+use crate::process::{ProcessLocal, acquire_lock};
 
-/// Starts the Python thread that reads the events, unless it runs.
+/// Events beyond this many are dropped while a handler blocks.
+const QUEUE_LENGTH: usize = 1024;
+
+/// The name of the level, and the text.
+type LogEvent = (&'static str, String);
+
+static SENDER: ArcSwapOption<ProcessLocal<SyncSender<LogEvent>>> = ArcSwapOption::const_empty();
+
+/// Starts this process's Python thread that reads the events, unless it runs.
 pub(crate) fn start_forwarding(py: Python<'_>) -> PyResult<()> {
-    py.import("kvfence._logging")?.call_method0("start_forwarding").map(drop)
+    if SENDER.load().as_ref().is_some_and(|sender| sender.get().is_some()) {
+        return Ok(());
+    }
+    let (sender, receiver) = sync_channel(QUEUE_LENGTH);
+    SENDER.store(Some(Arc::new(ProcessLocal::new(sender))));
+    // A forked child already has the subscriber. It serves only this library's own copy of `tracing`.
+    _ = tracing::subscriber::set_global_default(QueueSubscriber);
+    let events = LogEvents(ProcessLocal::new(Mutex::new(receiver)));
+    let result = py.import("kvfence._logging").and_then(|module| {
+        kvfence_net::run_with_blocked_signals(|| module.call_method1("start_forwarding", (events,)))
+    });
+    result.map(drop).inspect_err(|_| SENDER.store(None))
 }
 
-/// Send each log event to `descriptor`, a packet socket that is never closed.
-#[pyfunction(name = "_set_log_socket")]
-pub(crate) fn set_log_socket(descriptor: RawFd) {
-    LOG_SOCKET.store(descriptor, Relaxed);
-    // A forked child already has the subscriber.
-    _ = tracing::subscriber::set_global_default(SocketSubscriber);
+/// A blocking iterator over the events of one process.
+#[pyclass(frozen)]
+struct LogEvents(ProcessLocal<Mutex<Receiver<LogEvent>>>);
+
+#[pymethods]
+impl LogEvents {
+    fn __iter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    fn __next__(&self, py: Python<'_>) -> Option<LogEvent> {
+        py.detach(|| acquire_lock(self.0.get()?).recv().ok())
+    }
 }
 
 /// Unlike the subscribers of `tracing_subscriber`, it has no lock that a forked child could inherit.
-struct SocketSubscriber;
+struct QueueSubscriber;
 
-impl Subscriber for SocketSubscriber {
+impl Subscriber for QueueSubscriber {
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
         metadata.is_event() && *metadata.level() <= LevelFilter::DEBUG
     }
@@ -43,14 +66,11 @@ impl Subscriber for SocketSubscriber {
         Some(LevelFilter::DEBUG)
     }
 
-    /// Sends the level, a space and the text. A full socket drops the event.
     fn event(&self, event: &Event<'_>) {
-        let mut packet = format!("{} ", event.metadata().level());
-        _ = DefaultFields::new().format_fields(Writer::new(&mut packet), event);
-        if let descriptor @ 0.. = LOG_SOCKET.load(Relaxed) {
-            // SAFETY: `_logging.py` detaches the descriptor from its socket object and never closes it.
-            let socket = unsafe { BorrowedFd::borrow_raw(descriptor) };
-            _ = send(socket, packet.as_bytes(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+        let mut text = String::new();
+        _ = DefaultFields::new().format_fields(Writer::new(&mut text), event);
+        if let Some(sender) = SENDER.load().as_ref().and_then(|sender| sender.get()) {
+            _ = sender.try_send((event.metadata().level().as_str(), text));
         }
     }
 

@@ -130,20 +130,23 @@ impl Segments {
         Ok(WritableAddresses(self.to_source()))
     }
 
-    /// Returns a copy of the bytes, or of as many as could be copied before `deadline`.
-    pub(crate) fn copy_bytes(&self, deadline: std::time::Instant) -> Vec<u8> {
+    /// Appends the bytes that `copy` still lacks, until `stops_at`. Returns whether `copy` is complete.
+    pub(crate) fn continue_copy(&self, copy: &mut Vec<u8>, stops_at: std::time::Instant) -> bool {
         const CHUNK_BYTES: usize = 256 << 10;
-        let mut bytes = Vec::with_capacity(self.byte_count);
+        let mut skipped_bytes = copy.len();
         for Segment { address, length } in self.to_source().get_segments() {
             // SAFETY: the range is not empty and lies inside a buffer that `self` keeps exported.
-            for chunk in unsafe { std::slice::from_raw_parts(address, length) }.chunks(CHUNK_BYTES) {
-                if std::time::Instant::now() >= deadline {
-                    return bytes;
+            let bytes = unsafe { std::slice::from_raw_parts(address, length) };
+            let start = skipped_bytes.min(length);
+            skipped_bytes -= start;
+            for chunk in bytes[start..].chunks(CHUNK_BYTES) {
+                if std::time::Instant::now() >= stops_at {
+                    return false;
                 }
-                bytes.extend_from_slice(chunk);
+                copy.extend_from_slice(chunk);
             }
         }
-        bytes
+        true
     }
 }
 

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 
 use crate::arguments::{convert_timeout, create_value_error};
 use crate::client::Client;
+use crate::interrupt::wait_interruptibly;
 use crate::keys::KeyChain;
 use crate::memory::{Segments, SlotAddresses};
 use crate::outcome::Outcome;
@@ -132,13 +133,17 @@ impl PageRing {
 
     /// Wait until the stream has ended, and return its outcome, or `None` if one of its copies failed.
     fn take_outcome(&self, py: Python<'_>, stream: StreamId) -> PyResult<Option<Outcome>> {
-        let Streams { transfers, has_ended, .. } = self.get_streams()?;
-        if !self.is_done(stream)? {
-            py.detach(|| {
-                drop(has_ended.wait_while(acquire_lock(transfers), |each| is_running(each, stream)))
-            });
-        }
-        let transfer = acquire_lock(transfers).remove(&stream);
+        wait_interruptibly(py, |interval| {
+            let Streams { transfers, has_ended, .. } = self.get_streams()?;
+            if !self.is_done(stream)? {
+                let is_waiting = |each: &mut _| is_running(each, stream);
+                py.detach(|| {
+                    drop(has_ended.wait_timeout_while(acquire_lock(transfers), interval, is_waiting))
+                });
+            }
+            Ok(self.is_done(stream)?.then_some(()))
+        })?;
+        let transfer = acquire_lock(&self.get_streams()?.transfers).remove(&stream);
         let transfer = transfer.ok_or_else(|| create_value_error(format!("there is no stream {stream}")))?;
         Ok(transfer.outcome.filter(|_| !transfer.has_failed_copy).map(Outcome::from))
     }

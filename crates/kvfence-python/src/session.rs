@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use kvfence_client::{Call, Client, ClientConfig, Runtime};
 use prometheus_client::metrics::counter::ConstCounter;
@@ -18,6 +18,7 @@ pub(crate) struct Session {
     pub(crate) background: Arc<BackgroundUsage>,
     /// All running calls, and some that have ended.
     calls: Mutex<Vec<Call>>,
+    _runtime: Arc<Runtime>,
 }
 
 impl Session {
@@ -38,10 +39,13 @@ impl Session {
     }
 
     pub(crate) fn start(config: &ClientConfig, thread_count: Option<usize>) -> io::Result<Arc<Self>> {
-        let runtime =
-            if thread_count.is_some() { Runtime::new(thread_count)? } else { get_shared_runtime()? };
+        let runtime = if thread_count.is_some() {
+            Arc::new(Runtime::new(thread_count)?)
+        } else {
+            get_shared_runtime()?
+        };
         let client = Arc::new(Client::with_runtime(config.clone(), &runtime));
-        Ok(Arc::new(Self { client, background: Arc::default(), calls: Mutex::default() }))
+        Ok(Arc::new(Self { client, background: Arc::default(), calls: Mutex::default(), _runtime: runtime }))
     }
 
     /// Records `call` for [`Self::close`].
@@ -67,14 +71,15 @@ impl Session {
     }
 }
 
-/// Returns the I/O threads of all clients in this process that did not ask for their own.
-fn get_shared_runtime() -> io::Result<Runtime> {
-    static SHARED: Mutex<Option<ProcessLocal<Runtime>>> = Mutex::new(None);
+/// Returns the I/O threads of all clients in this process that did not ask for their own. They end with the last of
+/// these clients, and close their descriptors.
+fn get_shared_runtime() -> io::Result<Arc<Runtime>> {
+    static SHARED: Mutex<Option<ProcessLocal<Weak<Runtime>>>> = Mutex::new(None);
     let mut shared = acquire_lock(&SHARED);
-    if let Some(runtime) = shared.as_ref().and_then(ProcessLocal::get) {
-        return Ok(runtime.clone());
+    if let Some(runtime) = shared.as_ref().and_then(ProcessLocal::get).and_then(Weak::upgrade) {
+        return Ok(runtime);
     }
-    let runtime = Runtime::new(None)?;
-    *shared = Some(ProcessLocal::new(runtime.clone()));
+    let runtime = Arc::new(Runtime::new(None)?);
+    *shared = Some(ProcessLocal::new(Arc::downgrade(&runtime)));
     Ok(runtime)
 }

@@ -8,6 +8,7 @@ use pyo3::prelude::*;
 
 use crate::arguments::{convert_integer, convert_timeout, create_value_error};
 use crate::client::Client;
+use crate::interrupt::run_interruptibly;
 use crate::keys::KeyChain;
 use crate::memory::{Segments, SlotAddresses};
 use crate::outcome::Outcome;
@@ -60,14 +61,17 @@ impl SlotRing {
 
     /// Wait up to `timeout` for an event, and return the new batches and the ended streams.
     fn receive(&self, py: Python<'_>, timeout: f64) -> PyResult<Events> {
-        let (ring, timeout) = (self.get_ring()?, convert_timeout("timeout", timeout)?);
-        // Regaining a contended GIL takes milliseconds, so it is released only to wait.
-        let mut events = ring.receive(std::time::Duration::ZERO);
-        if events.is_empty() && !timeout.is_zero() {
-            events = py.detach(|| ring.receive(timeout));
-        }
+        let events = run_interruptibly(py, convert_timeout("timeout", timeout)?, |interval| {
+            let ring = self.get_ring()?;
+            // Regaining a contended GIL takes milliseconds, so it is released only to wait.
+            let mut events = ring.receive(std::time::Duration::ZERO);
+            if events.is_empty() && !interval.is_zero() {
+                events = py.detach(|| ring.receive(interval));
+            }
+            Ok((!events.is_empty()).then_some(events))
+        })?;
         let (mut batches, mut ends) = Events::default();
-        for event in events {
+        for event in events.into_iter().flatten() {
             match event {
                 Event::Batch(batch) => {
                     let blocks = batch.blocks();
