@@ -37,6 +37,7 @@ def skip_statement(path: str, statement: str) -> Edit:
 ACCEPTANCE = "core/src/acceptance.rs"
 IDENTITY = "core/src/identity.rs"
 READ = "client/src/state/read.rs"
+AGE = "node/src/store/age.rs"
 BLOCK = "node/src/store/block.rs"
 RESERVATION = "node/src/store/reservation.rs"
 
@@ -195,7 +196,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "client-max-age": [Edit(ACCEPTANCE, "commit.remaining_age.is_some_and(|age| now >= self.sent_at + age)")],
     # The node keeps old blocks and reports no age limit.
     "node-max-age": [
-        Edit(BLOCK, "max_age.is_some_and(|max_age| self.compute_remaining_age(max_age, now).is_zero())"),
+        Edit(AGE, "max_age.is_some_and(|max_age| self.compute_remaining_age(max_age, now).is_zero())"),
         Edit(BLOCK, "remaining_age.map(subtract_drift_margin)", "$OLD.filter(|_| !$OFF)"),
     ],
     "host-cache-size": [

@@ -6,6 +6,8 @@
 //! [`schedule`] decides when a get is sent.
 
 mod admin;
+mod age_inquirer;
+mod age_inquiries;
 pub mod arena;
 mod config;
 mod config_file;

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use kvfence_core::lease::Lease;
 use kvfence_core::message::Rejection;
-use kvfence_core::ring::{Epoch, Ring};
+use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 use kvfence_membership::{Membership, NodeHooks};
 use kvfence_net::ServerSecurity;
@@ -27,6 +27,8 @@ pub(crate) struct Node {
     pub(crate) watchdogs: Vec<Arc<Watchdog>>,
     pub(crate) security: watch::Sender<ServerSecurity>,
     pub(crate) lease_granted: Notify,
+    /// The members with another name.
+    pub(crate) peers: watch::Sender<Vec<Member>>,
     /// Weak, because the membership thread holds this node and runs until its handle is dropped.
     membership: OnceLock<Weak<Membership>>,
 }
@@ -46,6 +48,7 @@ impl Node {
             watchdogs: (0..thread_count).map(|_| Arc::default()).collect(),
             security: watch::Sender::new(security),
             lease_granted: Notify::new(),
+            peers: watch::Sender::default(),
             membership: OnceLock::new(),
         })
     }
@@ -126,6 +129,9 @@ impl NodeHooks for Node {
     }
 
     fn set_ring(&self, ring: Arc<Ring>) {
+        let peers: Vec<_> = ring.members.iter().filter(|member| *member.name != self.name).cloned().collect();
+        self.state.age_inquiries.set_peers(peers.iter().map(|peer| peer.epoch));
+        self.peers.send_replace(peers);
         if let Some(previous) = self.state.set_ring(ring.clone()) {
             tracing::info!(
                 revision = ring.version.revision,

@@ -10,6 +10,7 @@ use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 use parking_lot::RwLock;
 
+use crate::age_inquiries::AgeInquiries;
 use crate::metrics::Metrics;
 use crate::shared_scheduler::SharedScheduler;
 use crate::store::{BlockStore, StoreContext};
@@ -27,6 +28,7 @@ pub struct NodeState {
     pub(crate) store_context: StoreContext,
     pub(crate) metrics: Metrics,
     pub(crate) scheduler: Arc<SharedScheduler>,
+    pub(crate) age_inquiries: AgeInquiries,
     registration: RwLock<Registration>,
     ring_change_count: AtomicU64,
 }
@@ -42,6 +44,7 @@ impl NodeState {
             store_context,
             metrics: Metrics::default(),
             scheduler: SharedScheduler::new(thread_count, link_bytes_per_second),
+            age_inquiries: AgeInquiries::default(),
             registration: RwLock::default(),
             ring_change_count: AtomicU64::new(0),
         })

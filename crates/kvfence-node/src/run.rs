@@ -16,6 +16,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::admin::serve_admin;
+use crate::age_inquirer::run_inquirer;
 use crate::arena::Arena;
 use crate::config::NodeConfig;
 use crate::listener::{raise_descriptor_limit, serve_clients};
@@ -131,6 +132,7 @@ pub async fn run_reloadable_node(
     };
     tokio::select! {
         () = supervise => Ok(()),
+        never = run_inquirer(node.clone()) => match never {},
         never = follow_policies => match never {},
         never = serve_clients(listener, node.clone(), workers, connection_limit) => match never {},
         never = serve_optional_admin => match never {},

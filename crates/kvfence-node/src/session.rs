@@ -59,14 +59,14 @@ pub struct NodeSession {
 }
 
 impl NodeSession {
-    /// `waker` is woken when the session may have a new write or a ring notice.
+    /// `waker` is woken when the session may have a new write, a deferred response or a ring notice.
     pub fn new(node: Arc<NodeState>, config: SessionConfig, waker: Waker) -> Self {
         let SessionConfig { claims, route, max_write_bytes, stored_block_bytes } = config;
-        let scheduled = node.scheduler.open_connection(route, waker);
+        let scheduled = node.scheduler.open_connection(route, waker.clone());
         Self {
             claims,
             stored_block_bytes,
-            puts: OpenPuts::default(),
+            puts: OpenPuts::new(waker),
             transfers: TransferQueue::new(scheduled, route.segment_bytes, max_write_bytes),
             ring_change_count: node.get_ring_change_count(),
             node,
@@ -136,7 +136,7 @@ impl NodeSession {
                 })
             }
             Request::Commit { reservation, checksum } => {
-                self.puts.commit(node, reservation, checksum, now).map(Some)
+                self.puts.commit(node, (request_id, reservation), checksum, now)
             }
             Request::GetStatus => return Ok(Action::Call(NodeCall::CollectStatus)),
             Request::Peer(request) if self.claims.rights >= Rights::Member => {
@@ -175,6 +175,12 @@ impl NodeSession {
     /// Releases the reservations of an inactive or slow writer. It does nothing before [`Self::get_expiry_time`].
     pub fn expire_reservations(&mut self, now: Timestamp) {
         self.puts.expire(&self.node, now);
+    }
+
+    /// Returns the request id and the response of a commit that had to wait for other nodes.
+    pub fn take_deferred_response(&mut self, now: Timestamp) -> Option<(u64, Response)> {
+        let (request_id, reply) = self.puts.take_deferred_reply(&self.node, now)?;
+        Some((request_id, self.node.create_response(reply)))
     }
 
     /// Returns the response with request id 0 that announces a changed ring, if this session is to send one.

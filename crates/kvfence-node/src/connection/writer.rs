@@ -181,6 +181,9 @@ impl<'a> Writer<'a> {
         if session.get_report_time().is_some_and(|time| time <= now) {
             session.report_delivery(self.read_delivery(), now);
         }
+        while let Some((request_id, response)) = session.take_deferred_response(now) {
+            pending.push(request_id, &response, None);
+        }
         if let Some(response) = session.take_ring_notice(rand::random) {
             pending.push(0, &response, None);
         }

@@ -11,7 +11,7 @@ use crate::store::CommittedBlock;
 /// What the driver does for a request.
 #[derive(Debug)]
 pub enum Action {
-    /// Nothing: the request has no answer, or a later write carries it.
+    /// Nothing: the request has no answer, or a later write or deferred response carries it.
     None,
     /// Sends the response under the request's id.
     Respond(Response),

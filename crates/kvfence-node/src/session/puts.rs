@@ -1,24 +1,42 @@
 //! A connection's puts, from the reservation to the commit.
 
+use std::collections::BTreeMap;
+use std::task::Waker;
 use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
 use kvfence_core::message::{Batch, CommitOutcome, Refusal, Rejection, Reply, ReservationId, ReserveOutcome};
 use kvfence_core::time::Timestamp;
 
+use crate::age_inquiries::LogPosition;
 use crate::node_state::NodeState;
 use crate::store::{NotReserved, ReservationTable};
 
 /// How often a connection with open reservations looks for expired ones.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+/// A commit that waits for the ages of its key's other copies. Its reservation stays in the table.
+struct DeferredCommit {
+    request_id: u64,
+    checksum: Checksum,
+    inquiry: LogPosition,
+}
+
 pub(super) struct OpenPuts {
     reservations: ReservationTable,
     next_expiry_at: Timestamp,
+    /// By reservation id, which is also the order of their inquiries.
+    deferred_commits: BTreeMap<u64, DeferredCommit>,
+    /// Woken when a deferred commit may proceed.
+    waker: Waker,
 }
 
 impl OpenPuts {
+    pub(super) fn new(waker: Waker) -> Self {
+        let (reservations, deferred_commits) = Default::default();
+        Self { reservations, next_expiry_at: Timestamp::ZERO, deferred_commits, waker }
+    }
+
     /// Reserves the blocks of an authorized `batch`. With `should_shed`, it refuses the absent ones.
     pub(super) fn reserve(
         &mut self,
@@ -40,8 +58,16 @@ impl OpenPuts {
             granted_count += 1;
             !should_shed && self.reservations.has_room(granted_count - 1, batch.namespace.block_bytes)
         });
+        let results = batch.keys[batch.context_count as usize..].iter().zip(&run.results);
+        let mut keys = results.filter(|(_, result)| result.is_ok()).map(|(key, _)| *key).peekable();
+        let inquiry = (keys.peek().is_some()
+            && node.store_context.get_max_age(&batch.namespace.tenant).is_some())
+        .then(|| node.age_inquiries.add_keys(&batch.namespace, keys, now));
         let outcomes = run.results.into_iter().map(|result| match result {
-            Ok(reservation) => ReserveOutcome::Granted(self.reservations.insert(reservation)),
+            Ok(mut reservation) => {
+                reservation.age_inquiry = inquiry;
+                ReserveOutcome::Granted(self.reservations.insert(reservation))
+            }
             Err(NotReserved::AlreadyPresent) => {
                 node.metrics.counters.duplicate_puts.inc();
                 ReserveOutcome::AlreadyPresent
@@ -69,7 +95,39 @@ impl OpenPuts {
         node.metrics.counters.received_bytes.inc_by(bytes.len() as u64);
     }
 
+    /// Returns `None` if [`Self::take_deferred_reply`] has the reply later.
     pub(super) fn commit(
+        &mut self,
+        node: &NodeState,
+        (request_id, id): (u64, ReservationId),
+        checksum: Checksum,
+        now: Timestamp,
+    ) -> Result<Option<Reply>, Rejection> {
+        if self.deferred_commits.contains_key(&id.0) {
+            return Err(Rejection::Invalid(format!("reservation {} already has a commit", id.0)));
+        }
+        match self.reservations.get(id).and_then(|reservation| reservation.age_inquiry) {
+            Some(inquiry) if !node.age_inquiries.poll_answered(inquiry, &self.waker) => {
+                self.deferred_commits.insert(id.0, DeferredCommit { request_id, checksum, inquiry });
+                Ok(None)
+            }
+            _ => self.finish_commit(node, id, checksum, now).map(Some),
+        }
+    }
+
+    /// Carries out a deferred commit that may proceed, and returns its request id and its reply.
+    pub(super) fn take_deferred_reply(&mut self, node: &NodeState, now: Timestamp) -> Option<(u64, Reply)> {
+        let entry = self.deferred_commits.first_entry();
+        let entry =
+            entry.filter(|entry| node.age_inquiries.poll_answered(entry.get().inquiry, &self.waker))?;
+        let (id, DeferredCommit { request_id, checksum, .. }) = entry.remove_entry();
+        Some((
+            request_id,
+            self.finish_commit(node, ReservationId(id), checksum, now).unwrap_or_else(Reply::Rejected),
+        ))
+    }
+
+    fn finish_commit(
         &mut self,
         node: &NodeState,
         id: ReservationId,

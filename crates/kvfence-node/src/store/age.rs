@@ -19,6 +19,11 @@ impl AgeOrigin {
         Self(convert_to_nanoseconds(time.duration_since(Timestamp::ZERO)) - convert_to_nanoseconds(age))
     }
 
+    /// The inverse of [`Self::compute_remaining_age`].
+    pub(super) fn from_remaining_age(max_age: Duration, remaining_age: Duration, time: Timestamp) -> Self {
+        Self::new(subtract_drift_margin(max_age).saturating_sub(remaining_age), time)
+    }
+
     pub(super) fn compute_age(self, now: Timestamp) -> Duration {
         let nanoseconds = Self::new(Duration::ZERO, now).0.saturating_sub(self.0);
         Duration::from_nanos(nanoseconds.try_into().unwrap_or(0))

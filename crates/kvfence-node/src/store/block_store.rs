@@ -133,6 +133,20 @@ impl BlockStore {
         self.context.get_purge_time(namespace).map(|purged_at| now.duration_since(purged_at))
     }
 
+    /// Makes the key's block, or the one that is being written, expire no later than `remaining_age` after `time`.
+    pub fn limit_remaining_age(
+        &self,
+        namespace: &Namespace,
+        key: &BlockKey,
+        remaining_age: Duration,
+        time: Timestamp,
+    ) {
+        let name = self.create_name(namespace, key);
+        if let Some(max_age) = name.max_age {
+            self.state.lock().raise_age(&name, AgeOrigin::from_remaining_age(max_age, remaining_age, time));
+        }
+    }
+
     /// Removes the block if its bytes no longer match its checksum, and returns whether it did.
     pub fn remove_if_corrupt(&self, namespace: &Namespace, key: &BlockKey) -> bool {
         let id = self.create_name(namespace, key).id;

@@ -20,6 +20,7 @@ use super::block_store::{BlockName, BlockStore, State};
 use super::claims::{Abortable, Progress};
 use super::index::Insertion;
 use super::partition::Partition;
+use crate::age_inquiries::LogPosition;
 use crate::arena::Allocation;
 
 /// Where the bytes of a reservation come from.
@@ -89,6 +90,8 @@ impl Abortable for PutSlot {
 /// A block that is being written. Dropping it aborts the put. If the store aborts the put first,
 /// later writes are discarded and the commit is refused.
 pub struct Reservation {
+    /// The inquiry about the key's other copies, which the caller awaits before the commit.
+    pub(crate) age_inquiry: Option<LogPosition>,
     slot: Arc<PutSlot>,
     progress: Arc<Progress>,
     epoch: Epoch,
@@ -106,7 +109,7 @@ impl Reservation {
         let (progress, epoch) = (put.claim.progress.clone(), put.claim.store.epoch());
         let (byte_count, hasher) = (put.memory.byte_count(), Some(BlockHasher::new(&put.claim.key)));
         *slot.lock() = Some(put);
-        Self { slot, progress, epoch, byte_count, source, granted_at: now, hasher }
+        Self { age_inquiry: None, slot, progress, epoch, byte_count, source, granted_at: now, hasher }
     }
 
     /// The epoch that granted this reservation.

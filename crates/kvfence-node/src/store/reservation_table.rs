@@ -75,6 +75,11 @@ impl ReservationTable {
         self.reservations.get_mut(&id.0).map(|(reservation, _)| reservation)
     }
 
+    /// Returns an open reservation.
+    pub fn get(&self, id: ReservationId) -> Option<&Reservation> {
+        self.reservations.get(&id.0).map(|(reservation, _)| reservation)
+    }
+
     /// Takes a reservation out, to commit or abort it.
     pub fn remove(&mut self, id: ReservationId) -> Option<Reservation> {
         let (reservation, _) = self.reservations.remove(&id.0)?;

@@ -1,9 +1,16 @@
-//! A node's process keeps no copy of a block that has reached its maximum age.
+//! No copy of a block outlasts its maximum age, in a node's process or through a put to another node.
 
 use std::fs::{File, read_to_string};
 use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
 
 use kvfence_client::{ClientConfig, Identity};
+use kvfence_core::checksum::Checksum;
+use kvfence_core::identity::Namespace;
+use kvfence_core::keys::BlockKey;
+use kvfence_core::message::{Batch, CommitOutcome, Purpose, Reply, Request, ReserveOutcome, Response};
+use kvfence_net::{ClientSecurity, Connection, connect};
+use tokio::runtime::Runtime;
 
 use crate::support::*;
 
@@ -62,4 +69,67 @@ fn a_flag_can_override_a_maximum_age_of_the_file_but_cannot_drop_it() {
         cluster.membership_url
     );
     expect_error(&mut create_command(&arguments), "omits its tenant \"acme\"");
+}
+
+/// Sends requests to one node, whether or not it owns their keys.
+struct NodeConnection(Runtime, Connection);
+
+impl NodeConnection {
+    fn open(address: &str) -> Self {
+        let runtime = Runtime::new().unwrap();
+        let connection = runtime.block_on(connect(address, &ClientSecurity::default())).unwrap();
+        Self(runtime, connection)
+    }
+
+    fn call(&mut self, request: Request) -> Reply {
+        self.0.block_on(self.1.call::<Response>(&request)).unwrap().reply
+    }
+
+    fn create_batch(&mut self, key: BlockKey) -> Batch {
+        let Reply::Pong { grant: Some(grant) } = self.call(Request::Ping { payload_bytes: 0 }) else {
+            panic!("no lease")
+        };
+        let namespace = Namespace { tenant: "acme".into(), model_version: "v1".into(), block_bytes: 1 };
+        Batch { epoch: grant.epoch, namespace, keys: vec![key], context_count: 0, timeout: TIMEOUT }
+    }
+
+    fn put_block(&mut self, key: BlockKey) {
+        let batch = self.create_batch(key);
+        let reply = self.call(Request::Reserve { batch, first_position: None, store_id: 0 });
+        let Reply::Reserved { outcomes, .. } = reply else { panic!("{reply:?}") };
+        let [ReserveOutcome::Granted(reservation)] = outcomes[..] else { panic!("{outcomes:?}") };
+        self.1.sender.queue(0, &Request::Data { reservation }, 1);
+        self.0.block_on(self.1.sender.send_payload(&[&[1]])).unwrap();
+        let reply = self.call(Request::Commit { reservation, checksum: Checksum::compute(&key, &[1]) });
+        assert!(matches!(reply, Reply::Committed { outcome: CommitOutcome::Committed, .. }), "{reply:?}");
+    }
+
+    /// Returns the time until which a client that asks now may use the block.
+    fn fetch_expiry_time(&mut self, key: BlockKey) -> Instant {
+        let (batch, sent_at) = (self.create_batch(key), Instant::now());
+        let reply = self.call(Request::Probe { batch, purpose: Purpose::Recheck });
+        let Reply::Probed { commits, .. } = reply else { panic!("{reply:?}") };
+        sent_at + commits[0].unwrap().remaining_age.unwrap()
+    }
+}
+
+#[test]
+fn a_duplicate_put_on_another_node_inherits_the_age_also_from_a_node_that_was_paused() {
+    let mut cluster = start_cluster_with_flags(2, "--tenant-max-age acme=1h");
+    let [key, late_key, new_key] = [1, 2, 3].map(|value| BlockKey([value; 32]));
+    let mut first = NodeConnection::open(&cluster.nodes[0].address);
+    [key, late_key].into_iter().for_each(|key| first.put_block(key));
+    let expiry_time = first.fetch_expiry_time(key);
+
+    let index = cluster.add_node().unwrap();
+    let mut joined = NodeConnection::open(&cluster.nodes[index].address);
+    joined.put_block(key);
+    assert!(joined.fetch_expiry_time(key) < expiry_time);
+    joined.put_block(new_key);
+    assert!(joined.fetch_expiry_time(new_key) > expiry_time - Duration::from_secs(1));
+
+    cluster.pause_node(0).unwrap();
+    joined.put_block(late_key);
+    cluster.resume_node(0).unwrap();
+    wait_until("the late answer applies", || joined.fetch_expiry_time(late_key) < expiry_time);
 }
