@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use crate::logging::LogFormat;
+use crate::log_format::LogFormat;
 
 const MAX_QUEUED_EVENT_COUNT: usize = 4096;
 /// How long an exiting process waits for the log's reader.

@@ -7,18 +7,11 @@ use anyhow::{Context, Result, ensure};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
+use crate::log_format::LogFormat;
 use crate::log_queue::LogQueue;
 
 /// The exit code after a panic, as for a panic of Rust's main thread.
 const PANIC_EXIT_CODE: i32 = 101;
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-pub enum LogFormat {
-    /// One line of text for each event
-    Text,
-    /// One JSON object for each event
-    Json,
-}
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logging")]
@@ -75,20 +68,6 @@ fn check_directives(directives: &str) -> Result<()> {
         );
     }
     Ok(())
-}
-
-impl LogFormat {
-    /// Returns the line for an error that is reported whatever the filter is.
-    pub fn format_error(self, message: &str) -> String {
-        match self {
-            Self::Text => format!("error: {message}\n"),
-            Self::Json => {
-                let timestamp = humantime::format_rfc3339_micros(std::time::SystemTime::now()).to_string();
-                let event = serde_json::json!({"timestamp": timestamp, "level": "ERROR", "message": message});
-                format!("{event}\n")
-            }
-        }
-    }
 }
 
 /// Makes a panic in any thread or task end the process. A server that has lost one may look healthy and

@@ -1,8 +1,10 @@
 //! The `kvfence` command.
 
+mod check_engine;
 mod clear_host_cache;
 mod demo;
 mod explain;
+mod log_format;
 mod log_queue;
 mod logging;
 mod output;
@@ -21,8 +23,9 @@ use anyhow::Result;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
+use crate::log_format::LogFormat;
 use crate::log_queue::LogQueue;
-use crate::logging::{LogFormat, LogOptions, WithLogging};
+use crate::logging::{LogOptions, WithLogging};
 
 /// A fenced distributed cache of prompt state
 #[derive(Parser)]
@@ -48,6 +51,8 @@ enum Command {
     Top(top::TopOptions),
     /// Print the node of each block of a prompt, and why a block misses
     Explain(explain::ExplainOptions),
+    /// Check that two engines share state through the cache and answer as one without it
+    CheckEngine(check_engine::CheckEngineOptions),
     /// Print a client token
     Token(token::TokenOptions),
     /// Remove the blocks of a tenant, or of one of its model versions
@@ -87,6 +92,7 @@ fn run_command(command: Command, log_queue: &LogQueue) -> Result<()> {
             Command::Status(options) => status::print_status(options).await,
             Command::Top(options) => top::run_top(options).await,
             Command::Explain(options) => explain::explain_prompt(options).await,
+            Command::CheckEngine(options) => check_engine::check_engines(&options),
             Command::Token(options) => token::print_token(options),
             Command::Purge(options) => purge::purge_blocks(options).await,
             Command::ClearHostCache(options) => clear_host_cache::clear_host_cache(options),

@@ -1,6 +1,7 @@
 //! End-to-end tests of the `kvfence` command, on real processes.
 
 mod alerts;
+mod check_engine;
 mod connection_limit;
 mod demo;
 mod descriptor_limit;
