@@ -36,7 +36,8 @@ impl NetError {
             Self::Closed => "closed",
             Self::Io(_) if self.is_descriptor_limit() => "descriptor_limit",
             Self::Io(_) => "io",
-            Self::Frame(FrameError::VersionMismatch(_)) => "version_mismatch",
+            Self::Frame(FrameError::VersionMismatch(_))
+            | Self::Refused(HandshakeRefusal::VersionMismatch) => "version_mismatch",
             Self::Frame(_) => "bad_frame",
             Self::Refused(HandshakeRefusal::ClusterMismatch { .. }) => "cluster_mismatch",
             Self::Refused(HandshakeRefusal::ConnectionLimit) => "connection_limit",

@@ -30,7 +30,7 @@ pub use receiver::{Frame, Receiver, erase_scratch_buffer};
 pub use revocation::Access;
 pub use send_queue::SendQueue;
 pub use sender::Sender;
-pub use socket::{Connection, bind_listener, raise_descriptor_limit};
+pub use socket::{Connection, bind_listener, is_retransmission_timeout_refused, raise_descriptor_limit};
 pub use splice::count_fallback_bytes;
 pub use threads::{run_with_blocked_signals, spawn_thread};
 pub use tls::{ClientTls, ServerTls};

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -30,6 +31,8 @@ const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(50);
 /// From `linux/tcp.h`, since Linux 6.15.
 const TCP_RTO_MIN_US: libc::c_int = 45;
+
+static IS_RETRANSMISSION_TIMEOUT_REFUSED: AtomicBool = AtomicBool::new(false);
 
 /// Raises the soft descriptor limit, often 1,024, to the hard limit if possible. Returns the limit in force.
 pub fn raise_descriptor_limit() -> usize {
@@ -87,14 +90,26 @@ fn set_option(socket: &Socket, level: libc::c_int, name: libc::c_int, value: lib
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// Does nothing on a kernel without the option. See `journal/scale.md`.
+/// Whether the kernel has refused this process the lower retransmission timeout for a connection between hosts.
+pub fn is_retransmission_timeout_refused() -> bool {
+    IS_RETRANSMISSION_TIMEOUT_REFUSED.load(Ordering::Relaxed)
+}
+
+/// Warns once on a kernel without the option. See `journal/scale.md`.
 fn shorten_retransmission_timeout(socket: &Socket) {
-    _ = set_option(
-        socket,
-        libc::IPPROTO_TCP,
-        TCP_RTO_MIN_US,
-        MIN_RETRANSMISSION_TIMEOUT.as_micros() as libc::c_int,
-    );
+    let microseconds = MIN_RETRANSMISSION_TIMEOUT.as_micros() as libc::c_int;
+    if let Err(error) = set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, microseconds)
+        && !IS_RETRANSMISSION_TIMEOUT_REFUSED.swap(true, Ordering::Relaxed)
+    {
+        // An application's subscriber may block, and this is an I/O thread.
+        _ = std::thread::Builder::new().name("kvfence-log".to_owned()).spawn(move || {
+            tracing::warn!(
+                %error,
+                "cannot lower TCP's retransmission timeout, so one lost packet can cause a miss; use Linux 6.15 \
+                 or later, or set `rto_min 50ms` on the routes between clients and nodes"
+            );
+        });
+    }
 }
 
 /// Lets a new connection receive a block without stopping at a full window. Linux raises the buffer's

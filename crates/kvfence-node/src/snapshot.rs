@@ -36,6 +36,7 @@ impl NodeStatus {
             thread_count: node.watchdogs.len() as u64,
             overloaded_thread_count: load.overloaded_thread_count as u64,
             has_huge_pages: has_huge_pages(),
+            is_retransmission_timeout_refused: kvfence_net::is_retransmission_timeout_refused(),
             unusable_file_count: kvfence_net::count_unusable_files(),
             membership: collect_membership(node),
             memory: MemoryStatus {

@@ -36,6 +36,8 @@ declare_status! {
         overloaded_thread_count: u64 => Gauge("overloaded_threads"),
         /// Whether the kernel gives the arena huge pages.
         has_huge_pages: bool => Gauge("huge_pages_enabled"),
+        /// Whether the kernel has refused to lower TCP's minimum retransmission timeout.
+        is_retransmission_timeout_refused: bool => Gauge("retransmission_timeout_refused"),
         /// The secret, TLS and configuration files that are invalid, so that their previous values are in effect.
         unusable_file_count: u64 => Gauge("unusable_files"),
         /// The membership protocol.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use kvfence_client::admin::fetch_ring;
-use kvfence_client::{BlockOutcome, CallOptions, Client, ClusterOptions, Identity, Status};
+use kvfence_client::{BlockOutcome, CallOptions, Client, ClusterOptions, Identity, Reason, Status};
 use kvfence_core::placement::Placement;
 use serde::Serialize;
 
@@ -134,6 +134,8 @@ fn explain_block(block: &BlockOutcome, is_in_prefix: bool) -> &'static str {
         Status::Denied => "the token does not permit this tenant",
         Status::Fenced => "the node has no valid lease for the ring's epoch",
         Status::Timeout => "the node did not answer in time",
+        _ if block.reason == Reason::VersionMismatch => "the node uses another protocol version",
+        _ if block.reason == Reason::ClusterMismatch => "the node's address belongs to another cluster",
         _ => "the node cannot be used",
     }
 }

@@ -4,18 +4,38 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use kvfence_client::ClientConfig;
-use kvfence_client::admin::fetch_status;
+use kvfence_client::admin::{AdminError, fetch_status};
 use kvfence_core::ring::{Member, Ring};
+use kvfence_net::NetError;
 use kvfence_node::status::NodeStatus;
+
+/// Why a member's status is missing.
+pub struct StatusError {
+    /// `unreachable`, or for a node that answered, a cause such as `version_mismatch`.
+    pub state: &'static str,
+    pub message: String,
+}
+
+impl From<AdminError> for StatusError {
+    fn from(error: AdminError) -> Self {
+        let state = match &error {
+            AdminError::Connection { error: NetError::Closed | NetError::Io(_), .. } => "unreachable",
+            AdminError::Connection { error, .. } => error.get_label(),
+            AdminError::Rejected { .. } => "rejected",
+            _ => "unreachable",
+        };
+        Self { state, message: error.to_string() }
+    }
+}
 
 pub struct MemberSnapshot {
     pub member: Member,
     /// The node's answer, or the reason for its absence.
-    pub status: Result<NodeStatus, String>,
+    pub status: Result<NodeStatus, StatusError>,
 }
 
 impl MemberSnapshot {
-    /// Returns `serving`, `fenced` or `unreachable`.
+    /// Returns `serving`, `fenced` or a [`StatusError::state`].
     pub fn get_state(&self) -> &'static str {
         match &self.status {
             Ok(status)
@@ -25,7 +45,7 @@ impl MemberSnapshot {
                 "serving"
             }
             Ok(_) => "fenced",
-            Err(_) => "unreachable",
+            Err(error) => error.state,
         }
     }
 
@@ -38,8 +58,11 @@ impl MemberSnapshot {
 /// Asks all members concurrently. The result is in natural order: `cache-2` precedes `cache-10`.
 pub async fn collect_snapshots(ring: &Ring, config: &ClientConfig, timeout: Duration) -> Vec<MemberSnapshot> {
     let requests = ring.members.iter().map(|member| async move {
-        let json = fetch_status(&member.address, config, timeout).await.map_err(|error| error.to_string());
-        let status = json.and_then(|json| serde_json::from_str(&json).map_err(|error| error.to_string()));
+        let json = fetch_status(&member.address, config, timeout).await.map_err(StatusError::from);
+        let status = json.and_then(|json| {
+            serde_json::from_str(&json)
+                .map_err(|error| StatusError { state: "bad_status", message: error.to_string() })
+        });
         MemberSnapshot { member: member.clone(), status }
     });
     let mut snapshots = join_all(requests).await;

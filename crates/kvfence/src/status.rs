@@ -49,10 +49,17 @@ fn print_snapshots(ring: &Ring, snapshots: &[MemberSnapshot]) -> Result<()> {
     print_table(header, snapshots.iter().map(format_row))?;
     for snapshot in snapshots {
         if let Err(error) = &snapshot.status {
-            print_line(escape_control_characters(&format!("{}: {error}", snapshot.member.name)))?;
+            print_line(escape_control_characters(&format!("{}: {}", snapshot.member.name, error.message)))?;
         }
     }
-    Ok(())
+    let statuses = snapshots.iter().filter_map(|snapshot| snapshot.status.as_ref().ok());
+    match statuses.filter(|status| status.is_retransmission_timeout_refused).count() {
+        0 => Ok(()),
+        count => print_line(format_args!(
+            "{count} of {} members cannot lower TCP's retransmission timeout; their logs name the remedy",
+            snapshots.len()
+        )),
+    }
 }
 
 fn convert_to_json(snapshot: &MemberSnapshot) -> Value {
@@ -63,7 +70,7 @@ fn convert_to_json(snapshot: &MemberSnapshot) -> Value {
         "weight": snapshot.member.weight,
         "state": snapshot.get_state(),
         "status": snapshot.status.as_ref().ok(),
-        "error": snapshot.status.as_ref().err(),
+        "error": snapshot.status.as_ref().err().map(|error| &error.message),
     })
 }
 

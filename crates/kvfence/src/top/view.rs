@@ -25,7 +25,6 @@ const VALUE_COLUMNS: [(&str, u16); 11] = [
     ("BLOCKS", 8),
     ("CONNS", 6),
 ];
-const STATE_WIDTH: u16 = 11;
 const PAGE_ROW_COUNT: u16 = 20;
 
 #[derive(Default)]
@@ -79,9 +78,10 @@ impl View {
         };
         let name_width =
             measure_column("NODE", |row| escape_control_characters(&row.snapshot.member.name).len());
+        let state_width = measure_column("unreachable", |row| row.snapshot.get_state().len());
         let epoch_width = measure_column("EPOCH", |row| row.snapshot.format_short_epoch().len());
         let all_widths =
-            [name_width, STATE_WIDTH, epoch_width].into_iter().chain(VALUE_COLUMNS.map(|column| column.1));
+            [name_width, state_width, epoch_width].into_iter().chain(VALUE_COLUMNS.map(|column| column.1));
         // A narrow terminal omits the last columns instead of cutting digits.
         let mut used_width = 0;
         let widths = all_widths.take_while(|width| {

@@ -1,15 +1,19 @@
 //! `status`, `explain` and `top`.
 
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::process::Command;
 use std::time::Duration;
 
 use kvfence_client::ClientConfig;
+use kvfence_core::frame::{HEADER_BYTES, PROTOCOL_VERSION, encode_frame, seal_header};
 use kvfence_local::Process;
+use kvfence_net::{Handshake, HandshakeRefusal};
 
 use crate::support::{
-    BLOCK_BYTES, EXECUTABLE, PROMPT_BLOCKS, PROMPT_TOKENS, TIMEOUT, create_client, create_command,
-    derive_keys, expect_json, expect_success, fetch_members, run_under_load, start_cluster, store_blocks,
-    wait_until, write_file,
+    BLOCK_BYTES, EXECUTABLE, PROMPT_BLOCKS, PROMPT_TOKENS, SHORT_MEMBER_TIMEOUT, TIMEOUT, create_client,
+    create_command, derive_keys, expect_json, expect_success, fetch_members, run_under_load, spawn_server,
+    start_cluster, store_blocks, wait_until, write_file,
 };
 
 #[test]
@@ -37,6 +41,47 @@ fn status_shows_blocks_and_an_unreachable_member() {
         output.lines().any(|line| line.starts_with("cache-0 ") && line.contains("unreachable")),
         "{output}"
     );
+}
+
+#[test]
+fn member_with_another_protocol_version_is_named() {
+    let (cluster, directory) = (start_cluster(1), tempfile::tempdir().unwrap());
+    // The second member advertises a server that refuses every handshake under the next version.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let _member = spawn_server(create_command(&format!(
+        "node --name newer --listen 127.0.0.1:0 --advertise {} --memory 2MiB --threads 1 --membership {} \
+         {SHORT_MEMBER_TIMEOUT}",
+        listener.local_addr().unwrap(),
+        cluster.membership_url
+    )));
+    let mut refusal = Vec::new();
+    encode_frame(&mut refusal, 0, &Handshake::Refused(HandshakeRefusal::VersionMismatch), 0);
+    seal_header(&mut refusal[..HEADER_BYTES], PROTOCOL_VERSION + 1);
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let refusal = refusal.clone();
+            std::thread::spawn(move || {
+                _ = stream.write_all(&refusal);
+                _ = stream.read_to_end(&mut Vec::new());
+            });
+        }
+    });
+    let seed = &cluster.nodes[0].address;
+    wait_until("status names the version", || {
+        let output = expect_success(&mut create_command(&format!("status --seeds {seed}")));
+        output.lines().any(|line| line.starts_with("newer ") && line.contains("version_mismatch"))
+    });
+    let tokens = format!("{:?}", (0..PROMPT_TOKENS).collect::<Vec<_>>());
+    let path = write_file(directory.path(), "tokens.json", &tokens);
+    // Each model version places the blocks anew.
+    let mut model_versions = 0..;
+    wait_until("explain names the version", || {
+        let arguments = format!(
+            "explain --seeds {seed} --tokens {path} --tenant acme --layout layout --model-version {}",
+            model_versions.next().unwrap()
+        );
+        expect_success(&mut create_command(&arguments)).contains("the node uses another protocol version")
+    });
 }
 
 #[test]
