@@ -3,8 +3,25 @@
 use std::io;
 
 use kvfence_core::frame::FrameError;
+use serde::{Deserialize, Serialize};
 
-use crate::handshake::HandshakeRefusal;
+/// Why a handshake was refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum HandshakeRefusal {
+    #[error("the server belongs to cluster {server:?}; the client expects {client:?}")]
+    ClusterMismatch { server: String, client: String },
+    #[error("the server requires a token, and the client has none")]
+    MissingToken,
+    #[error("the client has a token, and the server has no cluster secret to check it with")]
+    MissingSecret,
+    #[error("the token does not derive from the server's cluster secret")]
+    InvalidToken,
+    #[error("the client uses another protocol version")]
+    VersionMismatch,
+    #[error("the server is at its connection limit")]
+    ConnectionLimit,
+}
 
 /// A failure that ends a connection.
 #[derive(Debug, thiserror::Error)]

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use kvfence_core::credential::{Claims, Secrets, Side, Token};
+use kvfence_core::credential::{Claims, Secrets, Side};
 use kvfence_core::frame::FrameError;
 use kvfence_core::limits::MAX_RESPONSE_BYTES;
 use serde::{Deserialize, Serialize};
@@ -11,59 +11,7 @@ use tokio::net::TcpStream;
 
 use crate::dial::try_addresses;
 use crate::socket::{configure_socket, grow_receive_buffer, limit_same_host_send_buffer, open_stream};
-use crate::{ClientTls, Connection, NetError, ServerTls, TokenFile};
-
-/// The cluster name unless one is configured.
-pub const DEFAULT_CLUSTER_NAME: &str = "default";
-
-/// What the connecting side presents and expects.
-#[derive(Clone, Debug)]
-pub struct ClientSecurity {
-    /// The cluster that the server must belong to.
-    pub cluster_name: String,
-    /// The credential. With one, the server must prove that it holds the cluster secret.
-    pub token: Option<Token>,
-    /// A credential that can change. It takes precedence over `token`.
-    pub token_file: Option<TokenFile>,
-    /// Enables TLS.
-    pub tls: Option<ClientTls>,
-}
-
-impl Default for ClientSecurity {
-    fn default() -> Self {
-        Self { cluster_name: DEFAULT_CLUSTER_NAME.to_owned(), token: None, token_file: None, tls: None }
-    }
-}
-
-impl ClientSecurity {
-    /// Returns a number that changes with the token. A server closes the connections of an earlier token
-    /// when its secret is removed, so a client should replace them first. Never blocks.
-    pub fn get_token_version(&self) -> u64 {
-        self.token_file.as_ref().map_or(0, |file| file.0.get_version())
-    }
-
-    /// Returns the credential that the next connection presents.
-    pub fn get_token(&self) -> Option<Token> {
-        self.token_file.as_ref().map(|file| Token::clone(&file.0.get())).or_else(|| self.token.clone())
-    }
-}
-
-/// What the accepting side requires.
-#[derive(Clone, Debug)]
-pub struct ServerSecurity {
-    /// The cluster that clients must name.
-    pub cluster_name: String,
-    /// Without secrets, every client is unrestricted.
-    pub secrets: Option<Secrets>,
-    /// Requires TLS.
-    pub tls: Option<ServerTls>,
-}
-
-impl Default for ServerSecurity {
-    fn default() -> Self {
-        Self { cluster_name: DEFAULT_CLUSTER_NAME.to_owned(), secrets: None, tls: None }
-    }
-}
+use crate::{ClientSecurity, Connection, HandshakeRefusal, NetError, ServerSecurity};
 
 /// The messages that open a connection, in their order. Without a token, `Welcome` follows `Hello`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,24 +27,6 @@ pub enum Handshake {
     Welcome { proofs: Vec<[u8; 32]> },
     /// The server ends the handshake.
     Refused(HandshakeRefusal),
-}
-
-/// Why a handshake was refused.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages document the variants")]
-pub enum HandshakeRefusal {
-    #[error("the server belongs to cluster {server:?}; the client expects {client:?}")]
-    ClusterMismatch { server: String, client: String },
-    #[error("the server requires a token, and the client has none")]
-    MissingToken,
-    #[error("the client has a token, and the server has no cluster secret to check it with")]
-    MissingSecret,
-    #[error("the token does not derive from the server's cluster secret")]
-    InvalidToken,
-    #[error("the client uses another protocol version")]
-    VersionMismatch,
-    #[error("the server is at its connection limit")]
-    ConnectionLimit,
 }
 
 const UNEXPECTED_MESSAGE: NetError = NetError::Protocol("unexpected handshake message");

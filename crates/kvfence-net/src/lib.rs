@@ -10,6 +10,7 @@ pub mod pages;
 mod receiver;
 mod resolver;
 mod revocation;
+mod security;
 mod send_queue;
 mod sender;
 mod socket;
@@ -21,13 +22,11 @@ mod watched;
 mod workers;
 
 pub use dial::connect_stream;
-pub use error::NetError;
-pub use handshake::{
-    ClientSecurity, DEFAULT_CLUSTER_NAME, Handshake, HandshakeRefusal, ServerSecurity, accept, connect,
-    refuse,
-};
+pub use error::{HandshakeRefusal, NetError};
+pub use handshake::{Handshake, accept, connect, refuse};
 pub use receiver::{Frame, Receiver, erase_scratch_buffer};
 pub use revocation::Access;
+pub use security::{ClientSecurity, DEFAULT_CLUSTER_NAME, ServerSecurity};
 pub use send_queue::SendQueue;
 pub use sender::Sender;
 pub use socket::{Connection, bind_listener, is_retransmission_timeout_refused, raise_descriptor_limit};
