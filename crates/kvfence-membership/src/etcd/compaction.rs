@@ -10,7 +10,7 @@ use super::session::{Session, describe_status};
 use super::wire::{COMPACT_METHOD, CompactionRequest, KeyRange, RANGE_METHOD, RangeResponse};
 
 /// The node that writes a multiple of this revision compacts, and keeps this many revisions. That
-/// needs no election, and a missed turn only delays compaction to the next multiple.
+/// needs no election, and a skipped one only delays compaction to the next multiple.
 pub const COMPACTION_INTERVAL_REVISIONS: u64 = 1024;
 
 /// Discards the history that is more than one interval older than `revision`.

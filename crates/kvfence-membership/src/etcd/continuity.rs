@@ -23,7 +23,7 @@ use super::wire::{KeyRange, RANGE_METHOD};
 const REFRESH_INTERVAL_FACTOR: u32 = 30;
 /// After this many request timeouts without a result, the lease from the last heartbeat is about to end.
 const LONG_OUTAGE_FACTOR: u32 = 5;
-/// The reads on each standby connection after such an outage, when a false alarm would cost all blocks.
+/// The reads on each standby connection after such an outage, when a false positive would cost all blocks.
 /// After a shorter one there is a single read, because the delay could end the lease.
 const LONG_OUTAGE_READ_COUNT: u32 = 3;
 

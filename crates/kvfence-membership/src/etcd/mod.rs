@@ -151,7 +151,7 @@ impl EtcdClient {
     }
 
     /// Returns the first member that answers a local read while it has a leader. Trying members in
-    /// turn would spend a whole timeout on a paused one.
+    /// sequence would spend a whole timeout on a paused one.
     async fn select_member(&mut self) -> Result<Channel> {
         let probe = build_probe(&self.key_space);
         let mut attempts = JoinSet::new();
@@ -183,9 +183,9 @@ impl EtcdClient {
 
     fn start_compaction(&mut self, session: &Session, revision: u64) {
         let mode = self.options.etcd_compaction;
-        let is_turn = revision > COMPACTION_INTERVAL_REVISIONS
+        let is_due = revision > COMPACTION_INTERVAL_REVISIONS
             && revision.is_multiple_of(COMPACTION_INTERVAL_REVISIONS);
-        if mode == CompactionMode::Never || !is_turn {
+        if mode == CompactionMode::Never || !is_due {
             return;
         }
         let failure_count = self.compaction_failure_count.clone();

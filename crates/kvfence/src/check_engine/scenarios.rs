@@ -26,7 +26,7 @@ type Scenario<'a> = fn(&mut Checker<'a>) -> Result<()>;
 
 /// The results of the running scenario.
 #[derive(Default)]
-struct Findings {
+struct ScenarioResult {
     answer_count: usize,
     hit_count: u64,
     max_distance: f64,
@@ -41,7 +41,7 @@ struct Checker<'a> {
     record_count: usize,
     /// The time that an engine needs for a new document.
     cold_latency: Duration,
-    findings: Findings,
+    result: ScenarioResult,
 }
 
 /// Prints one line for each scenario, and fails if any scenario did.
@@ -61,7 +61,7 @@ pub fn run_scenarios<'a>(
         reference,
         record_count,
         cold_latency: Duration::ZERO,
-        findings: Findings::default(),
+        result: ScenarioResult::default(),
     };
     let tolerance = checker.measure_tolerance()?;
     let scenarios: [(&str, Scenario<'a>); 5] = [
@@ -73,16 +73,16 @@ pub fn run_scenarios<'a>(
     ];
     let mut failed_names = Vec::new();
     for (name, scenario) in scenarios {
-        checker.findings = Findings::default();
+        checker.result = ScenarioResult::default();
         scenario(&mut checker)?;
-        let Findings { answer_count, hit_count, max_distance, worst_answer, problems } =
-            &mut checker.findings;
+        let ScenarioResult { answer_count, hit_count, max_distance, worst_answer, problems } =
+            &mut checker.result;
         if *max_distance > tolerance {
             problems.push(format!("wrong answer: {worst_answer}"));
         }
-        let verdict = if problems.is_empty() { "ok" } else { "FAILED" };
+        let status = if problems.is_empty() { "ok" } else { "FAILED" };
         print_line(format_args!(
-            "{verdict:6} {name}: {answer_count} answers, {hit_count} blocks from kvfence, largest distance {max_distance:.3}"
+            "{status:6} {name}: {answer_count} answers, {hit_count} blocks from kvfence, largest distance {max_distance:.3}"
         ))?;
         problems.iter().try_for_each(|problem| print_line(format_args!("         {problem}")))?;
         failed_names.extend((!problems.is_empty()).then_some(name));
@@ -137,7 +137,7 @@ fn count_hits<T>(reader: &Engine, action: impl FnOnce() -> Result<T>) -> Result<
     Ok((result, read_stable_metrics(reader)?.hit_count.saturating_sub(initial_count)))
 }
 
-fn complete_in_turn(engine: &Engine, prompts: &[String]) -> Result<Vec<Answer>> {
+fn complete_sequentially(engine: &Engine, prompts: &[String]) -> Result<Vec<Answer>> {
     prompts.iter().map(|prompt| engine.complete_prompt(prompt, ANSWER_TOKENS)).collect()
 }
 
@@ -167,18 +167,18 @@ impl<'a> Checker<'a> {
 
     /// Compares `answers` of `engine` with the reference's answers to `prompts`.
     fn compare_answers(&mut self, engine: &Engine, prompts: &[String], answers: &[Answer]) -> Result<()> {
-        for (expected, answer) in complete_in_turn(self.reference, prompts)?.iter().zip(answers) {
+        for (expected, answer) in complete_sequentially(self.reference, prompts)?.iter().zip(answers) {
             self.record_distance(engine, expected, answer);
         }
         Ok(())
     }
 
     fn record_distance(&mut self, engine: &Engine, expected: &Answer, answer: &Answer) {
-        let (findings, distance) = (&mut self.findings, compute_distance(expected, answer));
-        findings.answer_count += 1;
-        if distance > findings.max_distance {
-            findings.max_distance = distance;
-            findings.worst_answer = format!(
+        let (result, distance) = (&mut self.result, compute_distance(expected, answer));
+        result.answer_count += 1;
+        if distance > result.max_distance {
+            result.max_distance = distance;
+            result.worst_answer = format!(
                 "after {} prompt tokens, {} answered {:?} and the reference {:?}, at a distance of {distance:.3}",
                 answer.prompt_token_count,
                 engine.name,
@@ -191,9 +191,9 @@ impl<'a> Checker<'a> {
     /// Runs `action`, in which `reader` sees a prefix for the first time that the other engine has stored.
     fn expect_hits<T>(&mut self, reader: &Engine, action: impl FnOnce() -> Result<T>) -> Result<T> {
         let (result, hit_count) = count_hits(reader, action)?;
-        self.findings.hit_count += hit_count;
+        self.result.hit_count += hit_count;
         if hit_count == 0 {
-            self.findings.problems.push(format!(
+            self.result.problems.push(format!(
                 "no hit: {} loaded none of the other engine's blocks; compare their seeds, and the identities in their logs",
                 reader.name
             ));
@@ -219,12 +219,12 @@ impl<'a> Checker<'a> {
 
             let documents = [2, 3, 4, 6, 8, 12].map(Document::generate);
             let prompts = documents.each_ref().map(|document| document.format_prompt(1));
-            let expected_answers = complete_in_turn(reference, &prompts)?;
+            let expected_answers = complete_sequentially(reference, &prompts)?;
             for (expected, answer) in expected_answers.iter().zip(complete_concurrently(engine, &prompts)?) {
                 self.record_distance(engine, expected, &answer);
             }
             let prompts = documents.map(|document| document.replace_value(1).format_prompt(1));
-            let pairs = expected_answers.iter().zip(complete_in_turn(reference, &prompts)?);
+            let pairs = expected_answers.iter().zip(complete_sequentially(reference, &prompts)?);
             changed_distances.extend(pairs.map(|(expected, answer)| compute_distance(expected, &answer)));
         }
         ensure!(
@@ -233,7 +233,7 @@ impl<'a> Checker<'a> {
         );
         changed_distances.sort_by(f64::total_cmp);
         let changed_distance = changed_distances[changed_distances.len() / 2];
-        let Findings { answer_count, max_distance: noise, worst_answer, .. } = &self.findings;
+        let ScenarioResult { answer_count, max_distance: noise, worst_answer, .. } = &self.result;
         let tolerance = (NOISE_FACTOR * noise).max(MIN_TOLERANCE);
         print_line(format_args!(
             "Distances of log probabilities: noise {noise:.3} in {answer_count} answers without a hit, tolerance \
@@ -250,15 +250,15 @@ impl<'a> Checker<'a> {
     fn check_shared_prefixes(&mut self) -> Result<()> {
         for round in 0..2 {
             let ((writer, reader), document) = (self.select_engines(round), self.generate_document());
-            store_blocks(writer, || complete_in_turn(writer, &list_prompts(&document, 1)))?;
+            store_blocks(writer, || complete_sequentially(writer, &list_prompts(&document, 1)))?;
             let mut prompts = list_prompts(&document, 8);
-            let mut answers = self.expect_hits(reader, || complete_in_turn(reader, &prompts[..1]))?;
+            let mut answers = self.expect_hits(reader, || complete_sequentially(reader, &prompts[..1]))?;
             // Attention does not depend on the order of its pages, so pages in each other's positions show only
             // when a shorter prefix uses some of them. The lengths grow slowly enough for any page size.
             let lengths = std::iter::successors(Some(1_usize), |length| Some((length * 4).div_ceil(3)));
             let lengths = lengths.take_while(|&length| length < self.record_count);
             prompts.extend(lengths.map(|length| document.take_prefix(length).format_prompt(length / 2)));
-            answers.extend(complete_in_turn(reader, &prompts[1..])?);
+            answers.extend(complete_sequentially(reader, &prompts[1..])?);
             self.compare_answers(reader, &prompts, &answers)?;
         }
         Ok(())
@@ -266,18 +266,18 @@ impl<'a> Checker<'a> {
 
     fn check_near_misses(&mut self) -> Result<()> {
         let ((writer, reader), document) = (self.select_engines(0), self.generate_document());
-        store_blocks(writer, || complete_in_turn(writer, &list_prompts(&document, 1)))?;
+        store_blocks(writer, || complete_sequentially(writer, &list_prompts(&document, 1)))?;
         let indices = [0, self.record_count / 2, self.record_count - 2];
         let prompts = indices.map(|index| document.replace_value(index).format_prompt(index));
-        let (mut answers, hit_count) = count_hits(reader, || complete_in_turn(reader, &prompts[..1]))?;
+        let (mut answers, hit_count) = count_hits(reader, || complete_sequentially(reader, &prompts[..1]))?;
         if hit_count > 0 {
             let problem = format!(
                 "wrong hit: {} loaded {hit_count} blocks for a prompt with another first line",
                 reader.name
             );
-            self.findings.problems.push(problem);
+            self.result.problems.push(problem);
         }
-        answers.extend(self.expect_hits(reader, || complete_in_turn(reader, &prompts[1..]))?);
+        answers.extend(self.expect_hits(reader, || complete_sequentially(reader, &prompts[1..]))?);
         self.compare_answers(reader, &prompts, &answers)
     }
 
@@ -292,7 +292,7 @@ impl<'a> Checker<'a> {
                 store_blocks(writer, || writer.complete_prompt(&transcript, CONVERSATION_ANSWER_TOKENS))?;
             transcript += &(answer.text + "\n" + &document.format_query(document.count_records() / 2));
             let prompts = [transcript.clone()];
-            let answers = self.expect_hits(reader, || complete_in_turn(reader, &prompts))?;
+            let answers = self.expect_hits(reader, || complete_sequentially(reader, &prompts))?;
             self.compare_answers(reader, &prompts, &answers)?;
         }
         Ok(())
@@ -320,12 +320,12 @@ impl<'a> Checker<'a> {
             let prompts = list_prompts(&self.generate_document(), 4);
             let written_answers = store_blocks(writer, || {
                 writer.abort_completion(&prompts[0], self.cold_latency.mul_f64(write_fraction))?;
-                complete_in_turn(writer, &prompts[..1])
+                complete_sequentially(writer, &prompts[..1])
             })?;
             self.compare_answers(writer, &prompts[..1], &written_answers)?;
             let answers = self.expect_hits(reader, || {
                 reader.abort_completion(&prompts[0], Duration::from_millis(read_milliseconds))?;
-                complete_in_turn(reader, &prompts)
+                complete_sequentially(reader, &prompts)
             })?;
             self.compare_answers(reader, &prompts, &answers)?;
         }
