@@ -3,6 +3,7 @@
 //! `cargo run --release -p kvfence-host-cache --example measure_host_cache`
 
 use std::hint::black_box;
+use std::io::IoSliceMut;
 use std::time::{Duration, Instant};
 
 use kvfence_core::checksum::{BlockHasher, Checksum};
@@ -10,19 +11,24 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::{Epoch, Generation};
-use kvfence_host_cache::{HostCache, Name, Settings};
-use kvfence_net::copy::copy_and_hash;
+use kvfence_host_cache::{CacheKey, HostCache, READ_PIECE_BYTES, Settings};
+use kvfence_net::clock::read_clock;
+use rustix::time::{ClockId, clock_gettime};
 
 /// Much more than a processor's caches hold.
 const TOTAL_BYTES: usize = 1 << 30;
 const EPOCH: Epoch = Epoch { generation: Generation([0; 16]), revision: 1, incarnation: 1 };
 
-/// Returns the median over 7 passes of the microseconds for each call of `operation`.
+fn read_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
+}
+
+/// Returns the median over 7 passes of the CPU microseconds for each call of `operation`.
 fn measure_microseconds(block_count: usize, mut operation: impl FnMut(usize)) -> f64 {
     let mut times = [(); 7].map(|()| {
-        let start_time = Instant::now();
+        let start_time = read_cpu_time();
         (0..block_count).for_each(&mut operation);
-        start_time.elapsed()
+        read_cpu_time() - start_time
     });
     times.sort();
     times[3].as_secs_f64() * 1e6 / block_count as f64
@@ -38,7 +44,7 @@ fn measure_block_size(block_bytes: usize) -> std::io::Result<()> {
     let get_range = |index: usize| index * block_bytes..(index + 1) * block_bytes;
     let keys: Vec<_> =
         (0..2 * block_count).map(|index| BlockKey(*blake3::hash(&index.to_le_bytes()).as_bytes())).collect();
-    let get_name = |index: usize| Name { namespace: &namespace, key: &keys[index], epoch: EPOCH };
+    let get_cache_key = |index: usize| CacheKey { namespace: &namespace, key: &keys[index], epoch: EPOCH };
     let checksums: Vec<_> = keys.iter().map(|key| Checksum::compute(key, &source[..block_bytes])).collect();
     let get_commit = |index: usize, popularity| Commit {
         id: CommitId(1),
@@ -47,7 +53,9 @@ fn measure_block_size(block_bytes: usize) -> std::io::Result<()> {
         remaining_age: None,
     };
     let insert_block = |index: usize, popularity| {
-        let Some(mut insertion) = cache.begin_insert(get_name(index), &get_commit(index, popularity)) else {
+        let Some(mut insertion) =
+            cache.begin_insert(get_cache_key(index), &get_commit(index, popularity), read_clock())
+        else {
             return false;
         };
         source[..block_bytes].chunks(256 << 10).for_each(|piece| insertion.write(piece));
@@ -75,16 +83,20 @@ fn measure_block_size(block_bytes: usize) -> std::io::Result<()> {
         black_box(&mut destination[get_range(index)]).copy_from_slice(&source[get_range(shuffle(index))]);
     });
     let read = measure_microseconds(block_count, |index| {
-        let (name, target) = (get_name(shuffle(index)), &mut destination[get_range(index)]);
-        let mut hasher = BlockHasher::new(name.key);
-        assert!(cache.read(name, CommitId(1), |piece| {
-            copy_and_hash(&mut target[hasher.byte_count()..][..piece.byte_count()], piece, &mut hasher);
-            true
-        }));
+        let (cache_key, target) = (get_cache_key(shuffle(index)), &mut destination[get_range(index)]);
+        let mut hasher = BlockHasher::new(cache_key.key);
+        let reader = cache.find_copy(cache_key, CommitId(1)).expect("the block is cached");
+        for piece in target.chunks_mut(READ_PIECE_BYTES) {
+            assert!(reader.read_piece(&mut [IoSliceMut::new(piece)], &mut hasher));
+        }
         assert_eq!(hasher.finish(), checksums[shuffle(index)]);
     });
     let confirm = measure_microseconds(block_count, |index| {
-        assert!(cache.confirm(get_name(shuffle(index)), Some(&get_commit(shuffle(index), 1))));
+        assert!(cache.confirm(
+            get_cache_key(shuffle(index)),
+            Some(&get_commit(shuffle(index), 1)),
+            read_clock()
+        ));
     });
     // Fills the slots that remain, so that the next attempts are refused.
     (block_count..2 * block_count).for_each(|index| _ = insert_block(index, 1));

@@ -3,23 +3,39 @@
 use std::collections::HashMap;
 use std::process;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock, Weak};
-use std::thread::{self, Thread};
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
 
 use kvfence_core::identity::Namespace;
 use parking_lot::{Mutex, RwLock};
 
-use crate::Status;
-use crate::bus_error::install_handler;
-use crate::maintenance::{MAX_FILE_COUNT, run_maintenance};
 use crate::settings::Settings;
 use crate::table::Table;
 
 /// The attached files by cluster name and namespace.
 pub(crate) type TableMap = HashMap<String, HashMap<Namespace, Arc<Table>>>;
 
-/// The standard mutex has no global state that a fork could leave locked.
-static OPEN_DIRECTORIES: std::sync::Mutex<Vec<Weak<Directory>>> = std::sync::Mutex::new(Vec::new());
+/// The largest number of namespaces in a directory.
+pub(crate) const MAX_FILE_COUNT: usize = 1024;
+
+/// The state of a cache directory, at most one sweep old. It covers all of the user's clients there.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// Whether the directory has been read.
+    pub is_attached: bool,
+    /// The configured size.
+    pub capacity_bytes: u64,
+    /// The memory of the files, including free slots and indexes.
+    pub allocated_bytes: u64,
+    /// The number of files, one for each namespace.
+    pub file_count: usize,
+    /// The number of complete copies.
+    pub block_count: u64,
+    /// The size of those copies.
+    pub block_bytes: u64,
+    /// Why the cache last failed to attach or to grow. It is cleared when the cache grows again.
+    pub problem: Option<String>,
+}
 
 pub(crate) struct Directory {
     pub(crate) settings: Settings,
@@ -28,58 +44,32 @@ pub(crate) struct Directory {
     pub(crate) requested_files: Mutex<HashMap<(String, Namespace), usize>>,
     pub(crate) status: Mutex<Status>,
     process_id: u32,
-    maintenance_thread: OnceLock<Thread>,
+    pub(crate) maintenance_thread: OnceLock<Thread>,
 }
 
 impl Directory {
-    /// Returns this process's view with `settings`, and starts its thread if it is new.
-    pub(crate) fn open(settings: Settings) -> Arc<Self> {
-        // After a fork the mutex can be locked forever. An unshared view only costs a thread.
-        let mut registry =
-            (0..100).find_map(|_| OPEN_DIRECTORIES.try_lock().inspect_err(|_| thread::yield_now()).ok());
-        let mut directories = registry.iter().flat_map(|registry| registry.iter()).filter_map(Weak::upgrade);
-        if let Some(directory) =
-            directories.find(|directory| !directory.is_inherited() && directory.settings == settings)
-        {
-            return directory;
-        }
-        let directory = Arc::new(Self {
+    pub(crate) fn new(settings: Settings) -> Self {
+        Self {
             status: Mutex::new(Status { capacity_bytes: settings.capacity_bytes, ..Status::default() }),
             settings,
             tables: RwLock::default(),
             requested_files: Mutex::default(),
             process_id: process::id(),
             maintenance_thread: OnceLock::new(),
-        });
-        let reference = Arc::downgrade(&directory);
-        if let Some(registry) = &mut registry {
-            registry.retain(|directory| directory.strong_count() > 0);
-            registry.push(reference.clone());
         }
-        drop(registry);
-        match thread::Builder::new().name("kvfence-cache".into()).spawn(move || run_maintenance(&reference)) {
-            Ok(handle) => _ = directory.maintenance_thread.set(handle.thread().clone()),
-            Err(error) => directory.status.lock().problem = Some(format!("cannot start a thread: {error}")),
-        }
-        directory
     }
 
-    /// Whether this is a forked child's copy, which has no thread and may have locked mutexes.
+    /// Whether this is a forked child's copy, which has no thread, and may have locked mutexes and reused descriptors.
     pub(crate) fn is_inherited(&self) -> bool {
         self.process_id != process::id()
     }
 
-    /// Whether the calling thread may now access the mapped files.
-    pub(crate) fn prepare_access(&self) -> bool {
-        !self.is_inherited() && install_handler()
-    }
-
     pub(crate) fn find_table(&self, cluster_name: &str, namespace: &Namespace) -> Option<Arc<Table>> {
         let table = self.tables.read().get(cluster_name)?.get(namespace)?.clone();
-        if !table.is_used_locally.load(Relaxed) {
-            table.is_used_locally.store(true, Relaxed);
+        if !table.is_used_locally.load(Relaxed) && !table.is_used_locally.swap(true, Relaxed) {
+            table.file.keep_open();
         }
-        (!table.mapping.has_faulted()).then_some(table)
+        Some(table)
     }
 
     pub(crate) fn request_file(&self, cluster_name: &str, namespace: &Namespace) {

@@ -4,20 +4,22 @@ use std::fs::{self, DirBuilder, File, Metadata};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use kvfence_core::identity::Namespace;
-use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{HEADER_BYTES, Layout};
-use crate::settings::MAX_CAPACITY_BYTES;
-use crate::state::read_time_ms;
-use crate::table::Counter;
+use crate::clock::{has_expired, read_time_ms};
+use crate::layout::{Counter, HEADER_BYTES, Layout};
+use crate::pages::free_file;
+use crate::settings::{MAX_CAPACITY_BYTES, get_user_id};
 
-/// Changes with the layout. Files of other formats are left to their own clients and to [`clear`].
-const FORMAT_VERSION: u32 = 2;
-pub(crate) const FILE_EXTENSION: &str = "cache";
-const TEMPORARY_EXTENSION: &str = "new";
+/// Changes with the layout. Clients of format 2 take a name with their prefix and the extension `new` for a
+/// temporary file. So they count it against their capacity, and remove it 10 s after its last sweep.
+const FILE_SUFFIX: &str = ".v3.new";
+const TEMPORARY_SUFFIX: &str = ".new";
+/// A file of another format is abandoned after this time without a sweep.
+const FOREIGN_FILE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The immutable start of a cache file, which holds copies of one namespace.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,9 +30,13 @@ pub(crate) struct Header {
 }
 
 impl Header {
+    pub(crate) fn compute_layout(&self) -> io::Result<Layout> {
+        Layout::compute(self.namespace.block_bytes, self.capacity_bytes)
+    }
+
     pub(crate) fn get_file_name(&self) -> String {
         let identity = postcard::to_stdvec(&(&self.cluster_name, &self.namespace)).unwrap_or_default();
-        format!("{}{}.{FILE_EXTENSION}", get_format_prefix(), &blake3::hash(&identity).to_hex()[..32])
+        format!("{}{}{FILE_SUFFIX}", get_file_prefix(), &blake3::hash(&identity).to_hex()[..32])
     }
 
     /// Returns the fields, padded, followed by their digest.
@@ -55,16 +61,12 @@ impl Header {
     }
 }
 
-pub(crate) fn get_user_id() -> u32 {
-    rustix::process::geteuid().as_raw()
-}
-
 fn get_user_prefix() -> String {
     format!("kvfence-{}-", get_user_id())
 }
 
-fn get_format_prefix() -> String {
-    format!("{}v{FORMAT_VERSION}-", get_user_prefix())
+fn get_file_prefix() -> String {
+    format!("{}v2-", get_user_prefix())
 }
 
 /// Fails if `directory`, or the symbolic link that it is, belongs to another user than this one or root.
@@ -87,12 +89,9 @@ pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
     check_directory(directory)
 }
 
-/// Returns this user's complete and temporary files of the current format.
+/// Returns this user's complete and temporary files of all formats.
 pub(crate) fn list_files(directory: &Path) -> io::Result<Vec<(PathBuf, Metadata)>> {
-    list_files_with_prefix(directory, &get_format_prefix())
-}
-
-fn list_files_with_prefix(directory: &Path, prefix: &str) -> io::Result<Vec<(PathBuf, Metadata)>> {
+    let prefix = get_user_prefix();
     let entries = match check_directory(directory).and_then(|()| fs::read_dir(directory)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         result => result?,
@@ -101,10 +100,8 @@ fn list_files_with_prefix(directory: &Path, prefix: &str) -> io::Result<Vec<(Pat
     for entry in entries {
         let entry = entry?;
         let path = entry.path();
-        if entry.file_name().to_string_lossy().starts_with(prefix)
-            && path
-                .extension()
-                .is_some_and(|extension| extension == FILE_EXTENSION || extension == TEMPORARY_EXTENSION)
+        if entry.file_name().to_string_lossy().starts_with(&prefix)
+            && path.extension().is_some_and(|extension| extension == "cache" || extension == "new")
             && let Ok(metadata) = entry.metadata()
             && metadata.uid() == get_user_id()
         {
@@ -112,6 +109,25 @@ fn list_files_with_prefix(directory: &Path, prefix: &str) -> io::Result<Vec<(Pat
         }
     }
     Ok(files)
+}
+
+/// Whether `path` names a complete file of this format.
+pub(crate) fn has_current_format(path: &Path) -> bool {
+    path.to_string_lossy().ends_with(FILE_SUFFIX)
+}
+
+/// Whether a temporary file, or one of another format, has no client left that would erase its bytes.
+pub(crate) fn is_abandoned(path: &Path, metadata: &Metadata) -> bool {
+    let age = metadata.modified().ok().and_then(|time| time.elapsed().ok());
+    // Stores through a mapping do not change the modification time.
+    let is_recent = |file: &File, counter: Counter| {
+        let mut bytes = [0; 8];
+        file.read_exact_at(&mut bytes, counter.get_offset() as u64).is_ok()
+            && !has_expired(u64::from_ne_bytes(bytes), FOREIGN_FILE_TIMEOUT, read_time_ms())
+    };
+    let counters = [Counter::SweepTime, Counter::UseTime, Counter::CapacityTime];
+    age.is_none_or(|age| age >= FOREIGN_FILE_TIMEOUT)
+        && !open_file(path).is_ok_and(|(file, _)| counters.iter().any(|counter| is_recent(&file, *counter)))
 }
 
 /// Whether `metadata` describes a regular file that only this user can access.
@@ -136,10 +152,8 @@ pub(crate) fn open_file(path: &Path) -> io::Result<(File, Metadata)> {
     Ok((file, metadata))
 }
 
-/// Creates a sparse file atomically, unless another process of this user just did.
-pub(crate) fn create_file(directory: &Path, header: &Header) -> io::Result<()> {
-    let layout = Layout::compute(header)?;
-    // Exceeding the limit would raise SIGXFSZ.
+/// Fails if a write to a file with `layout` could raise SIGXFSZ.
+pub(crate) fn check_size_limit(layout: &Layout) -> io::Result<()> {
     let size_limit = rustix::process::getrlimit(rustix::process::Resource::Fsize).current;
     if let Some(limit) = size_limit.filter(|limit| *limit < layout.file_bytes as u64) {
         return Err(io::Error::other(format!(
@@ -147,16 +161,22 @@ pub(crate) fn create_file(directory: &Path, header: &Header) -> io::Result<()> {
             layout.file_bytes
         )));
     }
+    Ok(())
+}
+
+/// Creates a sparse file atomically, unless another process of this user just did.
+pub(crate) fn create_file(directory: &Path, header: &Header) -> io::Result<()> {
+    let layout = header.compute_layout()?;
+    check_size_limit(&layout)?;
     create_directory(directory)?;
     let file = tempfile::Builder::new()
-        .prefix(&get_format_prefix())
-        .suffix(&format!(".{TEMPORARY_EXTENSION}"))
+        .prefix(&get_file_prefix())
+        .suffix(TEMPORARY_SUFFIX)
         .tempfile_in(directory)?;
     file.as_file().set_len(layout.file_bytes as u64)?;
     file.as_file().write_all_at(&header.encode()?, 0)?;
     for counter in [Counter::UseTime, Counter::CapacityTime] {
-        file.as_file()
-            .write_all_at(&read_time_ms().to_ne_bytes(), (HEADER_BYTES + counter as usize * 8) as u64)?;
+        file.as_file().write_all_at(&read_time_ms().to_ne_bytes(), counter.get_offset() as u64)?;
     }
     let path = directory.join(header.get_file_name());
     match file.persist_noclobber(&path) {
@@ -165,7 +185,7 @@ pub(crate) fn create_file(directory: &Path, header: &Header) -> io::Result<()> {
     }
 }
 
-/// Unlinks `path` if it still is `inode`, and frees its pages, which other processes may have mapped.
+/// Unlinks `path` if it still is `inode`, and frees its pages, which other processes may have open.
 pub(crate) fn remove_file(path: &Path, inode: u64) -> io::Result<()> {
     let file = open_file(path);
     let result = fs::symlink_metadata(path)
@@ -174,7 +194,7 @@ pub(crate) fn remove_file(path: &Path, inode: u64) -> io::Result<()> {
     if let Ok((file, metadata)) = file
         && file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
     {
-        _ = fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, metadata.len());
+        _ = free_file(&file, metadata.len() as usize);
     }
     result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
@@ -198,7 +218,7 @@ pub struct Cleared {
 /// If `directory` exists but cannot be listed, or a file cannot be removed.
 pub fn clear(directory: &Path) -> io::Result<Cleared> {
     let mut cleared = Cleared::default();
-    for (path, metadata) in list_files_with_prefix(directory, &get_user_prefix())? {
+    for (path, metadata) in list_files(directory)? {
         remove_file(&path, metadata.ino())?;
         cleared.file_count += 1;
         cleared.byte_count += get_allocated_bytes(&metadata);

@@ -2,57 +2,92 @@
 
 use std::sync::Arc;
 
+use crate::clock::{add_duration, read_time_ms};
 use crate::directory::Directory;
-use crate::state::Phase;
+use crate::record::{Phase, Record};
 use crate::table::{Slot, Table};
 
-/// The most that a writer stores after it lost its claim.
+/// The most that a writer stores after it lost its claim, and for which other writers of the file wait.
 const PIECE_BYTES: usize = 256 << 10;
 
 /// A claimed slot. Dropping it aborts the insertion.
 pub struct Insertion {
     directory: Arc<Directory>,
     table: Arc<Table>,
-    slot: Slot,
-    written_bytes: usize,
-    is_complete: bool,
+    claim: Slot,
+    /// The record of the complete copy.
+    record: Record,
+    /// `None` once the insertion has failed.
+    written_bytes: Option<usize>,
+    is_published: bool,
 }
 
 impl Insertion {
-    pub(crate) fn new(directory: Arc<Directory>, table: Arc<Table>, slot: Slot) -> Self {
-        Self { directory, table, slot, written_bytes: 0, is_complete: false }
+    /// Claims `victim` for the copy that `record` describes.
+    pub(crate) fn begin(
+        directory: &Arc<Directory>,
+        table: &Arc<Table>,
+        victim: &Slot,
+        record: Record,
+    ) -> Option<Self> {
+        // The victim's bytes stay until they are overwritten, so their deadline applies to the claim.
+        let deadline_ms = match victim.record.phase {
+            Phase::Free => add_duration(read_time_ms(), table.timing.claim_timeout),
+            _ => table.compute_erasure_deadline(&victim.record),
+        };
+        let deadline_ms = deadline_ms.min(record.deadline_ms);
+        let claim = table.claim_slot(victim, Record { phase: Phase::Writing, deadline_ms, ..record })?;
+        let (directory, table) = (directory.clone(), table.clone());
+        Some(Self { directory, table, claim, record, written_bytes: Some(0), is_published: false })
+    }
+
+    /// Makes the claim visible to lookups. Returns `None` if the block has another copy.
+    pub(crate) fn link(self) -> Option<Self> {
+        self.table.link_slot(&self.claim).then_some(self)
     }
 
     /// Appends `bytes`. More bytes than the block has, or a lost claim, abort the insertion.
     pub fn write(&mut self, bytes: &[u8]) {
-        let mut offset =
-            self.table.layout.get_slot_range(self.slot.index).start.saturating_add(self.written_bytes);
-        self.written_bytes = self.written_bytes.saturating_add(bytes.len());
-        if self.written_bytes > self.table.header.namespace.block_bytes || !self.directory.prepare_access() {
-            self.written_bytes = usize::MAX;
-            return;
+        for piece in bytes.chunks(PIECE_BYTES) {
+            self.written_bytes = self.written_bytes.and_then(|start| self.write_piece(start, piece));
         }
-        for piece in bytes.chunks(PIECE_BYTES).take_while(|_| self.table.is_unchanged(self.slot)) {
-            self.table.mapping.write(offset, piece);
-            if !self.table.is_unchanged(self.slot) {
-                // The slot's erasure may have preceded the write.
-                self.table.mapping.write_zeros(offset..offset + piece.len());
-            }
-            offset += piece.len();
+    }
+
+    fn write_piece(&self, start: usize, piece: &[u8]) -> Option<usize> {
+        let end = start + piece.len();
+        if end > self.table.header.namespace.block_bytes || self.directory.is_inherited() || !self.has_claim()
+        {
+            return None;
         }
+        let offset = self.table.layout.get_slot_range(self.claim.index).start + start;
+        let is_written = self.table.file.write_bytes(offset, piece);
+        if self.table.reread_slot(&self.claim).is_none() {
+            // The slot's erasure may have preceded the write.
+            self.table.file.write_zeros(offset..offset + piece.len());
+            return None;
+        }
+        is_written.then_some(end)
+    }
+
+    fn has_claim(&self) -> bool {
+        self.table.reread_slot(&self.claim).is_some_and(|slot| slot.record.phase == Phase::Writing)
     }
 
     /// Makes the copy readable if the whole block was written. Call it only for an accepted hit.
     pub fn publish(mut self) {
-        self.is_complete = self.written_bytes == self.table.header.namespace.block_bytes;
+        self.is_published = self.written_bytes == Some(self.table.header.namespace.block_bytes);
     }
 }
 
 impl Drop for Insertion {
     fn drop(&mut self) {
-        if self.directory.prepare_access() {
-            let is_valid = self.is_complete && !self.table.mapping.has_faulted();
-            self.table.set_phase(self.slot, if is_valid { Phase::Valid } else { Phase::Stale });
+        if self.directory.is_inherited() {
+            return;
+        }
+        if self.is_published && self.has_claim() {
+            self.table.update_slot(self.claim.index, self.record);
+        } else {
+            self.table.invalidate_slot(&self.claim);
         }
     }
 }

@@ -1,46 +1,52 @@
 //! Copies of popular blocks in shared memory, for the clients of one host.
 //!
 //! This crate only stores. It never decides that a copy is a hit: the client asks the owning node on
-//! every use, and verifies the bytes against that node's checksum. No method waits for another
-//! process, and every failure is a miss. `docs/host-cache.md` describes the behaviour, and
+//! every use, and verifies the bytes against that node's checksum. No stopped process can block a
+//! method, and every failure is a miss. The crate installs no signal handler and keeps no mapping.
+//! `docs/host-cache.md` describes the behaviour, and
 //! `journal/host-cache.md` the reasons.
 
+mod buckets;
 mod budget;
-mod bus_error;
+mod clock;
+mod demand;
 mod directory;
 mod file;
+mod headroom;
 mod insertion;
 mod layout;
 mod maintenance;
-mod mapping;
+mod pages;
+mod reader;
+mod record;
 mod settings;
-mod state;
+mod shared_file;
 mod sweep;
 mod table;
 mod victims;
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::sync::atomic::{Ordering, fence};
 
+use clock::{convert_to_ms, read_time_ms};
 use directory::Directory;
+pub use directory::Status;
 pub use file::{Cleared, clear};
 pub use insertion::Insertion;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::Epoch;
-use kvfence_net::copy::Piece;
+use kvfence_core::time::Timestamp;
+use rand::seq::IteratorRandom;
+pub use reader::{READ_PIECE_BYTES, Reader};
+use record::{Label, Phase, Record};
 pub use settings::{MAX_CAPACITY_BYTES, Settings, Timing, resolve_directory};
-use state::{Phase, read_time_ms};
-use table::{Field, Label, Table, compute_priority};
+use table::{Slot, Table, compute_priority};
 
-/// The size of the pieces that [`HostCache::read`] passes. A reader stops after the one in which its slot is replaced.
-const READ_PIECE_BYTES: usize = 64 << 10;
-
-/// Names a block on one node.
+/// Identifies a block on one node.
 #[derive(Clone, Copy, Debug)]
-pub struct Name<'a> {
+pub struct CacheKey<'a> {
     /// The block's namespace.
     pub namespace: &'a Namespace,
     /// The block's key.
@@ -49,29 +55,10 @@ pub struct Name<'a> {
     pub epoch: Epoch,
 }
 
-impl Name<'_> {
+impl CacheKey<'_> {
     fn to_label(self) -> Label {
         Label::new(self.key, &self.epoch)
     }
-}
-
-/// The state of a cache directory, at most one sweep old. It covers all of the user's clients there.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Status {
-    /// Whether the directory has been read.
-    pub is_attached: bool,
-    /// The configured size.
-    pub capacity_bytes: u64,
-    /// The memory of the files, including free slots and indexes.
-    pub allocated_bytes: u64,
-    /// The number of files, one for each namespace.
-    pub file_count: usize,
-    /// The number of complete copies.
-    pub block_count: u64,
-    /// The size of those copies.
-    pub block_bytes: u64,
-    /// Why the cache last failed to attach or to grow. It is cleared when the cache grows again.
-    pub problem: Option<String>,
 }
 
 /// One client's access to the host cache.
@@ -87,7 +74,7 @@ impl HostCache {
     /// The cache attaches in the background. It acts as empty until then, or if that is impossible.
     pub fn open(settings: Settings, cluster_name: &str, tenants: Option<&[String]>) -> Arc<Self> {
         Arc::new(Self {
-            directory: Directory::open(settings),
+            directory: maintenance::open_directory(settings),
             cluster_name: cluster_name.to_owned(),
             tenants: tenants.map(|tenants| tenants.iter().cloned().collect()),
         })
@@ -108,106 +95,110 @@ impl HostCache {
         self.tenants.as_ref().is_none_or(|tenants| tenants.contains(&*namespace.tenant))
     }
 
-    fn prepare_access(&self, namespace: &Namespace) -> bool {
-        self.is_permitted(namespace) && self.directory.prepare_access()
+    fn may_access(&self, namespace: &Namespace) -> bool {
+        self.is_permitted(namespace) && !self.directory.is_inherited()
     }
 
     fn find_table(&self, namespace: &Namespace) -> Option<Arc<Table>> {
-        self.prepare_access(namespace).then(|| self.directory.find_table(&self.cluster_name, namespace))?
+        self.may_access(namespace).then(|| self.directory.find_table(&self.cluster_name, namespace))?
     }
 
-    /// Applies the owner's latest answer about `name`, and returns whether a copy of `commit` is there.
+    /// Returns the copy of `cache_key` and `id`, if it is complete and has not reached its maximum age. It writes nothing.
+    pub fn find_copy(&self, cache_key: CacheKey<'_>, id: CommitId) -> Option<Reader> {
+        let table = self.find_table(cache_key.namespace)?;
+        let slot = table.find_copies(cache_key.to_label()).find(|Slot { record, .. }| {
+            record.phase == Phase::Valid && record.commit_id == id.0 && read_time_ms() < record.deadline_ms
+        })?;
+        Some(Reader { directory: self.directory.clone(), table, slot })
+    }
+
+    /// Applies the owner's answer about `cache_key` to a request that was sent at `sent_at`. Returns whether a copy of
+    /// `commit` is there.
     ///
-    /// That copy gets the answer's popularity and age limit. Any other copy of `name` is erased.
-    pub fn confirm(&self, name: Name<'_>, commit: Option<&Commit>) -> bool {
-        let Some(table) = self.find_table(name.namespace) else { return false };
-        let commit = commit.filter(|commit| !is_expired(commit));
-        let mut is_present = false;
-        for slot in table.find_copies(&name.to_label()) {
-            match commit {
-                Some(commit) if table.holds_commit(slot, commit.id) => {
-                    table.record_commit(slot.index, commit);
+    /// That copy gets the answer's popularity and age limit, unless it has those of a later request. Any other copy of
+    /// `cache_key` is erased.
+    pub fn confirm(&self, cache_key: CacheKey<'_>, commit: Option<&Commit>, sent_at: Timestamp) -> bool {
+        let Some(table) = self.find_table(cache_key.namespace) else { return false };
+        let (now_ms, mut is_present) = (read_time_ms(), false);
+        for slot in table.find_copies(cache_key.to_label()) {
+            let commit = commit.filter(|commit| commit.id.0 == slot.record.commit_id);
+            let record = commit.map(|commit| apply_answer(slot.record, commit, sent_at));
+            match record.filter(|record| now_ms < record.deadline_ms) {
+                Some(record) if record.phase == Phase::Valid => {
+                    if record.time_ms >= slot.record.time_ms {
+                        table.update_slot(slot.index, record);
+                    }
+                    table.record_use(now_ms);
                     is_present = true;
                 }
-                Some(commit) if table.load_field(slot.index, Field::CommitId) == commit.id.0 => {}
-                _ => _ = table.set_phase(slot, Phase::Stale),
+                Some(_) => {}
+                None => table.invalidate_slot(&slot),
             }
         }
         is_present
     }
 
-    /// Passes the copy of `name` and `id` to `consume`, in order and in pieces, until that returns false.
-    ///
-    /// Returns whether the whole block was consumed. The pieces are never bytes of another namespace,
-    /// which has its own file. They can be damaged or change, so the caller must verify the owner's checksum.
-    pub fn read(&self, name: Name<'_>, id: CommitId, mut consume: impl FnMut(Piece<'_>) -> bool) -> bool {
-        let Some(table) = self.find_table(name.namespace) else { return false };
-        let Some(slot) = table.find_copies(&name.to_label()).find(|slot| table.holds_commit(*slot, id))
-        else {
-            return false;
-        };
-        if table.load_expiry_time(slot.index) <= read_time_ms() {
-            return false;
-        }
-        let (start, block_bytes) =
-            (table.layout.get_slot_range(slot.index).start, name.namespace.block_bytes);
-        (0..block_bytes).step_by(READ_PIECE_BYTES).all(|offset| {
-            let piece = table.mapping.get_piece(start + offset, READ_PIECE_BYTES.min(block_bytes - offset));
-            let is_consumed = table.is_unchanged(slot) && consume(piece);
-            fence(Ordering::Acquire);
-            is_consumed && table.is_unchanged(slot)
-        })
+    /// Erases the copy of `cache_key`, whose checksum did not match.
+    pub fn discard(&self, cache_key: CacheKey<'_>) {
+        self.confirm(cache_key, None, Timestamp::ZERO);
     }
 
-    /// Erases the copy of `name`, whose checksum did not match.
-    pub fn discard(&self, name: Name<'_>) {
-        self.confirm(name, None);
-    }
-
-    /// Claims a slot for `name`, if one is free or holds a less popular block, and no copy exists.
+    /// Claims a slot for `cache_key`, if one is free or holds a less popular block, and no copy exists. `commit` is the
+    /// answer to a request that was sent at or after `sent_at`.
     ///
     /// Memory is allocated in the background, ahead of the attempts. So the first attempts in a
     /// namespace, and part of a sudden burst, are refused even though the cache has room.
-    pub fn begin_insert(&self, name: Name<'_>, commit: &Commit) -> Option<Insertion> {
-        if is_expired(commit) || !self.prepare_access(name.namespace) {
+    pub fn begin_insert(
+        &self,
+        cache_key: CacheKey<'_>,
+        commit: &Commit,
+        sent_at: Timestamp,
+    ) -> Option<Insertion> {
+        let (label, now_ms) = (cache_key.to_label(), read_time_ms());
+        let record = apply_answer(Record::new(Phase::Valid, label, commit.id), commit, sent_at);
+        if record.deadline_ms <= now_ms || !self.may_access(cache_key.namespace) {
             return None;
         }
-        let Some(table) = self.directory.find_table(&self.cluster_name, name.namespace) else {
-            self.directory.request_file(&self.cluster_name, name.namespace);
+        let Some(table) = self.directory.find_table(&self.cluster_name, cache_key.namespace) else {
+            self.directory.request_file(&self.cluster_name, cache_key.namespace);
             return None;
         };
-        let (label, priority) = (name.to_label(), compute_priority(commit));
-        for slot in table.find_copies(&label) {
-            if table.load_field(slot.index, Field::CommitId) == commit.id.0 {
+        for slot in table.find_copies(label) {
+            if slot.record.commit_id == commit.id.0 {
                 return None;
             }
-            table.set_phase(slot, Phase::Stale);
+            table.invalidate_slot(&slot);
         }
-        table.record_use(read_time_ms());
+        table.record_use(now_ms);
+        let priority = compute_priority(record.popularity);
         // Concurrent writers choose the same victim.
         let mut victims = (0..4).map_while(|_| table.find_victim(priority));
         let claim = victims.find_map(|(victim, victim_priority)| {
-            let lost_priority = if victim.state.get_phase() == Phase::Valid { victim_priority } else { 0 };
-            Some((table.claim_slot(victim, &label, commit)?, lost_priority))
+            let lost_priority = if victim.record.phase == Phase::Valid { victim_priority } else { 0 };
+            Some((Insertion::begin(&self.directory, &table, &victim, record)?, lost_priority))
         });
-        if table
-            .demand
-            .record_attempt(label.compute_hash(), claim.map_or(priority, |(_, lost_priority)| lost_priority))
-        {
+        let lost_priority = claim.as_ref().map_or(priority, |(_, lost_priority)| *lost_priority);
+        if table.demand.record_attempt(label.compute_hash(), lost_priority) {
             self.directory.wake_maintenance();
         }
-        claim.map(|(slot, _)| Insertion::new(self.directory.clone(), table, slot))
+        claim?.0.link()
     }
 
-    /// Returns at most `limit` copies that this client should ask their owners about, and then [`confirm`](Self::confirm).
+    /// Returns the copies that this client should ask their owners about, and then [`confirm`](Self::confirm). If
+    /// more than `limit` are due, it returns a random sample.
     ///
+    /// A copy stays due for all clients until one has confirmed it, because any client may fail to get an answer.
     /// Copies of epochs outside the ring are left to other clients, and to the confirmation timeout.
-    pub fn claim_rechecks(
+    pub fn list_rechecks(
         &self,
         is_in_ring: impl Fn(&Epoch) -> bool,
         limit: usize,
     ) -> Vec<(Namespace, Epoch, BlockKey)> {
-        self.list_tables().iter().flat_map(|table| table.claim_rechecks(&is_in_ring)).take(limit).collect()
+        let tables = self.list_tables();
+        let copies =
+            tables.iter().flat_map(|table| table.list_rechecks(&is_in_ring).map(move |copy| (table, copy)));
+        let sample = copies.choose_multiple(&mut rand::rng(), limit).into_iter();
+        sample.map(|(table, (epoch, key))| (table.header.namespace.clone(), epoch, key)).collect()
     }
 
     /// Lets any new block replace the copies of `epochs`, which have left the ring.
@@ -216,7 +207,7 @@ impl HostCache {
     }
 
     fn list_tables(&self) -> Vec<Arc<Table>> {
-        if !self.directory.prepare_access() {
+        if self.directory.is_inherited() {
             return Vec::new();
         }
         let clusters = self.directory.tables.read();
@@ -225,6 +216,8 @@ impl HostCache {
     }
 }
 
-fn is_expired(commit: &Commit) -> bool {
-    commit.remaining_age.is_some_and(|age| age.is_zero())
+/// Returns `record` with what the owner said. The age counts from the request, however late the answer was read.
+fn apply_answer(record: Record, commit: &Commit, sent_at: Timestamp) -> Record {
+    let deadline_ms = commit.remaining_age.map_or(u64::MAX, |age| convert_to_ms(sent_at + age));
+    Record { popularity: commit.popularity, time_ms: convert_to_ms(sent_at), deadline_ms, ..record }
 }

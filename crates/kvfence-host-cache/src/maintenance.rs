@@ -7,28 +7,59 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
-use crate::budget::{Budget, measure_headroom};
-use crate::directory::{Directory, TableMap};
-use crate::file::{self, FILE_EXTENSION};
-use crate::state::{Phase, has_expired, read_time_ms};
-use crate::table::{Counter, Table};
+use bytesize::ByteSize;
+use kvfence_net::run_with_blocked_signals;
 
-/// The largest number of namespaces in a directory.
-pub(crate) const MAX_FILE_COUNT: usize = 1024;
+use crate::budget::Budget;
+use crate::clock::{has_expired, read_time_ms};
+use crate::directory::{Directory, MAX_FILE_COUNT, TableMap};
+use crate::file;
+use crate::headroom::{GrowthLock, measure_file_system, measure_memory};
+use crate::layout::Counter;
+use crate::pages::free_file;
+use crate::settings::Settings;
+use crate::table::Table;
+
 /// A file that was unused for this long gets no grace period.
 const ABANDONED_FILE_TIMEOUT: Duration = Duration::from_secs(3600);
-/// The memory whose page table entries one round creates for each file.
-const PREFAULT_STEP_BYTES: usize = 64 << 20;
+
+/// The standard mutex has no global state that a fork could leave locked.
+static OPEN_DIRECTORIES: std::sync::Mutex<Vec<Weak<Directory>>> = std::sync::Mutex::new(Vec::new());
+
+/// Returns this process's view with `settings`, and starts its thread if it is new.
+pub(crate) fn open_directory(settings: Settings) -> Arc<Directory> {
+    // After a fork the mutex can be locked forever. An unshared view only costs a thread.
+    let mut registry =
+        (0..100).find_map(|_| OPEN_DIRECTORIES.try_lock().inspect_err(|_| thread::yield_now()).ok());
+    let mut directories = registry.iter().flat_map(|registry| registry.iter()).filter_map(Weak::upgrade);
+    if let Some(directory) =
+        directories.find(|directory| !directory.is_inherited() && directory.settings == settings)
+    {
+        return directory;
+    }
+    let directory = Arc::new(Directory::new(settings));
+    let reference = Arc::downgrade(&directory);
+    if let Some(registry) = &mut registry {
+        registry.retain(|directory| directory.strong_count() > 0);
+        registry.push(reference.clone());
+    }
+    drop(registry);
+    let builder = thread::Builder::new().name("kvfence-cache".into());
+    match run_with_blocked_signals(|| builder.spawn(move || run_maintenance(&reference))) {
+        Ok(handle) => _ = directory.maintenance_thread.set(handle.thread().clone()),
+        Err(error) => directory.status.lock().problem = Some(format!("cannot start a thread: {error}")),
+    }
+    directory
+}
 
 /// Runs until the last client of `directory` is dropped.
-pub(crate) fn run_maintenance(directory: &Weak<Directory>) {
+fn run_maintenance(directory: &Weak<Directory>) {
     let mut maintenance = Maintenance {
         tables: Vec::new(),
-        prefaulted_slots: HashMap::new(),
+        growth_lock: GrowthLock::default(),
         allocated_bytes: 0,
         start_time: Instant::now(),
         next_sweep_time: Instant::now(),
-        is_prefaulting: false,
         is_started: false,
     };
     while let Some(directory) = directory.upgrade() {
@@ -51,12 +82,10 @@ pub(crate) fn run_maintenance(directory: &Weak<Directory>) {
 
 struct Maintenance {
     tables: Vec<Arc<Table>>,
-    /// By inode and slot index, whether this process has page table entries for the slot.
-    prefaulted_slots: HashMap<u64, Vec<bool>>,
+    growth_lock: GrowthLock,
     allocated_bytes: u64,
     start_time: Instant,
     next_sweep_time: Instant,
-    is_prefaulting: bool,
     is_started: bool,
 }
 
@@ -67,23 +96,20 @@ impl Maintenance {
         if is_sweep_due {
             self.next_sweep_time = Instant::now() + directory.settings.timing.sweep_interval;
         }
-        if !directory.prepare_access() {
-            return Err(io::Error::other("cannot install a handler for SIGBUS"));
-        }
         if !self.is_started {
             file::create_directory(&directory.settings.directory)?;
             self.is_started = true;
         }
-        // No failure may keep the attached files from being swept.
-        let scan_result = self.scan_files(directory, is_sweep_due);
         if is_sweep_due {
+            // No failure may keep the attached files from being swept.
+            let scan_result = self.scan_files(directory, true);
             self.sweep_files(directory);
+            scan_result?;
         }
-        scan_result?;
+        let Some(_guard) = self.growth_lock.acquire(&directory.settings.directory) else { return Ok(true) };
+        self.scan_files(directory, false)?;
         self.create_requested_files(directory)?;
-        let has_allocated = self.allocate_memory(directory)?;
-        self.is_prefaulting = (self.is_prefaulting || is_sweep_due) && self.prefault_slots();
-        Ok(has_allocated || self.is_prefaulting)
+        self.allocate_memory(directory)
     }
 
     /// Brings `tables` and `allocated_bytes` up to date with the directory, and removes damaged files.
@@ -91,19 +117,17 @@ impl Maintenance {
         let settings = &directory.settings;
         let files = file::list_files(&settings.directory)?;
         let mut previous: HashMap<_, _> =
-            self.tables.drain(..).map(|table| ((table.path.clone(), table.inode), table)).collect();
+            self.tables.drain(..).map(|table| ((table.file.path.clone(), table.file.inode), table)).collect();
         let (mut result, mut has_new_table) = (Ok(()), false);
         self.allocated_bytes = 0;
         for (path, metadata) in files {
-            let age = metadata.modified().ok().and_then(|time| time.elapsed().ok());
-            let is_usable = if path.extension().is_some_and(|extension| extension != FILE_EXTENSION) {
-                age.is_none_or(|age| age < settings.timing.claim_timeout)
+            let is_usable = if !file::has_current_format(&path) {
+                !file::is_abandoned(&path, &metadata)
             } else if !file::is_private(&metadata) {
                 false
             } else if let Some(table) = previous.get(&(path.clone(), metadata.ino())) {
                 let is_intact = metadata.len() == table.layout.file_bytes as u64
-                    && !table.mapping.has_faulted()
-                    && (!checks_headers || table.is_intact());
+                    && !(checks_headers && table.is_damaged());
                 if is_intact {
                     self.tables.extend(previous.remove(&(path.clone(), metadata.ino())));
                 }
@@ -137,9 +161,8 @@ impl Maintenance {
             mem::swap(&mut *directory.tables.write(), &mut map);
         }
         for table in previous.into_values() {
-            self.prefaulted_slots.remove(&table.inode);
-            // A stopped or forked process may keep the unlinked file mapped.
-            _ = table.mapping.punch_hole(0..table.layout.file_bytes);
+            // A stopped or forked process may keep the unlinked file open.
+            _ = table.file.access(|file| free_file(file, table.layout.file_bytes));
         }
         result
     }
@@ -151,7 +174,7 @@ impl Maintenance {
             if is_in_grace_period { ABANDONED_FILE_TIMEOUT } else { settings.timing.unused_file_timeout };
         let (mut block_count, mut block_bytes) = (0, 0);
         for table in &self.tables {
-            table.sweep(is_in_grace_period);
+            let count = table.sweep(is_in_grace_period);
             table.demand.decay();
             let is_too_small =
                 table.header.capacity_bytes < settings.capacity_bytes && table.is_used_locally.load(Relaxed);
@@ -166,10 +189,8 @@ impl Maintenance {
                 continue;
             }
             if table.header.capacity_bytes <= settings.capacity_bytes {
-                table.get_counter(Counter::CapacityTime).store(read_time_ms(), Relaxed);
+                table.write_counter(Counter::CapacityTime, read_time_ms());
             }
-            let count =
-                table.iterate_slots().filter(|slot| slot.state.get_phase() == Phase::Valid).count() as u64;
             block_count += count;
             block_bytes += count * table.header.namespace.block_bytes as u64;
         }
@@ -198,8 +219,7 @@ impl Maintenance {
         // Each file has some index pages that no eviction frees.
         let max_file_count = MAX_FILE_COUNT.min((settings.capacity_bytes as usize >> 18).max(1));
         if self.tables.len() >= max_file_count {
-            let oldest =
-                self.tables.iter().min_by_key(|table| table.get_counter(Counter::UseTime).load(Relaxed));
+            let oldest = self.tables.iter().min_by_key(|table| table.read_counter(Counter::UseTime));
             let message =
                 format!("{} namespaces are in use; the limit is {max_file_count}", self.tables.len());
             oldest
@@ -216,15 +236,22 @@ impl Maintenance {
         let (settings, now_ms) = (&directory.settings, read_time_ms());
         // The largest capacity among the attached clients applies.
         let capacities = self.tables.iter().filter_map(|table| {
-            let time_ms = table.get_counter(Counter::CapacityTime).load(Relaxed);
+            let time_ms = table.read_counter(Counter::CapacityTime)?;
             (!has_expired(time_ms, settings.timing.grace_period, now_ms))
                 .then_some(table.header.capacity_bytes)
         });
         let limit_bytes = capacities.fold(settings.capacity_bytes, u64::max);
-        let mut budget = Budget { tables: &self.tables, allocated_bytes: self.allocated_bytes, limit_bytes };
+        let file_system = measure_file_system(&settings.directory, self.allocated_bytes);
+        let memory = measure_memory(self.allocated_bytes);
+        let mut budget = Budget {
+            tables: &self.tables,
+            allocated_bytes: self.allocated_bytes,
+            limit_bytes: limit_bytes.min(file_system.limit_bytes),
+        };
         budget.trim();
-        let (headroom_bytes, shortage) = measure_headroom(&settings.directory, budget.allocated_bytes);
-        budget.limit_bytes = limit_bytes.min(budget.allocated_bytes.saturating_add(headroom_bytes));
+        // Trimming would not help here: the pages may be charged to another container.
+        budget.limit_bytes = budget.limit_bytes.min(memory.limit_bytes);
+        let headroom_bytes = budget.limit_bytes.saturating_sub(budget.allocated_bytes);
         let (mut has_allocated, mut is_short) = (false, headroom_bytes == 0);
         for table in self.tables.iter().filter(|table| table.is_used_locally.load(Relaxed)) {
             is_short |= headroom_bytes < table.layout.slot_bytes as u64;
@@ -236,38 +263,16 @@ impl Maintenance {
         let mut status = directory.status.lock();
         (status.allocated_bytes, status.file_count) = (budget.allocated_bytes, self.tables.len());
         if is_short && budget.limit_bytes < limit_bytes {
-            status.problem = Some(format!("{}: {shortage}", settings.directory.display()));
+            let shortage = if memory.limit_bytes < file_system.limit_bytes { memory } else { file_system };
+            let (path, size) = (settings.directory.display(), ByteSize(budget.allocated_bytes));
+            status.problem = Some(format!("{path}: growth stopped at {size}: {shortage}"));
         } else if has_allocated {
             status.problem = None;
         }
         Ok(has_allocated)
     }
-
-    /// Maps slots that other processes allocated, which makes their first read several times faster.
-    /// Returns whether some remain.
-    fn prefault_slots(&mut self) -> bool {
-        let mut has_remainder = false;
-        for table in self.tables.iter().filter(|table| table.is_used_locally.load(Relaxed)) {
-            let prefaulted = self.prefaulted_slots.entry(table.inode).or_default();
-            prefaulted.resize(table.get_slot_limit(), false);
-            let mut byte_count = 0;
-            for (slot, is_prefaulted) in table.iterate_slots().zip(prefaulted) {
-                match slot.state.get_phase() {
-                    Phase::Unallocated | Phase::Changing => *is_prefaulted = false,
-                    _ if *is_prefaulted => {}
-                    _ if byte_count >= PREFAULT_STEP_BYTES => has_remainder = true,
-                    _ => {
-                        table.mapping.prefault(table.layout.get_slot_range(slot.index));
-                        byte_count += table.layout.slot_bytes;
-                        *is_prefaulted = true;
-                    }
-                }
-            }
-        }
-        has_remainder
-    }
 }
 
 fn is_unused(table: &Table, timeout: Duration) -> bool {
-    has_expired(table.get_counter(Counter::UseTime).load(Relaxed), timeout, read_time_ms())
+    table.read_counter(Counter::UseTime).is_some_and(|time_ms| has_expired(time_ms, timeout, read_time_ms()))
 }

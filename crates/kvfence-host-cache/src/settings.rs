@@ -29,7 +29,7 @@ pub struct Settings {
 pub struct Timing {
     /// The interval of the sweep that erases bytes and repairs the index.
     pub sweep_interval: Duration,
-    /// A copy is handed out for a recheck this long after its last confirmation or recheck.
+    /// A copy is due for a recheck this long after its last confirmation.
     pub recheck_interval: Duration,
     /// A copy is erased this long after its last confirmation.
     pub confirmation_timeout: Duration,
@@ -37,6 +37,8 @@ pub struct Timing {
     pub grace_period: Duration,
     /// A slot is reclaimed from a writer that has not finished after this time.
     pub claim_timeout: Duration,
+    /// The same for a slot that still has the bytes of an earlier copy.
+    pub replacement_timeout: Duration,
     /// A file is removed this long after its last use.
     pub unused_file_timeout: Duration,
 }
@@ -49,6 +51,7 @@ impl Default for Timing {
             confirmation_timeout: Duration::from_secs(60),
             grace_period: Duration::from_secs(15),
             claim_timeout: Duration::from_secs(10),
+            replacement_timeout: Duration::from_secs(1),
             unused_file_timeout: Duration::from_secs(60),
         }
     }
@@ -85,10 +88,14 @@ impl Settings {
 pub fn resolve_directory(directory: Option<PathBuf>) -> io::Result<PathBuf> {
     let directory = directory
         .or_else(|| env::var_os(DIRECTORY_VARIABLE).filter(|text| !text.is_empty()).map(PathBuf::from))
-        .unwrap_or_else(|| format!("/dev/shm/kvfence-{}", crate::file::get_user_id()).into());
+        .unwrap_or_else(|| format!("/dev/shm/kvfence-{}", get_user_id()).into());
     std::path::absolute(&directory).map_err(|error| {
         create_input_error(format!("the host cache directory {directory:?} is invalid: {error}"))
     })
+}
+
+pub(crate) fn get_user_id() -> u32 {
+    rustix::process::geteuid().as_raw()
 }
 
 fn parse_size(text: &str) -> io::Result<u64> {

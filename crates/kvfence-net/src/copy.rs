@@ -4,68 +4,7 @@
 //! leaves the socket buffers in the cache. `journal/data-path.md` has the measurements.
 #![allow(unsafe_code, reason = "non-temporal stores into the arena and the caller's buffers")]
 
-use std::marker::PhantomData;
-use std::ops::Range;
-
 use kvfence_core::checksum::BlockHasher;
-
-/// Bytes to copy, which may lie in memory that other processes change at any time.
-#[derive(Clone, Copy)]
-pub struct Piece<'a> {
-    address: *const u8,
-    byte_count: usize,
-    is_shared: bool,
-    lifetime: PhantomData<&'a [u8]>,
-}
-
-impl<'a> From<&'a [u8]> for Piece<'a> {
-    fn from(bytes: &'a [u8]) -> Self {
-        Self { address: bytes.as_ptr(), byte_count: bytes.len(), is_shared: false, lifetime: PhantomData }
-    }
-}
-
-impl Piece<'_> {
-    /// Describes memory whose content may change.
-    ///
-    /// # Safety
-    /// The `byte_count` bytes at `address` must stay readable for the piece's lifetime.
-    pub unsafe fn from_shared(address: *const u8, byte_count: usize) -> Self {
-        Self { address, byte_count, is_shared: true, lifetime: PhantomData }
-    }
-
-    /// The number of bytes.
-    pub fn byte_count(&self) -> usize {
-        self.byte_count
-    }
-
-    /// Returns the bytes in `range`.
-    ///
-    /// # Panics
-    /// If `range` is out of bounds.
-    pub fn slice(self, range: Range<usize>) -> Self {
-        assert!(range.start <= range.end && range.end <= self.byte_count, "{range:?} exceeds the piece");
-        Self { address: self.address.wrapping_add(range.start), byte_count: range.len(), ..self }
-    }
-
-    /// Returns a private copy.
-    pub fn to_vec(self) -> Vec<u8> {
-        let mut bytes = vec![0; self.byte_count];
-        self.copy_to(&mut bytes);
-        bytes
-    }
-
-    fn copy_to(self, destination: &mut [u8]) {
-        assert_eq!(destination.len(), self.byte_count, "the lengths of destination and source differ");
-        // SAFETY: the source is readable, and cannot overlap the exclusive `destination`.
-        unsafe { std::ptr::copy_nonoverlapping(self.address, destination.as_mut_ptr(), self.byte_count) };
-    }
-
-    /// Hashes the copy, because a second read of shared memory could give other bytes.
-    fn copy_then_hash(self, destination: &mut [u8], hasher: &mut BlockHasher) {
-        self.copy_to(destination);
-        hasher.update(destination);
-    }
-}
 
 /// Copies `source` to `destination`, which the CPU will not read again soon.
 ///
@@ -83,23 +22,18 @@ pub fn copy_streaming(destination: &mut [u8], source: &[u8]) {
 /// Like [`copy_streaming`], and adds the bytes to `hasher`. With AVX-512, one loop does both, and
 /// the checksum is computed while the stores wait for memory.
 ///
-/// The hashed bytes are those that `destination` gets, even if a shared `source` changes meanwhile.
-pub fn copy_and_hash<'a>(destination: &mut [u8], source: impl Into<Piece<'a>>, hasher: &mut BlockHasher) {
-    let source = source.into();
-    assert_eq!(destination.len(), source.byte_count, "the lengths of destination and source differ");
+/// # Panics
+/// If the lengths differ.
+pub fn copy_and_hash(destination: &mut [u8], source: &[u8], hasher: &mut BlockHasher) {
+    assert_eq!(destination.len(), source.len(), "the lengths of destination and source differ");
     #[cfg(target_arch = "x86_64")]
-    if source.byte_count >= x86::MIN_STREAMING_BYTES
+    if source.len() >= x86::MIN_STREAMING_BYTES
         && is_x86_feature_detected!("avx512f")
         && is_x86_feature_detected!("vpclmulqdq")
     {
-        // SAFETY: the CPU has both features, and the lengths are equal.
+        // SAFETY: the CPU has both features.
         return unsafe { x86::copy_and_fold(destination, source, hasher) };
     }
-    if source.is_shared {
-        return source.copy_then_hash(destination, hasher);
-    }
-    // SAFETY: a piece that is not shared was made from a slice with its lifetime.
-    let source = unsafe { std::slice::from_raw_parts(source.address, source.byte_count) };
     hasher.update(source);
     copy_streaming(destination, source);
 }
@@ -109,8 +43,6 @@ mod x86 {
     use std::arch::x86_64::*;
 
     use kvfence_core::checksum::{BlockHasher, compute_fold_factors};
-
-    use super::Piece;
 
     /// Below this, the fence after the stores costs more than they save.
     pub(super) const MIN_STREAMING_BYTES: usize = 2048;
@@ -129,34 +61,33 @@ mod x86 {
         unsafe { destination.align_to_mut::<[Line; N]>() }
     }
 
-    /// Reads each byte of `source`, which must have the length of `destination`, once.
-    #[target_feature(enable = "avx512f,vpclmulqdq")]
-    pub(super) fn copy_and_fold(destination: &mut [u8], source: Piece<'_>, hasher: &mut BlockHasher) {
-        /// A volatile read of this type is one unaligned load, which the compiler may not repeat.
-        #[repr(C, packed)]
-        #[derive(Clone, Copy)]
-        struct UnalignedLine(__m512i);
+    fn copy_then_hash(destination: &mut [u8], source: &[u8], hasher: &mut BlockHasher) {
+        destination.copy_from_slice(source);
+        hasher.update(source);
+    }
 
+    #[target_feature(enable = "avx512f,vpclmulqdq")]
+    pub(super) fn copy_and_fold(destination: &mut [u8], source: &[u8], hasher: &mut BlockHasher) {
         let (head, groups, tail) = split_groups::<GROUP_LINE_COUNT>(destination);
         if groups.is_empty() {
-            return source.copy_then_hash(destination, hasher);
+            return copy_then_hash(destination, source, hasher);
         }
-        let middle_range = head.len()..head.len() + size_of_val(groups);
-        let middle = source.slice(middle_range.clone());
-        source.slice(0..middle_range.start).copy_then_hash(head, hasher);
-        hasher.update_folded::<GROUP_BYTES>(middle.byte_count, |register| {
+        let (source_head, rest) = source.split_at(head.len());
+        let (middle, source_tail) = rest.split_at(size_of_val(groups));
+        copy_then_hash(head, source_head, hasher);
+        hasher.update_folded::<GROUP_BYTES>(middle.len(), |register| {
             let [low_factor, high_factor] = const { compute_fold_factors(GROUP_BYTES) };
             let factors = _mm512_broadcast_i32x4(_mm_set_epi64x(high_factor as i64, low_factor as i64));
             let mut sums = [_mm512_setzero_si512(); GROUP_LINE_COUNT];
             // What the earlier groups add to the next one.
             let mut carries = sums;
             carries[0] = _mm512_maskz_set1_epi64(1, register as i64);
-            let source_lines = middle.address.cast::<UnalignedLine>();
-            for (group_index, group) in groups.iter_mut().enumerate() {
-                for (index, line) in group.iter_mut().enumerate() {
-                    // SAFETY: `middle` has a line for each line of `groups`.
-                    let value =
-                        unsafe { source_lines.add(group_index * GROUP_LINE_COUNT + index).read_volatile().0 };
+            for (group, source_group) in groups.iter_mut().zip(middle.as_chunks::<GROUP_BYTES>().0) {
+                for (index, (line, bytes)) in
+                    group.iter_mut().zip(source_group.as_chunks::<64>().0).enumerate()
+                {
+                    // SAFETY: `bytes` covers 64 bytes.
+                    let value = unsafe { _mm512_loadu_si512(bytes.as_ptr().cast()) };
                     // SAFETY: `line` is aligned, and the fence below comes before any other access to it.
                     unsafe { _mm512_stream_si512(line.0.as_mut_ptr().cast(), value) };
                     sums[index] = _mm512_xor_si512(carries[index], value);
@@ -170,7 +101,7 @@ mod x86 {
             // SAFETY: both types are plain bytes of the same size.
             unsafe { std::mem::transmute::<[__m512i; GROUP_LINE_COUNT], [u8; GROUP_BYTES]>(sums) }
         });
-        source.slice(middle_range.end..source.byte_count).copy_then_hash(tail, hasher);
+        copy_then_hash(tail, source_tail, hasher);
     }
 
     pub(super) fn copy_non_temporal(destination: &mut [u8], source: &[u8]) {
@@ -228,36 +159,6 @@ mod tests {
     use proptest::prelude::any;
 
     use super::*;
-
-    #[test]
-    fn checksum_covers_the_copy_of_a_source_that_changes() {
-        use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
-        let (key, is_done) = (BlockKey([1; 32]), AtomicBool::new(false));
-        let source: Vec<_> = (0..5000).map(|_| AtomicU8::new(0)).collect();
-        let mismatch_count = std::thread::scope(|scope| {
-            scope.spawn(|| {
-                while !is_done.load(Relaxed) {
-                    source.iter().step_by(7).for_each(|byte| _ = byte.fetch_add(1, Relaxed));
-                }
-            });
-            let mut destination = vec![0; source.len() + 64];
-            let is_mismatch = |&round: &usize| {
-                let (byte_count, mut hasher) = (source.len() >> (round % 3), BlockHasher::new(&key));
-                let destination = &mut destination[round % 64..][..byte_count];
-                // SAFETY: `source` outlives the piece.
-                copy_and_hash(
-                    destination,
-                    unsafe { Piece::from_shared(source.as_ptr().cast(), byte_count) },
-                    &mut hasher,
-                );
-                hasher.finish() != Checksum::compute(&key, destination)
-            };
-            let mismatch_count = (0..50_000).filter(is_mismatch).count();
-            is_done.store(true, Relaxed);
-            mismatch_count
-        });
-        assert_eq!(mismatch_count, 0);
-    }
 
     proptest::proptest! {
         #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
 use kvfence_core::message::Commit;
-use kvfence_host_cache::{HostCache, Name};
+use kvfence_host_cache::{CacheKey, HostCache, READ_PIECE_BYTES, Reader};
 use kvfence_net::WorkerPool;
 
 use super::call_context::CallContext;
@@ -32,9 +32,9 @@ pub(super) struct CachedRead {
 }
 
 impl CachedRead {
-    fn get_name(&self, index: usize) -> Name<'_> {
+    fn get_cache_key(&self, index: usize) -> CacheKey<'_> {
         let keys = &self.context.keys;
-        Name {
+        CacheKey {
             namespace: keys.identity().namespace(),
             key: &keys.keys()[index],
             epoch: self.evidence.grant.epoch,
@@ -42,41 +42,53 @@ impl CachedRead {
     }
 
     /// Reports which of `blocks` are cached, and starts copying those.
-    pub(super) fn start(self, sink: &impl EventSink, workers: &WorkerPool, mut blocks: Vec<(usize, Commit)>) {
-        let mut results = Vec::with_capacity(blocks.len());
-        blocks.retain(|(index, commit)| {
-            let is_cached = self.cache.confirm(self.get_name(*index), Some(commit));
-            results.push((*index, is_cached));
-            is_cached
-        });
+    pub(super) fn start(self, sink: &impl EventSink, workers: &WorkerPool, blocks: Vec<(usize, Commit)>) {
+        let (mut results, mut copies) = (Vec::with_capacity(blocks.len()), Vec::new());
+        for (index, commit) in blocks {
+            let reader = self.cache.find_copy(self.get_cache_key(index), commit.id);
+            results.push((index, reader.is_some()));
+            copies.extend(reader.map(|reader| (index, commit, reader)));
+        }
         // This runs as an action, so the driver looks for events next.
         let call = self.call;
         sink.queue(create_event(move |state, now| state.handle_cache_search(now, call, &results)));
         let read = Arc::new(self);
-        for blocks in blocks.chunks(TASK_BYTES.div_ceil(read.context.block_bytes())) {
-            let (read, sink, blocks) = (read.clone(), sink.clone(), blocks.to_vec());
-            workers.spawn(async move {
-                let copied: Vec<_> = blocks
-                    .into_iter()
-                    .map(|(index, commit)| (index, read.copy_block(index, commit)))
-                    .collect();
-                sink.post(move |state, now| {
-                    for (index, block) in copied {
-                        state.handle_cached_block(now, read.call, index, block, &read.evidence);
-                    }
-                });
-            });
+        let (mut copies, task_block_count) =
+            (copies.into_iter(), TASK_BYTES.div_ceil(read.context.block_bytes()));
+        while copies.len() > 0 {
+            let task_copies = copies.by_ref().take(task_block_count).collect();
+            workers.spawn(read.clone().copy_blocks(sink.clone(), task_copies));
         }
     }
 
-    fn copy_block(&self, index: usize, commit: Commit) -> Option<ReceivedBlock> {
-        let (name, mut hasher) = (self.get_name(index), self.context.begin_block(index));
-        let echoed_key = *name.key;
-        let is_complete =
-            self.cache.read(name, commit.id, |piece| self.context.write_piece(index, piece, &mut hasher));
-        let block = is_complete.then_some(ReceivedBlock { echoed_key, commit, hasher })?;
+    async fn copy_blocks(self: Arc<Self>, sink: impl EventSink, copies: Vec<(usize, Commit, Reader)>) {
+        let blocks: Vec<_> = copies
+            .iter()
+            .map(|(index, commit, reader)| (*index, self.copy_block(*index, *commit, reader)))
+            .collect();
+        let (call, evidence) = (self.call, self.evidence);
+        sink.post(move |state, now| {
+            for (index, block) in blocks {
+                state.handle_cached_block(now, call, index, block, &evidence);
+            }
+        });
+        // A confirmation is a write, which can wait for other writes to the file, so it comes after the result.
+        for (index, commit, _) in copies {
+            self.cache.confirm(self.get_cache_key(index), Some(&commit), evidence.sent_at);
+        }
+    }
+
+    fn copy_block(&self, index: usize, commit: Commit, reader: &Reader) -> Option<ReceivedBlock> {
+        let (cache_key, range) = (self.get_cache_key(index), self.context.get_block_range(index));
+        let mut hasher = self.context.begin_block(index);
+        let is_complete = range.clone().step_by(READ_PIECE_BYTES).all(|start| {
+            let piece = start..range.end.min(start + READ_PIECE_BYTES);
+            self.context.memory.write(piece, |segments| reader.read_piece(segments, &mut hasher))
+                == Some(true)
+        });
+        let block = is_complete.then_some(ReceivedBlock { echoed_key: *cache_key.key, commit, hasher })?;
         if block.verify(self.context.block_bytes()).is_err() {
-            self.cache.discard(self.get_name(index));
+            self.cache.discard(cache_key);
         }
         Some(block)
     }
@@ -96,7 +108,7 @@ pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, lo
             });
         }
         let ring = sink.get_ring();
-        let blocks = cache.claim_rechecks(|epoch| ring.contains_epoch(epoch), MAX_RECHECK_COUNT);
+        let blocks = cache.list_rechecks(|epoch| ring.contains_epoch(epoch), MAX_RECHECK_COUNT);
         let mut groups = HashMap::<_, Vec<_>>::new();
         blocks.iter().for_each(|(namespace, epoch, key)| {
             groups.entry((namespace.clone(), *epoch)).or_default().push(*key)

@@ -4,7 +4,7 @@ use std::sync::{Arc, Condvar};
 use std::time::Duration;
 
 use kvfence_core::ring::Ring;
-use kvfence_host_cache::{HostCache, Name};
+use kvfence_host_cache::{CacheKey, HostCache};
 use kvfence_net::ClientSecurity;
 use tokio::sync::Notify;
 
@@ -168,11 +168,15 @@ impl Resources {
                 let cache = cache.clone().expect("only a client with a host cache reads it");
                 CachedRead { cache, call, context, evidence }.start(sink, &runtime.workers, blocks);
             }
-            Effect::Other(Action::ConfirmCached { namespace, epoch, answers, .. }, _) => {
+            Effect::Other(Action::ConfirmCached { namespace, epoch, sent_at, answers }, _) => {
                 let cache = cache.clone().expect("only a client with a host cache rechecks it");
                 runtime.maintenance().spawn(async move {
                     for (key, commit) in &answers {
-                        cache.confirm(Name { namespace: &namespace, key, epoch }, commit.as_ref());
+                        cache.confirm(
+                            CacheKey { namespace: &namespace, key, epoch },
+                            commit.as_ref(),
+                            sent_at,
+                        );
                     }
                 });
             }

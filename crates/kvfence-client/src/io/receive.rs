@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use kvfence_core::acceptance::ReceivedBlock;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Reply, Response};
-use kvfence_host_cache::{HostCache, Insertion, Name};
+use kvfence_host_cache::{CacheKey, HostCache, Insertion};
 use kvfence_net::{Frame, NetError, Receiver};
 
 use super::call_context::CallContext;
@@ -39,7 +39,7 @@ impl Arrival {
     fn write_piece(&mut self, piece: &[u8]) {
         let is_in_order = self.received_bytes == self.block.hasher.byte_count();
         self.received_bytes += piece.len();
-        if is_in_order && self.context.write_piece(self.index, piece.into(), &mut self.block.hasher) {
+        if is_in_order && self.context.write_piece(self.index, piece, &mut self.block.hasher) {
             self.insertion.iter_mut().for_each(|insertion| insertion.write(piece));
         }
     }
@@ -127,15 +127,17 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
         let &Reply::Block { index: position, grant, key, commit } = reply else { return None };
         let ((context, cache_weight), index) =
             self.targets.lock().take_block(request_id, position as usize)?;
-        let name = Name {
+        let cache_key = CacheKey {
             namespace: context.keys.identity().namespace(),
             key: &context.keys.keys()[index],
             epoch: grant.epoch,
         };
+        // The get was sent after its call began.
+        let sent_at = context.start_timestamp;
         let insertion = self
             .cache
             .as_ref()
-            .and_then(|cache| cache.begin_insert(name, &cache_weight.scale_popularity(commit)));
+            .and_then(|cache| cache.begin_insert(cache_key, &cache_weight.scale_popularity(commit), sent_at));
         let block = ReceivedBlock { echoed_key: key, commit, hasher: context.begin_block(index) };
         Some(Arrival {
             request_id,

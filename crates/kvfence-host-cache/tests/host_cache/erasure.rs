@@ -6,37 +6,79 @@ use std::os::fd::AsRawFd;
 use std::thread::sleep;
 use std::time::Duration;
 
+use kvfence_core::message::Commit;
 use kvfence_host_cache::{HostCache, clear};
+use kvfence_net::clock::read_clock;
 
 use crate::support::*;
 
 #[test]
-fn each_copy_is_handed_to_one_client_that_can_recheck_it() {
+fn copy_is_due_for_every_client_that_can_recheck_it_until_one_has_an_answer() {
     let directory = create_directory();
     let blocks = create_blocks("a", 5000, 50, 1);
     let mut settings = create_settings(directory.path(), 4 * MIB);
     settings.timing.recheck_interval = Duration::from_secs(2);
     let first = open_cache(&settings);
-    // Other settings give a separate mapping, as another process has.
+    // Other settings give a separate view, as another process has.
     settings.timing.sweep_interval *= 2;
     let second = open_cache(&settings);
     fill_cache(&second, &blocks);
     fill_cache(&first, &blocks);
-    assert_eq!(first.claim_rechecks(|_| true, 100), []);
+    assert_eq!(first.list_rechecks(|_| true, 100), []);
     sleep(settings.timing.recheck_interval);
 
-    assert_eq!(first.claim_rechecks(|_| false, 100), []);
+    assert_eq!(first.list_rechecks(|_| false, 100), []);
     assert_eq!(
-        HostCache::open(settings.clone(), "cluster", Some(&["b".into()])).claim_rechecks(|_| true, 100),
+        HostCache::open(settings.clone(), "cluster", Some(&["b".into()])).list_rechecks(|_| true, 100),
         []
     );
-    assert_eq!(HostCache::open(settings, "other", None).claim_rechecks(|_| true, 100), []);
-    let rechecks = [first.claim_rechecks(|_| true, 20), second.claim_rechecks(|epoch| *epoch == EPOCH, 100)];
-    assert_eq!(rechecks.each_ref().map(Vec::len), [20, 30]);
+    assert_eq!(HostCache::open(settings, "other", None).list_rechecks(|_| true, 100), []);
     let expected: HashSet<_> =
         blocks.iter().map(|block| (block.namespace.clone(), EPOCH, block.key)).collect();
-    assert_eq!(rechecks.into_iter().flatten().collect::<HashSet<_>>(), expected);
-    wait_until("unanswered rechecks are repeated", || !first.claim_rechecks(|_| true, 100).is_empty());
+    // The first client gets no answers, and a limit starves no copy.
+    let samples =
+        (0..100).map(|_| first.list_rechecks(|_| true, 20)).inspect(|sample| assert_eq!(sample.len(), 20));
+    assert_eq!(samples.flatten().collect::<HashSet<_>>(), expected);
+    assert_eq!(HashSet::from_iter(second.list_rechecks(|epoch| *epoch == EPOCH, 100)), expected);
+    assert!(blocks.iter().all(|block| block.confirm(&second)));
+    assert_eq!(first.list_rechecks(|_| true, 100), []);
+}
+
+#[test]
+fn answer_that_is_read_late_extends_neither_the_age_nor_the_confirmation() {
+    const DELAY: Duration = Duration::from_secs(1);
+    let directory = create_directory();
+    let mut settings = create_settings(directory.path(), 4 * MIB);
+    settings.timing.recheck_interval = DELAY;
+    let (cache, blocks) = (open_cache(&settings), create_blocks("a", 5000, 3, 1));
+    fill_cache(&cache, &blocks[..2]);
+    let sent_at = read_clock();
+    sleep(DELAY);
+    let aged_commit = |block: &Block| Commit { remaining_age: Some(DELAY), ..block.commit };
+    assert!(!cache.confirm(blocks[0].get_cache_key(), Some(&aged_commit(&blocks[0])), sent_at));
+    assert!(cache.begin_insert(blocks[2].get_cache_key(), &aged_commit(&blocks[2]), sent_at).is_none());
+    assert!(cache.confirm(blocks[1].get_cache_key(), Some(&blocks[1].commit), sent_at));
+    assert_eq!(cache.list_rechecks(|_| true, 100), [(blocks[1].namespace.clone(), EPOCH, blocks[1].key)]);
+    wait_until("the bytes are erased", || !contains_bytes(directory.path(), &blocks[0]));
+}
+
+#[test]
+fn slow_replacement_does_not_postpone_the_erasure_of_the_old_bytes() {
+    for has_maximum_age in [true, false] {
+        let directory = create_directory();
+        let mut settings = create_settings(directory.path(), 400 << 10);
+        settings.timing.claim_timeout = Duration::from_secs(600);
+        settings.timing.replacement_timeout = Duration::from_secs(if has_maximum_age { 600 } else { 1 });
+        let (cache, mut old) = (open_cache(&settings), Block::new("a", 300 << 10, 0, 1));
+        fill_cache(&cache, std::slice::from_ref(&old));
+        old.commit.remaining_age = has_maximum_age.then_some(Duration::from_secs(1));
+        assert!(old.confirm(&cache));
+        // Aborted claims pass the deadline on.
+        let new = Block::new("a", 300 << 10, 1, 2);
+        drop(new.begin_insert(&cache).unwrap());
+        let _insertion = begin_insertion(&cache, &new);
+        wait_until("the bytes are erased", || !contains_bytes(directory.path(), &old));
+    }
 }
 
 #[test]
@@ -80,7 +122,7 @@ fn restarted_client_keeps_what_it_confirms_and_erases_the_rest_and_then_the_file
 
     let cache = open_cache(&settings);
     wait_until("the cache is attached", || cache.get_status().is_attached);
-    assert_eq!((cache.get_status().block_count, cache.claim_rechecks(|_| true, 10).len()), (2, 2));
+    assert_eq!((cache.get_status().block_count, cache.list_rechecks(|_| true, 10).len()), (2, 2));
     wait_until("the unconfirmed copy is erased", || {
         assert!(blocks[0].confirm(&cache));
         !contains_bytes(directory.path(), &blocks[1])

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use kvfence_host_cache::Settings;
 
@@ -29,12 +30,50 @@ fn small_or_full_file_system_costs_only_misses() {
 
     let filler = directory.join("filler");
     assert!(fs::write(&filler, vec![1; 16 * MIB]).is_err());
-    // These lookups touch index pages that cannot be allocated.
+    // These insertions need pages that cannot be allocated.
     for block in create_blocks("a", 64 << 10, 3000, 2).iter().chain(&create_blocks("b", 100, 100, 2)) {
         block.restore(&cache);
     }
     fs::remove_file(filler).unwrap();
     fill_cache(&cache, &create_blocks("a", 64 << 10, 100, 3));
+}
+
+#[test]
+fn clients_that_grow_at_once_leave_half_of_a_small_file_system_and_give_memory_back() {
+    let Some((directory, _)) = get_assignment() else {
+        return run_in_mount_namespace("mount -t tmpfs -o size=64m tmpfs \"$PWD\"");
+    };
+    let measure_used_bytes = || {
+        let statistics = rustix::fs::statvfs(&directory).unwrap();
+        ((statistics.f_blocks - statistics.f_bavail) * statistics.f_frsize) as usize
+    };
+    // Different settings give each client its own view and thread, as processes have.
+    let caches: Vec<_> = (0..8)
+        .map(|index| {
+            let mut settings = create_settings(&directory, 1 << 30);
+            settings.timing.sweep_interval += Duration::from_millis(index);
+            open_cache(&settings)
+        })
+        .collect();
+    let blocks = ["a", "b", "c", "d"].map(|tenant| create_blocks(tenant, 2 * MIB, 16, 1)).concat();
+    let mut full_round_count = 0;
+    wait_until("the cache has been full for a while", || {
+        caches.iter().for_each(|cache| blocks.iter().for_each(|block| drop(block.begin_insert(cache))));
+        let used_bytes = measure_used_bytes();
+        assert!(used_bytes <= 33 * MIB, "{used_bytes} bytes are in use");
+        full_round_count += usize::from(used_bytes >= 28 * MIB);
+        full_round_count == 50
+    });
+    fs::write(directory.join("engine"), vec![1; 20 * MIB]).unwrap();
+    wait_until("half is free again", || measure_used_bytes() <= 32 * MIB);
+}
+
+#[test]
+fn cache_grows_while_a_stopped_process_has_the_directory_locked() {
+    let directory = create_directory();
+    let holder = fs::File::open(directory.path()).unwrap();
+    rustix::fs::flock(&holder, rustix::fs::FlockOperation::LockExclusive).unwrap();
+    fill_cache(&open_cache(&create_settings(directory.path(), 8 * MIB)), &create_blocks("a", MIB, 7, 1));
 }
 
 #[test]

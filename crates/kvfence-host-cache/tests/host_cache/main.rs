@@ -2,10 +2,11 @@
 
 mod damage;
 mod erasure;
+mod formats;
 mod limits;
 mod popularity;
+mod process_resources;
 mod processes;
-mod signals;
 mod storage;
 mod support;
 mod worker;

@@ -16,7 +16,7 @@ const CLUSTER_REQUESTS_PER_SECOND: usize = 325;
 #[test]
 fn one_host_of_many_comes_close_to_the_hit_rate_of_the_hottest_blocks() {
     let directory = create_directory();
-    let cache = open_cache(&create_settings(directory.path(), SLOT_COUNT * (4096 + 141) + 8192));
+    let cache = open_cache(&create_settings(directory.path(), SLOT_COUNT * (4096 + 128) + 8192));
     fill_cache(&cache, &create_blocks("a", 1, SLOT_COUNT, 0));
     let mut blocks =
         create_blocks("a", 1, SLOT_COUNT + PROMPT_COUNT * PROMPT_BLOCKS, 0).split_off(SLOT_COUNT);

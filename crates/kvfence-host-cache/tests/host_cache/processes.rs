@@ -18,6 +18,7 @@ const SLOT_COUNT: usize = 13;
 pub fn create_churn_settings(directory: &Path) -> Settings {
     let mut settings = create_settings(directory, 4 * MIB);
     settings.timing.claim_timeout = Duration::from_millis(30);
+    settings.timing.replacement_timeout = Duration::from_millis(30);
     settings
 }
 
@@ -29,19 +30,15 @@ pub fn run_churn(cache: &HostCache, duration: Duration) -> usize {
         let (tenant, block_bytes) =
             *[("a", BLOCK_BYTES), ("b", BLOCK_BYTES), ("b", 5000)].choose(&mut random).unwrap();
         let block = Block::new(tenant, block_bytes, random.random_range(0..20), random.random_range(0..1000));
-        cache.read(block.get_name(), block.commit.id, |piece| {
+        block.read_and_inspect(cache, |piece| {
             // Erased bytes are zeros, and damage is 0xff.
             let is_foreign = |byte: &u8| ![block.get_tenant_bits(), 0, 0xf0].contains(&(byte & 0xf0));
-            assert!(
-                !piece.to_vec().iter().step_by(509).any(is_foreign),
-                "a read passed another tenant's bytes"
-            );
-            true
+            assert!(!piece.iter().step_by(509).any(is_foreign), "a read passed another tenant's bytes");
         });
         hit_count += usize::from(block.restore(cache));
         if random.random_ratio(1, 50) {
-            cache.discard(block.get_name());
-            cache.claim_rechecks(|_| true, 10);
+            cache.discard(block.get_cache_key());
+            cache.list_rechecks(|_| true, 10);
         }
     }
     hit_count
@@ -89,7 +86,9 @@ fn kills_and_stops_at_random_times_mix_no_tenants_and_lose_no_slot() {
 fn writer_that_resumes_after_its_claim_was_reclaimed_changes_nothing() {
     let block = Block::new("a", BLOCK_BYTES, 1, 9000);
     if let Some((directory, _)) = get_assignment() {
-        let cache = open_cache(&create_settings(&directory, 4 * MIB));
+        let mut settings = create_settings(&directory, 4 * MIB);
+        settings.timing.claim_timeout = Duration::from_secs(1);
+        let cache = open_cache(&settings);
         let (mut insertion, bytes) = (begin_insertion(&cache, &block), block.generate_bytes());
         insertion.write(&bytes[..8192]);
         stop_process();
@@ -113,20 +112,20 @@ fn writer_that_resumes_after_its_claim_was_reclaimed_changes_nothing() {
 }
 
 #[test]
-fn reader_that_resumes_after_its_slot_was_replaced_gets_no_further_byte() {
+fn reader_that_resumes_after_its_slot_was_replaced_misses_and_gets_no_byte_of_another_tenant() {
     if let Some((directory, _)) = get_assignment() {
         let (cache, block) =
             (open_cache(&create_settings(&directory, 4 * MIB)), Block::new("a", BLOCK_BYTES, 1, 0));
         fill_cache(&cache, std::slice::from_ref(&block));
-        let mut bytes = Vec::new();
-        let is_complete = cache.read(block.get_name(), block.commit.id, |piece| {
-            bytes.extend(piece.to_vec());
-            if bytes.len() == piece.byte_count() {
+        let mut piece_count = 0;
+        let bytes = block.read_and_inspect(&cache, |piece| {
+            assert!(piece.iter().all(|byte| [block.get_tenant_bits(), 0].contains(&(byte & 0xf0))));
+            piece_count += 1;
+            if piece_count == 1 {
                 stop_process();
             }
-            true
         });
-        return assert!(!is_complete && block.generate_bytes().starts_with(&bytes));
+        return assert_eq!((bytes, piece_count), (None, 2));
     }
     for tenant in ["a", "b"] {
         let directory = create_directory();

@@ -1,10 +1,13 @@
 //! Lookup, admission and capacity.
 
+use std::io::IoSliceMut;
 use std::time::Duration;
 
+use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::Epoch;
-use kvfence_host_cache::{HostCache, Name};
+use kvfence_host_cache::{CacheKey, HostCache};
+use kvfence_net::clock::read_clock;
 
 use crate::support::*;
 
@@ -29,13 +32,12 @@ fn copy_matches_only_its_cluster_namespace_epoch_and_commit() {
 
     assert!(!block.confirm(&HostCache::open(settings.clone(), "other", None)));
     assert!(!Block::new("b", 5000, 1, 0).confirm(&cache));
-    assert!(
-        !cache.confirm(
-            Name { epoch: Epoch { incarnation: 1, ..EPOCH }, ..block.get_name() },
-            Some(&block.commit)
-        )
-    );
-    assert!(!cache.read(block.get_name(), CommitId(2), |_| panic!("another commit was read")));
+    assert!(!cache.confirm(
+        CacheKey { epoch: Epoch { incarnation: 1, ..EPOCH }, ..block.get_cache_key() },
+        Some(&block.commit),
+        read_clock()
+    ));
+    assert!(cache.find_copy(block.get_cache_key(), CommitId(2)).is_none());
     let other_tenant = HostCache::open(settings.clone(), "cluster", Some(&["b".into()]));
     assert!(!block.confirm(&other_tenant) && block.read(&other_tenant).is_none());
     assert!(!Block::new("a", 5000, 2, 0).try_insert(&other_tenant));
@@ -44,7 +46,7 @@ fn copy_matches_only_its_cluster_namespace_epoch_and_commit() {
     let expired = Commit { remaining_age: Some(Duration::ZERO), ..block.commit };
     for answer in [None, Some(Commit { id: CommitId(2), ..block.commit }), Some(expired)] {
         fill_cache(&cache, std::slice::from_ref(&block));
-        assert!(!cache.confirm(block.get_name(), answer.as_ref()));
+        assert!(!cache.confirm(block.get_cache_key(), answer.as_ref(), read_clock()));
         assert_eq!(block.read(&cache), None);
         wait_until("the bytes are erased", || !contains_bytes(directory.path(), &block));
     }
@@ -66,7 +68,23 @@ fn only_a_complete_and_published_insertion_is_readable() {
         }
         assert_eq!(block.read(&cache).is_some(), is_published && byte_count == 5000);
     }
-    assert!(!cache.read(block.get_name(), block.commit.id, |_| false));
+}
+
+#[test]
+fn read_fills_any_number_of_segments_and_stays_within_the_block() {
+    let directory = create_directory();
+    let cache = open_cache(&create_settings(directory.path(), 8 * MIB));
+    let blocks = create_blocks("a", 8192, 2, 0);
+    fill_cache(&cache, &blocks);
+    for block in &blocks {
+        let reader = cache.find_copy(block.get_cache_key(), block.commit.id).unwrap();
+        let (mut bytes, mut hasher) = (vec![0; 8192], BlockHasher::new(&block.key));
+        assert!(
+            reader.read_piece(&mut Vec::from_iter(bytes.chunks_mut(3).map(IoSliceMut::new)), &mut hasher)
+        );
+        assert!(!reader.read_piece(&mut [IoSliceMut::new(&mut [0])], &mut hasher));
+        assert!(bytes == block.generate_bytes() && hasher.finish() == Checksum::compute(&block.key, &bytes));
+    }
 }
 
 #[test]

@@ -1,18 +1,20 @@
 //! Blocks with known bytes, and caches with short time limits.
 
 use std::fs;
+use std::io::IoSliceMut;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use kvfence_core::checksum::Checksum;
+use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::{Epoch, Generation};
-use kvfence_host_cache::{HostCache, Insertion, Name, Settings, Timing};
+use kvfence_host_cache::{CacheKey, HostCache, Insertion, Settings, Timing};
+use kvfence_net::clock::read_clock;
 use tempfile::TempDir;
 
 pub const EPOCH: Epoch = Epoch { generation: Generation([7; 16]), revision: 3, incarnation: 9 };
@@ -37,8 +39,8 @@ impl Block {
         }
     }
 
-    pub fn get_name(&self) -> Name<'_> {
-        Name { namespace: &self.namespace, key: &self.key, epoch: EPOCH }
+    pub fn get_cache_key(&self) -> CacheKey<'_> {
+        CacheKey { namespace: &self.namespace, key: &self.key, epoch: EPOCH }
     }
 
     pub fn get_tenant_bits(&self) -> u8 {
@@ -55,21 +57,32 @@ impl Block {
     }
 
     pub fn confirm(&self, cache: &HostCache) -> bool {
-        cache.confirm(self.get_name(), Some(&self.commit))
+        cache.confirm(self.get_cache_key(), Some(&self.commit), read_clock())
+    }
+
+    pub fn begin_insert(&self, cache: &HostCache) -> Option<Insertion> {
+        cache.begin_insert(self.get_cache_key(), &self.commit, read_clock())
     }
 
     pub fn try_insert(&self, cache: &HostCache) -> bool {
-        let Some(mut insertion) = cache.begin_insert(self.get_name(), &self.commit) else { return false };
+        let Some(mut insertion) = self.begin_insert(cache) else { return false };
         self.generate_bytes().chunks(100_000).for_each(|piece| insertion.write(piece));
         insertion.publish();
         true
     }
 
     pub fn read(&self, cache: &HostCache) -> Option<Vec<u8>> {
-        let mut bytes = Vec::new();
-        let is_complete = cache.read(self.get_name(), self.commit.id, |piece| {
-            bytes.extend(piece.to_vec());
-            true
+        self.read_and_inspect(cache, |_| ())
+    }
+
+    /// Passes the memory of each piece to `inspect` after its read, also if that failed.
+    pub fn read_and_inspect(&self, cache: &HostCache, mut inspect: impl FnMut(&[u8])) -> Option<Vec<u8>> {
+        let reader = cache.find_copy(self.get_cache_key(), self.commit.id)?;
+        let (mut bytes, mut hasher) = (vec![0; self.namespace.block_bytes], BlockHasher::new(&self.key));
+        let is_complete = bytes.chunks_mut(64 << 10).all(|piece| {
+            let is_read = reader.read_piece(&mut [IoSliceMut::new(piece)], &mut hasher);
+            inspect(piece);
+            is_read
         });
         is_complete.then_some(bytes)
     }
@@ -80,7 +93,7 @@ impl Block {
             if self.read(cache) == Some(self.generate_bytes()) {
                 return true;
             }
-            cache.discard(self.get_name());
+            cache.discard(self.get_cache_key());
         }
         self.try_insert(cache);
         false
@@ -119,6 +132,7 @@ pub fn create_settings(directory: &Path, capacity_bytes: usize) -> Settings {
     let timing = Timing {
         sweep_interval: Duration::from_millis(20),
         confirmation_timeout: Duration::from_secs(600),
+        replacement_timeout: Duration::from_secs(10),
         unused_file_timeout: Duration::from_secs(600),
         ..Timing::default()
     };
@@ -154,7 +168,7 @@ pub fn contains_bytes(directory: &Path, block: &Block) -> bool {
 pub fn begin_insertion(cache: &HostCache, block: &Block) -> Insertion {
     let mut insertion = None;
     wait_until("a slot is free", || {
-        insertion = cache.begin_insert(block.get_name(), &block.commit);
+        insertion = block.begin_insert(cache);
         insertion.is_some()
     });
     insertion.unwrap()

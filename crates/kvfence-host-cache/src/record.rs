@@ -1,0 +1,130 @@
+//! The record that describes a slot's content, and its encoding.
+//!
+//! A claim writes the whole record, with a new claim id. Every other change writes only the part from
+//! [`STATE_OFFSET`] on, whose checksum also covers the part before it. A change that arrives after another claim
+//! therefore gives a damaged record, whose slot is erased, and never a record that describes other bytes.
+
+use kvfence_core::keys::BlockKey;
+use kvfence_core::message::CommitId;
+use kvfence_core::ring::{Epoch, Generation};
+
+const LABEL_WORDS: usize = 8;
+const RECORD_WORDS: usize = LABEL_WORDS + 6;
+pub(crate) const RECORD_BYTES: usize = RECORD_WORDS * 8;
+/// The start of the fields that change within one claim.
+pub(crate) const STATE_OFFSET: usize = (LABEL_WORDS + 2) * 8;
+
+/// Each step is a bijection, so a change of one word changes the result. Zeros give 0.
+fn hash_words(words: &[u64]) -> u64 {
+    words.iter().fold(0, |hash, word| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29))
+}
+
+/// The key and the epoch of a copy.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Label([u64; LABEL_WORDS]);
+
+impl Label {
+    pub(crate) fn new(key: &BlockKey, epoch: &Epoch) -> Self {
+        let mut words = [0, 0, 0, 0, 0, 0, epoch.revision, epoch.incarnation];
+        let chunks = key.0.as_chunks().0.iter().chain(epoch.generation.0.as_chunks().0);
+        words.iter_mut().zip(chunks).for_each(|(word, bytes)| *word = u64::from_le_bytes(*bytes));
+        Self(words)
+    }
+
+    pub(crate) fn decode(&self) -> (Epoch, BlockKey) {
+        let get_byte = |index: usize| self.0[index / 8].to_le_bytes()[index % 8];
+        let generation = Generation(std::array::from_fn(|index| get_byte(32 + index)));
+        (
+            Epoch { generation, revision: self.0[6], incarnation: self.0[7] },
+            BlockKey(std::array::from_fn(get_byte)),
+        )
+    }
+
+    pub(crate) fn compute_hash(&self) -> u64 {
+        hash_words(&self.0)
+    }
+}
+
+/// What a slot holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// No memory.
+    #[default]
+    Unallocated,
+    /// Zeros.
+    Free,
+    /// Claimed by a writer.
+    Writing,
+    /// A complete copy.
+    Valid,
+    /// Claimed for allocation or erasure.
+    Changing,
+    /// Bytes that must be erased or overwritten. A damaged record has this phase too.
+    Stale,
+}
+
+/// The default is encoded as zeros.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Record {
+    pub(crate) label: Label,
+    pub(crate) commit_id: u64,
+    /// Random for each claim.
+    pub(crate) claim_id: u64,
+    pub(crate) phase: Phase,
+    /// For a free slot, the popularity that a block needs to be admitted.
+    pub(crate) popularity: u32,
+    /// When the request was sent whose answer last confirmed the copy. For a slot without a copy, its claim's time.
+    pub(crate) time_ms: u64,
+    /// When the sweep must erase the slot, unless it is free or unallocated.
+    pub(crate) deadline_ms: u64,
+}
+
+impl Record {
+    /// Returns the record of a new claim.
+    pub(crate) fn new(phase: Phase, label: Label, commit_id: CommitId) -> Self {
+        Self { label, commit_id: commit_id.0, claim_id: rand::random(), phase, ..Self::default() }
+    }
+
+    pub(crate) fn encode(&self) -> [u8; RECORD_BYTES] {
+        let mut words = [0; RECORD_WORDS];
+        let state = u64::from(self.popularity) << 32 | self.phase as u64;
+        let fields = [self.commit_id, self.claim_id, state, self.time_ms, self.deadline_ms];
+        words.iter_mut().zip(self.label.0.iter().chain(&fields)).for_each(|(word, field)| *word = *field);
+        words[RECORD_WORDS - 1] = hash_words(&words[..RECORD_WORDS - 1]);
+        words.map(u64::to_le_bytes).as_flattened().try_into().expect("a record has whole words")
+    }
+
+    /// A record with a wrong checksum, which a concurrent write can also cause, is stale and past its deadline.
+    pub(crate) fn decode(bytes: &[u8; RECORD_BYTES]) -> Self {
+        let words: [u64; RECORD_WORDS] =
+            std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+        let [label @ .., commit_id, claim_id, state, time_ms, deadline_ms, checksum] = words;
+        let damaged =
+            Self { label: Label(label), commit_id, claim_id, phase: Phase::Stale, ..Self::default() };
+        let phases =
+            [Phase::Unallocated, Phase::Free, Phase::Writing, Phase::Valid, Phase::Changing, Phase::Stale];
+        match phases.get(state as u32 as usize) {
+            Some(&phase) if checksum == hash_words(&words[..RECORD_WORDS - 1]) => {
+                Self { phase, popularity: (state >> 32) as u32, time_ms, deadline_ms, ..damaged }
+            }
+            _ => damaged,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn state_of_an_earlier_claim_of_the_same_block_makes_a_record_stale() {
+        let create_record =
+            || Record { deadline_ms: 5, ..Record::new(Phase::Valid, Label([3; 8]), CommitId(1)) };
+        let (earlier, later) = (create_record(), create_record());
+        let mut bytes = later.encode();
+        assert!(Record::decode(&bytes) == later);
+        bytes[STATE_OFFSET..].copy_from_slice(&earlier.encode()[STATE_OFFSET..]);
+        let record = Record::decode(&bytes);
+        assert_eq!((record.phase, record.deadline_ms), (Phase::Stale, 0));
+    }
+}
