@@ -13,6 +13,7 @@ use crate::identity::Namespace;
 use crate::keys::BlockKey;
 use crate::lease::LeaseGrant;
 use crate::membership::{PeerReply, PeerRequest};
+use crate::moves::{MoveRequest, Offer};
 use crate::ring::{Epoch, Ring, RingVersion};
 
 /// One use adds this much to [`Commit::popularity`].
@@ -141,6 +142,8 @@ pub enum Request {
     ReportCorruption { namespace: Namespace, key: BlockKey },
     /// Adds to the node's prefix hit rate metrics. No answer.
     ReportPrefixes { namespace: Namespace, purpose: Purpose, counts: PrefixCounts },
+    /// A step of a move between two nodes, which needs `Rights::Member`.
+    Move(MoveRequest),
 }
 
 /// A message from a node.
@@ -197,6 +200,8 @@ pub enum Reply {
     Peer(PeerReply),
     /// Sent with request id 0 after a client's [`Request::Advise`].
     Advice(Advice),
+    /// The next blocks for the node that asked; `None` while the sender's ring does not have that node.
+    Offer(Option<Offer>),
 }
 
 /// The answer to a get, for one block.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::admin::fetch_metric;
+use crate::admin::{fetch_metric, fetch_page};
 use crate::config::{ClusterConfig, NodeSpec};
 use crate::process::Process;
 
@@ -76,7 +76,7 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Starts the processes and returns once every node serves and has all nodes in its ring.
+    /// Starts the processes and returns once every node is ready and has all nodes in its ring.
     pub fn start(config: ClusterConfig) -> Result<Self> {
         let membership_url = config.membership_url.clone().unwrap_or_default();
         let mut cluster = Self { nodes: Vec::new(), coordinator: None, membership_url, config };
@@ -88,7 +88,18 @@ impl LocalCluster {
         let specs = (0..cluster.config.node_count).map(|index| cluster.create_node_spec(index));
         cluster.add_nodes(specs.collect::<Result<_>>()?)?;
         cluster.wait_for_complete_rings()?;
+        (0..cluster.nodes.len()).try_for_each(|index| cluster.wait_until_ready(index))?;
         Ok(cluster)
+    }
+
+    /// Waits until node `index` serves and has received its blocks from the other nodes.
+    pub fn wait_until_ready(&self, index: usize) -> Result<()> {
+        let (node, deadline) = (&self.nodes[index], Instant::now() + STARTUP_TIMEOUT);
+        while let Err(error) = fetch_page(&node.admin_address, "/readyz") {
+            ensure!(Instant::now() < deadline, "{} did not become ready: {error:#}", node.name);
+            std::thread::sleep(RING_POLL_INTERVAL);
+        }
+        Ok(())
     }
 
     /// Waits until every node's ring has all nodes, which must all be serving.

@@ -23,6 +23,7 @@ use crate::store::StoreClient;
 /// A request from the node, with the channel for its result.
 pub(crate) enum Command {
     Purge(PurgeScope, oneshot::Sender<Result<u64, PurgeError>>),
+    Drain,
     Leave(oneshot::Sender<()>),
     AnswerPeer(PeerRequest, oneshot::Sender<PeerReply>),
 }
@@ -49,6 +50,8 @@ pub(crate) struct Driver {
     /// The callers of `leave` return when these are dropped.
     leave_replies: Vec<oneshot::Sender<()>>,
     leave_deadline: Option<Timestamp>,
+    /// The end of the last lease.
+    lease_end: Timestamp,
     /// The time of the last warning about the store, while it keeps failing.
     store_warning_at: Option<Timestamp>,
     compaction_failure_count: u64,
@@ -76,6 +79,7 @@ impl Driver {
             last_purge_id: 0,
             leave_replies: Vec::new(),
             leave_deadline: None,
+            lease_end: Timestamp::ZERO,
             store_warning_at: None,
             compaction_failure_count: 0,
         }
@@ -124,9 +128,11 @@ impl Driver {
                 self.purge_replies.insert(self.last_purge_id, reply);
                 self.machine.start_purge(self.last_purge_id, scope, now);
             }
+            Command::Drain => self.machine.start_drain(),
             Command::Leave(reply) => {
                 self.leave_replies.push(reply);
-                self.leave_deadline.get_or_insert(now + self.timing.member_timeout * 3 / 2);
+                self.leave_deadline
+                    .get_or_insert(now.max(self.lease_end) + self.timing.member_timeout * 7 / 12);
                 self.machine.start_leave();
             }
             Command::AnswerPeer(request, reply) => {
@@ -164,19 +170,22 @@ impl Driver {
                 self.start_address_check(call);
             }
             Output::CallPeer(call) => self.start_peer_call(call),
-            Output::BeginEpoch(epoch) => {
+            Output::BeginEpoch(epoch, last_purge) => {
                 tracing::info!(%epoch, "joined the ring");
-                self.hooks.begin_epoch(epoch);
+                self.hooks.begin_epoch(epoch, last_purge);
             }
             Output::EndEpoch => {
                 tracing::info!("the epoch has ended; dropping all blocks");
                 self.hooks.end_epoch();
             }
-            Output::ApplyPurge(position, PurgeScope { tenant, model_version }) => {
-                let block_count = self.hooks.apply_purge(&tenant, model_version.as_deref());
+            Output::ApplyPurge(position, scope) => {
+                let block_count = self.hooks.apply_purge(position, &scope);
                 self.machine.record_purge_count(position, block_count);
             }
-            Output::SetLease(lease) => self.hooks.set_lease(lease),
+            Output::SetLease(lease) => {
+                self.lease_end = lease.map_or(self.lease_end, |lease| lease.expires_at);
+                self.hooks.set_lease(lease);
+            }
             Output::SetRing(ring) => {
                 tracing::debug!(
                     revision = ring.version.revision,

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use kvfence_core::lease::Lease;
 use kvfence_core::limits::MAX_NAME_BYTES;
-use kvfence_core::membership::{Config, Machine, PeerReply, PeerRequest, PurgeError, PurgeScope, Statistics};
+use kvfence_core::membership::{
+    Config, Machine, PeerReply, PeerRequest, PurgeError, PurgePosition, PurgeScope, Statistics,
+};
 use kvfence_core::placement::RunLayout;
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_net::{ClientSecurity, Connection, NetError, connect};
@@ -20,12 +22,13 @@ const COMMAND_QUEUE_LENGTH: usize = 256;
 /// The node as the membership thread sees it. Calls come from that one thread and delay heartbeats,
 /// so their time must not depend on the number of blocks. Each takes effect before it returns.
 pub trait NodeHooks: Send + Sync {
-    /// Creates an empty block store for `epoch`. The node has no lease yet.
-    fn begin_epoch(&self, epoch: Epoch);
+    /// Creates an empty block store for `epoch`, which needs only the purges after `last_purge`. The node has
+    /// no lease yet.
+    fn begin_epoch(&self, epoch: Epoch, last_purge: PurgePosition);
     /// Drops the block store. The lease is already `None`.
     fn end_epoch(&self);
     /// Makes the matching blocks and reservations unusable, and returns the number of those blocks.
-    fn apply_purge(&self, tenant: &str, model_version: Option<&str>) -> u64;
+    fn apply_purge(&self, position: PurgePosition, scope: &PurgeScope) -> u64;
     /// Replaces the lease.
     fn set_lease(&self, lease: Option<Lease>);
     /// Replaces the ring.
@@ -85,8 +88,13 @@ impl Membership {
         self.send_command(|reply| Command::Purge(scope, reply)).await.unwrap_or(Err(PurgeError::NotMember))
     }
 
-    /// Stops serving, waits out the lease and deletes the registration. Gives up after 1.5 member
-    /// timeouts, in which case peers remove the node.
+    /// Starts to give the node weight 0 in the ring. It keeps serving, and does not join again.
+    pub async fn start_drain(&self) {
+        _ = self.commands.send(Command::Drain).await;
+    }
+
+    /// Stops serving, waits out the lease and deletes the registration. Gives up about half a member
+    /// timeout after the lease, in which case peers remove the node.
     pub async fn leave(&self) {
         self.send_command(Command::Leave).await;
     }

@@ -59,6 +59,10 @@ fn create_response(node: &Node, method: &Method, path: &str) -> Response<String>
         "/readyz" if node.state.get_grant(read_clock()).is_none() => {
             (StatusCode::SERVICE_UNAVAILABLE, "the node has no lease")
         }
+        "/readyz" if node.is_draining() => (StatusCode::SERVICE_UNAVAILABLE, "the node drains"),
+        "/readyz" if node.state.get_move_progress(read_clock()).is_filling => {
+            (StatusCode::SERVICE_UNAVAILABLE, "the node still receives its blocks from other members")
+        }
         "/healthz" | "/readyz" => (StatusCode::OK, "ok"),
         _ => (StatusCode::NOT_FOUND, "expected /metrics, /healthz or /readyz"),
     };

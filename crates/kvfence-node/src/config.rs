@@ -1,6 +1,7 @@
 //! The node's flags. Each also has an environment variable and a key in the configuration file.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
@@ -56,6 +57,11 @@ pub struct NodeConfig {
     #[arg(long, env = "KVFENCE_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 65_536)]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=1 << 20))]
     pub max_connections: usize,
+
+    /// Longest time after SIGTERM in which the node serves on and moves its blocks to the others; 0s leaves at once
+    #[arg(long, env = "KVFENCE_DRAIN_TIMEOUT", value_name = "DURATION", default_value = "45s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub drain_timeout: Duration,
 
     /// The tenants' quotas and maximum ages.
     #[command(flatten)]

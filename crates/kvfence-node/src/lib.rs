@@ -17,6 +17,7 @@ mod metrics;
 mod node;
 mod node_state;
 mod policy_options;
+pub mod rebalance;
 mod run;
 pub mod schedule;
 mod security;

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::{Arc, OnceLock, Weak};
 
 use kvfence_core::lease::Lease;
+use kvfence_core::membership::{Phase, PurgePosition, PurgeScope};
 use kvfence_core::message::Rejection;
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
@@ -84,6 +85,10 @@ impl Node {
         membership.ok_or_else(|| Rejection::Failed("the node is stopping".to_owned()))
     }
 
+    pub(crate) fn is_draining(&self) -> bool {
+        self.get_membership().is_ok_and(|membership| membership.get_statistics().phase == Phase::Draining)
+    }
+
     /// Replaces the security settings, which closes the connections of a removed secret.
     pub(crate) fn set_security(&self, security: ServerSecurity) {
         self.security.send_replace(security);
@@ -98,9 +103,9 @@ fn list_extra_members<'a>(ring: &'a Ring, other: &Ring) -> Vec<&'a str> {
 }
 
 impl NodeHooks for Node {
-    fn begin_epoch(&self, epoch: Epoch) {
+    fn begin_epoch(&self, epoch: Epoch, last_purge: PurgePosition) {
         self.end_epoch();
-        self.state.begin_epoch(epoch);
+        self.state.begin_epoch(epoch, last_purge);
         tracing::debug!(%epoch, "began an epoch with an empty block store");
     }
 
@@ -115,8 +120,9 @@ impl NodeHooks for Node {
         }
     }
 
-    fn apply_purge(&self, tenant: &str, model_version: Option<&str>) -> u64 {
-        let block_count = self.state.apply_purge(tenant, model_version, read_clock());
+    fn apply_purge(&self, position: PurgePosition, scope: &PurgeScope) -> u64 {
+        let block_count = self.state.apply_purge(position, scope, read_clock());
+        let PurgeScope { tenant, model_version } = scope;
         tracing::info!(?tenant, ?model_version, block_count, "applied a purge");
         block_count
     }

@@ -5,13 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use kvfence_core::lease::{Lease, LeaseGrant};
+use kvfence_core::membership::{PurgePosition, PurgeScope};
 use kvfence_core::message::{Rejection, Reply, Response};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 use parking_lot::RwLock;
+use tokio::sync::Notify;
 
 use crate::age_inquiries::AgeInquiries;
 use crate::metrics::Metrics;
+use crate::rebalance::{MoveCounters, Progress, Rebalancer};
 use crate::shared_scheduler::SharedScheduler;
 use crate::store::{BlockStore, StoreContext};
 
@@ -19,6 +22,7 @@ use crate::store::{BlockStore, StoreContext};
 #[derive(Default)]
 struct Registration {
     store: Option<Arc<BlockStore>>,
+    rebalancer: Option<Arc<Rebalancer>>,
     lease: Option<Lease>,
     ring: Arc<Ring>,
 }
@@ -29,6 +33,9 @@ pub struct NodeState {
     pub(crate) metrics: Metrics,
     pub(crate) scheduler: Arc<SharedScheduler>,
     pub(crate) age_inquiries: AgeInquiries,
+    pub(crate) move_counters: MoveCounters,
+    /// Notified when the rebalancer should be polled.
+    pub(crate) moves_changed: Notify,
     registration: RwLock<Registration>,
     ring_change_count: AtomicU64,
 }
@@ -45,6 +52,8 @@ impl NodeState {
             metrics: Metrics::default(),
             scheduler: SharedScheduler::new(thread_count, link_bytes_per_second),
             age_inquiries: AgeInquiries::default(),
+            move_counters: MoveCounters::default(),
+            moves_changed: Notify::new(),
             registration: RwLock::default(),
             ring_change_count: AtomicU64::new(0),
         })
@@ -81,6 +90,18 @@ impl NodeState {
         self.registration.read().store.clone()
     }
 
+    /// Returns the current epoch's rebalancer.
+    pub fn get_rebalancer(&self) -> Option<Arc<Rebalancer>> {
+        self.registration.read().rebalancer.clone()
+    }
+
+    /// Returns the progress of the current epoch's moves. The only member of a ring waits for no blocks.
+    pub fn get_move_progress(&self, now: Timestamp) -> Progress {
+        let progress =
+            self.get_rebalancer().map(|rebalancer| rebalancer.get_progress(now)).unwrap_or_default();
+        Progress { is_filling: progress.is_filling && self.get_ring().members.len() > 1, ..progress }
+    }
+
     /// Returns the node's ring.
     pub fn get_ring(&self) -> Arc<Ring> {
         self.registration.read().ring.clone()
@@ -98,9 +119,13 @@ impl NodeState {
         Response { ring_version: self.registration.read().ring.version, reply }
     }
 
-    /// Creates the empty store of `epoch`. The previous epoch must have ended.
-    pub fn begin_epoch(&self, epoch: Epoch) {
-        self.registration.write().store = Some(BlockStore::new(epoch, self.store_context.clone()));
+    /// Creates the empty store of `epoch`, which needs only the purges after `last_purge`. The previous epoch must
+    /// have ended.
+    pub fn begin_epoch(&self, epoch: Epoch, last_purge: PurgePosition) {
+        let store = BlockStore::new(epoch, self.store_context.clone());
+        let rebalancer = Rebalancer::new(store.clone(), last_purge, self.move_counters.clone());
+        let mut registration = self.registration.write();
+        (registration.store, registration.rebalancer) = (Some(store), Some(rebalancer));
         self.metrics.counters.epochs.inc();
     }
 
@@ -108,16 +133,16 @@ impl NodeState {
     #[must_use]
     pub fn end_epoch(&self) -> Option<Arc<BlockStore>> {
         let mut registration = self.registration.write();
-        registration.lease = None;
+        (registration.lease, registration.rebalancer) = (None, None);
         registration.store.take()
     }
 
-    /// Purges the blocks of `tenant`, or of one of its model versions, and returns their number.
-    pub fn apply_purge(&self, tenant: &str, model_version: Option<&str>, now: Timestamp) -> u64 {
-        let block_count = match self.get_store() {
-            Some(store) => store.purge(tenant, model_version, now),
+    /// Applies the purge that has `position` in the log, and returns the number of its blocks.
+    pub fn apply_purge(&self, position: PurgePosition, scope: &PurgeScope, now: Timestamp) -> u64 {
+        let block_count = match self.get_rebalancer() {
+            Some(rebalancer) => rebalancer.apply_purge(position, scope, now),
             None => {
-                self.store_context.record_purge(tenant, model_version, now);
+                self.store_context.record_purge(&scope.tenant, scope.model_version.as_deref(), now);
                 0
             }
         };
@@ -136,6 +161,7 @@ impl NodeState {
         (previous.version != version).then(|| {
             self.ring_change_count.fetch_add(1, Ordering::Release);
             self.scheduler.wake_connections();
+            self.moves_changed.notify_one();
             previous
         })
     }

@@ -1,4 +1,4 @@
-//! A node's life cycle: start, join, reload and leave.
+//! A node's life cycle: start, join, reload, drain and leave.
 
 use std::convert::Infallible;
 use std::net::{SocketAddr, SocketAddrV4};
@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use kvfence_core::credential::Claims;
 use kvfence_membership::Membership;
+use kvfence_net::clock::read_clock;
 use kvfence_net::{
     ClientSecurity, ServerSecurity, Watched, WorkerPool, bind_listener, get_default_thread_count,
 };
@@ -21,6 +22,7 @@ use crate::arena::Arena;
 use crate::config::NodeConfig;
 use crate::listener::{raise_descriptor_limit, serve_clients};
 use crate::node::Node;
+use crate::rebalance::{Drain, drain_node, run_moves};
 use crate::security::SecurityFiles;
 use crate::store::{Policies, StoreContext};
 
@@ -37,8 +39,8 @@ pub struct NodeInfo {
     pub pid: u32,
 }
 
-/// Runs a node until `shutdown` completes and the node has left the ring. Calls `on_ready` when the
-/// node obtains its first lease. Changes of the secret and TLS files take effect while it runs.
+/// Runs a node until `shutdown` completes and the node has drained and left the ring. Calls `on_ready` when
+/// the node obtains its first lease. Changes of the secret and TLS files take effect while it runs.
 pub async fn run_node(
     config: NodeConfig,
     on_ready: impl FnOnce(&NodeInfo),
@@ -79,6 +81,7 @@ pub async fn run_reloadable_node(
     let context = StoreContext::new(arena, policies, rand::random());
     let node = Node::new(config.name, context, security, thread_count, config.link_rate);
     node.start_maintenance().context("cannot start the maintenance thread")?;
+    let (moves, member_timeout) = (run_moves(node.clone())?, config.membership.member_timeout);
     let membership = Arc::new(Membership::start(
         config.membership,
         &info.name,
@@ -98,7 +101,11 @@ pub async fn run_reloadable_node(
     );
 
     let supervise = async {
-        let mut shutdown = pin!(shutdown);
+        let mut shutdown = pin!(async {
+            shutdown.await;
+            drain_node(&node, &membership, Drain::new(config.drain_timeout, member_timeout, read_clock()))
+                .await;
+        });
         let mut on_ready = Some(on_ready);
         loop {
             tokio::select! {
@@ -133,6 +140,7 @@ pub async fn run_reloadable_node(
     tokio::select! {
         () = supervise => Ok(()),
         never = run_inquirer(node.clone()) => match never {},
+        never = moves => match never {},
         never = follow_policies => match never {},
         never = serve_clients(listener, node.clone(), workers, connection_limit) => match never {},
         never = serve_optional_admin => match never {},

@@ -20,6 +20,6 @@ mod thread;
 mod types;
 
 pub use admission::{Decision, Demand, Load};
-pub use shares::Tenant;
+pub use shares::{MOVE_TENANT, Tenant};
 pub use state::Scheduler;
 pub use types::{ConnectionId, Delivery, Route, SendGrant, SendResult, TransferId};

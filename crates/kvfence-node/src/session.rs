@@ -8,6 +8,7 @@
 
 mod action;
 mod authorization;
+mod moves;
 mod puts;
 mod reads;
 mod transfer;
@@ -125,7 +126,8 @@ impl NodeSession {
                 .map(Some),
             Request::Get { mut batch, max_wait, is_probed } => {
                 self.check_batch(&mut batch, Rights::Read).and_then(|block_bytes| {
-                    let get = GetRequest { request_id, batch, block_bytes, max_wait, is_probed };
+                    let get =
+                        GetRequest { request_id, batch, block_bytes, max_wait, is_probed, is_move: false };
                     reads::admit_get(node, &mut self.transfers, get, now).map(Some)
                 })
             }
@@ -138,6 +140,7 @@ impl NodeSession {
             Request::Commit { reservation, checksum } => {
                 self.puts.commit(node, (request_id, reservation), checksum, now)
             }
+            Request::Move(request) => self.handle_move_request(request_id, request, now).map(Some),
             Request::GetStatus => return Ok(Action::Call(NodeCall::CollectStatus)),
             Request::Peer(request) if self.claims.rights >= Rights::Member => {
                 return Ok(Action::Call(NodeCall::Peer(request)));
@@ -151,7 +154,7 @@ impl NodeSession {
             }
         };
         let reply = reply.unwrap_or_else(|rejection| Some(Reply::Rejected(rejection)));
-        Ok(reply.map_or(Action::None, |reply| Action::Respond(node.create_response(reply))))
+        Ok(reply.map_or(Action::None, |reply| Action::Respond(self.node.create_response(reply))))
     }
 
     /// Authorizes `batch`, gives it the block size of the store, and returns the block size of its transfers.

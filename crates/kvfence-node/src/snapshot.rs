@@ -10,7 +10,8 @@ use kvfence_net::clock::read_clock;
 use crate::node::Node;
 use crate::schedule::Load;
 use crate::status::{
-    Counters, LinkStatus, MAX_LISTED_TENANTS, MembershipStatus, MemoryStatus, NodeStatus, TenantStatus,
+    Counters, LinkStatus, MAX_LISTED_TENANTS, MembershipStatus, MemoryStatus, MoveStatus, NodeStatus,
+    TenantStatus,
 };
 
 impl NodeStatus {
@@ -39,6 +40,7 @@ impl NodeStatus {
             is_retransmission_timeout_refused: kvfence_net::is_retransmission_timeout_refused(),
             unusable_file_count: kvfence_net::count_unusable_files(),
             membership: collect_membership(node),
+            moves: collect_moves(node),
             memory: MemoryStatus {
                 capacity_bytes: arena.capacity_bytes() as u64,
                 used_bytes: (arena.capacity_bytes() - arena.free_bytes()) as u64,
@@ -98,6 +100,20 @@ fn collect_membership(node: &Node) -> MembershipStatus {
     let status =
         serde_json::to_value(statistics).and_then(serde_json::from_value).expect("the field types agree");
     MembershipStatus { is_address_unreachable, ..status }
+}
+
+fn collect_moves(node: &Node) -> MoveStatus {
+    let (progress, counters) = (node.state.get_move_progress(read_clock()), &node.state.move_counters);
+    MoveStatus {
+        is_draining: node.is_draining(),
+        is_filling: progress.is_filling,
+        outgoing_count: progress.outgoing_count,
+        incoming_count: progress.incoming_count,
+        delivered_count: counters.delivered_blocks.get(),
+        declined_count: counters.declined_blocks.get(),
+        received_count: counters.received_blocks.get(),
+        failure_count: counters.failed_exchanges.get(),
+    }
 }
 
 fn collect_counters(node: &Node) -> Counters {

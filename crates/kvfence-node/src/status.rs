@@ -42,6 +42,8 @@ declare_status! {
         unusable_file_count: u64 => Gauge("unusable_files"),
         /// The membership protocol.
         membership: MembershipStatus,
+        /// The blocks that move between this node and others.
+        moves: MoveStatus,
         /// The arena.
         memory: MemoryStatus,
         /// The outgoing link.
@@ -78,6 +80,28 @@ declare_status! {
         promise_count: u64 => Counter("membership_promises"),
         /// Purges that this node applied.
         purge_count: u64 => Counter("membership_purges"),
+    }
+}
+
+declare_status! {
+    /// The progress of a drain or a rebalance.
+    MoveStatus {
+        /// Whether the node moves its blocks to others in order to leave.
+        is_draining: bool => Gauge("draining"),
+        /// Whether the node has joined, and is not ready because it still receives its blocks.
+        is_filling: bool => Gauge("filling"),
+        /// The blocks that wait for their owners.
+        outgoing_count: u64 => Gauge("move_pending_blocks", direction = "outgoing"),
+        /// The blocks that other nodes have announced to this one.
+        incoming_count: u64 => Gauge("move_pending_blocks", direction = "incoming"),
+        /// Offered blocks that their owner has confirmed as held.
+        delivered_count: u64 => Counter("moved_blocks", result = "delivered"),
+        /// Blocks that their owner did not take: for its quota, its eviction order, a purge or its release.
+        declined_count: u64 => Counter("moved_blocks", result = "declined"),
+        /// Blocks of other nodes that this node committed.
+        received_count: u64 => Counter("moved_blocks", result = "received"),
+        /// Connections for moves that ended in an error or a timeout.
+        failure_count: u64 => Counter("move_failures"),
     }
 }
 

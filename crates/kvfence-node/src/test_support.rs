@@ -3,6 +3,7 @@
 use bytesize::ByteSize;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::membership::PurgeScope;
 use kvfence_core::ring::{Epoch, Generation};
 
 use crate::arena::Arena;
@@ -18,6 +19,10 @@ pub(crate) fn create_context(memory_bytes: usize, policies: Policies) -> StoreCo
 
 pub(crate) fn create_namespace(tenant: &str, block_bytes: usize) -> Namespace {
     Namespace { tenant: tenant.into(), model_version: "v1".into(), block_bytes }
+}
+
+pub(crate) fn create_purge_scope(tenant: &str) -> PurgeScope {
+    PurgeScope { tenant: tenant.into(), model_version: None }
 }
 
 pub(crate) fn create_key(number: u64) -> BlockKey {

@@ -40,7 +40,7 @@ pub fn check_max_ages(config: &NodeConfig, definition: &clap::Command) -> Result
     Ok(())
 }
 
-/// The first stop signal starts a graceful leave, and the second ends the process at once.
+/// The first stop signal starts a drain and a leave, and the second ends the process at once.
 pub async fn run_node(config: NodeConfig, parse_config: fn() -> Result<NodeConfig>) -> Result<()> {
     let policies = kvfence_node::watch_config_file(&config, parse_config)?;
     let mut signals = StopSignals::install()?;

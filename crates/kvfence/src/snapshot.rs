@@ -35,17 +35,34 @@ pub struct MemberSnapshot {
 }
 
 impl MemberSnapshot {
-    /// Returns `serving`, `fenced` or a [`StatusError::state`].
+    /// Whether the node has a lease under the ring's epoch.
+    pub fn is_serving(&self) -> bool {
+        self.status.as_ref().is_ok_and(|status| {
+            status.lease_remaining_seconds.is_some() && status.epoch == Some(self.member.epoch.to_string())
+        })
+    }
+
+    /// Returns `serving`, `draining`, `leaving`, `fenced` or a [`StatusError::state`].
     pub fn get_state(&self) -> &'static str {
-        match &self.status {
-            Ok(status)
-                if status.lease_remaining_seconds.is_some()
-                    && status.epoch == Some(self.member.epoch.to_string()) =>
-            {
-                "serving"
-            }
-            Ok(_) => "fenced",
-            Err(error) => error.state,
+        if let Err(error) = &self.status {
+            return error.state;
+        }
+        match (self.is_serving(), self.member.weight) {
+            (true, 0) => "draining",
+            (true, _) => "serving",
+            (false, 0) => "leaving",
+            (false, _) => "fenced",
+        }
+    }
+
+    /// Returns the blocks that have yet to leave the node, as `-N`, and to reach it, as `+N`.
+    pub fn format_moves(&self) -> String {
+        match self.status.as_ref().map(|status| (status.moves.outgoing_count, status.moves.incoming_count)) {
+            Err(_) => "-".to_owned(),
+            Ok((0, 0)) => "0".to_owned(),
+            Ok((outgoing_count, 0)) => format!("-{outgoing_count}"),
+            Ok((0, incoming_count)) => format!("+{incoming_count}"),
+            Ok((outgoing_count, incoming_count)) => format!("-{outgoing_count} +{incoming_count}"),
         }
     }
 
@@ -74,10 +91,15 @@ pub async fn collect_snapshots(ring: &Ring, config: &ClientConfig, timeout: Dura
 }
 
 pub fn format_summary(ring: &Ring, snapshots: &[MemberSnapshot]) -> String {
-    let serving_count = snapshots.iter().filter(|snapshot| snapshot.get_state() == "serving").count();
+    let serving_count = snapshots.iter().filter(|snapshot| snapshot.is_serving()).count();
     let (revision, generation) = (ring.version.revision, ring.version.generation);
+    let statuses = snapshots.iter().filter_map(|snapshot| snapshot.status.as_ref().ok());
+    let moves = match statuses.map(|status| status.moves.outgoing_count).sum::<u64>() {
+        0 => String::new(),
+        block_count => format!("; {block_count} blocks to move"),
+    };
     format!(
-        "{serving_count} of {} members serving; ring revision {revision} of generation {generation}",
+        "{serving_count} of {} members serving{moves}; ring revision {revision} of generation {generation}",
         snapshots.len()
     )
 }

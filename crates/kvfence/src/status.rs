@@ -37,15 +37,26 @@ pub async fn print_status(options: StatusOptions) -> Result<()> {
     } else {
         print_snapshots(&ring, &snapshots)?;
     }
-    let is_serving = snapshots.iter().any(|snapshot| snapshot.get_state() == "serving");
+    let is_serving = snapshots.iter().any(MemberSnapshot::is_serving);
     ensure!(is_serving, "none of the ring's {} members is serving", snapshots.len());
     Ok(())
 }
 
 fn print_snapshots(ring: &Ring, snapshots: &[MemberSnapshot]) -> Result<()> {
     print_line(format_summary(ring, snapshots))?;
-    let header =
-        ["NODE", "ADDRESS", "STATE", "EPOCH", "WEIGHT", "MEMORY", "USED", "BLOCKS", "CONNECTIONS", "UPTIME"];
+    let header = [
+        "NODE",
+        "ADDRESS",
+        "STATE",
+        "EPOCH",
+        "WEIGHT",
+        "MEMORY",
+        "USED",
+        "BLOCKS",
+        "CONNECTIONS",
+        "UPTIME",
+        "MOVES",
+    ];
     print_table(header, snapshots.iter().map(format_row))?;
     for snapshot in snapshots {
         if let Err(error) = &snapshot.status {
@@ -74,7 +85,7 @@ fn convert_to_json(snapshot: &MemberSnapshot) -> Value {
     })
 }
 
-fn format_row(snapshot: &MemberSnapshot) -> [String; 10] {
+fn format_row(snapshot: &MemberSnapshot) -> [String; 11] {
     let [memory, used, blocks, connections, uptime] = match &snapshot.status {
         Ok(status) => [
             ByteSize(status.memory.capacity_bytes).to_string(),
@@ -89,5 +100,5 @@ fn format_row(snapshot: &MemberSnapshot) -> [String; 10] {
     let (name, address, state) =
         (member.name.to_string(), member.address.to_string(), snapshot.get_state().into());
     let (epoch, weight) = (snapshot.format_short_epoch(), member.weight.to_string());
-    [name, address, state, epoch, weight, memory, used, blocks, connections, uptime]
+    [name, address, state, epoch, weight, memory, used, blocks, connections, uptime, snapshot.format_moves()]
 }

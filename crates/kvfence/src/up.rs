@@ -16,8 +16,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::output::{print_json, print_line, print_table};
 use crate::signals::StopSignals;
 
-/// How long nodes may take to leave an external membership store before they are killed.
-const LEAVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long nodes may take to drain and to leave an external membership store before they are killed.
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(75);
 
 #[derive(clap::Args)]
 pub struct UpOptions {

@@ -27,8 +27,10 @@ node:
   overheadMiB: 512
   # The CPU request and the number of I/O threads. There is no CPU limit: throttling looks like a pause.
   cores: 2
-  # Time between two restarts of a rolling update, in which the restarted node refills.
-  minReadySeconds: 30
+  # The longest time in which a stopping node moves its blocks to the others. The grace period is 30 s longer.
+  drainTimeoutSeconds: 45
+  # Extra time between two restarts of a rolling update, after the restarted node has its blocks back.
+  minReadySeconds: 0
   extraArgs: []
   extraEnv: []
   extraVolumes: []

@@ -24,8 +24,10 @@ pub enum Violation {
     WrongBytes,
     /// I2: a hit is a put without a commit, or one that the node refused.
     UncommittedHit,
-    /// I3: a hit was reserved under another epoch than the one that served it.
+    /// I3: a block reached the epoch that served or sent it by neither its put nor a chain of moves.
     CrossedEpoch,
+    /// I3: a node committed a moved block after the removal of the sender's epoch or of its own.
+    MovedAfterRemoval,
     /// I3: two registrations had one epoch.
     EpochIssuedTwice,
     /// I3: a node's lease ran past the removal of its epoch.
@@ -59,6 +61,9 @@ pub struct Counters {
     pub cached_hit_count: u64,
     pub rejected_hit_count: u64,
     pub commit_count: u64,
+    pub move_get_count: u64,
+    pub move_count: u64,
+    pub moved_hit_count: u64,
     pub transaction_count: u64,
     pub entry_read_count: u64,
     pub peer_call_count: u64,
@@ -81,6 +86,9 @@ impl std::ops::AddAssign for Counters {
         self.hit_count += other.hit_count;
         self.rejected_hit_count += other.rejected_hit_count;
         self.commit_count += other.commit_count;
+        self.move_get_count += other.move_get_count;
+        self.move_count += other.move_count;
+        self.moved_hit_count += other.moved_hit_count;
         self.transaction_count += other.transaction_count;
         self.entry_read_count += other.entry_read_count;
         self.peer_call_count += other.peer_call_count;
@@ -99,6 +107,8 @@ pub struct Attempt {
     pub namespace: Namespace,
     pub key: BlockKey,
     pub epoch: Epoch,
+    /// The epochs to which the block has moved.
+    receivers: Vec<Epoch>,
     reserved_at: Duration,
     pub is_committed: bool,
     /// The true time at which the block reaches the maximum age.
@@ -108,6 +118,10 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    fn has_reached(&self, epoch: Epoch) -> bool {
+        self.epoch == epoch || self.receivers.contains(&epoch)
+    }
+
     fn has_name(&self, (namespace, key): (&Namespace, BlockKey)) -> bool {
         (&self.namespace.tenant, &self.namespace.model_version, self.key)
             == (&namespace.tenant, &namespace.model_version, key)
@@ -151,6 +165,11 @@ pub fn generate_payload(attempt_id: usize) -> Payload {
     std::array::from_fn(|index| (attempt_id as u64).to_le_bytes()[index % 8])
 }
 
+fn decode_attempt_id(payload: &Payload) -> Option<usize> {
+    let attempt_id = u64::from_le_bytes(*payload.first_chunk()?) as usize;
+    (*payload == generate_payload(attempt_id)).then_some(attempt_id)
+}
+
 pub fn read_payload(block: &CommittedBlock) -> Payload {
     let mut bytes = block.memory().iter_slices().flatten();
     std::array::from_fn(|_| *bytes.next().expect("a block has PAYLOAD_BYTES bytes"))
@@ -169,6 +188,7 @@ impl Checker {
             namespace,
             key,
             epoch,
+            receivers: Vec::new(),
             reserved_at: now,
             is_committed: false,
             expires_at: None,
@@ -199,8 +219,25 @@ impl Checker {
     }
 
     fn find_attempt(&self, payload: &Payload) -> Option<&Attempt> {
-        let attempt_id = u64::from_le_bytes(*payload.first_chunk()?) as usize;
-        self.attempts.get(attempt_id).filter(|_| *payload == generate_payload(attempt_id))
+        self.attempts.get(decode_attempt_id(payload)?)
+    }
+
+    /// Records that `receiver` has committed `payload`, which it read from `sender`.
+    pub fn record_move(&mut self, sender: Epoch, receiver: Epoch, payload: &Payload) {
+        self.counters.move_count += 1;
+        let Some(attempt) = decode_attempt_id(payload).and_then(|id| self.attempts.get_mut(id)) else {
+            return self.report_if(true, Violation::WrongBytes);
+        };
+        let has_crossed_epoch = !attempt.has_reached(sender);
+        attempt.receivers.push(receiver);
+        self.report_if(has_crossed_epoch, Violation::CrossedEpoch);
+        self.report_if(self.is_fenced(sender) || self.is_fenced(receiver), Violation::MovedAfterRemoval);
+    }
+
+    /// Whether no response under `epoch` may pass a final check any more.
+    fn is_fenced(&self, epoch: Epoch) -> bool {
+        let history = &self.epochs[&epoch];
+        history.is_removed && !history.is_split && !self.has_frozen_clock
     }
 
     /// Checks bytes that reach the memory of a call for `namespace`, whether or not they become a hit.
@@ -274,9 +311,7 @@ impl Checker {
 
     /// Checks a response under `epoch` that passed the client's final check.
     pub fn check_acceptance(&mut self, epoch: Epoch) {
-        let history = &self.epochs[&epoch];
-        let is_violated = history.is_removed && !history.is_split && !self.has_frozen_clock;
-        self.report_if(is_violated, Violation::AcceptedAfterRemoval);
+        self.report_if(self.is_fenced(epoch), Violation::AcceptedAfterRemoval);
     }
 
     /// Checks the bytes of a restored block, from a node or a host cache, when it passes the final check.
@@ -298,7 +333,8 @@ impl Checker {
         });
         let is_committed = attempt.is_commit_possible && attempt.is_committed;
         let is_expired = attempt.expires_at.is_some_and(|time| now >= time);
-        let has_crossed_epoch = attempt.epoch != epoch;
+        let has_crossed_epoch = !attempt.has_reached(epoch);
+        self.counters.moved_hit_count += u64::from(attempt.epoch != epoch);
         let history = self.epochs.get_mut(&epoch).expect("the epoch has begun");
         if is_purged && history.has_missed_purge && history.has_outlived_store && !history.is_split {
             history.is_split = true;

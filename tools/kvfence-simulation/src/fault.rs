@@ -27,7 +27,9 @@ pub enum Fault {
     Kill(HostId),
     /// Replaces a node's process by a new one at the same address.
     Restart(HostId),
-    /// Asks a node to leave.
+    /// Asks a node to move its blocks to the others and then to leave, as SIGTERM does.
+    Drain(HostId),
+    /// Asks a node to leave without a drain.
     Leave(HostId),
     /// Starts a node with this name at a new address.
     AddNode(String),
@@ -70,6 +72,14 @@ pub enum Defect {
     SkipLeaseCheck,
     /// The node does not apply purges.
     SkipPurge,
+    /// The receiver of a move takes its own last purge as the sender's.
+    MoveAcrossPurge,
+    /// The receiver of a move counts the block's age from zero.
+    ResetAgeInMove,
+    /// The receiver of a move takes the sender's lease as endless.
+    IgnoreSenderLease,
+    /// The receiver of a move replaces the writer's checksum by that of the received bytes.
+    SkipChecksumInMove,
     /// The node takes every answer of a remover as a promise.
     TreatDeclineAsPromise,
     /// The node takes an unanswered probe as proof that the peer has exited.

@@ -41,7 +41,11 @@ pub enum NodeMessage {
         reply: PeerReply,
     },
     Purge(PurgeScope),
+    Drain,
     Leave,
+    MoveTimer {
+        process_id: u64,
+    },
     /// The socket has a frame or room to write, or a timer of its session is due.
     Ready(SocketId),
     /// The process paused after it had read this request, with its id, and then this time from its clock.
@@ -88,6 +92,9 @@ impl Frame {
             ) => 32 * batch.keys.len(),
             Self::Response(_, Response { reply: Reply::Probed { commits, .. }, .. }, _) => 24 * commits.len(),
             Self::Response(_, Response { reply: Reply::Ring { ring, .. }, .. }, _) => 64 * ring.members.len(),
+            Self::Response(_, Response { reply: Reply::Offer(Some(offer)), .. }, _) => {
+                96 * offer.blocks.len()
+            }
             _ => 0,
         };
         128 + variable_bytes as u64

@@ -15,9 +15,10 @@ use crate::fault::{Defect, Fault};
 use crate::network::{HostId, Noise, STORE_HOST};
 use crate::world::World;
 
-const FAULT_KIND_COUNT: u32 = 19;
+const FAULT_KIND_COUNT: u32 = 20;
 const LOST_HISTORY_KIND: u32 = 17;
 const SUSPENDED_READ_KIND: u32 = 18;
+const INTERRUPTED_MOVE_KIND: u32 = 19;
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(25);
 /// The time in which a cluster must converge after the last fault. It includes the remaining pauses.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -117,6 +118,8 @@ fn run_schedule(
             run_lost_history(&mut world, &mut random);
         } else if kind == SUSPENDED_READ_KIND {
             run_suspended_read(&mut world, &mut random);
+        } else if kind == INTERRUPTED_MOVE_KIND {
+            run_interrupted_move(&mut world, &mut random);
         } else {
             draw_faults(kind, &world, &mut random).into_iter().for_each(|fault| world.inject_fault(fault));
         }
@@ -154,6 +157,7 @@ fn draw_faults(kind: u32, world: &World, random: &mut SmallRng) -> Vec<Fault> {
         6 => vec![Fault::CutOneWay(some_hosts, most_hosts, duration)],
         7 => vec![Fault::Kill(node)],
         8 => vec![Fault::Restart(node)],
+        9 if random.random() => vec![Fault::Drain(node)],
         9 => vec![Fault::Leave(node)],
         10 if random.random() => vec![Fault::AddNode(world.names[&node].clone())],
         10 => vec![Fault::AddNode(format!("added-{host_count}"))],
@@ -231,6 +235,39 @@ fn run_suspended_read(world: &mut World, random: &mut SmallRng) {
     } else {
         Fault::Isolate(vec![node], duration)
     });
+    world.run_for(duration);
+}
+
+/// Starts a drain or a join. Within a round trip of a get for a move, it pauses, kills or fences either side, and
+/// it purges before or after that.
+fn run_interrupted_move(world: &mut World, random: &mut SmallRng) {
+    let node = *world.list_node_hosts().choose(random).expect("the world has a node");
+    if random.random() {
+        world.inject_fault(draw_purge(node, random));
+        world.run_for(Duration::from_millis(500).mul_f64(random.random()));
+    }
+    let name = format!("added-{}", world.context.network.count_hosts());
+    world.inject_fault(if random.random() { Fault::Drain(node) } else { Fault::AddNode(name) });
+    let (get_count, round_trip) =
+        (world.get_counters().move_get_count, 4 * world.context.settings.node_link.delay);
+    let end = world.get_time() + Duration::from_secs(2);
+    while world.get_counters().move_get_count == get_count && world.get_time() < end {
+        world.run_for(round_trip / 2);
+    }
+    world.run_for(round_trip.mul_f64(random.random()));
+    let (nodes, duration) = (world.list_node_hosts(), MAX_FAULT_DURATION.mul_f64(random.random()));
+    for &host in &nodes {
+        match random.random_range(0..8) {
+            0 | 1 => world.inject_fault(Fault::Pause(host, duration)),
+            2 => world.inject_fault(Fault::Restart(host)),
+            3 => world.inject_fault(Fault::Cut(vec![host], vec![STORE_HOST], duration)),
+            4 => world.inject_fault(Fault::Cut(vec![host], nodes.clone(), duration / 6)),
+            _ => {}
+        }
+    }
+    if random.random() {
+        world.inject_fault(draw_purge(*nodes.choose(random).expect("the world has a node"), random));
+    }
     world.run_for(duration);
 }
 

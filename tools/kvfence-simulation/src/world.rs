@@ -217,6 +217,7 @@ impl World {
                 self.inject_fault(Fault::Kill(host));
                 self.nodes.insert(host, Node::start(host, &self.names[&host], &mut self.context));
             }
+            Fault::Drain(host) => network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Drain)),
             Fault::Leave(host) => network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Leave)),
             Fault::AddNode(name) => {
                 let host = self.context.add_host(self.context.settings.node_link);
@@ -265,6 +266,12 @@ impl World {
         self.nodes[&host].machine.get_statistics(self.context.network.read_clock(host))
     }
 
+    /// Whether the node at `host` serves and has received its blocks, as `/readyz` reports.
+    pub fn is_ready(&self, host: HostId) -> bool {
+        self.get_serving_epoch(host).is_some()
+            && !self.nodes[&host].state.get_move_progress(self.context.network.read_clock(host)).is_filling
+    }
+
     /// Returns the ring that the store holds.
     pub fn read_ring(&self) -> Ring {
         self.read_store().build_ring()
@@ -292,7 +299,8 @@ impl World {
         &self.context.checker.violations
     }
 
-    pub(crate) fn is_running(&self, host: HostId) -> bool {
+    /// Whether the node at `host` has a process.
+    pub fn is_running(&self, host: HostId) -> bool {
         self.nodes.contains_key(&host)
     }
 

@@ -20,7 +20,7 @@ use crate::ring::{Epoch, Generation, Member, Ring, RingVersion};
 pub const GENERATION_KEY: &str = "generation";
 /// Present while leases of an earlier generation may still run. No node joins until it is deleted.
 pub const QUARANTINE_KEY: &str = "quarantine";
-/// Rewritten by every join, removal and purge. Its revision is the ring version.
+/// Rewritten by every join, drain, removal and purge. Its revision is the ring version.
 pub const VERSION_KEY: &str = "version";
 /// Holds the most recent purges.
 pub const PURGES_KEY: &str = "purges";

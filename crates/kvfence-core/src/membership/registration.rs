@@ -50,13 +50,13 @@ impl Registration {
     }
 
     /// Returns the value for the next heartbeat.
-    pub fn build_heartbeat(&mut self, removers: Vec<u64>) -> MemberRecord {
+    pub fn build_heartbeat(&mut self, weight: u32, removers: Vec<u64>) -> MemberRecord {
         self.last_sequence += 1;
         if !self.proposed_removers.contains(&removers) {
             self.proposed_removers.push(removers.clone());
         }
         let (sequence, last_purge) = (self.last_sequence, self.last_purge);
-        MemberRecord { sequence, last_purge, removers, votes: Vec::new(), ..self.record.clone() }
+        MemberRecord { weight, sequence, last_purge, removers, votes: Vec::new(), ..self.record.clone() }
     }
 
     /// Records the value that a read of the node's key returned.

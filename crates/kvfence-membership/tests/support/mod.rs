@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use kvfence_core::lease::Lease;
+use kvfence_core::membership::{PurgePosition, PurgeScope};
 use kvfence_core::message::{Reply, Request, Response};
 use kvfence_core::ring::{Epoch, Ring, RingVersion};
 use kvfence_core::time::Timestamp;
@@ -112,7 +113,7 @@ pub struct Hooks {
 }
 
 impl NodeHooks for Hooks {
-    fn begin_epoch(&self, epoch: Epoch) {
+    fn begin_epoch(&self, epoch: Epoch, _: PurgePosition) {
         assert_eq!(self.state.lock().unwrap().epoch.replace(epoch), None);
     }
 
@@ -120,7 +121,8 @@ impl NodeHooks for Hooks {
         assert!(self.state.lock().unwrap().epoch.take().is_some());
     }
 
-    fn apply_purge(&self, tenant: &str, model_version: Option<&str>) -> u64 {
+    fn apply_purge(&self, _: PurgePosition, scope: &PurgeScope) -> u64 {
+        let (tenant, model_version) = (&*scope.tenant, scope.model_version.as_deref());
         let mut state = self.state.lock().unwrap();
         state.purges.push((tenant.into(), model_version.map(Into::into)));
         state.block_counts.remove(tenant).unwrap_or(0)

@@ -27,6 +27,7 @@ fn list_samples(status: &NodeStatus) -> Vec<Sample> {
     status.push_samples(&[], &mut samples);
     status.membership.push_samples(&[], &mut samples);
     status.memory.push_samples(&[], &mut samples);
+    status.moves.push_samples(&[], &mut samples);
     status.link.push_samples(&[], &mut samples);
     status.counters.push_samples(&[], &mut samples);
     for tenant in &status.tenants {

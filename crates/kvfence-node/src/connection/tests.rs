@@ -58,7 +58,7 @@ impl TestNode {
         tokio::spawn(serve_clients(listener, node.clone(), workers, CONNECTION_LIMIT));
         tokio::spawn(serve_admin(admin_listener, node.clone()));
         let started = Self { node, address, admin_address };
-        started.node.begin_epoch(EPOCH);
+        started.node.begin_epoch(EPOCH, Default::default());
         started.grant_lease(EPOCH, Duration::from_secs(3600));
         started
     }
@@ -281,7 +281,7 @@ async fn neither_blocks_nor_reservations_cross_epochs() {
     client.put(&namespace, 1).await;
     let commit = client.begin_put(&namespace, 2).await;
     let epoch = Epoch { revision: 2, ..EPOCH };
-    node.node.begin_epoch(epoch);
+    node.node.begin_epoch(epoch, Default::default());
     node.grant_lease(epoch, Duration::from_secs(3600));
     client.expect_rejection(commit, Rejection::EpochMismatch).await;
     client.expect_rejection(create_get(batch.clone()), Rejection::EpochMismatch).await;
@@ -437,7 +437,7 @@ async fn stalled_clients_release_their_memory_and_connections() {
     let errors = node.node.state.metrics.collect_connection_errors();
     assert_eq!([errors["stalled_reader"], errors["stalled_writer"], errors["handshake_timeout"]], [1, 1, 1]);
     assert_eq!(idle_writer.commit(late_commit).await, CommitOutcome::Refused(Refusal::UnknownReservation));
-    node.node.apply_purge("acme", None);
+    node.node.apply_purge(Default::default(), &create_purge_scope("acme"));
     node.node.state.get_store().unwrap().run_maintenance(read_clock());
     assert_eq!(node.node.state.store_context.arena.free_bytes(), 8 * MIB);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvfence_core::time::Timestamp;
 
 use super::flow::Flow;
-use super::shares::{ShareId, Tenant};
+use super::shares::{MOVE_TENANT, ShareId, Tenant};
 use super::state::Scheduler;
 use super::types::{ConnectionId, TransferId};
 
@@ -73,7 +73,10 @@ impl Backlog {
     }
 
     fn add_queues(&mut self, flow: &Flow, share: Option<ShareId>) {
-        for queue in &flow.queues {
+        // Queued moves delay only other moves.
+        for queue in
+            flow.queues.iter().filter(|queue| queue.share != ShareId::MOVES || share == Some(queue.share))
+        {
             *if Some(queue.share) == share { &mut self.own_bytes } else { &mut self.other_bytes } +=
                 queue.byte_count;
         }
@@ -127,7 +130,7 @@ impl Scheduler {
 
     /// Queues the leading blocks of `demand` that can be sent in time. Call [`Self::take_grant`] afterwards.
     pub fn admit(&mut self, connection: ConnectionId, demand: &Demand, now: Timestamp) -> Decision {
-        if demand.tenant.is_some() {
+        if demand.tenant.as_deref().is_some_and(|tenant| tenant != MOVE_TENANT) {
             self.demand.record_uses(demand.block_count as u64 * demand.block_bytes, now);
         }
         let forecast = self.create_forecast(connection, &demand.tenant, now);

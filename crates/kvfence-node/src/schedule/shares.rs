@@ -11,8 +11,16 @@ const MAX_REMEMBERED_COUNT: usize = 1024;
 /// Whose share a transfer uses. `None` is the share of all pings.
 pub type Tenant = Option<Arc<str>>;
 
+/// The share of all moves to other nodes, which gets only what the other shares leave. No tenant has this name.
+pub const MOVE_TENANT: &str = "";
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ShareId(usize);
+
+impl ShareId {
+    /// The id of [`MOVE_TENANT`].
+    pub(super) const MOVES: Self = Self(0);
+}
 
 #[derive(Default)]
 struct Share {
@@ -20,7 +28,6 @@ struct Share {
     transfer_count: usize,
 }
 
-#[derive(Default)]
 pub(super) struct Shares {
     ids: BTreeMap<Tenant, ShareId>,
     shares: Vec<Share>,
@@ -30,9 +37,20 @@ pub(super) struct Shares {
     active_count: usize,
 }
 
+impl Default for Shares {
+    fn default() -> Self {
+        let shares = vec![Share::default()];
+        Self { ids: BTreeMap::new(), shares, free_ids: Vec::new(), virtual_bytes: 0, active_count: 0 }
+    }
+}
+
 impl Shares {
     pub(super) fn find(&self, tenant: &Tenant) -> Option<ShareId> {
-        self.ids.get(tenant).copied()
+        if tenant.as_deref() == Some(MOVE_TENANT) {
+            Some(ShareId::MOVES)
+        } else {
+            self.ids.get(tenant).copied()
+        }
     }
 
     /// The returned id is valid until the matching [`Self::remove_transfer`].
@@ -72,7 +90,7 @@ impl Shares {
 
     /// The share with the lowest value goes first.
     pub(super) fn get_virtual_bytes(&self, id: ShareId) -> u64 {
-        self.shares[id.0].virtual_bytes
+        if id == ShareId::MOVES { u64::MAX } else { self.shares[id.0].virtual_bytes }
     }
 
     /// Charges a grant of `byte_count` bytes. A full grant now has `grant_bytes`.

@@ -9,7 +9,7 @@ use kvfence_core::time::Timestamp;
 use super::transfer::{Transfer, check_read};
 use super::transfer_queue::TransferQueue;
 use crate::node_state::NodeState;
-use crate::schedule::{Decision, Demand};
+use crate::schedule::{Decision, Demand, MOVE_TENANT};
 
 pub(super) struct GetRequest {
     pub(super) request_id: u64,
@@ -18,6 +18,8 @@ pub(super) struct GetRequest {
     pub(super) block_bytes: usize,
     pub(super) max_wait: Duration,
     pub(super) is_probed: bool,
+    /// Whether another node takes the blocks over. They then count as no hits, and wait for all other gets.
+    pub(super) is_move: bool,
 }
 
 pub(super) fn probe_blocks(
@@ -46,7 +48,7 @@ pub(super) fn probe_blocks(
 pub(super) fn admit_get(
     node: &NodeState,
     transfers: &mut TransferQueue,
-    GetRequest { request_id, batch, block_bytes, max_wait, is_probed }: GetRequest,
+    GetRequest { request_id, batch, block_bytes, max_wait, is_probed, is_move }: GetRequest,
     now: Timestamp,
 ) -> Result<Reply, Rejection> {
     let deadline = now + batch.timeout;
@@ -60,20 +62,26 @@ pub(super) fn admit_get(
         indexes.extend((is_present && !is_context).then_some(index));
     }
     let demand = Demand {
-        tenant: Some(batch.namespace.tenant.clone()),
+        tenant: Some(if is_move { MOVE_TENANT.into() } else { batch.namespace.tenant.clone() }),
         block_bytes: block_bytes as u64,
         block_count: indexes.len(),
         max_wait,
         timeout: deadline.duration_since(now),
     };
     let Decision { wait, block_count, transfer } = transfers.admit(demand, now);
-    let counters = &node.metrics.counters;
-    counters.get_misses.inc_by((batch.keys.len() - batch.context_count as usize - indexes.len()) as u64);
-    counters.refused_gets.inc_by((indexes.len() - block_count) as u64);
+    if !is_move {
+        let counters = &node.metrics.counters;
+        counters.get_misses.inc_by((batch.keys.len() - batch.context_count as usize - indexes.len()) as u64);
+        counters.refused_gets.inc_by((indexes.len() - block_count) as u64);
+    }
     indexes.truncate(block_count);
     indexes.iter().for_each(|&index| admissions[index as usize] = Admission::Queued);
     if block_count > 0 {
-        transfers.insert(transfer, request_id, Transfer::from_get(batch, block_bytes, deadline, indexes));
+        transfers.insert(
+            transfer,
+            request_id,
+            Transfer::from_get(batch, block_bytes, deadline, indexes, is_move),
+        );
     }
     Ok(Reply::Admitted { wait, admissions })
 }

@@ -31,6 +31,7 @@ pub(super) struct Get {
     indexes: VecDeque<u32>,
     /// The block that has begun, and its bytes sent.
     open_block: Option<(Arc<CommittedBlock>, usize)>,
+    is_move: bool,
 }
 
 pub(super) enum Transfer {
@@ -44,8 +45,9 @@ impl Transfer {
         block_bytes: usize,
         deadline: Timestamp,
         indexes: VecDeque<u32>,
+        is_move: bool,
     ) -> Self {
-        Self::Get(Get { batch, block_bytes, deadline, indexes, open_block: None })
+        Self::Get(Get { batch, block_bytes, deadline, indexes, open_block: None, is_move })
     }
 
     /// Returns the memory that the transfer holds, which does not change.
@@ -113,7 +115,7 @@ impl Transfer {
 
 impl Get {
     fn drop_queued_blocks(&mut self, node: &NodeState) {
-        node.metrics.counters.dropped_gets.inc_by(self.indexes.len() as u64);
+        node.metrics.counters.dropped_gets.inc_by(if self.is_move { 0 } else { self.indexes.len() as u64 });
         self.indexes.clear();
     }
 
@@ -139,7 +141,11 @@ impl Get {
             emit(reply, Some(Payload::Block(block, start..end)));
             byte_count += end - start;
         }
-        node.metrics.record_sent(&self.batch.namespace.tenant, byte_count as u64, now);
+        if self.is_move {
+            node.metrics.counters.sent_bytes.inc_by(byte_count as u64);
+        } else {
+            node.metrics.record_sent(&self.batch.namespace.tenant, byte_count as u64, now);
+        }
         byte_count
     }
 
@@ -163,10 +169,10 @@ impl Get {
             self.indexes.pop_front();
             let key = self.batch.keys[index as usize];
             if let Some((block, commit)) = store.get(&self.batch.namespace, &key, now) {
-                node.metrics.counters.get_hits.inc();
+                node.metrics.counters.get_hits.inc_by((!self.is_move).into());
                 return Some((Reply::Block { index, grant, key, commit }, block));
             }
-            node.metrics.counters.get_misses.inc();
+            node.metrics.counters.get_misses.inc_by((!self.is_move).into());
             emit(Reply::Missing { index }, None);
         }
     }

@@ -16,6 +16,7 @@ use super::block::CommittedBlock;
 use super::claims::{ClaimTable, KeyState};
 use super::context::StoreContext;
 use super::index::{Index, Usage};
+use super::migration::BlockHandle;
 
 /// The most blocks removed in one hold of the lock, so that gets do not wait for a large put or purge.
 pub(super) const MAX_REMOVALS_PER_LOCK: usize = 512;
@@ -34,6 +35,8 @@ pub(super) struct State {
     /// Whether a purge has been applied since the maintenance last revoked claims.
     pub(super) has_purged_claims: bool,
     pub(super) is_closed: bool,
+    /// See [`BlockStore::take_recent_commits`].
+    pub(super) recent_commits: Vec<BlockHandle>,
 }
 
 impl State {
@@ -70,7 +73,13 @@ impl BlockStore {
     /// Creates an empty store. The arena's previous store holds its memory until it is closed.
     pub fn new(epoch: Epoch, context: StoreContext) -> Arc<Self> {
         let (index, claims) = (Index::new(), ClaimTable::default());
-        let state = Mutex::new(State { index, claims, has_purged_claims: false, is_closed: false });
+        let state = Mutex::new(State {
+            index,
+            claims,
+            has_purged_claims: false,
+            is_closed: false,
+            recent_commits: Vec::new(),
+        });
         Arc::new(Self { epoch, context, state, allocation_lock: RwLock::new(()) })
     }
 

@@ -13,12 +13,13 @@ use parking_lot::MutexGuard;
 
 use super::age::AgeOrigin;
 use super::block::CommittedBlock;
-use super::block_store::BlockStore;
+use super::block_store::{BlockStore, State};
 use super::put::NotReserved;
 use super::reservation::{BlockSource, Reservation};
 
 /// The most blocks listed in one hold of the lock.
 const MAX_LISTED_PER_LOCK: usize = 512;
+const MAX_RECENT_COMMIT_COUNT: usize = 1 << 14;
 
 /// Names one commit of one store. It does not pin the block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +27,17 @@ pub struct BlockHandle {
     /// See [`BlockMetadata::placement_hash`].
     pub placement_hash: u64,
     id: BlockId,
-    commit_id: CommitId,
+    /// The commit.
+    pub commit_id: CommitId,
+}
+
+impl State {
+    pub(super) fn record_commit(&mut self, id: BlockId, block: &CommittedBlock) {
+        if self.recent_commits.len() < MAX_RECENT_COMMIT_COUNT {
+            let CommittedBlock { placement_hash, commit_id, .. } = *block;
+            self.recent_commits.push(BlockHandle { placement_hash, id, commit_id });
+        }
+    }
 }
 
 impl BlockStore {
@@ -53,6 +64,11 @@ impl BlockStore {
         blocks.dedup_by_key(|(_, handle)| handle.commit_id);
         blocks.sort_by_key(|&(order, _)| order);
         blocks.into_iter().map(|(_, handle)| handle).collect()
+    }
+
+    /// Returns the commits since the last call, up to a limit.
+    pub fn take_recent_commits(&self) -> Vec<BlockHandle> {
+        std::mem::take(&mut self.state.lock().recent_commits)
     }
 
     /// Returns the block, pinned, and its metadata at `now`, if that commit is still readable. It records no use.

@@ -208,6 +208,7 @@ impl BlockStore {
             popularity: Popularity::from_value(metadata.popularity, now).into(),
             age_origin: key_state.inherited_origin.into_iter().fold(age_origin, Ord::min).into(),
         };
+        state.record_commit(claim.id, &block);
         let displaced = state.index.insert(claim.id, block, insertion);
         claim.is_committed = true;
         drop((state, displaced));

@@ -12,7 +12,7 @@ use super::model::{Model, NodeRow, PrefixIncreases, Rates};
 use crate::output::{escape_control_characters, format_percentage};
 
 /// The title and width of each column after the name, the state and the epoch.
-const VALUE_COLUMNS: [(&str, u16); 11] = [
+const VALUE_COLUMNS: [(&str, u16); 12] = [
     ("READ/s", 7),
     ("BACKLOG", 7),
     ("LINK", 6),
@@ -24,6 +24,7 @@ const VALUE_COLUMNS: [(&str, u16); 11] = [
     ("REFUSE/s", 8),
     ("BLOCKS", 8),
     ("CONNS", 6),
+    ("MOVES", 11),
 ];
 const PAGE_ROW_COUNT: u16 = 20;
 
@@ -161,11 +162,16 @@ fn create_node_row(row: &NodeRow) -> Row<'static> {
         format_rate(|rates| format!("{:.0}", rates.refusals + rates.refused_reads)),
         blocks,
         connections,
+        snapshot.format_moves(),
     ];
     let state = snapshot.get_state();
     let labels =
         [escape_control_characters(&snapshot.member.name), state.into(), snapshot.format_short_epoch()];
-    create_row(labels, values).fg(if state == "serving" { Color::Reset } else { Color::Red })
+    create_row(labels, values).fg(match state {
+        "serving" => Color::Reset,
+        "draining" | "leaving" => Color::Yellow,
+        _ => Color::Red,
+    })
 }
 
 fn create_row(labels: [String; 3], values: [String; VALUE_COLUMNS.len()]) -> Row<'static> {

@@ -45,7 +45,7 @@ fn rolling_restart_under_load_causes_only_misses() {
     let list_epochs =
         || fetch_members(&seeds).iter().map(|member| member["epoch"].to_string()).collect::<HashSet<_>>();
     let old_epochs = list_epochs();
-    let report = run_under_load(seeds.clone(), Duration::from_secs(16), || {
+    let report = run_under_load(seeds.clone(), Duration::from_secs(28), || {
         for index in 0..seeds.len() {
             assert!(cluster.terminate_node(index).unwrap().success());
             cluster.restart_node(index).unwrap();

@@ -34,7 +34,8 @@ spec:
       labels: {{- $labels | nindent 8 }}
     spec:
       {{- include "kvfence.podSettings" . | nindent 6 }}
-      terminationGracePeriodSeconds: 60
+      # After the drain, the node waits out the lease that it has advertised.
+      terminationGracePeriodSeconds: {{ add (int $node.drainTimeoutSeconds) 30 }}
       nodeSelector: {{ toJson $node.nodeSelector }}
       tolerations: {{ toJson $node.tolerations }}
       topologySpreadConstraints:
@@ -55,6 +56,7 @@ spec:
             - "--admin-listen=[::]:7501"
             - --memory={{ int $node.memoryMiB }}MiB
             - --threads={{ int $node.cores }}
+            - --drain-timeout={{ int $node.drainTimeoutSeconds }}s
             - {{ printf "--membership=%s" (.Values.membershipUrl | default $coordinator) | quote }}
             {{- include "kvfence.securityArguments" . | nindent 12 }}
             {{- if .Values.tls.secretName }}
@@ -82,6 +84,7 @@ spec:
             httpGet: {path: /healthz, port: admin}
             timeoutSeconds: 5
             failureThreshold: 6
+          # A restarted node is ready once its blocks have come back, which paces a rolling update.
           readinessProbe:
             httpGet: {path: /readyz, port: admin}
             periodSeconds: 2

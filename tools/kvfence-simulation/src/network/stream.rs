@@ -86,7 +86,8 @@ pub struct Stream {
 }
 
 pub(super) struct Connection {
-    client_index: usize,
+    /// `None` if a node opened the connection.
+    client_index: Option<usize>,
     streams: [Stream; 2],
 }
 
@@ -101,6 +102,20 @@ pub(super) enum StreamEvent {
 impl Network {
     /// Opens a connection, sends its handshake and returns the client's socket.
     pub fn connect(&mut self, client_index: usize, client_host: HostId, node_host: HostId) -> SocketId {
+        self.open_connection(Some(client_index), client_host, node_host)
+    }
+
+    /// Like [`Self::connect`], for a node that connects to another.
+    pub fn connect_nodes(&mut self, host: HostId, peer_host: HostId) -> SocketId {
+        self.open_connection(None, host, peer_host)
+    }
+
+    fn open_connection(
+        &mut self,
+        client_index: Option<usize>,
+        client_host: HostId,
+        node_host: HostId,
+    ) -> SocketId {
         let streams = [client_host, node_host].map(|host| Stream { host, ..Stream::default() });
         self.connections.push(Some(Box::new(Connection { client_index, streams })));
         let socket = SocketId(2 * (self.connections.len() - 1));
@@ -247,8 +262,8 @@ impl Network {
     fn notify_process(&mut self, socket: SocketId) {
         let (index, side) = socket.split();
         let connection = self.connections[index].as_ref().expect("the connection exists");
-        let message = match side {
-            0 => Message::Client(connection.client_index, ClientMessage::Ready(socket)),
+        let message = match (side, connection.client_index) {
+            (0, Some(client_index)) => Message::Client(client_index, ClientMessage::Ready(socket)),
             _ => Message::Node(NodeMessage::Ready(socket)),
         };
         self.schedule(connection.streams[side].host, Duration::ZERO, message);

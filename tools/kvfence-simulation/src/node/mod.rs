@@ -1,6 +1,7 @@
-//! A node process: the driver of the production membership machine and sessions.
+//! A node process: the driver of the production membership machine, sessions and rebalancer.
 
 mod connections;
+mod moves;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,11 +12,15 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::store::{HistoryId, TransactionResult};
-use kvfence_core::membership::{Config, Machine, Output, PeerCall, PeerReply, PeerRequest, PurgeScope};
+use kvfence_core::membership::{
+    Config, Machine, Output, PeerCall, PeerReply, PeerRequest, PurgePosition, PurgeScope,
+};
 use kvfence_core::message::Request;
 use kvfence_core::time::Timestamp;
 use kvfence_node::NodeState;
+use kvfence_node::rebalance::Drain;
 use kvfence_node::store::BlockStore;
+use moves::RunningExchange;
 use rand::Rng;
 
 use crate::checker::{PAYLOAD_BYTES, generate_payload};
@@ -26,6 +31,8 @@ use crate::network::{HostId, STORE_HOST, SocketId};
 
 /// The I/O threads of a node. They take no time.
 const THREAD_COUNT: usize = 4;
+/// The default of `--drain-timeout`.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(45);
 
 pub struct Node {
     host: HostId,
@@ -34,6 +41,9 @@ pub struct Node {
     pub state: Arc<NodeState>,
     connections: BTreeMap<SocketId, Box<Connection>>,
     wake_queue: WakeQueue,
+    exchanges: BTreeMap<SocketId, RunningExchange>,
+    drain: Option<Drain>,
+    last_purge: PurgePosition,
     /// The id of the transaction in flight, and the true time of its timeout.
     transaction: Option<(u64, Duration)>,
     /// The store's restart count when the current connection to it was opened.
@@ -52,13 +62,18 @@ impl Node {
         let config =
             Config { name: name.into(), address, weight: 1, run_layout: context.settings.run_layout, timing };
         context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Wake));
+        let process_id = context.network.allocate_id();
+        context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::MoveTimer { process_id }));
         Self {
             host,
-            process_id: context.network.allocate_id(),
+            process_id,
             machine: Machine::new(config, context.network.random.random()),
             state: NodeState::new(context.store_context.clone(), THREAD_COUNT, None),
             connections: BTreeMap::new(),
             wake_queue: WakeQueue::default(),
+            exchanges: BTreeMap::new(),
+            drain: None,
+            last_purge: PurgePosition::default(),
             transaction: None,
             connection: None,
             wake_at: Duration::ZERO,
@@ -81,7 +96,10 @@ impl Node {
 
     /// Resets the connections, as the kernel does when the process ends.
     pub fn exit(self, context: &mut Context) {
-        self.connections.into_keys().for_each(|socket| context.network.close_socket(socket));
+        self.connections
+            .into_keys()
+            .chain(self.exchanges.into_keys())
+            .for_each(|socket| context.network.close_socket(socket));
     }
 
     /// Handles a message of the data path, and returns any other message.
@@ -95,6 +113,16 @@ impl Node {
             self.state.set_lease(self.state.get_lease().map(extend));
         }
         let socket = match message {
+            NodeMessage::MoveTimer { process_id } => {
+                if process_id == self.process_id {
+                    self.handle_move_timer(context);
+                }
+                return None;
+            }
+            NodeMessage::Ready(socket) if self.exchanges.contains_key(&socket) => {
+                self.advance_exchange(socket, context);
+                return None;
+            }
             NodeMessage::Ready(socket) => socket,
             NodeMessage::PausedRequest(paused) => {
                 let (socket, request_id, request, read_at) = *paused;
@@ -200,6 +228,10 @@ impl Node {
                 self.purges.insert(id, (scope.clone(), context.network.now));
                 self.machine.start_purge(id, scope, now);
             }
+            NodeMessage::Drain => {
+                self.drain = Some(Drain::new(DRAIN_TIMEOUT, context.settings.timing.member_timeout, now));
+                self.machine.start_drain();
+            }
             NodeMessage::Leave => self.machine.start_leave(),
             _ => {}
         }
@@ -241,19 +273,21 @@ impl Node {
                 context.network.send(self.host, STORE_HOST, message);
             }
             Output::CallPeer(call) => self.call_peer(call, context),
-            Output::BeginEpoch(epoch) => {
+            Output::BeginEpoch(epoch, last_purge) => {
                 context.checker.record_epoch_begin(epoch);
                 // Only a defect leaves a store here.
                 let previous = self.state.end_epoch();
-                self.state.begin_epoch(epoch);
+                self.state.begin_epoch(epoch, last_purge);
+                self.last_purge = last_purge;
                 previous.inspect(|previous| self.copy_blocks(previous, context));
             }
             Output::EndEpoch if context.has_defect(Defect::KeepBlocksAcrossEpochs) => {}
             Output::EndEpoch => self.state.end_epoch().expect("an epoch has begun").close(),
             Output::ApplyPurge(..) if context.has_defect(Defect::SkipPurge) => {}
-            Output::ApplyPurge(position, PurgeScope { tenant, model_version }) => {
+            Output::ApplyPurge(position, scope) => {
                 let clock = context.network.read_clock(self.host);
-                let block_count = self.state.apply_purge(&tenant, model_version.as_deref(), clock);
+                let block_count = self.state.apply_purge(position, &scope, clock);
+                self.last_purge = position;
                 self.machine.record_purge_count(position, block_count);
             }
             Output::SetLease(lease) => {

@@ -48,8 +48,8 @@ pub enum Output {
     /// Send the request, and pass any reply to [`Machine::handle_peer_reply`] and any error to
     /// [`Machine::handle_peer_error`].
     CallPeer(PeerCall),
-    /// Create an empty block store for the epoch.
-    BeginEpoch(Epoch),
+    /// Create an empty block store for the epoch, which needs only the purges after the position.
+    BeginEpoch(Epoch, PurgePosition),
     /// Drop the epoch's block store.
     EndEpoch,
     /// Remove the matching blocks and reservations, then call [`Machine::record_purge_count`].
@@ -80,6 +80,8 @@ pub enum Phase {
     Serving,
     /// The lease rests on promises, because the store is unreachable.
     ServingOnPromises,
+    /// The node serves, but its registration has weight 0 or is about to get it.
+    Draining,
     /// The node has a registration but no lease.
     Fenced,
     /// No peer can reach the node at its advertised address. It leaves, and joins again once one can.
@@ -181,7 +183,7 @@ pub struct Machine {
     purges: RunningPurges,
     /// Whether the node has stopped serving under its registration, in order to delete it.
     is_leaving: bool,
-    /// Whether the node must not join again.
+    /// Whether the node must not join again. Its heartbeats then have weight 0.
     is_stopping: bool,
     address_checks: AddressChecks,
     own_address: OwnAddress,
@@ -266,6 +268,16 @@ impl Machine {
         }
     }
 
+    /// Sets the registration's weight to 0, so that the node owns no key but keeps its epoch and its lease.
+    /// The node does not join again, so without a registration it has left.
+    pub fn start_drain(&mut self) {
+        self.is_stopping = true;
+        self.is_leaving |= self.registration.is_none();
+        if !self.is_leaving {
+            self.next_poll_at = Timestamp::ZERO;
+        }
+    }
+
     /// Stops serving. The machine deletes the registration once the lease has run out.
     pub fn start_leave(&mut self) {
         self.is_stopping = true;
@@ -296,6 +308,7 @@ impl Machine {
             None => Phase::Joining,
             Some(_) if self.is_leaving => Phase::Leaving,
             Some(registration) if now >= registration.lease_end => Phase::Fenced,
+            Some(_) if self.is_stopping => Phase::Draining,
             Some(Registration { renewed_at: Some(renewed_at), .. })
                 if now < *renewed_at + self.config.timing.member_timeout =>
             {

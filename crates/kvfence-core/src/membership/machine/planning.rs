@@ -191,7 +191,11 @@ impl Machine {
     fn plan_heartbeat(&mut self) -> Option<Plan> {
         let (key, removers) = (format_member_key(&self.config.name), self.list_removers());
         let registration = self.registration.as_mut()?;
-        let mut writes = vec![put_value(&key, &registration.build_heartbeat(removers))];
+        let weight = if self.is_stopping { 0 } else { self.config.weight };
+        let mut writes = vec![put_value(&key, &registration.build_heartbeat(weight, removers))];
+        if registration.record.weight != weight {
+            writes.push(bump_version());
+        }
         if registration.record.last_purge != registration.last_purge {
             let counts_key = format!("{PURGE_COUNTS_PREFIX}{}", self.config.name);
             writes.push(put_value(&counts_key, &registration.purge_counts));

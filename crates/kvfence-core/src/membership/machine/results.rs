@@ -122,7 +122,7 @@ impl Machine {
                 self.next_poll_at = Timestamp::ZERO;
                 self.own_address.restart_timer(now);
                 self.statistics.epoch_count += 1;
-                self.outputs.push_back(Output::BeginEpoch(epoch));
+                self.outputs.push_back(Output::BeginEpoch(epoch, record.last_purge));
             }
             (None, _) => {}
         }
@@ -213,8 +213,10 @@ impl Machine {
         let is_purge_reported = registration.record.last_purge == registration.last_purge;
         self.poll_interval = self.poll_interval.min(self.config.timing.heartbeat_interval());
         // An outage can be survived only with the removers that the store has, so a new list is sent at once.
-        let is_settled =
-            self.view.is_ring_current && is_purge_reported && registration.record.removers == removers;
+        let is_settled = self.view.is_ring_current
+            && is_purge_reported
+            && registration.record.removers == removers
+            && self.is_stopping == (registration.record.weight == 0);
         self.next_poll_at = sent_at + if is_settled { self.poll_interval } else { Duration::ZERO };
         self.poll_interval = self.poll_interval * 3 / 2;
         // A node that was fenced reads the ring and applies the purges before it serves again.

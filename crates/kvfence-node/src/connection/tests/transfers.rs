@@ -82,7 +82,7 @@ async fn a_block_that_is_removed_or_late_while_queued_is_not_sent() {
 
     client.begin_get(&namespace, &[1, 1]).await;
     let first_frame = client.0.receiver.receive().await.unwrap();
-    node.node.apply_purge("acme", None);
+    node.node.apply_purge(Default::default(), &create_purge_scope("acme"));
     client.finish_block(first_frame, &namespace, 1).await;
     assert_eq!(client.receive().await, Reply::Missing { index: 1 });
 }

@@ -1,0 +1,47 @@
+//! Decides when a stopping node has drained for long enough.
+
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
+
+use crate::node_state::NodeState;
+
+/// Why a drain ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DrainEnd {
+    /// No member takes any more blocks.
+    Complete,
+    /// The drain timeout has passed.
+    TimedOut,
+    /// The node has no lease, so no member can read its blocks.
+    NoLease,
+    /// The membership store has not confirmed the weight of 0.
+    NotMarked,
+}
+
+/// The deadlines of a drain.
+#[derive(Clone, Copy, Debug)]
+pub struct Drain {
+    deadline: Timestamp,
+    mark_deadline: Timestamp,
+}
+
+impl Drain {
+    /// Even with a `drain_timeout` of zero, the node waits for its weight of 0 for up to `member_timeout`. That
+    /// gives its keys to other members while it waits out its lease.
+    pub fn new(drain_timeout: Duration, member_timeout: Duration, now: Timestamp) -> Self {
+        Self { deadline: now + drain_timeout, mark_deadline: now + member_timeout }
+    }
+
+    /// Returns `None` until `node` should leave.
+    pub fn find_end(&self, node: &NodeState, now: Timestamp) -> Option<DrainEnd> {
+        let Some(grant) = node.get_grant(now) else { return Some(DrainEnd::NoLease) };
+        if !node.get_ring().members.iter().any(|member| member.epoch == grant.epoch && member.weight == 0) {
+            (now >= self.mark_deadline).then_some(DrainEnd::NotMarked)
+        } else if node.get_move_progress(now).is_drained {
+            Some(DrainEnd::Complete)
+        } else {
+            (now >= self.deadline).then_some(DrainEnd::TimedOut)
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Connects the [`Rebalancer`](super::Rebalancer) to the clock and to other nodes.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anyhow::Context;
+use kvfence_core::message::Response;
+use kvfence_membership::Membership;
+use kvfence_net::clock::read_clock;
+use kvfence_net::{Connection, WorkerPool, erase_scratch_buffer};
+use tokio::time::{sleep, timeout};
+
+use super::incoming::MAX_RUNNING_PULLS;
+use super::{Drain, DrainEnd, Exchange, POLL_INTERVAL};
+use crate::node::Node;
+
+/// Moves blocks until the future is dropped. Scans and transfers have their own threads, so they delay no client.
+pub(crate) fn run_moves(node: Arc<Node>) -> anyhow::Result<impl Future<Output = Infallible>> {
+    let workers =
+        WorkerPool::new("kvfence-move", MAX_RUNNING_PULLS).context("cannot start the move threads")?;
+    Ok(async move {
+        loop {
+            if let Some(rebalancer) = node.state.get_rebalancer() {
+                let ring = node.state.get_ring();
+                let exchanges = tokio::task::spawn_blocking(move || rebalancer.poll(&ring, read_clock()));
+                for exchange in exchanges.await.expect("the rebalancer does not panic") {
+                    workers.spawn(run_exchange(exchange, node.clone()));
+                }
+            }
+            _ = timeout(POLL_INTERVAL, node.state.moves_changed.notified()).await;
+        }
+    })
+}
+
+/// Gives the node weight 0, and returns when it should leave.
+pub(crate) async fn drain_node(node: &Node, membership: &Membership, drain: Drain) {
+    tracing::info!("draining; a second signal stops the node at once");
+    membership.start_drain().await;
+    let end = loop {
+        match drain.find_end(&node.state, read_clock()) {
+            Some(end) => break end,
+            None => sleep(POLL_INTERVAL / 4).await,
+        }
+    };
+    let pending_count = node.state.get_move_progress(read_clock()).outgoing_count;
+    match end {
+        DrainEnd::Complete => tracing::info!("the drain is complete"),
+        cause => {
+            tracing::warn!(?cause, pending_count, "the drain ended early; the remaining blocks are lost")
+        }
+    }
+}
+
+async fn run_exchange(mut exchange: Exchange, node: Arc<Node>) {
+    if let Err(error) = transfer_frames(&mut exchange, &node).await {
+        tracing::debug!(address = %exchange.address(), error = format!("{error:#}"), "a move failed");
+    }
+    erase_scratch_buffer();
+    exchange.finish(read_clock());
+    node.state.moves_changed.notify_one();
+}
+
+async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result<()> {
+    let compute_timeout = |exchange: &Exchange| exchange.deadline().duration_since(read_clock());
+    let membership = node.get_membership()?;
+    let Connection { mut receiver, mut sender } =
+        timeout(compute_timeout(exchange), membership.connect_peer(exchange.address())).await??;
+    loop {
+        if let Some(request) = exchange.poll_request(read_clock()) {
+            let request_id = sender.allocate_request_id();
+            sender.queue(request_id, &request, 0);
+        }
+        if exchange.is_finished() {
+            return Ok(());
+        }
+        timeout(compute_timeout(exchange), async {
+            sender.flush().await?;
+            let frame = receiver.receive::<Response>().await?;
+            exchange.handle_reply(frame.request_id, frame.message.reply);
+            anyhow::Ok(receiver.receive_payload(|bytes| exchange.write_payload(bytes, read_clock())).await?)
+        })
+        .await??;
+        exchange.finish_frame(&node.state.get_ring(), node.state.get_lease(), read_clock());
+    }
+}

@@ -1,0 +1,179 @@
+//! One connection to another node: an announcement, or a pull of its offers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::lease::Lease;
+use kvfence_core::message::{Rejection, Reply, Request};
+use kvfence_core::moves::{MoveRequest, Receipt};
+use kvfence_core::ring::{Member, Ring};
+use kvfence_core::time::Timestamp;
+
+use super::Rebalancer;
+use super::fetch::{Fetch, GET_TIMEOUT};
+
+/// The time for the connection, and for each reply without payload.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this time, a pull lets the next sender have its turn at the end of an offer.
+const PULL_DURATION: Duration = Duration::from_millis(500);
+
+/// How an exchange ended.
+pub(super) enum Outcome {
+    /// The announcement was delivered, or the sender has no more blocks.
+    Complete,
+    /// The sender may have more blocks, and does not have the receipt yet.
+    Yielded(Receipt),
+    /// The sender is busy, or one node has yet to read the other's ring or purge.
+    Postponed,
+    /// The other node runs a release without moves.
+    Unsupported,
+    Failed,
+}
+
+enum State {
+    /// The request is not sent yet.
+    Starting(MoveRequest),
+    /// The announcement or the request for an offer was sent at this time.
+    Waiting(Timestamp),
+    Fetching(Fetch),
+    Finished(Outcome),
+}
+
+/// The driver connects to [`Self::address`] as a member. It sends each [`Self::poll_request`], and passes each
+/// frame to [`Self::handle_reply`], [`Self::write_payload`] and [`Self::finish_frame`]. It calls
+/// [`Self::finish`] once [`Self::is_finished`], at [`Self::deadline`] or after an error.
+pub struct Exchange {
+    rebalancer: Arc<Rebalancer>,
+    peer: Member,
+    is_pull: bool,
+    state: State,
+    started_at: Timestamp,
+    deadline: Timestamp,
+}
+
+impl Exchange {
+    pub(super) fn announce(
+        rebalancer: Arc<Rebalancer>,
+        peer: Member,
+        block_count: u64,
+        now: Timestamp,
+    ) -> Self {
+        let request =
+            MoveRequest::Announce { sender: rebalancer.store.epoch(), receiver: peer.epoch, block_count };
+        Self::new(rebalancer, peer, request, now)
+    }
+
+    pub(super) fn pull(
+        rebalancer: Arc<Rebalancer>,
+        peer: Member,
+        receipt: Option<Receipt>,
+        now: Timestamp,
+    ) -> Self {
+        let request = MoveRequest::List { sender: peer.epoch, receiver: rebalancer.store.epoch(), receipt };
+        Self::new(rebalancer, peer, request, now)
+    }
+
+    fn new(rebalancer: Arc<Rebalancer>, peer: Member, request: MoveRequest, now: Timestamp) -> Self {
+        let (is_pull, state) = (matches!(request, MoveRequest::List { .. }), State::Starting(request));
+        Self { rebalancer, peer, is_pull, state, started_at: now, deadline: now + REPLY_TIMEOUT }
+    }
+
+    /// The other node's address.
+    pub fn address(&self) -> &Arc<str> {
+        &self.peer.address
+    }
+
+    /// The time at which the exchange has failed. Each request moves it.
+    pub fn deadline(&self) -> Timestamp {
+        self.deadline
+    }
+
+    /// Whether the exchange needs its connection no more.
+    pub fn is_finished(&self) -> bool {
+        matches!(self.state, State::Finished(_))
+    }
+
+    /// Returns the next request, unless one is outstanding. `now` must be read before it is sent.
+    pub fn poll_request(&mut self, now: Timestamp) -> Option<Request> {
+        let request = match &mut self.state {
+            State::Starting(request) => request.clone(),
+            State::Fetching(fetch) if !fetch.is_get_outstanding() => {
+                match fetch.start_get(&self.rebalancer, now) {
+                    Ok(Some(batch)) => {
+                        self.deadline = now + GET_TIMEOUT + REPLY_TIMEOUT;
+                        return Some(Request::Move(MoveRequest::Get(batch)));
+                    }
+                    Ok(None) if now < self.started_at + PULL_DURATION => {
+                        let (sender, receiver) = (self.peer.epoch, self.rebalancer.store.epoch());
+                        MoveRequest::List { sender, receiver, receipt: Some(fetch.take_receipt()) }
+                    }
+                    result => {
+                        self.state = State::Finished(
+                            result.err().unwrap_or_else(|| Outcome::Yielded(fetch.take_receipt())),
+                        );
+                        return None;
+                    }
+                }
+            }
+            _ => return None,
+        };
+        (self.state, self.deadline) = (State::Waiting(now), now + REPLY_TIMEOUT);
+        Some(Request::Move(request))
+    }
+
+    /// Handles the message of a frame. Request id 0 marks one that answers no request.
+    pub fn handle_reply(&mut self, request_id: u64, reply: Reply) {
+        let outcome = match (&mut self.state, reply) {
+            // The other node could not decode the request, and closes the connection.
+            (_, Reply::Rejected(Rejection::Invalid(_))) if request_id == 0 => Outcome::Unsupported,
+            _ if request_id == 0 => return,
+            (_, Reply::Rejected(Rejection::Expired)) | (State::Waiting(_), Reply::Offer(None)) => {
+                Outcome::Postponed
+            }
+            (State::Waiting(_), Reply::Pong { .. }) if !self.is_pull => Outcome::Complete,
+            (&mut State::Waiting(listed_at), Reply::Offer(Some(offer))) if self.is_pull => {
+                self.rebalancer.incoming.lock().set_pending_count(self.peer.epoch, offer.pending_count);
+                if !offer.blocks.is_empty() {
+                    self.state = State::Fetching(Fetch::new(self.peer.epoch, offer, listed_at));
+                    return;
+                }
+                Outcome::Complete
+            }
+            (State::Fetching(fetch), reply) => match fetch.handle_reply(reply) {
+                Ok(()) => return,
+                Err(outcome) => outcome,
+            },
+            _ => Outcome::Failed,
+        };
+        self.state = State::Finished(outcome);
+    }
+
+    /// Handles the next piece of the frame's payload.
+    pub fn write_payload(&mut self, bytes: &[u8], now: Timestamp) {
+        if let State::Fetching(fetch) = &mut self.state {
+            fetch.write_payload(bytes, now);
+        }
+    }
+
+    /// Ends a frame, and commits the block that it completes. `ring` and `lease` are this node's, and `now` must
+    /// be read after the last byte was written.
+    pub fn finish_frame(&mut self, ring: &Ring, lease: Option<Lease>, now: Timestamp) {
+        if let State::Fetching(fetch) = &mut self.state
+            && let Err(outcome) = fetch.finish_block(&self.rebalancer, (ring, lease), now)
+        {
+            self.state = State::Finished(outcome);
+        }
+    }
+
+    /// Ends the exchange, and aborts its reservations. Call [`Rebalancer::poll`] afterwards.
+    pub fn finish(self, now: Timestamp) {
+        let outcome = if let State::Finished(outcome) = self.state { outcome } else { Outcome::Failed };
+        self.rebalancer.counters.failed_exchanges.inc_by(matches!(outcome, Outcome::Failed).into());
+        if self.is_pull {
+            self.rebalancer.incoming.lock().finish_pull(self.peer.epoch, outcome, now);
+        } else {
+            let is_unsupported = matches!(outcome, Outcome::Unsupported);
+            self.rebalancer.outgoing.lock().finish_announcement(self.peer.epoch, is_unsupported);
+        }
+    }
+}

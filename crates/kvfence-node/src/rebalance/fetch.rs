@@ -1,0 +1,177 @@
+//! Takes the blocks of one offer: reserves them, reads them from the sender and commits them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfence_core::acceptance::LeaseEvidence;
+use kvfence_core::lease::{Lease, LeaseGrant};
+use kvfence_core::message::{Admission, Batch, Commit, CommitOutcome, Reply};
+use kvfence_core::moves::{Offer, Receipt};
+use kvfence_core::ring::{Epoch, Ring};
+use kvfence_core::time::Timestamp;
+
+use super::Rebalancer;
+use super::exchange::Outcome;
+use crate::store::{NotReserved, Reservation};
+
+/// A get has this many blocks, within the two limits below. Their time on the link bounds the delay that a pull
+/// causes for clients' requests to the receiver.
+const GET_BLOCK_COUNT: usize = 8;
+const MIN_GET_BYTES: usize = 256 << 10;
+const MAX_GET_BYTES: usize = 32 << 20;
+/// The sender drops the blocks of a get that it has not begun within this time.
+pub(super) const GET_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A block of the outstanding get.
+struct RequestedBlock {
+    /// The block's index in the get, and in the offer.
+    get_index: u32,
+    offer_index: usize,
+    reservation: Reservation,
+    /// What the sender said about the block, once it has begun to arrive.
+    header: Option<(LeaseGrant, Commit)>,
+}
+
+pub(super) struct Fetch {
+    sender: Epoch,
+    offer: Offer,
+    /// When the offer was requested, which is before the sender read the blocks' ages.
+    listed_at: Timestamp,
+    /// One entry for each block that has been decided or requested.
+    is_held: Vec<bool>,
+    requested: VecDeque<RequestedBlock>,
+    get_sent_at: Timestamp,
+    /// Whether the admissions of the outstanding get have yet to arrive.
+    is_awaiting_admission: bool,
+    /// Whether the sender had no time for a block, so that the offer must be repeated.
+    is_incomplete: bool,
+}
+
+impl Fetch {
+    pub(super) fn new(sender: Epoch, offer: Offer, listed_at: Timestamp) -> Self {
+        Self {
+            sender,
+            offer,
+            listed_at,
+            is_held: Vec::new(),
+            requested: VecDeque::new(),
+            get_sent_at: Timestamp::ZERO,
+            is_awaiting_admission: false,
+            is_incomplete: false,
+        }
+    }
+
+    pub(super) fn is_get_outstanding(&self) -> bool {
+        !self.requested.is_empty()
+    }
+
+    /// Reserves the next blocks and returns their get, or `None` if all blocks are decided.
+    pub(super) fn start_get(
+        &mut self,
+        rebalancer: &Rebalancer,
+        now: Timestamp,
+    ) -> Result<Option<Batch>, Outcome> {
+        if self.is_incomplete {
+            return Err(Outcome::Postponed);
+        }
+        let mut batch = None::<Batch>;
+        for (offer_index, block) in self.offer.blocks.iter().enumerate().skip(self.is_held.len()) {
+            if batch.as_ref().is_some_and(|batch| batch.namespace != block.namespace || is_full(batch)) {
+                break;
+            }
+            block.namespace.validate().map_err(|_| Outcome::Failed)?;
+            let result = match self.is_purged(rebalancer, offer_index)? {
+                true => None,
+                false => {
+                    let name = (&block.namespace, &block.key);
+                    Some(rebalancer.store.reserve_moved(name, block.metadata, self.listed_at, now))
+                }
+            };
+            self.is_held.push(matches!(result, Some(Err(NotReserved::AlreadyPresent))));
+            let Some(Ok(reservation)) = result else { continue };
+            let batch = batch.get_or_insert_with(|| Batch {
+                epoch: self.sender,
+                namespace: block.namespace.clone(),
+                keys: Vec::new(),
+                context_count: 0,
+                timeout: GET_TIMEOUT,
+            });
+            let get_index = batch.keys.len() as u32;
+            self.requested.push_back(RequestedBlock { get_index, offer_index, reservation, header: None });
+            batch.keys.push(block.key);
+        }
+        (self.get_sent_at, self.is_awaiting_admission) = (now, true);
+        Ok(batch)
+    }
+
+    /// Whether this node has applied a purge of the block that the sender had not. If either node has a purge
+    /// that the other cannot place, the pull waits until both have read the log.
+    fn is_purged(&self, rebalancer: &Rebalancer, offer_index: usize) -> Result<bool, Outcome> {
+        let namespace = &self.offer.blocks[offer_index].namespace;
+        rebalancer.purges.lock().is_purged_after(self.offer.last_purge, namespace).ok_or(Outcome::Postponed)
+    }
+
+    /// Handles a reply to the outstanding get. The sender answers its blocks in order.
+    pub(super) fn handle_reply(&mut self, reply: Reply) -> Result<(), Outcome> {
+        let was_awaiting_admission = std::mem::take(&mut self.is_awaiting_admission);
+        let next = self.requested.front_mut().ok_or(Outcome::Failed)?;
+        match reply {
+            Reply::Admitted { admissions, .. } if was_awaiting_admission => {
+                self.is_incomplete = admissions.contains(&Admission::Refused);
+                self.requested
+                    .retain(|block| admissions.get(block.get_index as usize) == Some(&Admission::Queued));
+            }
+            Reply::Block { index, grant, commit, .. } if index == next.get_index && next.header.is_none() => {
+                next.header = Some((grant, commit));
+            }
+            Reply::Chunk if next.header.is_some() => {}
+            Reply::Missing { index } if index == next.get_index => _ = self.requested.pop_front(),
+            _ => return Err(Outcome::Failed),
+        }
+        Ok(())
+    }
+
+    pub(super) fn write_payload(&mut self, bytes: &[u8], now: Timestamp) {
+        if let Some(block) = self.requested.front_mut().filter(|block| block.header.is_some()) {
+            block.reservation.write(bytes);
+            block.reservation.record_progress(now);
+        }
+    }
+
+    /// Commits the block that is being received, if all its bytes have arrived and it passes the final check.
+    pub(super) fn finish_block(
+        &mut self,
+        rebalancer: &Rebalancer,
+        (ring, lease): (&Ring, Option<Lease>),
+        now: Timestamp,
+    ) -> Result<(), Outcome> {
+        let header = self.requested.front().filter(|block| block.reservation.count_missing_bytes() == 0);
+        let Some((grant, commit)) = header.and_then(|block| block.header) else { return Ok(()) };
+        let RequestedBlock { offer_index, reservation, .. } =
+            self.requested.pop_front().ok_or(Outcome::Failed)?;
+        let (block, epoch) = (&self.offer.blocks[offer_index], reservation.epoch());
+
+        let evidence = LeaseEvidence { expected_epoch: self.sender, sent_at: self.get_sent_at, grant };
+        evidence.accept(ring, now).map_err(|_| Outcome::Failed)?;
+        lease.and_then(|lease| lease.check(now)).filter(|own| own.epoch == epoch).ok_or(Outcome::Failed)?;
+        // The reservation precedes this check, so a later purge revokes it.
+        if self.is_purged(rebalancer, offer_index)? || commit.id != block.commit_id {
+            return Ok(());
+        }
+        // The checksum is the writer's, and is bound to the key that this node reserved.
+        let outcome = reservation.commit(commit.checksum, now);
+        rebalancer.counters.received_blocks.inc_by((outcome == CommitOutcome::Committed).into());
+        self.is_held[offer_index] = !matches!(outcome, CommitOutcome::Refused(_));
+        Ok(())
+    }
+
+    pub(super) fn take_receipt(&mut self) -> Receipt {
+        Receipt { offer_id: self.offer.id, is_held: std::mem::take(&mut self.is_held) }
+    }
+}
+
+fn is_full(batch: &Batch) -> bool {
+    let (block_count, block_bytes) = (batch.keys.len(), batch.namespace.block_bytes);
+    (block_count >= GET_BLOCK_COUNT && block_count * block_bytes >= MIN_GET_BYTES)
+        || (block_count + 1) * block_bytes > MAX_GET_BYTES
+}

@@ -1,0 +1,133 @@
+//! The receiver's side: which members to pull from, and whether a new member has its blocks.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::moves::Receipt;
+use kvfence_core::ring::{Epoch, Member, Ring};
+use kvfence_core::time::Timestamp;
+
+use super::POLL_INTERVAL;
+use super::exchange::Outcome;
+
+/// Each pull has one get outstanding. Two keep the link busy, and bound the queue before this node's ingress.
+pub(super) const MAX_RUNNING_PULLS: usize = 2;
+/// A new member counts as filled after this time, even if a member still has blocks for it.
+pub(super) const FILL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The pause after a failed pull, which keeps a silent member from occupying a pull all the time.
+const FAILURE_DELAY: Duration = Duration::from_secs(1);
+
+/// A member that may have blocks for this node.
+struct Source {
+    member: Member,
+    pending_count: u64,
+    /// The receipt that the next pull sends first.
+    receipt: Option<Receipt>,
+    next_pull_at: Timestamp,
+    is_running: bool,
+    /// Whether the member has announced blocks since the running pull began.
+    is_announced: bool,
+    /// Whether the member was in the ring at this node's join, and has not yet run out of blocks.
+    is_initial: bool,
+}
+
+impl Source {
+    fn new(member: &Member, is_initial: bool) -> Self {
+        Self {
+            member: member.clone(),
+            pending_count: 0,
+            receipt: None,
+            next_pull_at: Timestamp::ZERO,
+            is_running: false,
+            is_announced: false,
+            is_initial,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Incoming {
+    ring: Arc<Ring>,
+    /// The sources take turns in this order.
+    sources: VecDeque<Source>,
+    running_count: usize,
+    /// `None` before the first ring.
+    fill_deadline: Option<Timestamp>,
+    is_draining: bool,
+}
+
+impl Incoming {
+    /// A new member asks all others, so it learns when it has all its blocks. A draining one takes none.
+    pub(super) fn follow_ring(&mut self, ring: &Arc<Ring>, own_index: usize, now: Timestamp) {
+        if self.fill_deadline.is_none() {
+            self.fill_deadline = Some(now + FILL_TIMEOUT);
+            // Members that join together start with different sources.
+            let others = ring.members[own_index + 1..].iter().chain(&ring.members[..own_index]);
+            self.sources.extend(others.map(|member| Source::new(member, true)));
+        }
+        (self.ring, self.is_draining) = (ring.clone(), ring.members[own_index].weight == 0);
+        self.sources.retain(|source| !self.is_draining && ring.contains_epoch(&source.member.epoch));
+    }
+
+    /// An announcement from outside the ring is ignored. Its sender repeats it.
+    pub(super) fn handle_announcement(&mut self, sender: Epoch, block_count: u64) {
+        let member = self.ring.members.iter().find(|member| member.epoch == sender);
+        let Some(member) = member.filter(|_| !self.is_draining) else { return };
+        let index = self.find_index(sender).unwrap_or_else(|| {
+            self.sources.push_back(Source::new(member, false));
+            self.sources.len() - 1
+        });
+        let source = &mut self.sources[index];
+        (source.pending_count, source.is_announced, source.next_pull_at) =
+            (block_count, true, Timestamp::ZERO);
+    }
+
+    fn find_index(&self, sender: Epoch) -> Option<usize> {
+        self.sources.iter().position(|source| source.member.epoch == sender)
+    }
+
+    /// Returns the members to pull from, each with its receipt. [`Self::finish_pull`] must follow.
+    pub(super) fn start_pulls(&mut self, now: Timestamp) -> Vec<(Member, Option<Receipt>)> {
+        let due_sources =
+            self.sources.iter_mut().filter(|source| !source.is_running && now >= source.next_pull_at);
+        let pulls = due_sources.take(MAX_RUNNING_PULLS - self.running_count).map(|source| {
+            (source.is_running, source.is_announced) = (true, false);
+            (source.member.clone(), source.receipt.take())
+        });
+        let pulls: Vec<_> = pulls.collect();
+        self.running_count += pulls.len();
+        pulls
+    }
+
+    pub(super) fn set_pending_count(&mut self, sender: Epoch, block_count: u64) {
+        if let Some(index) = self.find_index(sender) {
+            self.sources[index].pending_count = block_count;
+        }
+    }
+
+    pub(super) fn finish_pull(&mut self, sender: Epoch, outcome: Outcome, now: Timestamp) {
+        self.running_count -= 1;
+        let Some(mut source) = self.find_index(sender).and_then(|index| self.sources.remove(index)) else {
+            return;
+        };
+        match outcome {
+            Outcome::Complete if source.is_announced => source.is_initial = false,
+            Outcome::Complete | Outcome::Unsupported => return,
+            Outcome::Yielded(receipt) => source.receipt = Some(receipt),
+            Outcome::Postponed => source.next_pull_at = now + POLL_INTERVAL,
+            Outcome::Failed => source.next_pull_at = now + FAILURE_DELAY,
+        }
+        source.is_running = false;
+        self.sources.push_back(source);
+    }
+
+    pub(super) fn count_pending_blocks(&self) -> u64 {
+        self.sources.iter().fold(0, |sum, source| sum.saturating_add(source.pending_count))
+    }
+
+    pub(super) fn is_filling(&self, now: Timestamp) -> bool {
+        self.fill_deadline
+            .is_none_or(|deadline| now < deadline && self.sources.iter().any(|source| source.is_initial))
+    }
+}

@@ -1,0 +1,302 @@
+//! The sender's side: which blocks go to which owner, and when the local copies are removed.
+//!
+//! A ring change moves the blocks that a new member owns, or all blocks of a draining node. A later commit of a
+//! block that this node does not own comes from a client with an older ring, or from one that avoids the owner.
+//! Such a block is copied, and the local copy is left to eviction, because that client may still read it here.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::membership::PurgePosition;
+use kvfence_core::moves::{Offer, OfferedBlock, Receipt};
+use kvfence_core::placement::Placement;
+use kvfence_core::ring::{Epoch, Member, Ring};
+use kvfence_core::time::Timestamp;
+
+use super::MoveCounters;
+use crate::store::{BlockHandle, BlockStore};
+
+/// The most blocks in an offer, and in any other step under the lock.
+pub(super) const MAX_BATCH_BLOCKS: usize = 128;
+/// A moved block stays readable for this long, for a reader that has missed it on its new owner.
+pub(super) const GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// Within this time of a join, a commit for the new member is taken to come from an older ring.
+const RING_PROPAGATION_TIME: Duration = Duration::from_secs(5);
+/// Clients are taken to use an owner again once none has stored its blocks here for this long.
+pub(super) const SUBSTITUTE_IDLE_TIME: Duration = Duration::from_secs(20);
+/// The most blocks that wait for all avoided owners together. Later ones stay here.
+const MAX_DEFERRED_BLOCKS: usize = 1 << 18;
+/// An owner that has blocks waiting and asks for none is reminded after this time.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_RUNNING_ANNOUNCEMENTS: usize = 16;
+
+#[derive(Clone, Copy)]
+struct Entry {
+    handle: BlockHandle,
+    /// Whether the local copy is removed once the owner has the block.
+    is_removable: bool,
+}
+
+/// The blocks for one member.
+#[derive(Default)]
+struct Destination {
+    /// When the member appeared in the ring, until it has received its blocks.
+    joined_at: Option<Timestamp>,
+    queue: VecDeque<Entry>,
+    /// The blocks of the last offer, until its receipt.
+    offered: Vec<Entry>,
+    offer_id: u64,
+    /// The blocks that clients stored here while they avoided the member, and the time of the last one.
+    deferred: Vec<BlockHandle>,
+    deferred_at: Timestamp,
+    next_announcement_at: Timestamp,
+    /// Whether the member runs a release without moves.
+    is_unsupported: bool,
+}
+
+impl Destination {
+    fn count_pending_blocks(&self) -> u64 {
+        (self.queue.len() + self.offered.len()) as u64
+    }
+}
+
+/// The queues for a new ring. It is filled outside the lock.
+pub(super) struct Plan {
+    ring: Arc<Ring>,
+    own_index: usize,
+    placement: Placement,
+    /// For each member, its new queue, or `None` if the ring change moves no block to it.
+    queues: Vec<Option<VecDeque<Entry>>>,
+}
+
+impl Plan {
+    /// Queues the blocks of each run together, at the rank of its most valuable block.
+    pub(super) fn scan_store(&mut self, store: &BlockStore) {
+        if self.queues.iter().all(Option::is_none) {
+            return;
+        }
+        let find_owner = |hash| self.placement.find_owner(hash);
+        let mut handles =
+            store.list_blocks(|hash| find_owner(hash).is_some_and(|index| self.queues[index].is_some()));
+        let mut run_ranks = HashMap::new();
+        for (rank, handle) in handles.iter().enumerate() {
+            run_ranks.entry(handle.placement_hash).or_insert(rank);
+        }
+        handles.sort_by_cached_key(|handle| run_ranks[&handle.placement_hash]);
+        for handle in handles {
+            if let Some(queue) =
+                find_owner(handle.placement_hash).and_then(|index| self.queues[index].as_mut())
+            {
+                queue.push_back(Entry { handle, is_removable: true });
+            }
+        }
+    }
+}
+
+pub(super) struct Outgoing {
+    counters: MoveCounters,
+    /// The ring of the last plan. It is empty before the first.
+    ring: Arc<Ring>,
+    own_index: usize,
+    placement: Placement,
+    /// One for each member of `ring`.
+    destinations: Vec<Destination>,
+    /// The moved blocks, each with the end of its grace period.
+    removals: VecDeque<(Timestamp, BlockHandle)>,
+    /// The end of the grace period after the draining mark and after the last receipt.
+    grace_end: Timestamp,
+    last_offer_id: u64,
+    running_announcement_count: usize,
+}
+
+impl Outgoing {
+    pub(super) fn new(counters: MoveCounters) -> Self {
+        Self {
+            counters,
+            ring: Arc::default(),
+            own_index: 0,
+            placement: Placement::default(),
+            destinations: Vec::new(),
+            removals: VecDeque::new(),
+            grace_end: Timestamp::ZERO,
+            last_offer_id: 0,
+            running_announcement_count: 0,
+        }
+    }
+
+    fn is_draining(&self) -> bool {
+        self.ring.members.get(self.own_index).is_some_and(|member| member.weight == 0)
+    }
+
+    fn find_index(&self, epoch: Epoch) -> Option<usize> {
+        self.ring.members.iter().position(|member| member.epoch == epoch)
+    }
+
+    /// Returns the index of the owner of `handle`, unless that is this node or all members drain.
+    fn find_other_owner(&self, handle: &BlockHandle) -> Option<usize> {
+        let index = self.placement.find_owner(handle.placement_hash)?;
+        (index != self.own_index && self.ring.members[index].weight > 0).then_some(index)
+    }
+
+    /// Returns an empty plan if the members of `ring` differ from those of the last plan.
+    pub(super) fn prepare_plan(&self, ring: &Arc<Ring>, own_index: usize) -> Option<Plan> {
+        if Arc::ptr_eq(ring, &self.ring) || ring.members == self.ring.members {
+            return None;
+        }
+        let previous: HashMap<_, _> =
+            self.ring.members.iter().map(|member| member.epoch).zip(&self.destinations).collect();
+        let is_draining = ring.members[own_index].weight == 0;
+        let queues = ring.members.iter().enumerate().map(|(index, member)| {
+            let is_affected = match previous.get(&member.epoch) {
+                Some(known) => !known.is_unsupported && (is_draining || known.joined_at.is_some()),
+                None => is_draining || !previous.is_empty(),
+            };
+            (is_affected && index != own_index && member.weight > 0).then(VecDeque::new)
+        });
+        Some(Plan {
+            ring: ring.clone(),
+            own_index,
+            placement: Placement::new(ring),
+            queues: queues.collect(),
+        })
+    }
+
+    pub(super) fn install_plan(&mut self, plan: Plan, now: Timestamp) {
+        let epochs = self.ring.members.iter().map(|member| member.epoch);
+        let mut previous: HashMap<_, _> = epochs.zip(self.destinations.drain(..)).collect();
+        for (member, queue) in plan.ring.members.iter().zip(plan.queues) {
+            let known = previous.remove(&member.epoch).filter(|_| member.weight > 0);
+            self.destinations.push(match queue {
+                Some(queue) => {
+                    let joined_at = known.map_or(Some(now), |known| known.joined_at);
+                    Destination { joined_at, queue, ..Destination::default() }
+                }
+                None => known.unwrap_or_default(),
+            });
+        }
+        let was_draining = self.is_draining();
+        (self.ring, self.own_index, self.placement) = (plan.ring, plan.own_index, plan.placement);
+        if self.is_draining() && !was_draining {
+            self.grace_end = now + GRACE_PERIOD;
+        }
+    }
+
+    /// Queues those of the store's new commits that another member owns.
+    pub(super) fn queue_commits(&mut self, handles: &[BlockHandle], now: Timestamp) {
+        let is_draining = self.is_draining();
+        let has_room =
+            self.destinations.iter().map(|to| to.deferred.len()).sum::<usize>() < MAX_DEFERRED_BLOCKS;
+        for &handle in handles {
+            let Some(index) = self.find_other_owner(&handle) else { continue };
+            let destination = &mut self.destinations[index];
+            if destination.is_unsupported {
+                continue;
+            }
+            if is_draining || destination.joined_at.is_some_and(|time| now < time + RING_PROPAGATION_TIME) {
+                destination.queue.push_back(Entry { handle, is_removable: false });
+            } else {
+                destination.deferred.extend(has_room.then_some(handle));
+                destination.deferred_at = now;
+            }
+        }
+    }
+
+    /// Returns the next moved blocks to remove, or `None` if no grace period has ended. A block stays if the ring
+    /// has given it back, or if the node drains.
+    pub(super) fn take_due_removals(&mut self, now: Timestamp) -> Option<Vec<BlockHandle>> {
+        let due_count = self.removals.partition_point(|&(time, _)| time <= now).min(MAX_BATCH_BLOCKS);
+        let mut handles: Vec<_> = self.removals.drain(..due_count).map(|(_, handle)| handle).collect();
+        handles.retain(|handle| !self.is_draining() && self.find_other_owner(handle).is_some());
+        if self.removals.is_empty() {
+            self.removals = VecDeque::new();
+        }
+        (due_count > 0).then_some(handles)
+    }
+
+    /// Returns the members to announce to, each with its block count. [`Self::finish_announcement`] must follow.
+    pub(super) fn start_announcements(&mut self, now: Timestamp) -> Vec<(Member, u64)> {
+        let mut announcements = Vec::new();
+        for (member, destination) in self.ring.members.iter().zip(&mut self.destinations) {
+            if now >= destination.deferred_at + SUBSTITUTE_IDLE_TIME {
+                let handles = std::mem::take(&mut destination.deferred).into_iter();
+                destination.queue.extend(handles.map(|handle| Entry { handle, is_removable: false }));
+            }
+            let block_count = destination.count_pending_blocks();
+            if block_count == 0 {
+                destination.joined_at.take_if(|time| now >= *time + RING_PROPAGATION_TIME);
+                (destination.queue, destination.next_announcement_at) = (VecDeque::new(), Timestamp::ZERO);
+            } else if now >= destination.next_announcement_at
+                && self.running_announcement_count < MAX_RUNNING_ANNOUNCEMENTS
+            {
+                destination.next_announcement_at = now + ANNOUNCEMENT_INTERVAL;
+                self.running_announcement_count += 1;
+                announcements.push((member.clone(), block_count));
+            }
+        }
+        announcements
+    }
+
+    pub(super) fn finish_announcement(&mut self, receiver: Epoch, is_unsupported: bool) {
+        self.running_announcement_count -= 1;
+        if let Some(index) = self.find_index(receiver).filter(|_| is_unsupported) {
+            let destination = &mut self.destinations[index];
+            self.counters.declined_blocks.inc_by(destination.count_pending_blocks());
+            *destination = Destination { is_unsupported, ..Destination::default() };
+        }
+    }
+
+    pub(super) fn create_offer(
+        &mut self,
+        store: &BlockStore,
+        receiver: Epoch,
+        receipt: Option<Receipt>,
+        last_purge: PurgePosition,
+        now: Timestamp,
+    ) -> Option<Offer> {
+        let index = self.find_index(receiver)?;
+        if let Some(receipt) = receipt.filter(|receipt| receipt.offer_id == self.destinations[index].offer_id)
+        {
+            self.apply_receipt(index, &receipt, now);
+        }
+        let destination = &mut self.destinations[index];
+        destination.offered.drain(..).rev().for_each(|entry| destination.queue.push_front(entry));
+        let mut blocks = Vec::new();
+        while blocks.len() < MAX_BATCH_BLOCKS
+            && let Some(entry) = destination.queue.pop_front()
+        {
+            if let Some((block, metadata)) = store.export_block(entry.handle, now) {
+                let (namespace, key) = (block.namespace().clone(), *block.key());
+                blocks.push(OfferedBlock { namespace, key, commit_id: entry.handle.commit_id, metadata });
+                destination.offered.push(entry);
+            }
+        }
+        self.last_offer_id += 1;
+        destination.offer_id = self.last_offer_id;
+        destination.next_announcement_at = if blocks.is_empty() { now } else { now + ANNOUNCEMENT_INTERVAL };
+        let pending_count = destination.count_pending_blocks();
+        Some(Offer { id: self.last_offer_id, last_purge, blocks, pending_count })
+    }
+
+    fn apply_receipt(&mut self, index: usize, receipt: &Receipt, now: Timestamp) {
+        for (entry, &is_held) in self.destinations[index].offered.drain(..).zip(&receipt.is_held) {
+            if !is_held {
+                self.counters.declined_blocks.inc();
+                continue;
+            }
+            self.counters.delivered_blocks.inc();
+            self.grace_end = now + GRACE_PERIOD;
+            self.removals.extend(entry.is_removable.then_some((self.grace_end, entry.handle)));
+        }
+    }
+
+    pub(super) fn count_pending_blocks(&self) -> u64 {
+        self.destinations.iter().map(Destination::count_pending_blocks).sum()
+    }
+
+    /// If all members drain, the whole cluster stops and no reader needs a grace period.
+    pub(super) fn is_drained(&self, now: Timestamp) -> bool {
+        let has_receiver = self.ring.members.iter().any(|member| member.weight > 0);
+        self.is_draining() && (!has_receiver || (self.count_pending_blocks() == 0 && now >= self.grace_end))
+    }
+}

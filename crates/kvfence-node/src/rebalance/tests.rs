@@ -1,0 +1,154 @@
+//! Rebalancers of several nodes on one clock, connected by function calls.
+
+mod cluster;
+mod safety;
+
+use std::time::Duration;
+
+use cluster::{BLOCK_COUNT, Cluster};
+
+use super::incoming::{FILL_TIMEOUT, MAX_RUNNING_PULLS};
+use super::outgoing::{GRACE_PERIOD, SUBSTITUTE_IDLE_TIME};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn join_moves_the_new_members_blocks_and_removes_them_after_the_grace_period() {
+    let mut cluster = Cluster::with_blocks(3);
+    let joiner = cluster.add_node();
+    assert!(cluster.get_progress(joiner).is_filling);
+    cluster.run_for(SECOND);
+    assert!(!cluster.get_progress(joiner).is_filling);
+    let moved_count = cluster.count_blocks(joiner);
+    assert!(moved_count > BLOCK_COUNT / 8, "{moved_count}");
+    assert_eq!(cluster.count_owned_blocks(), BLOCK_COUNT);
+    assert_eq!(cluster.count_copies(), BLOCK_COUNT + moved_count);
+    cluster.run_for(GRACE_PERIOD);
+    assert_eq!((cluster.count_owned_blocks(), cluster.count_copies()), (BLOCK_COUNT, BLOCK_COUNT));
+}
+
+#[test]
+fn stable_ring_starts_no_exchange() {
+    let mut cluster = Cluster::with_blocks(3);
+    let exchange_count = cluster.exchange_count;
+    cluster.run_for(2 * SUBSTITUTE_IDLE_TIME);
+    assert_eq!(cluster.exchange_count, exchange_count);
+}
+
+#[test]
+fn joiner_runs_a_bounded_number_of_pulls() {
+    let mut cluster = Cluster::with_blocks(6);
+    let joiner = cluster.add_node();
+    let exchanges = cluster.poll_node(joiner);
+    assert_eq!((exchanges.len(), cluster.poll_node(joiner).len()), (MAX_RUNNING_PULLS, 0));
+}
+
+#[test]
+fn silent_member_delays_readiness_until_the_timeout() {
+    let mut cluster = Cluster::with_blocks(3);
+    cluster.nodes[0].is_silent = true;
+    let joiner = cluster.add_node();
+    cluster.run_for(FILL_TIMEOUT - SECOND);
+    assert!(cluster.get_progress(joiner).is_filling && cluster.count_blocks(joiner) > 0);
+    cluster.run_for(2 * SECOND);
+    assert!(!cluster.get_progress(joiner).is_filling);
+    cluster.nodes[0].is_silent = false;
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.count_owned_blocks(), BLOCK_COUNT);
+}
+
+#[test]
+fn draining_node_moves_all_blocks_and_later_commits_and_keeps_its_copies() {
+    let mut cluster = Cluster::with_blocks(3);
+    let block_count = cluster.count_blocks(0);
+    cluster.start_drain(0);
+    cluster.run_for(SECOND);
+    cluster.put_block(0, BLOCK_COUNT as u64);
+    cluster.run_for(GRACE_PERIOD - SECOND / 2);
+    assert!(!cluster.get_progress(0).is_drained, "the last block has not had its grace period");
+    cluster.run_for(SECOND);
+    assert!(cluster.get_progress(0).is_drained);
+    assert_eq!(cluster.count_blocks(1) + cluster.count_blocks(2), BLOCK_COUNT + 1);
+    assert_eq!((cluster.count_owned_blocks(), cluster.count_blocks(0)), (BLOCK_COUNT, block_count + 1));
+}
+
+#[test]
+fn blocks_of_a_receiver_that_starts_to_drain_go_to_the_remaining_member() {
+    let mut cluster = Cluster::with_blocks(3);
+    cluster.nodes[1].is_silent = true;
+    cluster.start_drain(0);
+    cluster.run_for(2 * GRACE_PERIOD);
+    assert!(!cluster.get_progress(0).is_drained);
+    cluster.nodes[1].is_silent = false;
+    cluster.start_drain(1);
+    cluster.run_for(2 * GRACE_PERIOD);
+    assert!(cluster.get_progress(0).is_drained && cluster.get_progress(1).is_drained);
+    assert_eq!(cluster.count_blocks(2), BLOCK_COUNT);
+}
+
+#[test]
+fn cluster_in_which_all_members_drain_is_drained_at_once() {
+    let mut cluster = Cluster::with_blocks(3);
+    (0..3).for_each(|index| cluster.start_drain(index));
+    assert!(
+        (0..3).all(|index| cluster.poll_node(index).is_empty() && cluster.get_progress(index).is_drained)
+    );
+}
+
+#[test]
+fn member_without_moves_delays_neither_a_drain_nor_readiness() {
+    let mut cluster = Cluster::with_blocks(3);
+    cluster.nodes[1].is_earlier_release = true;
+    let joiner = cluster.add_node();
+    cluster.start_drain(0);
+    cluster.run_for(GRACE_PERIOD + SECOND);
+    assert!(cluster.get_progress(0).is_drained && !cluster.get_progress(joiner).is_filling);
+    assert!(cluster.counters.declined_blocks.get() > 0);
+}
+
+#[test]
+fn first_offer_has_the_most_valuable_runs_and_keeps_each_together() {
+    let mut cluster = Cluster::new(2);
+    let runs: Vec<_> = (0..40).map(|index| cluster.put_run(0, 8 * index..8 * index + 8)).collect();
+    (0..5).for_each(|_| cluster.record_reads(0, &runs[17]));
+    cluster.start_drain(0);
+    cluster.poll_node(0);
+    let offer = cluster.nodes[0].rebalancer.create_offer(cluster.get_epoch(1), None, cluster.now).unwrap();
+    let keys: Vec<_> = offer.blocks.iter().map(|block| block.key).collect();
+    assert!(keys.chunks(8).all(|chunk| runs.iter().any(|run| run == chunk)));
+    let is_offered = |index: usize| keys.contains(&runs[index][0]);
+    assert_eq!(([16, 17, 18, 39].map(is_offered), offer.pending_count), ([false, true, false, true], 320));
+}
+
+#[test]
+fn substitute_copies_blocks_to_their_owner_once_clients_store_no_more_on_it() {
+    let mut cluster = Cluster::new(2);
+    let numbers: Vec<_> = (0..).filter(|&number| cluster.find_owner(number) == 1).take(3).collect();
+    for &number in &numbers {
+        cluster.put_block(0, number);
+        cluster.run_for(SUBSTITUTE_IDLE_TIME - SECOND);
+        assert_eq!(cluster.count_blocks(1), 0);
+    }
+    cluster.run_for(2 * GRACE_PERIOD);
+    assert_eq!((cluster.count_blocks(0), cluster.count_blocks(1)), (3, 3));
+}
+
+#[test]
+fn join_of_another_member_leaves_a_substitutes_blocks_in_place() {
+    let mut cluster = Cluster::new(2);
+    (0..100).for_each(|number| cluster.put_block(0, number));
+    let joiner = cluster.add_node();
+    cluster.run_for(2 * GRACE_PERIOD);
+    assert_eq!((cluster.count_blocks(0), cluster.count_blocks(1)), (100 - cluster.count_blocks(joiner), 0));
+}
+
+#[test]
+fn moved_block_stays_if_its_receiver_is_removed_in_the_grace_period() {
+    let mut cluster = Cluster::with_blocks(2);
+    let joiner = cluster.add_node();
+    cluster.run_for(SECOND);
+    assert!(cluster.count_blocks(joiner) > 0);
+    cluster.remove_last_node();
+    cluster.run_for(2 * GRACE_PERIOD);
+    assert_eq!(cluster.count_owned_blocks(), BLOCK_COUNT);
+}

@@ -1,0 +1,45 @@
+//! Answers the requests with which another node takes over blocks.
+
+use std::time::Duration;
+
+use kvfence_core::credential::Rights;
+use kvfence_core::message::{Rejection, Reply};
+use kvfence_core::moves::MoveRequest;
+use kvfence_core::time::Timestamp;
+
+use super::NodeSession;
+use super::reads::{GetRequest, admit_get};
+
+impl NodeSession {
+    pub(super) fn handle_move_request(
+        &mut self,
+        request_id: u64,
+        request: MoveRequest,
+        now: Timestamp,
+    ) -> Result<Reply, Rejection> {
+        if self.claims.rights < Rights::Member {
+            return Err(Rejection::Denied);
+        }
+        let node = &*self.node;
+        let get_rebalancer = |epoch| {
+            node.check_lease(epoch, now)?;
+            node.get_rebalancer().filter(|rebalancer| rebalancer.epoch() == epoch).ok_or(Rejection::NoLease)
+        };
+        match request {
+            MoveRequest::Announce { sender, receiver, block_count } => {
+                get_rebalancer(receiver)?.handle_announcement(sender, block_count);
+                node.moves_changed.notify_one();
+                Ok(Reply::Pong { grant: node.get_grant(now) })
+            }
+            MoveRequest::List { sender, receiver, receipt } => {
+                Ok(Reply::Offer(get_rebalancer(sender)?.create_offer(receiver, receipt, now)))
+            }
+            MoveRequest::Get(mut batch) => {
+                let (block_bytes, max_wait) = (self.check_batch(&mut batch, Rights::Member)?, Duration::MAX);
+                let get =
+                    GetRequest { request_id, batch, block_bytes, max_wait, is_probed: true, is_move: true };
+                admit_get(node, &mut self.transfers, get, now)
+            }
+        }
+    }
+}
