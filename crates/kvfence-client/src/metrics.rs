@@ -7,7 +7,6 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::message::Symptom;
 use kvfence_host_cache::HostCache;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
@@ -39,7 +38,6 @@ struct Totals {
     restored_blocks: BTreeMap<BlockSource, u64>,
     connection_errors: BTreeMap<Reason, u64>,
     avoided_nodes: BTreeMap<Reason, u64>,
-    suspected_nodes: BTreeMap<&'static str, u64>,
     ring_changes: u64,
 }
 
@@ -77,12 +75,8 @@ impl Metrics {
         let counter = match *notice {
             Notice::RingChanged => &mut totals.ring_changes,
             Notice::ConnectionFailed(reason) => totals.connection_errors.entry(reason).or_default(),
-            Notice::NodeAvoided { reason, .. } => totals.avoided_nodes.entry(reason).or_default(),
-            Notice::NodeSuspected(Symptom::Delay) => totals.suspected_nodes.entry("delay").or_default(),
-            Notice::NodeSuspected(Symptom::Bandwidth) => {
-                totals.suspected_nodes.entry("bandwidth").or_default()
-            }
-            Notice::RingUnconfirmed { .. } | Notice::RingConfirmed | Notice::NodeReadmitted(_) => return,
+            Notice::BreakerOpened { reason, .. } => totals.avoided_nodes.entry(reason).or_default(),
+            Notice::RingUnconfirmed { .. } | Notice::RingConfirmed | Notice::BreakerClosed(_) => return,
         };
         *counter += 1;
     }
@@ -119,7 +113,6 @@ impl Collector for Metrics {
             )
         });
         let sources = list_by_label(&totals.restored_blocks, "source", BlockSource::as_str, u64::clone);
-        let symptoms = list_by_label(&totals.suspected_nodes, "symptom", |name| name, u64::clone);
         let counters = [
             ("calls", "Ended calls.", list_calls(|call| call.bucket_counts.iter().sum())),
             ("requested_blocks", "Blocks that calls named.", list_calls(|call| call.requested_blocks)),
@@ -135,8 +128,11 @@ impl Collector for Metrics {
                 "Connections that failed or were lost.",
                 list_reasons(&totals.connection_errors),
             ),
-            ("node_checks", "Times that a node was suspected and checked.", symptoms),
-            ("avoided_nodes", "Times that a node was avoided.", list_reasons(&totals.avoided_nodes)),
+            (
+                "avoided_nodes",
+                "Times that a node's circuit breaker opened.",
+                list_reasons(&totals.avoided_nodes),
+            ),
             ("ring_changes", "Rings that the client took.", vec![(Labels::new(), totals.ring_changes)]),
         ];
         for (name, help, series) in counters {

@@ -118,7 +118,7 @@ define_named_enum! {
         Cancelled = "cancelled",
         /// The node sent nothing for the stall timeout.
         NodeStalled = "node_stalled",
-        /// The client avoids the node, which it found stalled or slow.
+        /// The node's circuit breaker is open, because the node is slow or has only just answered again.
         NodeSuspected = "node_suspected",
         /// No seed offered a ring with a member.
         NoRing = "no_ring",
@@ -270,7 +270,7 @@ pub struct BlockOutcome {
     pub status: Status,
     /// Why.
     pub reason: Reason,
-    /// The block's owner in the ring that the call used; `None` if there was no ring.
+    /// The member that has the block, or else its owner in the ring that the call used; `None` if there was no ring.
     pub member: Option<Arc<Member>>,
     /// Where a restored hit came from; `None` for any other block.
     pub source: Option<BlockSource>,

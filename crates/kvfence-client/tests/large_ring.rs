@@ -1,11 +1,11 @@
-//! The state machine's handshakes and advice in a ring of 480 members.
+//! The state machine's handshakes and pings in a ring of 480 members.
 
 use std::collections::BTreeSet;
 use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_client::state::{Action, CallRequest, ConnectionId, RingOffer, Settings, State, TICK};
+use kvfence_client::state::{Action, CallRequest, ConnectionId, Notice, RingOffer, Settings, State, TICK};
 use kvfence_client::{Identity, Member, Operation, Reason, Ring};
 use kvfence_core::message::Request;
 use kvfence_core::ring::{Epoch, Generation};
@@ -87,27 +87,31 @@ fn call_does_not_wait_for_queued_handshakes() {
 }
 
 #[test]
-fn advice_about_many_silent_members_goes_to_at_most_8_relays() {
+fn silent_member_gets_one_ping_and_no_ticks_however_many_calls_meet_it() {
     let mut state = create_state_with_ring();
-    let (mut relays, mut subjects, mut watched) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-    for tick_index in 0..50 {
+    let (mut pinged, mut watched, mut opened_count) = (BTreeSet::new(), Vec::new(), 0);
+    for tick_index in 0..150 {
         let now = NOW + TICK * tick_index;
-        if (1..8).contains(&tick_index) {
-            state.handle_call(now, create_lookup(tick_index));
+        if (1..30).contains(&tick_index) {
+            state.handle_call(now, create_lookup(tick_index % 4));
         }
         watched.drain(..).for_each(|connection| state.handle_tick(now, connection, false));
         while let Some(action) = state.poll_action() {
             match action {
                 Action::Connect { connection, .. } => state.handle_connected(now, connection),
                 Action::Watch { connection } => watched.push(connection),
-                Action::Send { connection, request: Request::Advise(advice), .. } => {
-                    relays.insert(connection);
-                    subjects.insert(advice.epoch.revision);
+                Action::Send { connection, request: Request::Ping { payload_bytes }, .. } => {
+                    assert!(payload_bytes == 0 && pinged.insert(connection));
                 }
+                Action::Send { request, .. } => assert!(
+                    matches!(request, Request::Probe { .. } | Request::ReportPrefixes { .. }),
+                    "{request:?}"
+                ),
+                Action::Notify(Notice::BreakerOpened { .. }) => opened_count += 1,
                 _ => {}
             }
         }
     }
-    assert!(subjects.len() > 30, "advice named only {} members", subjects.len());
-    assert!((2..=8).contains(&relays.len()), "advice went to {} relays", relays.len());
+    assert!(opened_count > 30, "only {opened_count} breakers opened");
+    assert_eq!((pinged.len(), watched.len()), (opened_count, 0));
 }

@@ -144,6 +144,8 @@ pub enum Request {
     ReportPrefixes { namespace: Namespace, purpose: Purpose, counts: PrefixCounts },
     /// A step of a move between two nodes, which needs `Rights::Member`.
     Move(MoveRequest),
+    /// A ping that is answered by [`Reply::LinkRate`], also by a fenced node.
+    GetLinkRate,
 }
 
 /// A message from a node.
@@ -202,6 +204,8 @@ pub enum Reply {
     Advice(Advice),
     /// The next blocks for the node that asked; `None` while the sender's ring does not have that node.
     Offer(Option<Offer>),
+    /// The rate at which the node can send to this client's host; `None` if that route has never been saturated.
+    LinkRate { bytes_per_second: Option<u64> },
 }
 
 /// The answer to a get, for one block.

@@ -10,51 +10,9 @@ use std::collections::BTreeMap;
 use std::iter;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
-use crate::keys::{BlockKey, HashOrder, KeyChain};
+use crate::keys::{BlockKey, KeyChain};
 use crate::ring::Ring;
-
-/// The number of leading runs that avoid each other's members. Each such run can displace the later
-/// ones when the ring changes, so a larger value moves more keys.
-const DISTINCT_RUN_COUNT: usize = 14;
-/// A run avoids a used member only in favor of one whose draw is in the top twelfth of the range.
-/// Small rings rarely have such a member, so they keep the minimal movement of rendezvous hashing.
-const MIN_ALTERNATIVE_DRAW: u64 = u64::MAX - u64::MAX / 12;
-/// A deep run has its start position divided by this value as its length.
-const DEEP_RUN_DIVISOR: usize = 16;
-/// Deep runs grow to at most this multiple of [`RunLayout::run_length`].
-const MAX_RUN_GROWTH: usize = 4;
-
-/// How a chain is split into runs. Registrations in the membership store contain it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RunLayout {
-    /// The lengths of the first runs; zeros are ignored. Only registrations of release 0.1.0 have any.
-    pub leading_run_lengths: [u8; 4],
-    /// The length of the later runs. Deep runs are longer, so that a long chain spans few members.
-    pub run_length: u8,
-}
-
-impl Default for RunLayout {
-    fn default() -> Self {
-        Self { leading_run_lengths: [0; 4], run_length: 8 }
-    }
-}
-
-impl RunLayout {
-    /// Returns the chain positions of each run, without end.
-    pub fn iterate_runs(&self) -> impl Iterator<Item = Range<usize>> + use<> {
-        let mut leading_lengths = self.leading_run_lengths.into_iter().filter(|&length| length > 0);
-        let run_length = usize::from(self.run_length.max(1));
-        let mut end = 0;
-        iter::repeat_with(move || {
-            let start = end;
-            let later_length = (start / DEEP_RUN_DIVISOR).clamp(run_length, run_length * MAX_RUN_GROWTH);
-            end += leading_lengths.next().map_or(later_length, usize::from);
-            start..end
-        })
-    }
-}
+pub use crate::ring::RunLayout;
 
 /// Consecutive blocks that start on one member.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,6 +29,13 @@ struct WeightGroup {
     weight: f64,
     /// The name hash and the index in `Ring::members` of each member.
     members: Vec<(u64, usize)>,
+}
+
+impl WeightGroup {
+    /// Returns each member's draw for `hash`, with its index in `Ring::members`.
+    fn iterate_draws(&self, hash: u64) -> impl Iterator<Item = (u64, usize)> {
+        self.members.iter().map(move |&(name_hash, index)| (compute_draw(hash, name_hash), index))
+    }
 }
 
 /// The placement function of one ring.
@@ -97,10 +62,16 @@ fn compute_score(draw: u64, weight: f64) -> f64 {
 impl Placement {
     /// Prepares the placement function of `ring`.
     pub fn new(ring: &Ring) -> Self {
+        Self::with_weights(ring, |index| ring.members[index].weight)
+    }
+
+    /// The same with the weight that `get_weight` returns for each index in `Ring::members`. A member of weight 0
+    /// owns nothing, unless all have it.
+    pub fn with_weights(ring: &Ring, get_weight: impl Fn(usize) -> u32) -> Self {
         let mut members_by_weight = BTreeMap::<u32, Vec<_>>::new();
         for (index, member) in ring.members.iter().enumerate() {
             let name_hash = BlockKey(blake3::derive_key("kvfence v1 member name", member.name.as_bytes()));
-            members_by_weight.entry(member.weight).or_default().push((name_hash.to_short_hash(), index));
+            members_by_weight.entry(get_weight(index)).or_default().push((name_hash.to_short_hash(), index));
         }
         let groups = members_by_weight
             .into_iter()
@@ -110,35 +81,42 @@ impl Placement {
 
     /// Returns the index in `Ring::members` of the owner of `hash`, or `None` for an empty ring.
     pub fn find_owner(&self, hash: u64) -> Option<usize> {
-        self.find_best_member(hash, |_, _| true)
+        let finalists = self.groups.iter().filter_map(|group| {
+            let (draw, index) = group.iterate_draws(hash).max_by_key(|&(draw, _)| draw)?;
+            Some((compute_score(draw, group.weight), index))
+        });
+        finalists.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, index)| index)
+    }
+
+    /// Returns the indexes in `Ring::members` in the order in which they own `hash` as the earlier ones leave.
+    pub fn rank_members(&self, hash: u64) -> impl Iterator<Item = usize> {
+        let owner = self.find_owner(hash);
+        // Most callers need only the owner, which takes no sorting.
+        let rank_others = move || {
+            let draws = self
+                .groups
+                .iter()
+                .flat_map(|group| group.iterate_draws(hash).map(|draw| (group.weight, draw)));
+            let mut others: Vec<_> = draws
+                .filter(|&(_, (_, index))| Some(index) != owner)
+                .map(|(weight, (draw, index))| (compute_score(draw, weight), draw, index))
+                .collect();
+            others.sort_unstable_by(|left, right| right.0.total_cmp(&left.0).then(right.1.cmp(&left.1)));
+            others.into_iter().map(|(.., index)| index)
+        };
+        owner.into_iter().chain(iter::once_with(rank_others).flatten())
     }
 
     /// Returns the runs that overlap `chain`, or `None` for an empty ring. The owner of a run depends only on
-    /// the keys up to its first block.
+    /// the key of its first block.
     pub fn find_runs(&self, chain: &KeyChain) -> Option<Vec<Run>> {
-        let (whole, range, order) = chain.to_parts();
-        if order == HashOrder::Unknown {
-            let create_run = |position: usize| {
-                let owner = self.find_owner(whole[position].to_short_hash())?;
-                Some(Run { positions: position..position + 1, owner })
-            };
-            return range.map(create_run).collect();
-        }
-        let mut runs = Vec::new();
-        let mut used_members = Vec::with_capacity(DISTINCT_RUN_COUNT);
-        for run in self.run_layout.iterate_runs().take_while(|run| run.start < range.end) {
-            let hash = whole[run.start].to_short_hash();
-            let positions = run.start..run.end.min(range.end);
-            let is_overlapping = positions.end > range.start;
-            if used_members.len() < DISTINCT_RUN_COUNT {
-                let owner = self.find_unused_owner(hash, &used_members)?;
-                used_members.push(owner);
-                runs.extend(is_overlapping.then_some(Run { positions, owner }));
-            } else if is_overlapping {
-                runs.push(Run { positions, owner: self.find_owner(hash)? });
-            }
-        }
-        Some(runs)
+        let create_run = |positions: Range<usize>| {
+            Some(Run {
+                owner: self.find_owner(chain.to_parts().0[positions.start].to_short_hash())?,
+                positions,
+            })
+        };
+        self.run_layout.split_chain(chain).into_iter().map(create_run).collect()
     }
 
     /// Returns the owner of each block's run, which holds the block unless the run has split before it.
@@ -147,27 +125,5 @@ impl Placement {
         let repeat_owner =
             |run: Run| iter::repeat_n(run.owner, run.positions.end - run.positions.start.max(start));
         Some(self.find_runs(chain)?.into_iter().flat_map(repeat_owner).collect())
-    }
-
-    /// Prefers a member outside `used_members`, so that a popular chain does not load one member twice.
-    fn find_unused_owner(&self, hash: u64, used_members: &[usize]) -> Option<usize> {
-        let owner = self.find_owner(hash)?;
-        if !used_members.contains(&owner) {
-            return Some(owner);
-        }
-        let is_alternative = |draw, index| draw >= MIN_ALTERNATIVE_DRAW && !used_members.contains(&index);
-        self.find_best_member(hash, is_alternative).or(Some(owner))
-    }
-
-    /// Returns the member with the highest score among those whose draw and index are eligible.
-    fn find_best_member(&self, hash: u64, is_eligible: impl Fn(u64, usize) -> bool) -> Option<usize> {
-        let finalists = self.groups.iter().filter_map(|group| {
-            let draws =
-                group.members.iter().map(|&(name_hash, index)| (compute_draw(hash, name_hash), index));
-            let eligible_draws = draws.filter(|&(draw, index)| is_eligible(draw, index));
-            let (draw, index) = eligible_draws.max_by_key(|&(draw, _)| draw)?;
-            Some((compute_score(draw, group.weight), index))
-        });
-        finalists.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, index)| index)
     }
 }

@@ -1,11 +1,59 @@
 //! The ring: the members of a cluster at one version.
 
 use std::fmt;
+use std::iter;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::placement::RunLayout;
+use crate::keys::{HashOrder, KeyChain};
+
+/// A deep run has its start position divided by this value as its length.
+const DEEP_RUN_DIVISOR: usize = 16;
+/// Deep runs grow to at most this multiple of [`RunLayout::run_length`].
+const MAX_RUN_GROWTH: usize = 4;
+
+/// How a chain is split into runs. Registrations in the membership store contain it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RunLayout {
+    /// The lengths of the first runs; zeros are ignored. Only registrations of release 0.1.0 have any.
+    pub leading_run_lengths: [u8; 4],
+    /// The length of the later runs. Deep runs are longer, so that a long chain spans few members.
+    pub run_length: u8,
+}
+
+impl Default for RunLayout {
+    fn default() -> Self {
+        Self { leading_run_lengths: [0; 4], run_length: 8 }
+    }
+}
+
+impl RunLayout {
+    /// Returns the chain positions of each run, without end.
+    pub fn iterate_runs(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        let mut leading_lengths = self.leading_run_lengths.into_iter().filter(|&length| length > 0);
+        let run_length = usize::from(self.run_length.max(1));
+        let mut end = 0;
+        iter::repeat_with(move || {
+            let start = end;
+            let later_length = (start / DEEP_RUN_DIVISOR).clamp(run_length, run_length * MAX_RUN_GROWTH);
+            end += leading_lengths.next().map_or(later_length, usize::from);
+            start..end
+        })
+    }
+
+    /// Returns the positions in the whole chain of the runs that overlap `chain`. They may begin before a slice,
+    /// and end with it at the latest. Blocks without known positions are runs of their own.
+    pub fn split_chain(&self, chain: &KeyChain) -> Vec<Range<usize>> {
+        let (_, range, order) = chain.to_parts();
+        if order == HashOrder::Unknown {
+            return range.map(|position| position..position + 1).collect();
+        }
+        let runs = self.iterate_runs().take_while(|run| run.start < range.end);
+        runs.map(|run| run.start..run.end.min(range.end)).filter(|run| run.end > range.start).collect()
+    }
+}
 
 /// Identifies one history of the membership store. It is random, so generations have no order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

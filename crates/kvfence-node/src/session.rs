@@ -115,6 +115,13 @@ impl NodeSession {
             Request::Ping { payload_bytes } => check_ping(payload_bytes)
                 .and_then(|byte_count| reads::admit_ping(&mut self.transfers, request_id, byte_count, now))
                 .map(|()| None),
+            Request::GetLinkRate => {
+                let rate = self
+                    .transfers
+                    .scheduled()
+                    .update(now, |scheduler, id, _| scheduler.estimate_link_rate(id));
+                Ok(Some(Reply::LinkRate { bytes_per_second: rate.map(|rate| rate as u64) }))
+            }
             Request::GetRing => {
                 // The lease is read first, so the ring is at least as new as the lease that confirms it.
                 let grant = node.get_grant(now);

@@ -56,6 +56,7 @@ pub enum ClientMessage {
     /// The workload's next request arrives, unless its group's load has changed since it had this version.
     Arrival(u64),
     Cancel(CallId),
+    Deadline(CallId),
     Timeout,
     Tick(ConnectionId),
     /// The socket has a frame, or room to write.

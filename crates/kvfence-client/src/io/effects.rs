@@ -217,13 +217,13 @@ impl Resources {
                 logger.log(move || tracing::warn!(?seeds, %reason, ?detail, "cannot reach the cluster; calls miss until a node answers"));
             }
             Notice::RingConfirmed => logger.log(|| tracing::info!("the cluster is reachable again")),
-            Notice::NodeAvoided { member, reason } => logger.log(move || {
+            Notice::BreakerOpened { member, reason } => logger.log(move || {
                 tracing::warn!(node = ?member.name, address = ?member.address, %reason, "node is unavailable");
             }),
-            Notice::NodeReadmitted(member) => {
+            Notice::BreakerClosed(member) => {
                 logger.log(move || tracing::info!(node = ?member.name, "node is available again"));
             }
-            Notice::ConnectionFailed(_) | Notice::NodeSuspected(_) => {}
+            Notice::ConnectionFailed(_) => {}
         }
     }
 }

@@ -8,7 +8,7 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::keys::KeyChain;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Commit, Request, ReservationId, Symptom};
+use kvfence_core::message::{Commit, Request, ReservationId};
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
@@ -25,6 +25,10 @@ pub struct CallId(pub u64);
 /// Identifies a connection. No id is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
+
+/// Identifies one registration of a member. No id is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct NodeId(pub(super) u64);
 
 /// The settings that decisions depend on.
 #[derive(Clone, Debug)]
@@ -43,6 +47,13 @@ pub struct Settings {
     pub credential_version: u64,
     /// Seeds every random choice.
     pub random_seed: u64,
+}
+
+impl Settings {
+    /// Returns the silence after which a connection is replaced.
+    pub(super) fn get_connection_timeout(&self) -> Duration {
+        self.stall_timeout.saturating_mul(10)
+    }
 }
 
 /// The arguments of a call.
@@ -89,12 +100,10 @@ pub enum Notice {
     RingConfirmed,
     /// A connection could not be opened or was lost.
     ConnectionFailed(Reason),
-    /// The client began to check a node.
-    NodeSuspected(Symptom),
-    /// Calls no longer use `member`.
-    NodeAvoided { member: Arc<Member>, reason: Reason },
+    /// The circuit breaker of `member` opened, so its runs go to the next candidate.
+    BreakerOpened { member: Arc<Member>, reason: Reason },
     /// Calls use the member again.
-    NodeReadmitted(Arc<Member>),
+    BreakerClosed(Arc<Member>),
 }
 
 /// Work for the driver. It must keep the order of one connection's frames, but not that of the actions.

@@ -4,21 +4,17 @@
 //! membership store) is taken only if a node with a lease offers it and none confirms the current one. Another
 //! generation may also be another cluster that has inherited a member's address, so only a seed can introduce it.
 
-use std::collections::HashMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::message::Request;
-use kvfence_core::placement::Placement;
 use kvfence_core::ring::{Member, Ring, RingVersion};
 use kvfence_core::time::Timestamp;
-use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 
-use super::action::{Action, Notice, RingOffer};
-use super::machine::{State, Timer};
-use super::peer::{PeerId, Pending, View};
-use super::refresh::{Attempt, Source};
+use super::action::{Action, NodeId, Notice, RingOffer};
 use crate::outcome::Reason;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(15);
@@ -38,152 +34,194 @@ const MEMBER_SAMPLE_SIZE: usize = 3;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A failure, with the error's text if it has one.
-type Failure = (Reason, Option<String>);
+pub(super) type Failure = (Reason, Option<String>);
 
-impl State {
-    /// Handles the answer to an `Action::FetchRing`.
-    pub fn handle_seed_answer(
-        &mut self,
-        now: Timestamp,
+/// What [`Discovery`] needs done.
+pub(super) enum DiscoveryEvent {
+    /// Sends `GetRing` to `node`, or else to any usable member. Answered by [`Discovery::handle_answer`].
+    AskMember {
         attempt_id: u64,
-        answer: Result<RingOffer, (Reason, String)>,
-    ) {
-        self.process_event(now, |state| {
-            if let Err((reason, _)) = answer {
-                state.notify(Notice::ConnectionFailed(reason));
-            }
-            state.apply_ring_answer(attempt_id, answer.map_err(|(reason, text)| (reason, Some(text))), true);
-        });
+        node: Option<NodeId>,
+    },
+    Act(Action),
+    RingChanged(Arc<Ring>),
+    /// An attempt ended without a confirmed ring.
+    Failed(Reason),
+}
+
+#[derive(Clone, Copy)]
+enum Source {
+    Member(Option<NodeId>),
+    Seed(usize),
+}
+
+struct Attempt {
+    sources: VecDeque<Source>,
+    /// Whether a node's announcement prompted it.
+    is_announced: bool,
+    unanswered_count: usize,
+    next_request_at: Timestamp,
+    ends_at: Timestamp,
+    /// The most specific failure so far.
+    failure: Failure,
+    /// A confirmed ring of another history, which replaces the current one unless a node confirms that.
+    foreign_ring: Option<Arc<Ring>>,
+    /// Whether a node answered with the current generation.
+    has_seen_generation: bool,
+}
+
+pub(super) struct Discovery {
+    seed_count: usize,
+    random: SmallRng,
+    ring: Arc<Ring>,
+    attempt: Option<Attempt>,
+    attempt_id: u64,
+    wakes_at: Timestamp,
+    last_ended_at: Timestamp,
+    /// A node that is known to have another ring.
+    hint: Option<NodeId>,
+    retry_interval: Duration,
+    last_failure: Option<Reason>,
+    events: VecDeque<DiscoveryEvent>,
+}
+
+impl Discovery {
+    /// The first timeout asks the seeds for a ring.
+    pub(super) fn new(seed_count: usize, random_seed: u64, now: Timestamp) -> Self {
+        Self {
+            seed_count,
+            random: SmallRng::seed_from_u64(random_seed),
+            ring: Arc::default(),
+            attempt: None,
+            attempt_id: 0,
+            wakes_at: now,
+            last_ended_at: Timestamp::ZERO,
+            hint: None,
+            retry_interval: Duration::ZERO,
+            last_failure: None,
+            events: VecDeque::new(),
+        }
     }
 
-    /// Requests a refresh if `peer` reported a `version` that may be newer.
-    pub(super) fn observe_ring_version(&mut self, peer: PeerId, version: RingVersion) {
-        let known = self.view.ring.version;
-        if version.generation != known.generation || version.revision > known.revision {
-            self.refresh.hint = Some(peer);
-            self.request_refresh();
-        }
+    pub(super) fn poll_event(&mut self) -> Option<DiscoveryEvent> {
+        self.events.pop_front()
+    }
+
+    pub(super) fn poll_timeout(&self) -> Timestamp {
+        self.wakes_at
     }
 
     /// Whether a node has announced a ring that the client has not asked for or received yet.
-    pub(super) fn is_refreshing(&self) -> bool {
-        self.refresh.hint.is_some() || self.refresh.attempt.is_some()
+    pub(super) fn is_behind(&self) -> bool {
+        self.hint.is_some() || self.attempt.as_ref().is_some_and(|attempt| attempt.is_announced)
     }
 
-    pub(super) fn request_refresh(&mut self) {
-        let max_delay = (REFRESH_DELAY_PER_MEMBER * self.view.members.len() as u32).min(MAX_REFRESH_DELAY);
-        let earliest = self.now.max(self.refresh.last_ended_at + MIN_REFRESH_INTERVAL);
-        if self.refresh.attempt.is_none() && self.refresh.next_attempt_at > earliest + max_delay {
-            let delay = max_delay.mul_f64(self.random.random());
-            self.schedule_refresh(earliest + delay);
+    /// Requests a refresh if `node` reported a `version` that may be newer.
+    pub(super) fn observe_version(&mut self, node: NodeId, version: RingVersion, now: Timestamp) {
+        let known = self.ring.version;
+        if version.generation != known.generation || version.revision > known.revision {
+            self.hint = Some(node);
+            self.request_refresh(now);
         }
     }
 
-    fn schedule_refresh(&mut self, time: Timestamp) {
-        self.timers.remove(&(self.refresh.next_attempt_at, Timer::Refresh));
-        self.refresh.next_attempt_at = time;
-        self.timers.insert((time, Timer::Refresh));
+    pub(super) fn request_refresh(&mut self, now: Timestamp) {
+        let max_delay = (REFRESH_DELAY_PER_MEMBER * self.ring.members.len() as u32).min(MAX_REFRESH_DELAY);
+        let earliest = now.max(self.last_ended_at + MIN_REFRESH_INTERVAL);
+        if self.attempt.is_none() && self.wakes_at > earliest + max_delay {
+            self.wakes_at = earliest + max_delay.mul_f64(self.random.random());
+        }
     }
 
     /// Starts an attempt, asks its next source or ends it, whichever is due.
-    pub(super) fn review_refresh(&mut self) {
-        if self.refresh.attempt.is_none() && self.now >= self.refresh.next_attempt_at {
-            self.refresh.attempt = Some(self.create_attempt());
+    pub(super) fn handle_timeout(&mut self, now: Timestamp) {
+        if now < self.wakes_at {
+            return;
         }
-        let Some(mut attempt) = self.refresh.attempt.take() else { return };
-        while self.now >= attempt.next_request_at
+        let mut attempt = self.attempt.take().unwrap_or_else(|| self.create_attempt(now));
+        if now >= attempt.next_request_at
             && let Some(source) = attempt.sources.pop_front()
         {
-            match source {
-                Source::Member(peer) => {
-                    let Some(connection) = self.find_healthy_connection(peer) else { continue };
-                    self.send_request(connection, Request::GetRing, Pending::Ring { attempt_id: attempt.id });
-                }
-                Source::Seed(seed_index) => {
-                    let action =
-                        Action::FetchRing { attempt_id: attempt.id, seed_index, timeout: REFRESH_TIMEOUT };
-                    self.actions.push_back(action);
-                }
-            }
+            let attempt_id = self.attempt_id;
+            self.events.push_back(match source {
+                Source::Member(node) => DiscoveryEvent::AskMember { attempt_id, node },
+                Source::Seed(seed_index) => DiscoveryEvent::Act(Action::FetchRing {
+                    attempt_id,
+                    seed_index,
+                    timeout: REFRESH_TIMEOUT,
+                }),
+            });
             attempt.unanswered_count += 1;
-            attempt.next_request_at = self.now + HEDGE_DELAY;
+            attempt.next_request_at = now + HEDGE_DELAY;
         }
-        if self.now < attempt.ends_at && (attempt.unanswered_count > 0 || !attempt.sources.is_empty()) {
-            let time = if attempt.sources.is_empty() { attempt.ends_at } else { attempt.next_request_at };
-            self.schedule_refresh(time);
-            self.refresh.attempt = Some(attempt);
+        if now < attempt.ends_at && (attempt.unanswered_count > 0 || !attempt.sources.is_empty()) {
+            self.wakes_at =
+                if attempt.sources.is_empty() { attempt.ends_at } else { attempt.next_request_at };
+            self.attempt = Some(attempt);
             return;
         }
         // While the old generation still answers, only a ring with one of its members continues this cluster.
-        let has_common_member = |ring: &Ring| {
-            let is_known = |new: &Member| {
-                self.view
-                    .ring
-                    .members
-                    .iter()
-                    .any(|old| (&old.name, &old.address) == (&new.name, &new.address))
-            };
-            ring.members.iter().any(is_known)
+        let is_known = |new: &Member| {
+            self.ring.members.iter().any(|old| (&old.name, &old.address) == (&new.name, &new.address))
         };
-        let is_same_generation = |ring: &Ring| ring.version.generation == self.view.ring.version.generation;
         let is_successor = |ring: &Arc<Ring>| {
-            !attempt.has_seen_generation || is_same_generation(ring) || has_common_member(ring)
+            !attempt.has_seen_generation
+                || ring.version.generation == self.ring.version.generation
+                || ring.members.iter().any(is_known)
         };
         match attempt.foreign_ring.filter(is_successor) {
             Some(ring) => {
-                self.install_ring(ring);
-                self.end_attempt(None);
+                self.take_ring(ring);
+                self.end_attempt(None, now);
             }
-            None => self.end_attempt(Some(attempt.failure)),
+            None => self.end_attempt(Some(attempt.failure), now),
         }
     }
 
-    fn create_attempt(&mut self) -> Attempt {
-        let members =
-            self.view.members.choose_multiple(&mut self.random, MEMBER_SAMPLE_SIZE).map(|&(id, _)| id);
-        let members: Vec<_> =
-            self.refresh.hint.take().into_iter().chain(members).map(Source::Member).collect();
-        let mut seeds: Vec<_> = (0..self.settings.seed_count).map(Source::Seed).collect();
+    fn create_attempt(&mut self, now: Timestamp) -> Attempt {
+        let hint = self.hint.take();
+        let members = std::iter::repeat_n(None, MEMBER_SAMPLE_SIZE.min(self.ring.members.len()));
+        let mut seeds: Vec<_> = (0..self.seed_count).map(Source::Seed).collect();
         seeds.shuffle(&mut self.random);
+        self.attempt_id += 1;
         Attempt {
-            id: self.allocate_id(),
-            sources: members.into_iter().chain(seeds).collect(),
+            sources: hint.map(Some).into_iter().chain(members).map(Source::Member).chain(seeds).collect(),
+            is_announced: hint.is_some(),
             unanswered_count: 0,
-            next_request_at: self.now,
-            ends_at: self.now + REFRESH_TIMEOUT,
+            next_request_at: now,
+            ends_at: now + REFRESH_TIMEOUT,
             failure: (Reason::NoRing, None),
             foreign_ring: None,
             has_seen_generation: false,
         }
     }
 
-    pub(super) fn apply_ring_answer(
+    pub(super) fn handle_answer(
         &mut self,
         attempt_id: u64,
         answer: Result<RingOffer, Failure>,
         is_seed: bool,
+        now: Timestamp,
     ) {
-        let offer = answer.as_ref().ok().filter(|offer| !offer.ring.members.is_empty() && !self.is_closed);
+        let offer = answer.as_ref().ok().filter(|offer| !offer.ring.members.is_empty());
         if let Some(RingOffer { ring, .. }) = offer {
-            let (offered, current) = (ring.version, self.view.ring.version);
+            let (offered, current) = (ring.version, self.ring.version);
             let is_newer = offered.generation == current.generation && offered.revision > current.revision;
-            if is_newer || self.view.members.is_empty() {
-                self.install_ring(ring.clone());
+            if is_newer || self.ring.members.is_empty() {
+                self.take_ring(ring.clone());
             }
         }
-        let Some(attempt) = self.refresh.attempt.as_mut().filter(|attempt| attempt.id == attempt_id) else {
-            return;
-        };
+        let Some(attempt) = self.attempt.as_mut().filter(|_| self.attempt_id == attempt_id) else { return };
         attempt.unanswered_count -= 1;
-        attempt.next_request_at = self.now;
+        (attempt.next_request_at, self.wakes_at) = (now, now);
         if let Some(RingOffer { ring, confirming_epoch }) = offer {
-            let is_same_generation = ring.version.generation == self.view.ring.version.generation;
+            let is_same_generation = ring.version.generation == self.ring.version.generation;
             attempt.has_seen_generation |= is_same_generation;
             match confirming_epoch {
-                Some(epoch) if self.view.ring.contains_epoch(epoch) => return self.end_attempt(None),
+                Some(epoch) if self.ring.contains_epoch(epoch) => self.end_attempt(None, now),
                 Some(_) if attempt.foreign_ring.is_none() && (is_seed || is_same_generation) => {
                     attempt.foreign_ring = Some(ring.clone());
-                    attempt.ends_at = self.now + CONFIRMATION_TIMEOUT;
+                    attempt.ends_at = now + CONFIRMATION_TIMEOUT;
                 }
                 _ => {}
             }
@@ -193,57 +231,32 @@ impl State {
         {
             attempt.failure = failure;
         }
-        self.review_refresh();
     }
 
-    fn end_attempt(&mut self, failure: Option<Failure>) {
+    fn take_ring(&mut self, ring: Arc<Ring>) {
+        self.ring = ring.clone();
+        self.events.push_back(DiscoveryEvent::RingChanged(ring));
+    }
+
+    fn end_attempt(&mut self, failure: Option<Failure>, now: Timestamp) {
         let reason = failure.as_ref().map(|failure| failure.0);
-        let interval = if let Some((reason, detail)) = failure {
-            if self.refresh.last_failure != Some(reason) {
-                self.notify(Notice::RingUnconfirmed { reason, detail });
-            }
-            self.list_unrouted_calls().into_iter().for_each(|id| self.finish_call(id, reason));
-            self.refresh.retry_interval =
-                (self.refresh.retry_interval * 2).clamp(MIN_REFRESH_INTERVAL, MAX_RETRY_INTERVAL);
-            self.refresh.retry_interval
+        if reason != self.last_failure {
+            let notice = failure
+                .map_or(Notice::RingConfirmed, |(reason, detail)| Notice::RingUnconfirmed { reason, detail });
+            self.events.push_back(DiscoveryEvent::Act(Action::Notify(notice)));
+        }
+        let interval = if let Some(reason) = reason {
+            self.events.push_back(DiscoveryEvent::Failed(reason));
+            self.retry_interval = (self.retry_interval * 2).clamp(MIN_REFRESH_INTERVAL, MAX_RETRY_INTERVAL);
+            self.retry_interval
         } else {
-            if self.refresh.last_failure.is_some() {
-                self.notify(Notice::RingConfirmed);
-            }
-            self.refresh.retry_interval = Duration::ZERO;
-            self.add_jitter(POLL_INTERVAL)
+            self.retry_interval = Duration::ZERO;
+            POLL_INTERVAL.mul_f64(self.random.random_range(0.5..1.0))
         };
-        (self.refresh.attempt, self.refresh.last_failure, self.refresh.last_ended_at) =
-            (None, reason, self.now);
-        self.schedule_refresh(self.now + interval);
-        if self.refresh.hint.is_some() {
-            self.request_refresh();
+        (self.attempt, self.last_failure, self.last_ended_at, self.wakes_at) =
+            (None, reason, now, now + interval);
+        if self.hint.is_some() {
+            self.request_refresh(now);
         }
-    }
-
-    fn install_ring(&mut self, ring: Arc<Ring>) {
-        let old_view = self.view.clone();
-        let mut old_peers: HashMap<_, _> = old_view.members.iter().map(|entry| (&*entry.1, entry)).collect();
-        let connection_count = self.get_connection_limit(ring.members.len());
-        // Spreads the connections of clients that share a runtime over its threads.
-        let thread_offset = usize::from(self.settings.random_seed as u16);
-        let members = ring.members.iter().enumerate().map(|(index, member)| {
-            old_peers.remove(member).cloned().unwrap_or_else(|| {
-                let member = Arc::new(member.clone());
-                (self.add_peer(member.clone(), thread_offset + index * connection_count), member)
-            })
-        });
-        let members = members.collect();
-        self.view = Arc::new(View { placement: Placement::new(&ring), ring, members });
-        for (id, member) in &old_view.members {
-            if old_peers.contains_key(&**member) {
-                self.remove_peer(*id, Reason::EpochRemoved);
-            }
-        }
-        for id in self.list_unrouted_calls() {
-            let call = self.calls.remove(&id).expect("the call is running");
-            self.route_call(id, call.request);
-        }
-        self.notify(Notice::RingChanged);
     }
 }

@@ -1,199 +1,445 @@
-//! The data of the state machine.
+//! Passes events between the client's components, and starts and ends calls.
+
+mod connections;
+mod replies;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
 use kvfence_core::identity::Namespace;
-use kvfence_core::message::{PrefixCounts, Purpose};
+use kvfence_core::keys::BlockKey;
+use kvfence_core::limits::MAX_REQUEST_BLOCKS;
+use kvfence_core::message::{Batch, Purpose, Request};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::action::{Action, CallId, ConnectionId, Notice, Settings};
-use super::balance::MeanDemand;
-use super::call::{Call, Step};
-use super::peer::{Connection, Peer, PeerId, View};
-use super::refresh::Refresh;
-use crate::outcome::Status;
+use super::action::{Action, CallId, CallRequest, ConnectionId, NodeId, Notice, RingOffer, Settings};
+use super::breaker::BreakerAction;
+use super::call::Call;
+use super::context::Context;
+use super::discovery::{Discovery, DiscoveryEvent};
+use super::pool::ConnectionPool;
+use super::reports::PrefixReports;
+use super::request::Pending;
+use super::restore::{Restore, RestoreOptions};
+use super::router::Router;
+use super::store::find_upload_room;
+use crate::outcome::{Reason, Status};
 
-/// A timer only prompts a review, so one that is outdated does no harm.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Timer {
-    Deadline(CallId),
-    Peer(PeerId),
-    /// Resumes the watch of an avoided node's connection.
-    Watch(ConnectionId),
-    Refresh,
-    Report,
-}
-
-/// An estimate of a median that takes a small step towards each sample, so that outliers hardly move it.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Median(pub(super) Option<f64>);
-
-impl Median {
-    pub(super) fn record(&mut self, sample: f64) {
-        const STEP: f64 = 1.125;
-        let is_known = |estimate: &f64| *estimate > 0.0;
-        let step_towards = |estimate: f64| sample.clamp(estimate / STEP, estimate * STEP);
-        self.0 = Some(self.0.filter(is_known).map_or(sample, step_towards));
-    }
-}
-
-/// Limits the rate of false suspicions. Their checks add load, so an overload must not multiply them.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Budget {
-    /// When the budget is full again.
-    full_at: Timestamp,
-}
-
-impl Budget {
-    const INTERVAL: Duration = Duration::from_secs(2);
-    const CAPACITY: u32 = 4;
-
-    pub(super) fn try_spend(&mut self, now: Timestamp) -> bool {
-        let has_room = self.full_at.duration_since(now) <= Self::INTERVAL * (Self::CAPACITY - 1);
-        if has_room {
-            self.full_at = self.full_at.max(now) + Self::INTERVAL;
-        }
-        has_room
-    }
-
-    /// Returns what a suspicion that proved right has spent.
-    pub(super) fn refund(&mut self, now: Timestamp) {
-        self.full_at = now + self.full_at.duration_since(now).saturating_sub(Self::INTERVAL);
-    }
-}
-
-/// How the nodes usually serve this client. A single node is judged against it.
-#[derive(Default)]
-pub(super) struct Baseline {
-    pub(super) reply_seconds: Median,
-    pub(super) seconds_per_byte: Median,
-    pub(super) demand: MeanDemand,
-    /// The longest recent silence that a node ended by itself, and when it did.
-    pub(super) longest_silence: (Duration, Timestamp),
-    /// When the last block arrived from any node.
-    pub(super) last_block_at: Timestamp,
-    /// The block size of the last call, or 0 before the first.
-    pub(super) block_bytes: usize,
-}
+/// The most running calls of one client.
+const MAX_CALL_COUNT: usize = 8192;
+/// How long restores are paced after an unpaced one met its deadline in mid-transfer.
+const PACING_PERIOD: Duration = Duration::from_secs(3);
+/// How long calls are serial after a node has shed a request. Parallel requests would mostly be for blocks behind
+/// the next rejection, and even rejecting them would take all of the nodes' CPU time.
+const SERIAL_PERIOD: Duration = Duration::from_secs(1);
+/// One read in this many is a trial of nodes with a slow link. That is too few to show in the 99th percentile.
+const READS_PER_TRIAL: u32 = 256;
 
 /// The state of one client.
 pub struct State {
-    pub(super) settings: Settings,
+    settings: Settings,
     /// The time of the current event.
-    pub(super) now: Timestamp,
-    pub(super) random: SmallRng,
-    pub(super) is_closed: bool,
-    pub(super) view: Arc<View>,
-    pub(super) refresh: Refresh,
-    pub(super) calls: BTreeMap<CallId, Call>,
-    /// The calls, and the peers with waiting stores, that need a decision before the event ends.
-    pub(super) changed_calls: BTreeSet<CallId>,
-    pub(super) changed_peers: BTreeSet<PeerId>,
-    pub(super) peers: BTreeMap<PeerId, Peer>,
-    pub(super) connections: BTreeMap<ConnectionId, Connection>,
-    /// The new peers that wait for their first handshake, and those handshakes that are running.
-    pub(super) unconnected_peers: VecDeque<PeerId>,
-    pub(super) eager_handshakes: BTreeSet<ConnectionId>,
-    /// The peers that are avoided as slow. Each tick of a late request counts them.
-    pub(super) slow_peers: BTreeSet<PeerId>,
-    pub(super) baseline: Baseline,
+    now: Timestamp,
+    random: SmallRng,
+    is_closed: bool,
+    discovery: Discovery,
+    pool: ConnectionPool,
+    router: Router,
+    reports: PrefixReports,
+    calls: BTreeMap<CallId, Call>,
+    last_call_id: u64,
+    /// The calls that need a decision before the event ends.
+    changed_calls: BTreeSet<CallId>,
+    /// The stores' runs that wait for room in an upload window of each node, oldest call first.
+    waiting_runs: BTreeSet<(NodeId, CallId, usize)>,
     /// Until then, restores start with a small window.
-    pub(super) paced_until: Timestamp,
-    /// The suspicions that this client's own observations may still raise, and those that advice may.
-    pub(super) suspicion_budgets: [Budget; 2],
-    pub(super) unreported_counts: Vec<(Namespace, Purpose, PrefixCounts)>,
-    pub(super) next_report_at: Timestamp,
-    pub(super) timers: BTreeSet<(Timestamp, Timer)>,
-    pub(super) actions: VecDeque<Action>,
-    last_id: u64,
+    paced_until: Timestamp,
+    /// Until then, each call asks about one run at a time.
+    serial_until: Timestamp,
+    actions: VecDeque<Action>,
 }
 
 impl State {
-    /// Creates a client whose first timer asks the seeds for a ring.
+    /// Creates a client whose first timeout asks the seeds for a ring.
     pub fn new(settings: Settings, now: Timestamp) -> Self {
+        let mut random = SmallRng::seed_from_u64(settings.random_seed);
         Self {
-            random: SmallRng::seed_from_u64(settings.random_seed),
-            // A new client has no evidence that nodes answer quickly.
-            baseline: Baseline { longest_silence: (settings.stall_timeout / 2, now), ..Baseline::default() },
-            settings,
             now,
             is_closed: false,
-            view: Arc::default(),
-            refresh: Refresh::default(),
+            discovery: Discovery::new(settings.seed_count, random.random(), now),
+            pool: ConnectionPool::new(settings.clone(), random.random()),
+            router: Router::new(&settings),
+            reports: PrefixReports::default(),
             calls: BTreeMap::new(),
+            last_call_id: 0,
             changed_calls: BTreeSet::new(),
-            changed_peers: BTreeSet::new(),
-            peers: BTreeMap::new(),
-            connections: BTreeMap::new(),
-            unconnected_peers: VecDeque::new(),
-            eager_handshakes: BTreeSet::new(),
-            slow_peers: BTreeSet::new(),
+            waiting_runs: BTreeSet::new(),
             paced_until: Timestamp::ZERO,
-            suspicion_budgets: Default::default(),
-            unreported_counts: Vec::new(),
-            next_report_at: Timestamp::ZERO,
-            timers: BTreeSet::from([(now, Timer::Refresh)]),
+            serial_until: Timestamp::ZERO,
             actions: VecDeque::new(),
-            last_id: 0,
+            random,
+            settings,
         }
     }
 
     /// Returns the next action.
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.actions.pop_front()
+        self.pool.poll_action().or_else(|| self.actions.pop_front())
     }
 
     /// Returns when `handle_timeout` is due.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        self.timers.first().map(|&(time, _)| time)
+        let times = [self.pool.poll_timeout(), self.router.poll_timeout(), self.reports.poll_timeout()];
+        times.into_iter().flatten().chain([self.discovery.poll_timeout()]).min().filter(|_| !self.is_closed)
     }
 
     /// Returns the current ring, which is empty until a seed has answered.
     pub fn get_ring(&self) -> &Arc<Ring> {
-        &self.view.ring
+        &self.router.view().ring
     }
 
     /// Returns the status of block `index` of a running call, and its node's epoch, once the block is settled.
     pub fn find_block_result(&self, id: CallId, index: usize) -> Option<(Status, Epoch)> {
-        let call = self.calls.get(&id)?;
-        let index = index + call.context_count;
-        let Step::Settled(status, _) = call.get_step(index) else { return None };
-        Some((status, call.view.ring.members.get(call.blocks[index].owner)?.epoch))
+        self.calls.get(&id)?.blocks().find_result(index)
     }
 
     /// Whether no call is running, and no table has an entry or a byte count for one.
     pub fn is_drained(&self) -> bool {
-        let is_unused =
-            |connection: &Connection| connection.get_load_bytes() == 0 && connection.list_blocks().is_empty();
-        self.calls.is_empty()
-            && self.timers.iter().all(|(_, timer)| !matches!(timer, Timer::Deadline(_)))
-            && self.peers.values().all(|peer| peer.waiting_runs.is_empty())
-            && self.connections.values().all(is_unused)
+        self.calls.is_empty() && self.waiting_runs.is_empty() && self.pool.is_drained()
     }
 
-    pub(super) fn allocate_id(&mut self) -> u64 {
-        self.last_id += 1;
-        self.last_id
+    /// Handles the passing of time. It may be called at any time.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.process_event(now, |_| ());
     }
 
-    /// Returns the call, if it is running, and marks it for a decision.
-    pub(super) fn change_call(&mut self, id: CallId) -> Option<&mut Call> {
-        let call = self.calls.get_mut(&id)?;
-        self.changed_calls.insert(id);
-        Some(call)
+    /// Starts a call. Exactly one `Action::Finish` follows, at the latest after `handle_call_end`.
+    pub fn handle_call(&mut self, now: Timestamp, request: CallRequest) -> CallId {
+        self.process_event(now, |state| {
+            state.last_call_id += 1;
+            let id = CallId(state.last_call_id);
+            state.route_call(id, request);
+            if state.is_closed {
+                state.finish_call(id, Reason::ClientClosed);
+            } else if state.calls.len() > MAX_CALL_COUNT {
+                state.finish_call(id, Reason::QueueFull);
+            } else if state.router.view().members.is_empty() {
+                state.discovery.request_refresh(now);
+            }
+            id
+        })
     }
 
-    pub(super) fn notify(&mut self, notice: Notice) {
+    /// Ends a call if it is running, and gives its unsettled blocks `reason`.
+    pub fn handle_call_end(&mut self, now: Timestamp, id: CallId, reason: Reason) {
+        self.process_event(now, |state| state.finish_call(id, reason));
+    }
+
+    /// Ends all calls and connections, and every later call at once.
+    pub fn handle_close(&mut self, now: Timestamp) {
+        self.process_event(now, |state| {
+            for id in Vec::from_iter(state.calls.keys().copied()) {
+                state.finish_call(id, Reason::ClientClosed);
+            }
+            for (node, _) in &state.router.view().members {
+                state.pool.close_node_connections(*node, Reason::ClientClosed);
+            }
+            state.is_closed = true;
+        });
+    }
+
+    /// Replaces all connections if the credential has changed.
+    pub fn handle_credential_version(&mut self, _now: Timestamp, version: u64) {
+        self.pool.set_credential_version(version);
+    }
+
+    /// Handles the answer to an `Action::FetchRing`.
+    pub fn handle_seed_answer(
+        &mut self,
+        now: Timestamp,
+        attempt_id: u64,
+        answer: Result<RingOffer, (Reason, String)>,
+    ) {
+        self.process_event(now, |state| {
+            if let Err((reason, _)) = answer {
+                state.notify(Notice::ConnectionFailed(reason));
+            }
+            let answer = answer.map_err(|(reason, text)| (reason, Some(text)));
+            state.discovery.handle_answer(attempt_id, answer, true, now);
+        });
+    }
+
+    /// Handles the search of an `Action::ReadCached`: each block's index, and whether it will be copied.
+    pub fn handle_cache_search(&mut self, now: Timestamp, id: CallId, results: &[(usize, bool)]) {
+        self.process_event(now, |state| {
+            state.update_restore(id, |restore, _| {
+                results.iter().for_each(|&(index, is_cached)| restore.handle_cache_search(index, is_cached));
+            });
+        });
+    }
+
+    /// Handles a block of an `Action::ReadCached` that was copied to the caller. If that failed, which `block` is
+    /// `None` for, or the bytes are not the owner's, the block is fetched from its node.
+    pub fn handle_cached_block(
+        &mut self,
+        now: Timestamp,
+        id: CallId,
+        index: usize,
+        block: Option<ReceivedBlock>,
+        evidence: &LeaseEvidence,
+    ) {
+        self.process_event(now, |state| {
+            state.update_restore(id, |restore, context| {
+                restore.handle_cached_block(index, block, evidence, context)
+            });
+        });
+    }
+
+    /// Asks the node with `epoch` about cached blocks. Its answers come as `Action::ConfirmCached`, if at all.
+    pub fn handle_recheck(&mut self, now: Timestamp, namespace: &Namespace, epoch: Epoch, keys: &[BlockKey]) {
+        self.process_event(now, |state| {
+            let is_usable = |&node: &NodeId| {
+                !state.is_closed
+                    && state.router.find_failure(node).is_none()
+                    && !state.pool.is_queue_full(node)
+            };
+            let Some(node) = state.router.find_node(epoch).filter(is_usable) else { return };
+            for keys in keys.chunks(MAX_REQUEST_BLOCKS) {
+                let (namespace, keys) = (namespace.clone(), keys.to_vec());
+                let timeout = state.settings.get_connection_timeout();
+                let batch = Batch {
+                    epoch,
+                    namespace: namespace.clone(),
+                    keys: keys.clone(),
+                    context_count: 0,
+                    timeout,
+                };
+                let connection = state.pool.choose_connection(node, now);
+                let request = Request::Probe { batch, purpose: Purpose::Recheck };
+                state.pool.send_request(connection, request, Pending::Recheck { namespace, keys }, now);
+            }
+        });
+    }
+
+    /// Runs `handle`, and then every decision that it or the time has made possible.
+    fn process_event<T>(&mut self, now: Timestamp, handle: impl FnOnce(&mut Self) -> T) -> T {
+        self.now = now;
+        let result = handle(self);
+        while !self.is_closed {
+            self.discovery.handle_timeout(now);
+            if let Some(event) = self.discovery.poll_event() {
+                self.apply_discovery_event(event);
+            } else if let Some(id) = self.changed_calls.pop_first() {
+                self.advance_call(id);
+            } else if let Some(node) = self.pool.pop_writable_node() {
+                self.send_reserves(node);
+            } else if let Some((node, action)) = self.router.poll_breaker(now) {
+                self.apply_breaker_action(node, action);
+            } else {
+                self.pool.handle_timeout(now);
+                self.send_reports();
+                break;
+            }
+        }
+        result
+    }
+
+    fn notify(&mut self, notice: Notice) {
         self.actions.push_back(Action::Notify(notice));
     }
 
-    /// Returns a random time between half of `duration` and all of it.
-    pub(super) fn add_jitter(&mut self, duration: Duration) -> Duration {
-        duration.mul_f64(self.random.random_range(0.5..1.0))
+    /// Changes the call, if it is running, and marks it for a decision.
+    fn update_call<T>(&mut self, id: CallId, update: impl FnOnce(&mut Call, &mut Context) -> T) -> Option<T> {
+        let Self { now, calls, router, pool, actions, .. } = self;
+        let result = update(calls.get_mut(&id)?, &mut Context { now: *now, call: id, router, pool, actions });
+        self.changed_calls.insert(id);
+        Some(result)
+    }
+
+    fn update_restore<T>(
+        &mut self,
+        id: CallId,
+        update: impl FnOnce(&mut Restore, &mut Context) -> T,
+    ) -> Option<T> {
+        self.update_call(id, |call, context| match call {
+            Call::Restore(restore) => Some(update(restore, context)),
+            Call::Store(_) => None,
+        })?
+    }
+
+    /// Handles the loss or the rejection of the requests for `blocks`. They are repeated if `may_retry` is set.
+    fn lose_blocks(
+        &mut self,
+        blocks: impl IntoIterator<Item = (CallId, Vec<usize>)>,
+        reason: Reason,
+        may_retry: bool,
+    ) {
+        for (id, indexes) in blocks {
+            self.update_call(id, |call, _| {
+                indexes.into_iter().for_each(|index| call.handle_lost_block(index, reason, may_retry));
+            });
+        }
+    }
+
+    /// Places the call's blocks on the current ring.
+    fn route_call(&mut self, id: CallId, request: CallRequest) {
+        let options = RestoreOptions {
+            has_host_cache: self.settings.has_host_cache,
+            is_paced: self.now < self.paced_until,
+            is_trial: self.random.random_ratio(1, READS_PER_TRIAL),
+        };
+        self.calls.insert(id, Call::new(request, options, &self.router, self.now));
+        self.changed_calls.insert(id);
+    }
+
+    /// Returns the calls that wait for the first ring.
+    fn list_unrouted_calls(&self) -> Vec<CallId> {
+        self.calls
+            .iter()
+            .filter(|(_, call)| call.blocks().view().members.is_empty())
+            .map(|(&id, _)| id)
+            .collect()
+    }
+
+    fn advance_call(&mut self, id: CallId) {
+        let Self { now, calls, router, pool, actions, waiting_runs, .. } = self;
+        let Some(call) = calls.get_mut(&id) else { return };
+        let mut nodes = Vec::new();
+        let is_complete = call.advance(
+            *now < self.serial_until,
+            &mut Context { now: *now, call: id, router, pool, actions },
+            |node, run_index| {
+                waiting_runs.insert((node, id, run_index));
+                nodes.push(node);
+            },
+        );
+        if is_complete {
+            self.finish_call(id, Reason::BehindHole);
+        }
+        nodes.into_iter().for_each(|node| self.send_reserves(node));
+    }
+
+    /// Reserves the node's waiting runs as far as its upload windows have room, or routes them anew if it has failed.
+    fn send_reserves(&mut self, node: NodeId) {
+        while let Some(&(_, id, run_index)) =
+            self.waiting_runs.range((node, CallId(0), 0)..).next().filter(|run| run.0 == node)
+        {
+            let room = match self.router.find_failure(node) {
+                None => Some(find_upload_room(&mut self.pool, node, self.now)),
+                Some(_) => None,
+            };
+            if room == Some(None) {
+                return;
+            }
+            self.waiting_runs.remove(&(node, id, run_index));
+            self.update_call(id, |call, context| match (call, room.flatten()) {
+                (Call::Store(store), Some(room)) => store.reserve_run(run_index, node, room, context),
+                (call, _) => call.blocks_mut().mark_run_changed(run_index),
+            });
+        }
+    }
+
+    fn finish_call(&mut self, id: CallId, reason: Reason) {
+        let Self { now, calls, router, pool, actions, .. } = self;
+        let Some(call) = calls.remove(&id) else { return };
+        match &call {
+            Call::Restore(restore) => {
+                let was_cut_short =
+                    restore.finish(&mut Context { now: *now, call: id, router, pool, actions });
+                // Pacing adds round trips and so can cause a timeout itself. Only an unpaced restore renews it.
+                if was_cut_short && reason == Reason::Deadline {
+                    self.paced_until = self.now + PACING_PERIOD;
+                }
+            }
+            Call::Store(_) => self.waiting_runs.retain(|run| run.1 != id),
+        }
+        let outcome = call.blocks().create_outcome(reason);
+        if !matches!(reason, Reason::Cancelled | Reason::ClientClosed) {
+            self.reports.add_outcome(call.blocks().request(), &outcome);
+        }
+        self.actions.push_back(Action::Finish { call: id, outcome });
+    }
+
+    fn send_reports(&mut self) {
+        if self.reports.poll_timeout().is_some_and(|time| time <= self.now) {
+            let reports = self.reports.take_reports(self.now);
+            let Some(connection) = self.choose_any_connection() else { return };
+            reports.into_iter().for_each(|report| self.pool.send_message(connection, report));
+        }
+    }
+
+    /// Returns an open connection to the node, if its breaker is closed.
+    fn find_usable_connection(&self, node: NodeId) -> Option<ConnectionId> {
+        self.router.find_cause(node).is_none().then(|| self.pool.find_open_connection(node))?
+    }
+
+    /// Returns an open connection to a random member whose breaker is closed.
+    fn choose_any_connection(&mut self) -> Option<ConnectionId> {
+        let members = &self.router.view().members;
+        let (before, after) = members.split_at(self.random.random_range(0..members.len().max(1)));
+        after.iter().chain(before).find_map(|&(node, _)| self.find_usable_connection(node))
+    }
+
+    fn apply_breaker_action(&mut self, node: NodeId, action: BreakerAction) {
+        match action {
+            BreakerAction::SendPing { asks_for_rate } => {
+                let request =
+                    if asks_for_rate { Request::GetLinkRate } else { Request::Ping { payload_bytes: 0 } };
+                let connection = self.pool.choose_ping_connection(node, self.now);
+                self.pool.send_request(connection, request, Pending::Ping, self.now);
+            }
+            BreakerAction::Reconnect => self.pool.close_node_connections(node, Reason::NodeStalled),
+        }
+    }
+
+    fn apply_discovery_event(&mut self, event: DiscoveryEvent) {
+        match event {
+            DiscoveryEvent::AskMember { attempt_id, node } => {
+                let connection = match node {
+                    Some(node) => self
+                        .router
+                        .find_failure(node)
+                        .is_none()
+                        .then(|| self.pool.find_open_connection(node))
+                        .flatten(),
+                    None => self.choose_any_connection(),
+                };
+                match connection {
+                    Some(id) => {
+                        self.pool.send_request(id, Request::GetRing, Pending::Ring { attempt_id }, self.now)
+                    }
+                    None => {
+                        self.discovery.handle_answer(attempt_id, Err((Reason::NoRing, None)), false, self.now)
+                    }
+                }
+            }
+            DiscoveryEvent::Act(action) => self.actions.push_back(action),
+            DiscoveryEvent::RingChanged(ring) => self.install_ring(ring),
+            DiscoveryEvent::Failed(reason) => {
+                self.list_unrouted_calls().into_iter().for_each(|id| self.finish_call(id, reason));
+            }
+        }
+    }
+
+    fn install_ring(&mut self, ring: Arc<Ring>) {
+        let change = self.router.install_ring(ring, self.now);
+        let view = self.router.view().clone();
+        for index in change.added_indexes {
+            let (node, member) = &view.members[index];
+            self.pool.add_node(*node, member.clone(), index, view.members.len());
+        }
+        for node in change.removed_nodes {
+            self.pool.remove_node(node, Reason::EpochRemoved);
+            self.send_reserves(node);
+        }
+        for id in self.list_unrouted_calls() {
+            self.route_call(id, self.calls[&id].blocks().request().clone());
+        }
+        self.notify(Notice::RingChanged);
     }
 }

@@ -3,6 +3,7 @@
 mod admin;
 mod calls;
 mod discovery;
+mod failover;
 mod mock;
 mod overload;
 mod replies;

@@ -92,6 +92,18 @@ impl MockNode {
         Arc::make_mut(ring).members = (0..member_count).map(create_member).collect();
     }
 
+    /// Makes the node offer a ring of `nodes`, with their weights.
+    pub fn offer_nodes(&self, nodes: &[(&MockNode, u32)]) {
+        let ring = &mut self.state.offer.lock().unwrap().0;
+        let create_member = |(index, (node, weight)): (usize, &(&MockNode, u32))| Member {
+            name: format!("mock-{index}").into(),
+            address: node.address.as_str().into(),
+            epoch: EPOCH,
+            weight: *weight,
+        };
+        Arc::make_mut(ring).members = nodes.iter().enumerate().map(create_member).collect();
+    }
+
     pub fn count_connections(&self) -> usize {
         self.state.connection_count.load(Ordering::SeqCst)
     }
@@ -150,7 +162,6 @@ async fn serve_connection(stream: TcpStream, state: &State) -> Result<(), NetErr
                 Reply::RingChanged => return Ok(()),
                 _ => Vec::new(),
             };
-            let request_id = if matches!(reply, Reply::Advice(_)) { 0 } else { request_id };
             let (start, rest) = payload.split_at(payload.len() / 3);
             sender.queue(request_id, &Response { ring_version, reply }, start.len());
             sender.send_payload(&[start]).await?;
@@ -206,6 +217,7 @@ pub fn serve_hits(request: &Request) -> Vec<Reply> {
         Request::Get { batch, .. } => serve_get(batch, GRANT, create_commit),
         Request::Probe { batch, .. } => serve_probe(batch, Duration::ZERO, |key| Some(create_commit(key))),
         Request::Ping { .. } => vec![Reply::Pong { grant: Some(GRANT) }],
+        Request::GetLinkRate => vec![Reply::LinkRate { bytes_per_second: None }],
         _ => Vec::new(),
     }
 }

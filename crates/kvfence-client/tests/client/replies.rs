@@ -7,8 +7,7 @@ use kvfence_client::{CallOptions, Identity, Reason, Status};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{
-    Admission, Advice, Commit, CommitId, CommitOutcome, Rejection, Reply, Request, ReservationId,
-    ReserveOutcome, Symptom,
+    Admission, Commit, CommitId, CommitOutcome, Rejection, Reply, Request, ReservationId, ReserveOutcome,
 };
 
 use crate::mock::*;
@@ -172,23 +171,6 @@ fn block_that_reaches_its_maximum_age_in_transit_is_no_hit() {
 }
 
 #[test]
-fn advice_prompts_a_check_and_fails_no_call() {
-    let node = MockNode::start(|request| match request {
-        Request::Get { .. } => {
-            [vec![Reply::Advice(Advice { epoch: EPOCH, symptom: Symptom::Delay })], serve_hits(request)]
-                .concat()
-        }
-        request => serve_hits(request),
-    });
-    let client = node.connect();
-    wait_until(|| {
-        assert_eq!(restore_blocks(&client, 2).prefix_blocks, 2);
-        node.count_requests(|request| matches!(request, Request::Ping { .. })) > 0
-    });
-    assert_eq!(restore_blocks(&client, 2).prefix_blocks, 2);
-}
-
-#[test]
 fn restore_continues_on_a_new_connection_after_its_connection_is_lost() {
     let is_first = AtomicBool::new(true);
     let node = MockNode::start(move |request| match request {
@@ -281,18 +263,4 @@ fn block_with_a_wrong_checksum_is_reported_to_its_node() {
     let expected =
         Request::ReportCorruption { namespace: keys.identity().namespace().clone(), key: keys.keys()[0] };
     wait_until(|| node.count_requests(|request| *request == expected) == 1);
-}
-
-#[test]
-fn only_an_eighth_of_the_ring_is_avoided_for_silence() {
-    let node = MockNode::start(|_| Vec::new());
-    node.offer_members(48);
-    let client = node.connect_with(Duration::from_millis(500));
-    wait_until(|| node.count_connections() == 48);
-    let outcome = client.lookup(&create_keys(2000), CallOptions { timeout: LONG_TIMEOUT, allow_holes: true });
-    assert!(outcome.blocks.iter().all(|block| block.reason == Reason::NodeStalled));
-    let count_avoided_nodes =
-        || client.get_metrics().get(r#"kvfence_client_avoided_nodes_total{reason="node_stalled"}"#).copied();
-    wait_until(|| count_avoided_nodes() >= Some(6));
-    assert_eq!(count_avoided_nodes(), Some(6));
 }

@@ -168,6 +168,15 @@ impl Scheduler {
         is_in_flight.then(|| interval.clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL))
     }
 
+    /// Returns the rate at which the link, or the route to the connection's host, was last saturated, unless payload
+    /// for any host has been faster since. The estimate outlives the traffic, because clients leave a slow node.
+    pub fn estimate_link_rate(&self, connection: ConnectionId) -> Option<f64> {
+        let host = Some(&self.hosts[self.flows[connection].host_index]).filter(|host| !host.is_same_host)?;
+        let rate =
+            self.link.bytes_per_second().into_iter().chain(host.path.bytes_per_second()).reduce(f64::min)?;
+        Some(rate.max(self.link.last_rate_sample()))
+    }
+
     /// Returns a connection that got a grant, and should call [`Self::take_grant`] unless it has done so.
     pub fn pop_granted(&mut self) -> Option<ConnectionId> {
         self.granted.pop_front()

@@ -46,6 +46,8 @@ pub(super) struct Path {
     window_bytes: Option<u64>,
     bytes_per_second: Option<f64>,
     rate_samples: VecDeque<f64>,
+    /// The rate of the last interval, with or without a queue. The path carries at least that.
+    last_rate_sample: f64,
     queued_interval_count: usize,
     saturated_until: Timestamp,
     latency: Duration,
@@ -70,6 +72,7 @@ impl Path {
             window_bytes: None,
             bytes_per_second: None,
             rate_samples: VecDeque::new(),
+            last_rate_sample: 0.0,
             queued_interval_count: 0,
             saturated_until: Timestamp::ZERO,
             latency: Duration::ZERO,
@@ -85,6 +88,10 @@ impl Path {
     /// `None` until the first saturation.
     pub(super) fn bytes_per_second(&self) -> Option<f64> {
         self.bytes_per_second
+    }
+
+    pub(super) fn last_rate_sample(&self) -> f64 {
+        self.last_rate_sample
     }
 
     /// The lowest latency of the last interval.
@@ -168,6 +175,7 @@ impl Path {
 
     fn finish_interval(&mut self, interval: &Interval, now: Timestamp) {
         let sample = interval.delivered_bytes as f64 / interval.busy_time.as_secs_f64();
+        self.last_rate_sample = sample;
         let target = self.compute_target_latency();
         let has_queue = self.latency > (self.get_base_latency() + target) / 2;
         let has_enough_hosts = (self.recent_hosts.get(self.min_host_count - 1))

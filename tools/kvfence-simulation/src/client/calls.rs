@@ -87,6 +87,8 @@ impl Client {
         let request =
             CallRequest { operation, keys, started_at: now, timeout: workload.timeout, allow_holes };
         let id = self.state.handle_call(now, request.clone());
+        let delay = context.network.convert_to_delay(self.host, now + workload.timeout);
+        self.schedule(delay, ClientMessage::Deadline(id), context);
         match operation {
             Operation::Lookup => self.unchecked_blocks.extend((0..slots.len()).map(|index| (id, index))),
             Operation::Restore => context.checker.counters.get_count += slots.len() as u64,

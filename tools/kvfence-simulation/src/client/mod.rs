@@ -89,6 +89,7 @@ impl Client {
             ClientMessage::Arrival(version) if version != context.groups[self.group_index].load_version => {}
             ClientMessage::Arrival(_) => self.start_request(context),
             ClientMessage::Cancel(call) => self.state.handle_call_end(now, call, Reason::Cancelled),
+            ClientMessage::Deadline(call) => self.state.handle_call_end(now, call, Reason::Deadline),
             ClientMessage::Timeout => {
                 self.wakes_at.take_if(|time| *time <= now);
                 self.state.handle_timeout(now);
@@ -171,13 +172,12 @@ impl Client {
                 self.schedule(timeout, ClientMessage::SeedTimeout(socket), context);
             }
             Action::Finish { call, outcome } => self.finish_call(call, &outcome, context),
-            Action::Notify(Notice::NodeSuspected(_)) => context.count_event("suspicions"),
-            Action::Notify(Notice::NodeAvoided { reason, .. }) => context.count_event(match reason {
-                Reason::NodeStalled => "avoidances of silent nodes",
-                Reason::NodeSuspected => "avoidances of slow nodes",
-                _ => "avoidances of unreachable nodes",
+            Action::Notify(Notice::BreakerOpened { reason, .. }) => context.count_event(match reason {
+                Reason::NodeStalled => "breakers opened for silent nodes",
+                Reason::NodeSuspected => "breakers opened for slow nodes",
+                _ => "breakers opened for unreachable nodes",
             }),
-            Action::Notify(Notice::NodeReadmitted(_)) => context.count_event("readmissions"),
+            Action::Notify(Notice::BreakerClosed(_)) => context.count_event("breakers closed"),
             Action::Notify(_) => {}
         }
     }

@@ -129,10 +129,8 @@ impl Client {
                 }
             }
             Request::Probe { purpose: Purpose::Recheck, .. } => context.count_event("rechecks"),
-            Request::Ping { payload_bytes: 0 } => context.count_event("pings"),
-            Request::Ping { .. } => context.count_event("pings with payload"),
+            Request::Ping { .. } | Request::GetLinkRate => context.count_event("pings"),
             Request::GetRing => context.count_event("ring requests"),
-            Request::Advise(_) => context.count_event("advice"),
             _ => {}
         }
         self.forged_commits.extend(forged_commits.map(|commits| ((id, request_id), commits)));

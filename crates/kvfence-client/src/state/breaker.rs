@@ -1,0 +1,263 @@
+//! The circuit breaker of one node, which acts on this client's own requests and has at most one ping outstanding.
+//!
+//! ```text
+//!           no connection, or silence for the stall timeout
+//!        ┌─────────────────────────────────────────────────┐
+//!        │   pings are late, or report a slow link, for 1 s ▼
+//!     closed ───────────────────────────────────────────▶ open
+//!        ▲             pings pass for the hold time         │
+//!        └──────────────────────────────────────────────────┘
+//! ```
+//!
+//! A late reply or a long wait only prompts a ping. `journal/circuit-breaker.md` has the measurements.
+
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
+
+use crate::outcome::Reason;
+
+/// A node that answers must fail all pings for this long. An open breaker pings at least this often.
+const SUSTAINED_TIME: Duration = Duration::from_secs(1);
+/// The pause after a ping, unless that was late and so has paused by itself.
+const PING_INTERVAL: Duration = Duration::from_millis(50);
+/// The hold time is multiplied by 4, up to the maximum, whenever a breaker opens again within the maximum. Empty
+/// pings cannot show a fault that only payload meets.
+const MIN_HOLD_TIME: Duration = Duration::from_millis(100);
+const MAX_HOLD_TIME: Duration = Duration::from_secs(30);
+
+/// What a ping showed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Passed,
+    /// The reply took much longer than those of the other nodes.
+    Late,
+    /// The node's saturated link carries much less than the other nodes deliver.
+    SlowLink,
+}
+
+/// Why a breaker is open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Cause {
+    Unreachable(Reason),
+    /// The node answers. It has failed its last ping, or its hold time has not passed.
+    Degraded(Verdict),
+}
+
+impl Cause {
+    pub(super) fn to_reason(self) -> Reason {
+        match self {
+            Self::Unreachable(reason) => reason,
+            Self::Degraded(_) => Reason::NodeSuspected,
+        }
+    }
+}
+
+/// What a breaker's timer asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum BreakerAction {
+    SendPing {
+        asks_for_rate: bool,
+    },
+    /// The ping is unanswered. TCP's retransmission backoff could hide the node's return for minutes.
+    Reconnect,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Ping {
+    #[default]
+    Unneeded,
+    Due(Timestamp),
+    Sent(Timestamp),
+    /// Its connection is being closed.
+    TimedOut,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct CircuitBreaker {
+    cause: Option<Cause>,
+    ping: Ping,
+    /// Whether the next ping asks for the link's rate.
+    asks_for_rate: bool,
+    next_ping_at: Timestamp,
+    /// Since when all pings have spoken for a change of state.
+    contradicted_since: Option<Timestamp>,
+    hold_time: Duration,
+    closed_at: Option<Timestamp>,
+}
+
+impl CircuitBreaker {
+    /// `None` while the breaker is closed.
+    pub(super) fn cause(&self) -> Option<Cause> {
+        self.cause
+    }
+
+    /// When the breaker last closed.
+    pub(super) fn closed_at(&self) -> Option<Timestamp> {
+        self.closed_at
+    }
+
+    /// While the node counts as reachable, the stall timeout covers a ping, and `ping_timeout` does not.
+    pub(super) fn poll_timeout(&self, ping_timeout: Duration) -> Option<Timestamp> {
+        match (self.ping, self.cause) {
+            (Ping::Due(time), _) => Some(time),
+            (Ping::Sent(time), Some(Cause::Unreachable(_))) => Some(time + ping_timeout),
+            _ => None,
+        }
+    }
+
+    /// Call this at the time of [`Self::poll_timeout`].
+    pub(super) fn handle_timeout(&mut self, now: Timestamp) -> BreakerAction {
+        if let Ping::Due(_) = self.ping {
+            self.ping = Ping::Sent(now);
+            BreakerAction::SendPing { asks_for_rate: self.asks_for_rate }
+        } else {
+            self.ping = Ping::TimedOut;
+            BreakerAction::Reconnect
+        }
+    }
+
+    /// Schedules a ping, unless one is outstanding.
+    pub(super) fn request_ping(&mut self, asks_for_rate: bool, now: Timestamp) {
+        self.asks_for_rate |= asks_for_rate;
+        if self.ping == Ping::Unneeded {
+            self.ping = Ping::Due(self.next_ping_at.max(now));
+        }
+    }
+
+    /// Opens the breaker at once. The node is not pinged before `retry_at`.
+    pub(super) fn handle_unreachable(&mut self, reason: Reason, retry_at: Timestamp, now: Timestamp) {
+        self.open(Cause::Unreachable(reason), now);
+        if matches!(self.ping, Ping::Unneeded | Ping::Due(_)) {
+            self.ping = Ping::Due(retry_at);
+        }
+    }
+
+    /// Handles the loss of the ping's connection. The next one can be opened at `retry_at`.
+    pub(super) fn handle_lost_ping(&mut self, retry_at: Timestamp) {
+        self.contradicted_since = None;
+        self.ping = if self.cause.is_some() { Ping::Due(retry_at) } else { Ping::Unneeded };
+    }
+
+    /// Handles the reply to the ping. The breaker closes only if `may_close` is set.
+    pub(super) fn handle_pong(&mut self, verdict: Verdict, may_close: bool, now: Timestamp) {
+        let has_passed = verdict == Verdict::Passed;
+        let since = self.contradicted_since.unwrap_or(now);
+        self.contradicted_since = (has_passed == self.cause.is_some()).then_some(since);
+        let elapsed = now.duration_since(since);
+        let was_unreachable = matches!(self.cause, Some(Cause::Unreachable(_)));
+        match self.cause {
+            None if !has_passed && elapsed >= SUSTAINED_TIME => self.open(Cause::Degraded(verdict), now),
+            None => {}
+            Some(_) if has_passed && may_close && elapsed >= self.hold_time => {
+                (self.cause, self.contradicted_since, self.closed_at) = (None, None, Some(now));
+            }
+            Some(_) => self.cause = Some(Cause::Degraded(verdict)),
+        }
+        let interval = match (self.cause, verdict) {
+            (None, Verdict::Late) => Duration::ZERO,
+            // The first reply after a pause is late, and says nothing about the next.
+            (Some(_), Verdict::Late) if was_unreachable => Duration::ZERO,
+            (None, _) => PING_INTERVAL,
+            (Some(_), Verdict::Passed) => self.hold_time.min(SUSTAINED_TIME),
+            (Some(_), _) => SUSTAINED_TIME,
+        };
+        self.next_ping_at = now + interval;
+        if has_passed && self.cause.is_none() {
+            (self.ping, self.asks_for_rate) = (Ping::Unneeded, false);
+        } else {
+            self.ping = Ping::Due(self.next_ping_at);
+        }
+    }
+
+    fn open(&mut self, cause: Cause, now: Timestamp) {
+        self.contradicted_since = None;
+        if self.cause.replace(cause).is_none() {
+            let is_repeated = self.closed_at.is_some_and(|time| now < time + MAX_HOLD_TIME);
+            self.hold_time =
+                if is_repeated { (self.hold_time * 4).min(MAX_HOLD_TIME) } else { MIN_HOLD_TIME };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PING_TIMEOUT: Duration = Duration::from_secs(2);
+    const ROUND_TRIP: Duration = Duration::from_millis(60);
+
+    /// Answers the next ping with `verdict`, and returns the time of the reply.
+    fn answer_ping(breaker: &mut CircuitBreaker, verdict: Verdict, may_close: bool) -> Timestamp {
+        let sent_at = breaker.poll_timeout(PING_TIMEOUT).expect("a ping is due");
+        assert!(matches!(breaker.handle_timeout(sent_at), BreakerAction::SendPing { .. }));
+        breaker.handle_pong(verdict, may_close, sent_at + ROUND_TRIP);
+        sent_at + ROUND_TRIP
+    }
+
+    /// Answers pings with `verdict` until the breaker opens or closes, and returns that time.
+    fn answer_until_change(breaker: &mut CircuitBreaker, verdict: Verdict) -> Timestamp {
+        let was_open = breaker.cause().is_some();
+        std::iter::repeat_with(|| (answer_ping(breaker, verdict, true), breaker.cause().is_some()))
+            .take(100)
+            .find_map(|(now, is_open)| (is_open != was_open).then_some(now))
+            .expect("the breaker changes within 100 pings")
+    }
+
+    #[test]
+    fn only_a_sustained_degradation_opens_the_breaker() {
+        for verdict in [Verdict::Late, Verdict::SlowLink] {
+            let (mut breaker, mut now) = (CircuitBreaker::default(), Timestamp::ZERO);
+            for _ in 0..10 {
+                breaker.request_ping(false, now);
+                (0..8).for_each(|_| _ = answer_ping(&mut breaker, verdict, true));
+                now = answer_ping(&mut breaker, Verdict::Passed, true);
+                assert_eq!((breaker.cause(), breaker.poll_timeout(PING_TIMEOUT)), (None, None));
+            }
+            breaker.request_ping(false, now);
+            assert!(answer_until_change(&mut breaker, verdict) >= now + SUSTAINED_TIME);
+            assert_eq!(breaker.cause(), Some(Cause::Degraded(verdict)));
+        }
+    }
+
+    #[test]
+    fn at_most_one_ping_is_outstanding() {
+        let (mut breaker, now) = (CircuitBreaker::default(), Timestamp::ZERO);
+        breaker.request_ping(true, now);
+        assert_eq!(breaker.handle_timeout(now), BreakerAction::SendPing { asks_for_rate: true });
+        breaker.request_ping(false, now);
+        assert_eq!(breaker.poll_timeout(PING_TIMEOUT), None);
+        breaker.handle_unreachable(Reason::NodeStalled, now, now);
+        assert_eq!(breaker.poll_timeout(PING_TIMEOUT), Some(now + PING_TIMEOUT));
+        assert_eq!(breaker.handle_timeout(now + PING_TIMEOUT), BreakerAction::Reconnect);
+        assert_eq!(breaker.poll_timeout(PING_TIMEOUT), None);
+        breaker.handle_lost_ping(now + 2 * PING_TIMEOUT);
+        assert_eq!(breaker.poll_timeout(PING_TIMEOUT), Some(now + 2 * PING_TIMEOUT));
+    }
+
+    #[test]
+    fn breaker_stays_open_while_it_may_not_close() {
+        let mut breaker = CircuitBreaker::default();
+        breaker.handle_unreachable(Reason::NodeStalled, Timestamp::ZERO, Timestamp::ZERO);
+        (0..50).for_each(|_| _ = answer_ping(&mut breaker, Verdict::Passed, false));
+        assert_eq!(breaker.cause(), Some(Cause::Degraded(Verdict::Passed)));
+        let now = answer_ping(&mut breaker, Verdict::Passed, true);
+        assert_eq!((breaker.cause(), breaker.closed_at()), (None, Some(now)));
+    }
+
+    #[test]
+    fn hold_time_grows_only_while_the_breaker_keeps_opening() {
+        let mut breaker = CircuitBreaker::default();
+        let mut measure_open_time = |opened_at: Timestamp| {
+            breaker.handle_unreachable(Reason::NodeStalled, opened_at, opened_at);
+            answer_until_change(&mut breaker, Verdict::Passed).duration_since(opened_at)
+        };
+        let mut now = Timestamp::ZERO;
+        for hold_ms in [100, 400, 1600, 6400, 25_600, 30_000, 30_000] {
+            let (open_time, hold_time) = (measure_open_time(now), Duration::from_millis(hold_ms));
+            assert!((hold_time..hold_time + 2 * SUSTAINED_TIME).contains(&open_time), "{open_time:?}");
+            now += open_time;
+        }
+        assert!(measure_open_time(now + MAX_HOLD_TIME) < 3 * MIN_HOLD_TIME);
+    }
+}

@@ -1,0 +1,143 @@
+//! The events of connections, and what they mean for calls and circuit breakers.
+//!
+//! The loss of a connection says nothing about its node: its requests move to another one. A breaker opens if no
+//! connection can be opened, or if the node stalls.
+
+use kvfence_core::checksum::Checksum;
+use kvfence_core::message::{Request, ReservationId};
+use kvfence_core::time::Timestamp;
+
+use super::super::action::{ConnectionId, NodeId, Notice};
+use super::super::breaker::CircuitBreaker;
+use super::super::call::Call;
+use super::super::pool::ClosedConnection;
+use super::super::request::{Pending, Upload};
+use super::State;
+use crate::outcome::Reason;
+
+impl State {
+    /// Handles the end of a connection's handshake.
+    pub fn handle_connected(&mut self, now: Timestamp, id: ConnectionId) {
+        self.process_event(now, |state| state.pool.handle_connected(id, now));
+    }
+
+    /// Handles the end of a connection, which no longer touches any caller's memory. `reason` is ignored after an
+    /// `Action::Close`.
+    pub fn handle_closed(&mut self, now: Timestamp, id: ConnectionId, reason: Reason) {
+        self.process_event(now, |state| {
+            let Some(closed) = state.pool.handle_closed(id, reason, now) else { return };
+            let ClosedConnection { node, reason, table, is_node_unreachable } = closed;
+            if !matches!(reason, Reason::ClientClosed | Reason::EpochRemoved) {
+                state.notify(Notice::ConnectionFailed(reason));
+            }
+            if is_node_unreachable {
+                state.mark_unreachable(node, reason);
+            }
+            // After a damaged frame, the caller should see the cause.
+            let may_retry = matches!(reason, Reason::ConnectionFailed | Reason::NodeStalled)
+                || state.router.find_failure(node).is_some();
+            state.lose_blocks(table.list_blocks(), reason, may_retry);
+            for (_, request) in table.iter_requests() {
+                match request.pending {
+                    Pending::Ping if reason != Reason::EpochRemoved => {
+                        let retry_at = state.pool.find_next_connect_time(node).unwrap_or(now);
+                        state.update_breaker(node, |breaker| breaker.handle_lost_ping(retry_at));
+                    }
+                    Pending::Ring { attempt_id } => {
+                        state.discovery.handle_answer(attempt_id, Err((reason, None)), false, now)
+                    }
+                    _ => {}
+                }
+            }
+        });
+    }
+
+    /// Handles the end of an `Action::Watch`. `has_progress` says whether payload moved in that time.
+    pub fn handle_tick(&mut self, now: Timestamp, id: ConnectionId, has_progress: bool) {
+        self.process_event(now, |state| {
+            let Some((node, is_stalled)) = state.pool.handle_tick(id, has_progress) else { return };
+            // No call waits for an unreachable node, and its breaker has a timeout. Ticks for many such nodes on
+            // thousands of clients would be enough load to keep those nodes silent.
+            if state.router.find_failure(node).is_some() {
+                return;
+            }
+            if is_stalled {
+                return state.mark_unreachable(node, Reason::NodeStalled);
+            }
+            state.pool.watch_connection(id);
+            state.review_gets(id);
+        });
+    }
+
+    /// Handles the end of an `Action::Upload`. `checksum` is `None` unless the whole block was sent.
+    pub fn handle_uploaded(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        reservation: ReservationId,
+        checksum: Option<Checksum>,
+    ) {
+        self.process_event(now, |state| {
+            let Some(Upload { call, index, .. }) = state.pool.take_upload(connection, reservation) else {
+                return;
+            };
+            // A call that has ended has reported the block as aborted.
+            let is_committing = state.update_call(call, |call, context| match (call, checksum) {
+                (Call::Store(store), Some(checksum)) => {
+                    store.commit_block(index, (connection, reservation), checksum, context)
+                }
+                _ => false,
+            });
+            if is_committing != Some(true) {
+                state.pool.send_message(connection, Request::Abort { reservation });
+            }
+        });
+    }
+
+    /// Changes the node's breaker, and reports if that opens or closes it.
+    pub(super) fn update_breaker(&mut self, node: NodeId, update: impl FnOnce(&mut CircuitBreaker)) {
+        let previous_cause = self.router.find_cause(node);
+        self.router.update_breaker(node, update);
+        let cause = self.router.find_cause(node);
+        if cause.is_some() != previous_cause.is_some() {
+            let member = self.router.find_member(node).expect("only a member's breaker changes").clone();
+            self.notify(match cause {
+                Some(cause) => Notice::BreakerOpened { member, reason: cause.to_reason() },
+                None => Notice::BreakerClosed(member),
+            });
+        }
+    }
+
+    /// Opens the node's breaker, and lets the calls that wait for it continue at the next candidate.
+    fn mark_unreachable(&mut self, node: NodeId, reason: Reason) {
+        let (now, Some(retry_at)) = (self.now, self.pool.find_next_connect_time(node)) else { return };
+        self.update_breaker(node, |breaker| breaker.handle_unreachable(reason, retry_at, now));
+        let blocks = self.pool.abandon_calls(node, reason);
+        self.lose_blocks(blocks, reason, true);
+    }
+
+    /// Ends the prefix at each get of the connection that a busy node has left waiting for too long. A get that is
+    /// merely slow prompts a ping, which shows that the node is running and how fast its link is.
+    fn review_gets(&mut self, id: ConnectionId) {
+        let Some((node, table)) = self.pool.find_open(id) else { return };
+        let (mut is_slow, mut overdue_gets) = (false, Vec::new());
+        for (request_id, request) in table.iter_requests() {
+            if let Pending::Get(get) = &request.pending
+                && let Some(Call::Restore(restore)) = self.calls.get(&get.call)
+            {
+                is_slow |=
+                    get.admission.is_some() && self.now > request.sent_at + self.router.late_threshold();
+                if restore.is_get_overdue(get, request.sent_at, self.now) {
+                    overdue_gets.push((request_id, request.pending.list_blocks()));
+                }
+            }
+        }
+        if is_slow {
+            self.router.request_ping(node, true, self.now);
+        }
+        for (request_id, blocks) in overdue_gets {
+            self.lose_blocks(blocks, Reason::Overloaded, false);
+            self.pool.cancel_get(id, request_id);
+        }
+    }
+}

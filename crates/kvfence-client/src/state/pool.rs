@@ -1,0 +1,548 @@
+//! Opens connections, chooses one for each request, times their silence and replaces them.
+//!
+//! Silence is counted in ticks of the connection's thread, which stop while the client is paused.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::message::{Request, ReservationId};
+use kvfence_core::ring::{Epoch, Member};
+use kvfence_core::time::Timestamp;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::action::{Action, CallId, ConnectionId, NodeId, Settings, TICK};
+use super::request::{Pending, Upload};
+use super::request_table::RequestTable;
+use crate::outcome::Reason;
+
+/// The most connections to one node that are used by default, and at all.
+const MAX_DEFAULT_CONNECTION_COUNT: usize = 16;
+const MAX_CONNECTION_COUNT: usize = 64;
+/// A connection with this much payload outstanding is busy, and a further one is opened.
+const BUSY_BYTES: usize = 1 << 20;
+/// A node with this many unanswered requests on one connection gets no further call.
+const MAX_REQUEST_COUNT: usize = 16_384;
+/// The pause after a failed connection doubles from the first value to the second. A large ring raises the
+/// second, so that a client's attempts on all nodes have a bounded rate.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
+/// The most handshakes that run at once without a request waiting. When all clients of a host connect to all
+/// nodes of a large ring together, the handshakes and ring requests time out and are repeated.
+const MAX_EAGER_HANDSHAKE_COUNT: usize = 48;
+/// The stall timeout is at least this many of a node's shortest round trips.
+const MIN_STALL_ROUND_TRIPS: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Connecting,
+    Open,
+    Closing(Reason),
+}
+
+struct Connection {
+    node: NodeId,
+    phase: Phase,
+    opened_at: Option<Timestamp>,
+    /// Whether the connection has an outdated credential. It serves only until a newer one is open.
+    is_retiring: bool,
+    table: RequestTable,
+    is_watched: bool,
+    /// The consecutive ticks without progress on this connection, and on all connections of its node.
+    silent_ticks: u32,
+    node_silent_ticks: u32,
+    seen_progress_count: u64,
+}
+
+struct Node {
+    member: Arc<Member>,
+    /// Without those that are closing.
+    connections: Vec<ConnectionId>,
+    first_thread_index: usize,
+    /// The consecutive failed connections, and the earliest time of one that no call waits for.
+    failure_count: u32,
+    next_connect_at: Timestamp,
+    min_round_trip: Option<Duration>,
+    /// Increases whenever any connection to the node makes progress.
+    progress_count: u64,
+}
+
+/// What is left of a connection that has ended.
+pub(super) struct ClosedConnection {
+    pub(super) node: NodeId,
+    pub(super) reason: Reason,
+    pub(super) table: RequestTable,
+    /// Whether it never opened, and the node has no other.
+    pub(super) is_node_unreachable: bool,
+}
+
+/// The connections to all members. Methods that take a node panic unless it was added and not removed.
+pub(super) struct ConnectionPool {
+    settings: Settings,
+    random: SmallRng,
+    nodes: BTreeMap<NodeId, Node>,
+    connections: BTreeMap<ConnectionId, Connection>,
+    last_connection_id: u64,
+    /// When each node is checked for a connection with the current credential, which carries its announcements.
+    connect_times: BTreeSet<(Timestamp, NodeId)>,
+    eager_handshakes: BTreeSet<ConnectionId>,
+    /// The nodes whose upload windows may have more room than before.
+    writable_nodes: BTreeSet<NodeId>,
+    actions: VecDeque<Action>,
+}
+
+impl ConnectionPool {
+    pub(super) fn new(settings: Settings, random_seed: u64) -> Self {
+        Self {
+            settings,
+            random: SmallRng::seed_from_u64(random_seed),
+            nodes: BTreeMap::new(),
+            connections: BTreeMap::new(),
+            last_connection_id: 0,
+            connect_times: BTreeSet::new(),
+            eager_handshakes: BTreeSet::new(),
+            writable_nodes: BTreeSet::new(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub(super) fn pop_writable_node(&mut self) -> Option<NodeId> {
+        self.writable_nodes.pop_first()
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
+        let has_room = self.eager_handshakes.len() < MAX_EAGER_HANDSHAKE_COUNT;
+        self.connect_times.first().filter(|_| has_room).map(|&(time, _)| time)
+    }
+
+    /// Opens the connections that are due.
+    pub(super) fn handle_timeout(&mut self, now: Timestamp) {
+        while self.poll_timeout().is_some_and(|time| time <= now)
+            && let Some((_, id)) = self.connect_times.pop_first()
+        {
+            let is_retiring = |id: &ConnectionId| self.connections[id].is_retiring;
+            let is_due =
+                |node: &Node| now >= node.next_connect_at && node.connections.iter().all(is_retiring);
+            if self.nodes.get(&id).is_some_and(is_due) {
+                let connection = self.open_connection(id);
+                self.eager_handshakes.insert(connection);
+            }
+        }
+    }
+
+    /// Adds the member at `index` of a ring with `member_count` members.
+    pub(super) fn add_node(&mut self, id: NodeId, member: Arc<Member>, index: usize, member_count: usize) {
+        // The offset spreads the connections of clients that share a runtime over its threads.
+        let first_thread_index =
+            usize::from(self.settings.random_seed as u16) + index * self.compute_limit(member_count);
+        let node = Node {
+            member,
+            connections: Vec::new(),
+            first_thread_index,
+            failure_count: 0,
+            next_connect_at: Timestamp::ZERO,
+            min_round_trip: None,
+            progress_count: 0,
+        };
+        self.nodes.insert(id, node);
+        self.connect_times.insert((Timestamp::ZERO, id));
+    }
+
+    pub(super) fn remove_node(&mut self, id: NodeId, reason: Reason) {
+        self.close_node_connections(id, reason);
+        self.nodes.remove(&id);
+    }
+
+    /// Replaces all connections if the credential has changed, before nodes close them with its secret's removal.
+    pub(super) fn set_credential_version(&mut self, version: u64) {
+        if std::mem::replace(&mut self.settings.credential_version, version) != version {
+            self.connections.values_mut().for_each(|connection| connection.is_retiring = true);
+            self.connect_times.extend(self.nodes.keys().map(|&id| (Timestamp::ZERO, id)));
+        }
+    }
+
+    fn compute_limit(&self, member_count: usize) -> usize {
+        let default =
+            self.settings.thread_count.div_ceil(member_count.max(1)).min(MAX_DEFAULT_CONNECTION_COUNT);
+        self.settings.connections_per_node.unwrap_or(default).clamp(1, MAX_CONNECTION_COUNT)
+    }
+
+    /// The most connections to one node.
+    pub(super) fn get_connection_limit(&self) -> usize {
+        self.compute_limit(self.nodes.len())
+    }
+
+    pub(super) fn get_min_round_trip(&self, node: NodeId) -> Duration {
+        self.nodes[&node].min_round_trip.unwrap_or_default()
+    }
+
+    /// The earliest time of a connection that no call waits for.
+    pub(super) fn find_next_connect_time(&self, node: NodeId) -> Option<Timestamp> {
+        self.nodes.get(&node).map(|node| node.next_connect_at)
+    }
+
+    pub(super) fn get_epoch(&self, node: NodeId) -> Epoch {
+        self.nodes[&node].member.epoch
+    }
+
+    fn iter_tables(&self, node: NodeId) -> impl Iterator<Item = &RequestTable> {
+        self.nodes[&node].connections.iter().map(|id| &self.connections[id].table)
+    }
+
+    pub(super) fn is_queue_full(&self, node: NodeId) -> bool {
+        self.iter_tables(node).any(|table| table.count_requests() >= MAX_REQUEST_COUNT)
+    }
+
+    /// Whether the node has all its connections, and each expects payload.
+    pub(super) fn are_all_receiving(&self, node: NodeId) -> bool {
+        self.nodes[&node].connections.len() >= self.get_connection_limit()
+            && self.iter_tables(node).all(|table| table.download_bytes() > 0)
+    }
+
+    /// Whether no connection has a block or a byte count of a call.
+    pub(super) fn is_drained(&self) -> bool {
+        let mut tables = self.connections.values().map(|connection| &connection.table);
+        tables.all(|table| table.count_load_bytes() == 0 && table.list_blocks().is_empty())
+    }
+
+    /// Returns the node and the requests of a connection, if it is open.
+    pub(super) fn find_open(&self, id: ConnectionId) -> Option<(NodeId, &RequestTable)> {
+        let connection = self.connections.get(&id).filter(|connection| connection.phase == Phase::Open)?;
+        Some((connection.node, &connection.table))
+    }
+
+    fn list_open_connections(&self, node: NodeId) -> impl Iterator<Item = ConnectionId> {
+        let connections = self.nodes.get(&node).into_iter().flat_map(|node| node.connections.iter().copied());
+        let open = connections.filter(|id| self.connections[id].phase == Phase::Open);
+        let has_current = open.clone().any(|id| !self.connections[&id].is_retiring);
+        open.filter(move |id| self.connections[id].is_retiring != has_current)
+    }
+
+    /// Returns the node's least busy open connection.
+    pub(super) fn find_open_connection(&self, node: NodeId) -> Option<ConnectionId> {
+        self.list_open_connections(node).min_by_key(|id| self.connections[id].table.count_load_bytes())
+    }
+
+    /// Returns the node's least busy connections, between one and `count`. A request waits for a handshake only if
+    /// no connection is open; further ones are opened for later requests.
+    pub(super) fn choose_connections(
+        &mut self,
+        node: NodeId,
+        count: usize,
+        now: Timestamp,
+    ) -> Vec<ConnectionId> {
+        let mut chosen: Vec<_> = self.list_open_connections(node).collect();
+        if chosen.is_empty() {
+            let opening = self.nodes[&node].connections.first().copied();
+            return vec![opening.unwrap_or_else(|| self.open_connection(node))];
+        }
+        let get_load = |id: &ConnectionId| self.connections[id].table.count_load_bytes();
+        chosen.sort_by_key(get_load);
+        let busy_count = chosen.iter().filter(|id| get_load(id) >= BUSY_BYTES).count();
+        let expected_count = (count + busy_count).min(self.get_connection_limit());
+        if now >= self.nodes[&node].next_connect_at {
+            (self.nodes[&node].connections.len()..expected_count)
+                .for_each(|_| _ = self.open_connection(node));
+        }
+        chosen.truncate(count);
+        chosen
+    }
+
+    pub(super) fn choose_connection(&mut self, node: NodeId, now: Timestamp) -> ConnectionId {
+        self.choose_connections(node, 1, now)[0]
+    }
+
+    /// Returns the connection that has been silent the longest, so that the ping also keeps it from its timeout.
+    pub(super) fn choose_ping_connection(&mut self, node: NodeId, now: Timestamp) -> ConnectionId {
+        let connection = self.list_open_connections(node).max_by_key(|id| self.connections[id].silent_ticks);
+        connection.unwrap_or_else(|| self.choose_connection(node, now))
+    }
+
+    /// Returns a connection whose upload window is at least half empty, and its room.
+    pub(super) fn choose_upload_connection(
+        &mut self,
+        node: NodeId,
+        window_bytes: usize,
+        now: Timestamp,
+    ) -> Option<(ConnectionId, usize)> {
+        let preferred = self.choose_connection(node, now);
+        std::iter::once(preferred).chain(self.list_open_connections(node)).find_map(|id| {
+            let used_bytes = self.connections[&id].table.upload_bytes();
+            (used_bytes <= window_bytes / 2).then(|| (id, window_bytes - used_bytes))
+        })
+    }
+
+    fn open_connection(&mut self, node_id: NodeId) -> ConnectionId {
+        self.last_connection_id += 1;
+        let id = ConnectionId(self.last_connection_id);
+        let node = self.nodes.get_mut(&node_id).expect("the node exists");
+        let thread_index = node.first_thread_index + node.connections.len();
+        node.connections.push(id);
+        let connection = Connection {
+            node: node_id,
+            phase: Phase::Connecting,
+            opened_at: None,
+            is_retiring: false,
+            table: RequestTable::default(),
+            is_watched: false,
+            silent_ticks: 0,
+            node_silent_ticks: 0,
+            seen_progress_count: 0,
+        };
+        self.connections.insert(id, connection);
+        self.actions.push_back(Action::Connect {
+            connection: id,
+            address: node.member.address.clone(),
+            thread_index,
+        });
+        self.watch_connection(id);
+        id
+    }
+
+    /// Closes a connection. Its requests stay until `handle_closed`, because it may still write their blocks.
+    pub(super) fn close_connection(&mut self, id: ConnectionId, reason: Reason) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if !matches!(connection.phase, Phase::Closing(_)) {
+            connection.phase = Phase::Closing(reason);
+            self.actions.push_back(Action::Close { connection: id });
+            if let Some(node) = self.nodes.get_mut(&connection.node) {
+                node.connections.retain(|&other| other != id);
+            }
+        }
+    }
+
+    pub(super) fn close_node_connections(&mut self, node: NodeId, reason: Reason) {
+        for id in self.nodes[&node].connections.clone() {
+            self.close_connection(id, reason);
+        }
+    }
+
+    /// Closes the node's idle connections that a newer one has replaced.
+    fn close_retired_connections(&mut self, node: NodeId) {
+        if self.list_open_connections(node).any(|id| !self.connections[&id].is_retiring) {
+            let is_retired =
+                |id: &&ConnectionId| self.connections[id].is_retiring && self.connections[id].table.is_idle();
+            for id in Vec::from_iter(self.nodes[&node].connections.iter().filter(is_retired).copied()) {
+                self.close_connection(id, Reason::ClientClosed);
+            }
+        }
+    }
+
+    /// Stops waiting for the node, and returns the blocks that may go to another one now. A connection with a get
+    /// could still write to a caller's memory, so it is closed, and its blocks follow with `handle_closed`.
+    pub(super) fn abandon_calls(&mut self, node: NodeId, reason: Reason) -> Vec<(CallId, Vec<usize>)> {
+        self.writable_nodes.insert(node);
+        let mut blocks = Vec::new();
+        for id in self.nodes[&node].connections.clone() {
+            match self.get_table(id) {
+                table if table.download_bytes() == 0 => blocks.extend(table.abandon_calls()),
+                _ => self.close_connection(id, reason),
+            }
+        }
+        blocks
+    }
+
+    /// Asks for the connection's next tick.
+    pub(super) fn watch_connection(&mut self, id: ConnectionId) {
+        let connection = self.connections.get_mut(&id).expect("the connection exists");
+        if !std::mem::replace(&mut connection.is_watched, true) {
+            self.actions.push_back(Action::Watch { connection: id });
+        }
+    }
+
+    fn get_table(&mut self, id: ConnectionId) -> &mut RequestTable {
+        &mut self.connections.get_mut(&id).expect("the connection exists").table
+    }
+
+    /// Sends a frame that gets no reply.
+    pub(super) fn send_message(&mut self, connection: ConnectionId, request: Request) {
+        self.actions.push_back(Action::Send { connection, request_id: 0, request });
+    }
+
+    pub(super) fn send_request(
+        &mut self,
+        connection: ConnectionId,
+        request: Request,
+        pending: Pending,
+        now: Timestamp,
+    ) {
+        self.send_with(connection, pending, now, |request_id| Action::Send {
+            connection,
+            request_id,
+            request,
+        });
+    }
+
+    /// Registers a request, queues the action that sends it, and returns its id.
+    pub(super) fn send_with(
+        &mut self,
+        id: ConnectionId,
+        pending: Pending,
+        now: Timestamp,
+        create_action: impl FnOnce(u64) -> Action,
+    ) -> u64 {
+        self.watch_connection(id);
+        let request_id = self.get_table(id).insert_request(pending, now);
+        self.actions.push_back(create_action(request_id));
+        request_id
+    }
+
+    pub(super) fn take_request(&mut self, id: ConnectionId, request_id: u64) -> Option<Pending> {
+        let connection = self.connections.get_mut(&id)?;
+        let pending = connection.table.take_request(request_id)?;
+        if matches!(pending, Pending::Reserve(_)) {
+            self.writable_nodes.insert(connection.node);
+        }
+        Some(pending)
+    }
+
+    /// See [`RequestTable::admit_get`].
+    pub(super) fn admit_get(
+        &mut self,
+        id: ConnectionId,
+        request_id: u64,
+        wait: Duration,
+        block_count: usize,
+    ) -> Option<(CallId, Vec<Option<usize>>)> {
+        self.get_table(id).admit_get(request_id, wait, block_count)
+    }
+
+    /// See [`RequestTable::take_block`].
+    pub(super) fn take_block(
+        &mut self,
+        id: ConnectionId,
+        request_id: u64,
+        position: usize,
+    ) -> Option<(CallId, usize)> {
+        self.get_table(id).take_block(request_id, position)
+    }
+
+    /// Tells the node to drop the rest of a get, if any is left.
+    pub(super) fn cancel_get(&mut self, id: ConnectionId, request_id: u64) {
+        if self.take_request(id, request_id).is_some() {
+            self.send_message(id, Request::Cancel { request_id });
+        }
+    }
+
+    /// Sends the payload of `upload`, which is block `slice_index` of the caller's memory.
+    pub(super) fn start_upload(
+        &mut self,
+        connection: ConnectionId,
+        reservation: ReservationId,
+        upload: Upload,
+        slice_index: usize,
+    ) {
+        self.actions.push_back(Action::Upload {
+            connection,
+            call: upload.call,
+            index: slice_index,
+            reservation,
+        });
+        if !self.get_table(connection).insert_upload(reservation, upload) {
+            // The node issued one reservation id twice, so a commit could name another block's bytes.
+            self.close_connection(connection, Reason::BadFrame);
+        }
+    }
+
+    /// Returns `None` if the connection is closing, and then `handle_closed` returns the upload.
+    pub(super) fn take_upload(&mut self, id: ConnectionId, reservation: ReservationId) -> Option<Upload> {
+        let (node, _) = self.find_open(id)?;
+        self.writable_nodes.insert(node);
+        self.get_table(id).take_upload(reservation)
+    }
+
+    pub(super) fn record_progress(&mut self, id: ConnectionId) {
+        let connection = self.connections.get_mut(&id).expect("the connection exists");
+        (connection.silent_ticks, connection.node_silent_ticks) = (0, 0);
+        self.nodes.get_mut(&connection.node).into_iter().for_each(|node| node.progress_count += 1);
+    }
+
+    /// Records and returns the round trip, without the handshake, of a request that a node answers at once.
+    pub(super) fn record_round_trip(
+        &mut self,
+        id: ConnectionId,
+        sent_at: Timestamp,
+        now: Timestamp,
+    ) -> Duration {
+        let connection = &self.connections[&id];
+        let round_trip = now.duration_since(sent_at.max(connection.opened_at.unwrap_or(sent_at)));
+        let node = self.nodes.get_mut(&connection.node).expect("an open connection has a node");
+        node.min_round_trip = Some(node.min_round_trip.map_or(round_trip, |known| known.min(round_trip)));
+        round_trip
+    }
+
+    /// Counts a tick. Unless the connection waits for nothing, returns its node and whether that has stalled.
+    pub(super) fn handle_tick(&mut self, id: ConnectionId, has_progress: bool) -> Option<(NodeId, bool)> {
+        let connection = self.connections.get_mut(&id)?;
+        connection.is_watched = false;
+        let (node_id, phase) = (connection.node, connection.phase);
+        let node = self.nodes.get(&node_id)?;
+        if matches!(phase, Phase::Closing(_)) || connection.table.is_idle() && phase == Phase::Open {
+            (connection.silent_ticks, connection.node_silent_ticks) = (0, 0);
+            self.close_retired_connections(node_id);
+            return None;
+        }
+        let has_node_progress = connection.seen_progress_count != node.progress_count;
+        connection.seen_progress_count = node.progress_count;
+        connection.node_silent_ticks = if has_node_progress { 0 } else { connection.node_silent_ticks + 1 };
+        connection.silent_ticks += 1;
+        if has_progress {
+            self.record_progress(id);
+        }
+        let connection = &self.connections[&id];
+        let stall_timeout =
+            self.settings.stall_timeout.max(self.get_min_round_trip(node_id) * MIN_STALL_ROUND_TRIPS);
+        let is_dead = TICK * connection.silent_ticks >= self.settings.get_connection_timeout();
+        let is_stalled = TICK * connection.node_silent_ticks >= stall_timeout
+            && (is_dead || connection.table.has_request(Pending::is_read));
+        if is_dead {
+            self.close_connection(id, Reason::NodeStalled);
+        }
+        Some((node_id, is_stalled))
+    }
+
+    pub(super) fn handle_connected(&mut self, id: ConnectionId, now: Timestamp) {
+        let connection =
+            self.connections.get_mut(&id).filter(|connection| connection.phase == Phase::Connecting);
+        let Some(connection) = connection else { return };
+        (connection.phase, connection.opened_at) = (Phase::Open, Some(now));
+        let node = connection.node;
+        self.eager_handshakes.remove(&id);
+        self.record_progress(id);
+        self.writable_nodes.insert(node);
+        self.close_retired_connections(node);
+    }
+
+    /// Removes the connection and schedules its replacement. `reason` is ignored if the pool closed it.
+    pub(super) fn handle_closed(
+        &mut self,
+        id: ConnectionId,
+        reason: Reason,
+        now: Timestamp,
+    ) -> Option<ClosedConnection> {
+        let Connection { node: node_id, phase, opened_at, table, .. } = self.connections.remove(&id)?;
+        let reason = if let Phase::Closing(reason) = phase { reason } else { reason };
+        self.eager_handshakes.remove(&id);
+        let limit = MAX_RETRY_INTERVAL.max(RETRY_INTERVAL_PER_MEMBER * self.nodes.len() as u32);
+        let mut is_node_unreachable = false;
+        if let Some(node) = self.nodes.get_mut(&node_id) {
+            node.connections.retain(|&other| other != id);
+            if reason != Reason::ClientClosed {
+                let was_stable = opened_at.is_some_and(|time| now >= time + limit);
+                node.failure_count = if was_stable { 1 } else { node.failure_count.saturating_add(1) };
+                let backoff = (MIN_RETRY_INTERVAL * (1 << (node.failure_count - 1).min(16))).min(limit);
+                node.next_connect_at = now + backoff.mul_f64(self.random.random_range(0.5..1.0));
+                self.connect_times.insert((node.next_connect_at, node_id));
+                self.writable_nodes.insert(node_id);
+                is_node_unreachable = node.connections.is_empty() && opened_at.is_none();
+            }
+        }
+        Some(ClosedConnection { node: node_id, reason, table, is_node_unreachable })
+    }
+}

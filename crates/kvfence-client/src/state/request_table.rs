@@ -1,0 +1,129 @@
+//! The unanswered requests and the uploads of one connection.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kvfence_core::message::ReservationId;
+use kvfence_core::time::Timestamp;
+
+use super::action::CallId;
+use super::request::{Pending, SentRequest, Upload};
+
+/// Keeps the byte counts equal to the sums over its requests and uploads.
+#[derive(Default)]
+pub(super) struct RequestTable {
+    last_request_id: u64,
+    requests: BTreeMap<u64, SentRequest>,
+    /// By reservation id.
+    uploads: BTreeMap<u64, Upload>,
+    /// The payload that gets still expect, and the part of the upload window that is in use.
+    download_bytes: usize,
+    upload_bytes: usize,
+}
+
+impl RequestTable {
+    pub(super) fn is_idle(&self) -> bool {
+        self.requests.is_empty() && self.uploads.is_empty()
+    }
+
+    pub(super) fn count_requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub(super) fn download_bytes(&self) -> usize {
+        self.download_bytes
+    }
+
+    pub(super) fn upload_bytes(&self) -> usize {
+        self.upload_bytes
+    }
+
+    pub(super) fn count_load_bytes(&self) -> usize {
+        self.download_bytes + self.upload_bytes
+    }
+
+    pub(super) fn has_issued(&self, request_id: u64) -> bool {
+        request_id <= self.last_request_id
+    }
+
+    pub(super) fn find_request(&self, request_id: u64) -> Option<&SentRequest> {
+        self.requests.get(&request_id)
+    }
+
+    /// Returns the requests with their ids, oldest first.
+    pub(super) fn iter_requests(&self) -> impl Iterator<Item = (u64, &SentRequest)> {
+        self.requests.iter().map(|(&request_id, request)| (request_id, request))
+    }
+
+    pub(super) fn has_request(&self, is_match: impl Fn(&Pending) -> bool) -> bool {
+        self.requests.values().any(|request| is_match(&request.pending))
+    }
+
+    /// Returns the id of the new request.
+    pub(super) fn insert_request(&mut self, pending: Pending, sent_at: Timestamp) -> u64 {
+        let (download_bytes, upload_bytes) = pending.count_load_bytes();
+        self.download_bytes += download_bytes;
+        self.upload_bytes += upload_bytes;
+        self.last_request_id += 1;
+        self.requests.insert(self.last_request_id, SentRequest { sent_at, pending });
+        self.last_request_id
+    }
+
+    pub(super) fn take_request(&mut self, request_id: u64) -> Option<Pending> {
+        let pending = self.requests.remove(&request_id)?.pending;
+        let (download_bytes, upload_bytes) = pending.count_load_bytes();
+        self.download_bytes -= download_bytes;
+        self.upload_bytes -= upload_bytes;
+        Some(pending)
+    }
+
+    /// Records that the node queued `block_count` blocks of a get. Returns its call and the block of each key.
+    pub(super) fn admit_get(
+        &mut self,
+        request_id: u64,
+        wait: Duration,
+        block_count: usize,
+    ) -> Option<(CallId, Vec<Option<usize>>)> {
+        let Pending::Get(get) = &mut self.requests.get_mut(&request_id)?.pending else { return None };
+        get.admission = Some((wait, block_count * get.block_bytes));
+        Some((get.call, get.indexes.clone()))
+    }
+
+    /// Marks block `position` of a get as answered, and returns its call and its index there.
+    pub(super) fn take_block(&mut self, request_id: u64, position: usize) -> Option<(CallId, usize)> {
+        let Pending::Get(get) = &mut self.requests.get_mut(&request_id)?.pending else { return None };
+        let block = (get.call, get.indexes.get_mut(position)?.take()?);
+        get.unanswered_count -= 1;
+        self.download_bytes -= get.block_bytes;
+        if get.unanswered_count == 0 {
+            self.requests.remove(&request_id);
+        }
+        Some(block)
+    }
+
+    /// Returns whether the reservation id is new.
+    pub(super) fn insert_upload(&mut self, reservation: ReservationId, upload: Upload) -> bool {
+        self.upload_bytes += upload.charge;
+        self.uploads.insert(reservation.0, upload).is_none()
+    }
+
+    pub(super) fn take_upload(&mut self, reservation: ReservationId) -> Option<Upload> {
+        self.uploads.remove(&reservation.0).inspect(|upload| self.upload_bytes -= upload.charge)
+    }
+
+    /// Returns the blocks that wait for this connection, by call.
+    pub(super) fn list_blocks(&self) -> Vec<(CallId, Vec<usize>)> {
+        let uploads = self.uploads.values().map(|upload| (upload.call, vec![upload.index]));
+        self.requests.values().filter_map(|request| request.pending.list_blocks()).chain(uploads).collect()
+    }
+
+    /// Removes the requests of calls, and returns all blocks that were waiting. Uploads stay until they end.
+    pub(super) fn abandon_calls(&mut self) -> Vec<(CallId, Vec<usize>)> {
+        let blocks = self.list_blocks();
+        let requests = self.iter_requests().filter(|(_, request)| request.pending.list_blocks().is_some());
+        for request_id in Vec::from_iter(requests.map(|(request_id, _)| request_id)) {
+            self.take_request(request_id);
+        }
+        blocks
+    }
+}

@@ -1,0 +1,410 @@
+//! Restores and lookups: probe, plan, fill.
+//!
+//! Each run is probed on the members of its route, and after a split on those of the first key that no reply had.
+//! The prefix ends at the first hole, or at the first block whose node announces too long a wait. The blocks before
+//! it come from the host cache or, within the call's window, from their nodes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
+use kvfence_core::limits::MAX_REQUEST_BLOCKS;
+use kvfence_core::message::{Admission, Commit, Request};
+use kvfence_core::time::Timestamp;
+
+use super::action::{Action, ConnectionId};
+use super::answers::check_answer;
+use super::blocks::{Blocks, Step};
+use super::context::Context;
+use super::request::{Answer, Get, Pending};
+use super::router::Router;
+use crate::outcome::{BlockSource, Operation, Reason};
+
+/// A restore gives up on a node that announces a longer wait than its timeout divided by this.
+const WAIT_DIVISOR: u32 = 4;
+/// An announced wait is only an estimate. A restore gives up on a busy node that has sent it no block by this share
+/// of its timeout.
+const START_SHARE: f64 = 0.29;
+/// A node counts as idle if its last wait was at most the timeout divided by this.
+const IDLE_WAIT_DIVISOR: u32 = 32;
+/// The window of an unpaced restore. It covers a usual prompt, so that its waits at the nodes overlap.
+const WINDOW_BYTES: usize = 512 << 20;
+const MAX_WINDOW_BLOCKS: usize = 4096;
+/// A paced restore starts with this many blocks, and then requests what it can expect, at its rate so far, within
+/// this share of its remaining time. At its deadline, few blocks have then arrived behind a gap.
+const PACED_WINDOW_BLOCKS: usize = 4;
+const PACED_WINDOW_SHARE: f64 = 0.25;
+/// A get is split over a further connection for each this many bytes.
+const MIN_PART_BYTES: usize = 1 << 20;
+/// The same while every connection to the node is receiving, so that more parts bring no more threads to work.
+const MIN_BUSY_PART_BYTES: usize = 8 << 20;
+
+/// The blocks to ask each member about, in chain order.
+type Groups = BTreeMap<usize, Vec<usize>>;
+
+fn list_in_chain_order(groups: Groups) -> Vec<(usize, Vec<usize>)> {
+    let mut groups = Vec::from_iter(groups);
+    groups.sort_unstable_by_key(|(_, indexes)| indexes[0]);
+    groups
+}
+
+/// The progress of locating the blocks of one run.
+#[derive(Default)]
+struct Search {
+    /// The block whose key selects the members that are being asked.
+    anchor: usize,
+    asked_members: Vec<usize>,
+    /// Whether the last of them is a fallback member, whose failure is only a miss.
+    is_fallback: bool,
+    /// An owner that was not asked, and why. It is the result of the blocks that no other member has.
+    skipped_owner: Option<(usize, Reason)>,
+}
+
+/// The client's state that a restore starts with.
+#[derive(Clone, Copy)]
+pub(super) struct RestoreOptions {
+    pub(super) has_host_cache: bool,
+    /// Whether the window starts small.
+    pub(super) is_paced: bool,
+    /// See [`Router::find_route`].
+    pub(super) is_trial: bool,
+}
+
+pub(super) struct Restore {
+    blocks: Blocks,
+    options: RestoreOptions,
+    /// One for each run.
+    searches: Vec<Search>,
+    /// For each block, the wait that its node's probe reply announced.
+    waits: Vec<Duration>,
+    /// The gets, each with its first block.
+    gets: Vec<(usize, ConnectionId, u64)>,
+    fetched_count: usize,
+    /// Whether gets stand in for probes.
+    skips_probes: bool,
+}
+
+impl Restore {
+    pub(super) fn new(blocks: Blocks, options: RestoreOptions, router: &Router, now: Timestamp) -> Self {
+        let create_search = |run: &std::ops::Range<usize>| Search { anchor: run.start, ..Search::default() };
+        let mut restore = Self {
+            options: RestoreOptions { is_paced: options.is_paced && blocks.stops_at_hole(), ..options },
+            searches: blocks.runs().iter().map(create_search).collect(),
+            waits: vec![Duration::ZERO; blocks.len()],
+            gets: Vec::new(),
+            fetched_count: 0,
+            skips_probes: false,
+            blocks,
+        };
+        // A probe would only add a round trip if nothing can be cached and no owner was busy.
+        let (blocks, request) = (&restore.blocks, restore.blocks.request());
+        let is_idle = |run: &std::ops::Range<usize>| {
+            let node = blocks.get_node(blocks.get_member(run.start));
+            router.get_wait(node) <= request.timeout / IDLE_WAIT_DIVISOR
+        };
+        restore.skips_probes = request.operation == Operation::Restore
+            && !options.has_host_cache
+            && blocks.len() <= restore.compute_window_blocks(now)
+            && blocks.runs().iter().all(is_idle);
+        restore
+    }
+
+    pub(super) fn blocks(&self) -> &Blocks {
+        &self.blocks
+    }
+
+    pub(super) fn blocks_mut(&mut self) -> &mut Blocks {
+        &mut self.blocks
+    }
+
+    /// Sends the requests that have become possible.
+    pub(super) fn advance(&mut self, context: &mut Context) {
+        self.locate_blocks(context);
+        self.fetch_blocks(context);
+    }
+
+    /// Cancels the gets. Returns whether the call was unpaced and still had blocks in transfer.
+    pub(super) fn finish(&self, context: &mut Context) -> bool {
+        self.gets
+            .iter()
+            .for_each(|&(_, connection, request_id)| context.pool.cancel_get(connection, request_id));
+        self.blocks.fetching_count() > 0 && !self.options.is_paced
+    }
+
+    /// Handles the loss of the request for block `index`, which is repeated if `may_retry` is set.
+    pub(super) fn handle_lost_block(&mut self, index: usize, reason: Reason, may_retry: bool) {
+        if !may_retry {
+            self.fail_block(index, reason);
+        } else if self.blocks.retry(index, reason) {
+            self.restart_search(index);
+        }
+    }
+
+    /// Handles a node's failure to answer for block `index`.
+    pub(super) fn fail_block(&mut self, index: usize, reason: Reason) {
+        if self.blocks.get_step(index) == Step::Asked
+            && self.searches[self.blocks.find_run(index)].is_fallback
+        {
+            self.blocks.set_step(index, Step::Unlocated);
+        } else {
+            self.blocks.fail(index, reason);
+        }
+    }
+
+    fn restart_search(&mut self, index: usize) {
+        let run_index = self.blocks.find_run(index);
+        let search = &mut self.searches[run_index];
+        search.anchor = self.blocks.runs()[run_index].start;
+        search.asked_members.clear();
+    }
+
+    fn compute_window_blocks(&self, now: Timestamp) -> usize {
+        let limit = (WINDOW_BYTES / self.blocks.block_bytes()).min(MAX_WINDOW_BLOCKS);
+        if !self.options.is_paced {
+            return limit;
+        }
+        let elapsed = now.duration_since(self.blocks.request().started_at);
+        let horizon = self.blocks.deadline().duration_since(now).mul_f64(PACED_WINDOW_SHARE);
+        ((self.fetched_count as f64 * horizon.div_duration_f64(elapsed)) as usize)
+            .clamp(PACED_WINDOW_BLOCKS, limit)
+    }
+
+    /// Asks the next member about each changed run that has unlocated blocks.
+    fn locate_blocks(&mut self, context: &mut Context) {
+        let (mut probes, mut gets) = (Groups::new(), Groups::new());
+        while let Some(run_index) = self.blocks.pop_changed_run() {
+            let Some(member) = self.choose_next_member(run_index, context) else { continue };
+            let indexes: Vec<_> = self.blocks.list_blocks_in(run_index, Step::Unlocated).collect();
+            for &index in &indexes {
+                self.blocks.set_member(index, member);
+                self.blocks.set_step(index, Step::Asked);
+            }
+            if let Some(reason) = context.find_failure(self.blocks.get_node(member)) {
+                indexes.into_iter().for_each(|index| self.fail_block(index, reason));
+                continue;
+            }
+            // A get cannot name context. A failed one may still write its blocks, so they cannot go elsewhere.
+            let is_get = self.skips_probes
+                && indexes[0] >= self.blocks.context_count()
+                && !self.searches[run_index].is_fallback;
+            if is_get { &mut gets } else { &mut probes }.entry(member).or_default().extend(indexes);
+        }
+        let purpose = self.blocks.request().operation.to_purpose().expect("the call is a read");
+        for (member, mut indexes) in list_in_chain_order(probes) {
+            indexes.sort_unstable();
+            for indexes in indexes.chunks(MAX_REQUEST_BLOCKS) {
+                let request =
+                    Request::Probe { batch: self.blocks.create_batch(member, indexes, context.now), purpose };
+                let pending = Pending::Probe { call: context.call, indexes: indexes.to_vec() };
+                context.send_request(self.blocks.get_node(member), request, pending);
+            }
+        }
+        for (member, indexes) in list_in_chain_order(gets) {
+            self.send_gets(member, &indexes, false, context);
+        }
+    }
+
+    /// Returns the member to ask about the run's unlocated blocks. Settles those that no member has.
+    fn choose_next_member(&mut self, run_index: usize, context: &Context) -> Option<usize> {
+        let (blocks, search) = (&mut self.blocks, &mut self.searches[run_index]);
+        if blocks.list_blocks_in(run_index, Step::Asked).next().is_some() {
+            return None;
+        }
+        let find_unlocated = |blocks: &Blocks| {
+            blocks.list_blocks_in(run_index, Step::Unlocated).next().filter(|&index| blocks.is_needed(index))
+        };
+        let mut index = find_unlocated(blocks)?;
+        loop {
+            let hash = blocks.get_placement_hash(search.anchor);
+            let route = context.router.find_route(blocks.view(), hash, self.options.is_trial, context.now);
+            search.skipped_owner = search.skipped_owner.or(route.skipped_owner);
+            let is_unasked = |member: &usize| !search.asked_members.contains(member);
+            if let Some(position) = route.candidates.iter().position(is_unasked) {
+                search.asked_members.push(route.candidates[position]);
+                search.is_fallback = position > 0;
+                return Some(route.candidates[position]);
+            }
+            if search.anchor == index {
+                let (member, reason) =
+                    search.skipped_owner.unwrap_or_else(|| (route.candidates[0], Reason::NotFound));
+                blocks.set_member(index, member);
+                blocks.settle(index, reason);
+                index = find_unlocated(blocks)?;
+            }
+            search.anchor = index;
+        }
+    }
+
+    /// Requests the located blocks that fit the window, and cancels the gets that are behind a hole.
+    fn fetch_blocks(&mut self, context: &mut Context) {
+        let blocks = &self.blocks;
+        for (_, connection, request_id) in self.gets.extract_if(.., |get| !blocks.is_needed(get.0)) {
+            context.pool.cancel_get(connection, request_id);
+        }
+        let window_blocks = self.compute_window_blocks(context.now);
+        let end = if blocks.stops_at_hole() { self.blocks.count_located_blocks() } else { blocks.len() };
+        // Refilling only a half-empty window keeps the gets large. The first gap never waits for the window,
+        // which blocks behind a hole may occupy.
+        let first_gap = self.blocks.count_settled_blocks();
+        if self.blocks.fetching_count() > window_blocks / 2
+            && self.blocks.get_step(first_gap) != Step::Located
+        {
+            return;
+        }
+        let remaining_time = self.blocks.deadline().duration_since(context.now);
+        let max_wait = (self.blocks.request().timeout / WAIT_DIVISOR).min(remaining_time);
+        let mut gets = Groups::new();
+        while let Some(index) = self.blocks.find_first_located()
+            && index < end
+            && self.blocks.is_needed(index)
+            && (self.blocks.fetching_count() < window_blocks || index == first_gap)
+        {
+            let member = self.blocks.get_member(index);
+            match context.find_failure(self.blocks.get_node(member)) {
+                Some(Reason::QueueFull) => self.blocks.fail(index, Reason::QueueFull),
+                Some(_) => {
+                    self.blocks.set_step(index, Step::Unlocated);
+                    self.restart_search(index);
+                }
+                None if self.waits[index] > max_wait => self.blocks.fail(index, Reason::Overloaded),
+                None => {
+                    self.blocks.set_step(index, Step::Fetching);
+                    gets.entry(member).or_default().push(index);
+                }
+            }
+        }
+        for (member, indexes) in list_in_chain_order(gets) {
+            self.send_gets(member, &indexes, true, context);
+        }
+    }
+
+    /// Splits `indexes` over the member's least busy connections. A busy link serves the parts in their order.
+    fn send_gets(&mut self, member: usize, indexes: &[usize], is_probed: bool, context: &mut Context) {
+        let (blocks, call, now) = (&self.blocks, context.call, context.now);
+        let (block_bytes, node, timeout) =
+            (blocks.block_bytes(), blocks.get_node(member), blocks.request().timeout);
+        let part_bytes =
+            if context.pool.are_all_receiving(node) { MIN_BUSY_PART_BYTES } else { MIN_PART_BYTES };
+        let part_count = (indexes.len() * block_bytes / part_bytes).clamp(1, indexes.len());
+        let connections = context.pool.choose_connections(node, part_count, now);
+        // The node cannot tell that a get waits for the same call's other gets, which is no overload.
+        let is_only_get = connections.len() == 1
+            && indexes.len() <= MAX_REQUEST_BLOCKS
+            && self.gets.iter().all(|get| blocks.get_member(get.0) != member);
+        let max_wait = if is_only_get { timeout.mul_f64(START_SHARE) } else { timeout };
+        let cache_weight = context.router.get_cache_weight(node);
+        let get_boundary = |part_index: usize| part_index * indexes.len() / connections.len();
+        for (part_index, &connection) in connections.iter().enumerate() {
+            for part in
+                indexes[get_boundary(part_index)..get_boundary(part_index + 1)].chunks(MAX_REQUEST_BLOCKS)
+            {
+                let request =
+                    Request::Get { batch: blocks.create_batch(member, part, now), max_wait, is_probed };
+                let get = Get {
+                    call,
+                    indexes: part.iter().copied().map(Some).collect(),
+                    unanswered_count: part.len(),
+                    block_bytes,
+                    admission: None,
+                };
+                let indexes = part.iter().map(|index| index - blocks.context_count()).collect();
+                let request_id = context.pool.send_with(connection, Pending::Get(get), now, |request_id| {
+                    Action::Fetch { connection, request_id, request, call, indexes, cache_weight }
+                });
+                self.gets.push((part[0], connection, request_id));
+            }
+        }
+    }
+
+    /// Whether a busy node has left `get` waiting for so long that the prefix should end at it.
+    pub(super) fn is_get_overdue(&self, get: &Get, sent_at: Timestamp, now: Timestamp) -> bool {
+        let (Some((wait, _)), Some(&index)) = (get.admission, get.indexes.iter().flatten().next()) else {
+            return false;
+        };
+        let (timeout, started_at) = (self.blocks.request().timeout, self.blocks.request().started_at);
+        // A get that the window has held back gets the full time, unless the node is clearly busy.
+        let start = if wait > timeout / IDLE_WAIT_DIVISOR { started_at } else { sent_at };
+        !wait.is_zero()
+            && now >= start + timeout.mul_f64(START_SHARE)
+            && !self.blocks.has_block_from(self.blocks.get_member(index))
+    }
+
+    /// Records what a probe found.
+    pub(super) fn handle_probe(
+        &mut self,
+        answers: impl Iterator<Item = (usize, Option<Commit>)>,
+        wait: Duration,
+        evidence: LeaseEvidence,
+        context: &mut Context,
+    ) {
+        let (blocks, mut searched_blocks) = (&mut self.blocks, Vec::new());
+        for (index, commit) in answers {
+            self.waits[index] = wait;
+            match commit {
+                _ if blocks.get_step(index) != Step::Asked => {}
+                None => blocks.set_step(index, Step::Unlocated),
+                Some(_) if index < blocks.context_count() => blocks.settle(index, Reason::Ok),
+                Some(commit) if blocks.request().operation == Operation::Lookup => {
+                    check_answer(blocks, index, Answer::Present(commit), &evidence, true, context);
+                }
+                Some(commit) if self.options.has_host_cache => {
+                    blocks.set_step(index, Step::Searching);
+                    searched_blocks.push((index - blocks.context_count(), commit));
+                }
+                Some(_) => blocks.set_step(index, Step::Located),
+            }
+        }
+        if !searched_blocks.is_empty() {
+            context.actions.push_back(Action::ReadCached {
+                call: context.call,
+                evidence,
+                blocks: searched_blocks,
+            });
+        }
+    }
+
+    pub(super) fn handle_admission(&mut self, index: usize, admission: Admission) {
+        match admission {
+            Admission::Queued => self.blocks.set_step(index, Step::Fetching),
+            Admission::Absent if self.blocks.get_step(index) == Step::Asked => {
+                self.blocks.set_step(index, Step::Unlocated)
+            }
+            Admission::Absent => self.blocks.fail(index, Reason::NotFound),
+            Admission::Refused => self.blocks.fail(index, Reason::Overloaded),
+        }
+    }
+
+    /// Handles block `index` from a node, and returns whether it is a hit.
+    pub(super) fn handle_block(
+        &mut self,
+        index: usize,
+        block: ReceivedBlock,
+        evidence: &LeaseEvidence,
+        context: &mut Context,
+    ) -> bool {
+        self.fetched_count += 1;
+        check_answer(&mut self.blocks, index, Answer::Block(Box::new(block)), evidence, true, context)
+    }
+
+    pub(super) fn handle_cache_search(&mut self, slice_index: usize, is_cached: bool) {
+        let index = slice_index + self.blocks.context_count();
+        self.blocks.set_step(index, if is_cached { Step::Copying } else { Step::Located });
+    }
+
+    pub(super) fn handle_cached_block(
+        &mut self,
+        slice_index: usize,
+        block: Option<ReceivedBlock>,
+        evidence: &LeaseEvidence,
+        context: &mut Context,
+    ) {
+        let (index, blocks) = (slice_index + self.blocks.context_count(), &mut self.blocks);
+        match block.filter(|block| block.verify(blocks.block_bytes()).is_ok()) {
+            Some(block) => {
+                blocks.set_source(index, BlockSource::HostCache);
+                check_answer(blocks, index, Answer::Block(Box::new(block)), evidence, true, context);
+            }
+            None => blocks.set_step(index, Step::Located),
+        }
+    }
+}

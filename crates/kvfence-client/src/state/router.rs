@@ -1,0 +1,407 @@
+//! Chooses the members of a run, from the ring and from each node's circuit breaker.
+//!
+//! *Failover:* a run goes to the first member in its rendezvous order that is not draining and whose breaker is
+//! closed. *Fallback:* a reader that misses there also asks the members that may have held the run before. These
+//! are the others in that order, up to the first that is *settled*: it is not draining, and has neither joined nor
+//! closed its breaker recently. In a stable ring, the owner is settled and no other member is asked.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::message::Commit;
+use kvfence_core::placement::Placement;
+use kvfence_core::ring::{Epoch, Member, Ring};
+use kvfence_core::time::Timestamp;
+
+use super::action::{NodeId, Settings};
+use super::balance::{CacheWeight, MeanDemand};
+use super::baseline::Baseline;
+use super::breaker::{BreakerAction, Cause, CircuitBreaker, Verdict};
+use crate::outcome::Reason;
+
+/// A member is settled this long after it joined or its breaker closed. Its blocks reach it within that time.
+const FALLBACK_PERIOD: Duration = Duration::from_secs(60);
+/// The most members that are asked for one placement hash.
+const MAX_CANDIDATE_COUNT: usize = 4;
+/// A reply is late if it takes the stall timeout divided by this, 40 ms by default, longer than the baseline.
+const LATE_DIVISOR: u32 = 5;
+/// A link is slow if the baseline is this many times as fast. A get cannot be faster than its node's link, so a
+/// healthy link is at least as fast as the baseline, however busy it is.
+const SLOW_LINK_FACTOR: f64 = 2.0;
+
+/// A ring with its placement, and the node of each member. A call keeps the view of its start.
+#[derive(Default)]
+pub(super) struct View {
+    pub(super) ring: Arc<Ring>,
+    pub(super) members: Vec<(NodeId, Arc<Member>)>,
+    /// With the weight that each draining member had before.
+    placement: Placement,
+}
+
+#[derive(Default)]
+struct Node {
+    breaker: CircuitBreaker,
+    /// When the client saw it join a ring that had other members before.
+    joined_at: Option<Timestamp>,
+    /// Its last weight other than 0.
+    weight: Option<u32>,
+    /// The wait that it last announced.
+    wait: Duration,
+    cache_weight: CacheWeight,
+}
+
+/// The members for one placement hash, as indexes in the view.
+pub(super) struct Route {
+    /// The member that takes new blocks, and then the fallback members. Empty if none can be reached.
+    pub(super) candidates: Vec<usize>,
+    /// The owner, and why it is not among the candidates.
+    pub(super) skipped_owner: Option<(usize, Reason)>,
+}
+
+impl Route {
+    /// Returns the member that takes new blocks, or else the owner.
+    pub(super) fn get_first_member(&self) -> usize {
+        let owner = self.skipped_owner.map(|(index, _)| index);
+        self.candidates.first().copied().or(owner).expect("a route without candidates has an owner")
+    }
+}
+
+/// The nodes that a new ring adds, by index in the view, and those that it removes.
+pub(super) struct RingChange {
+    pub(super) added_indexes: Vec<usize>,
+    pub(super) removed_nodes: Vec<NodeId>,
+}
+
+pub(super) struct Router {
+    late_threshold: Duration,
+    ping_timeout: Duration,
+    view: Arc<View>,
+    nodes: BTreeMap<NodeId, Node>,
+    last_node_id: u64,
+    /// The timeout of each breaker that has one.
+    timers: BTreeSet<(Timestamp, NodeId)>,
+    round_trip_seconds: Baseline,
+    seconds_per_byte: Baseline,
+    demand: MeanDemand,
+}
+
+impl Router {
+    pub(super) fn new(settings: &Settings) -> Self {
+        Self {
+            late_threshold: settings.stall_timeout / LATE_DIVISOR,
+            ping_timeout: settings.get_connection_timeout(),
+            view: Arc::default(),
+            nodes: BTreeMap::new(),
+            last_node_id: 0,
+            timers: BTreeSet::new(),
+            round_trip_seconds: Baseline::default(),
+            seconds_per_byte: Baseline::default(),
+            demand: MeanDemand::default(),
+        }
+    }
+
+    pub(super) fn view(&self) -> &Arc<View> {
+        &self.view
+    }
+
+    /// A request that takes longer than this prompts a ping.
+    pub(super) fn late_threshold(&self) -> Duration {
+        self.late_threshold
+    }
+
+    pub(super) fn install_ring(&mut self, ring: Arc<Ring>, now: Timestamp) -> RingChange {
+        let get_identity = |member: &Member| (member.name.clone(), member.address.clone(), member.epoch);
+        let mut old_ids: HashMap<_, _> =
+            self.view.members.iter().map(|(id, member)| (get_identity(member), *id)).collect();
+        let has_survivor = ring.members.iter().any(|member| old_ids.contains_key(&get_identity(member)));
+        let (mut members, mut added_indexes) = (Vec::new(), Vec::new());
+        for (index, member) in ring.members.iter().enumerate() {
+            let id = old_ids.remove(&get_identity(member)).unwrap_or_else(|| {
+                added_indexes.push(index);
+                self.last_node_id += 1;
+                NodeId(self.last_node_id)
+            });
+            let create_node = || Node { joined_at: has_survivor.then_some(now), ..Node::default() };
+            let node = self.nodes.entry(id).or_insert_with(create_node);
+            node.weight = Some(member.weight).filter(|&weight| weight > 0).or(node.weight);
+            members.push((id, Arc::new(member.clone())));
+        }
+        let removed_nodes = Vec::from_iter(BTreeSet::from_iter(old_ids.into_values()));
+        for &id in &removed_nodes {
+            self.update_breaker(id, |breaker| *breaker = CircuitBreaker::default());
+            self.nodes.remove(&id);
+            self.round_trip_seconds.remove_node(id);
+            self.seconds_per_byte.remove_node(id);
+        }
+        // A member that was already draining in the first ring is taken to have been like the largest.
+        let max_weight = self.nodes.values().filter_map(|node| node.weight).max().unwrap_or(1);
+        let placement = Placement::with_weights(&ring, |index| {
+            self.nodes[&members[index].0].weight.unwrap_or(max_weight)
+        });
+        self.view = Arc::new(View { ring, members, placement });
+        RingChange { added_indexes, removed_nodes }
+    }
+
+    pub(super) fn find_member(&self, id: NodeId) -> Option<&Arc<Member>> {
+        self.view.members.iter().find(|entry| entry.0 == id).map(|entry| &entry.1)
+    }
+
+    pub(super) fn find_node(&self, epoch: Epoch) -> Option<NodeId> {
+        self.view.members.iter().find(|(_, member)| member.epoch == epoch).map(|&(id, _)| id)
+    }
+
+    /// Returns why the node's breaker is open, or `None` if it is closed. A removed node is unreachable.
+    pub(super) fn find_cause(&self, id: NodeId) -> Option<Cause> {
+        self.nodes
+            .get(&id)
+            .map_or(Some(Cause::Unreachable(Reason::EpochRemoved)), |node| node.breaker.cause())
+    }
+
+    /// Returns why no request may go to the node.
+    pub(super) fn find_failure(&self, id: NodeId) -> Option<Reason> {
+        match self.find_cause(id)? {
+            Cause::Unreachable(reason) => Some(reason),
+            Cause::Degraded(_) => None,
+        }
+    }
+
+    /// Returns the route of `hash` in `view`, which has members. A *trial* uses nodes with a slow link as well,
+    /// because only payload can show such a node that its link has recovered.
+    pub(super) fn find_route(&self, view: &View, hash: u64, is_trial: bool, now: Timestamp) -> Route {
+        let is_draining = |index: usize| view.members[index].1.weight == 0;
+        let is_recent = |time: Option<Timestamp>| time.is_some_and(|time| now < time + FALLBACK_PERIOD);
+        let (mut candidates, mut skipped_owner, mut last_resort) = (Vec::new(), None, None);
+        let mut owner_position = None;
+        for index in view.placement.rank_members(hash) {
+            let id = view.members[index].0;
+            let cause = self.find_cause(id);
+            if let Some(cause) =
+                cause.filter(|&cause| !is_trial || cause != Cause::Degraded(Verdict::SlowLink))
+            {
+                if owner_position.is_none() && !is_draining(index) {
+                    skipped_owner.get_or_insert((index, cause.to_reason()));
+                }
+                last_resort = last_resort.or(matches!(cause, Cause::Degraded(_)).then_some(index));
+                continue;
+            }
+            candidates.push(index);
+            if !is_draining(index) {
+                owner_position.get_or_insert(candidates.len() - 1);
+                let node = &self.nodes[&id];
+                let is_settled = cause.is_none() && !is_recent(node.joined_at.max(node.breaker.closed_at()));
+                if is_settled || candidates.len() >= MAX_CANDIDATE_COUNT {
+                    break;
+                }
+            }
+        }
+        match owner_position {
+            Some(position) => candidates[..=position].rotate_right(1),
+            None => candidates.extend(last_resort),
+        }
+        candidates.truncate(MAX_CANDIDATE_COUNT);
+        if candidates.is_empty() && skipped_owner.is_none() {
+            let index = view.placement.find_owner(hash).expect("the view has members");
+            skipped_owner = self.find_failure(view.members[index].0).map(|reason| (index, reason));
+        }
+        skipped_owner.take_if(|(index, _)| candidates.contains(index));
+        Route { candidates, skipped_owner }
+    }
+
+    pub(super) fn get_wait(&self, id: NodeId) -> Duration {
+        self.nodes.get(&id).map_or(Duration::ZERO, |node| node.wait)
+    }
+
+    pub(super) fn get_cache_weight(&self, id: NodeId) -> CacheWeight {
+        self.nodes[&id].cache_weight
+    }
+
+    /// Records the wait that the node announced for a get.
+    pub(super) fn record_wait(&mut self, id: NodeId, wait: Duration, now: Timestamp) {
+        self.nodes.get_mut(&id).expect("an open connection has a node").wait = wait;
+        if wait > self.late_threshold {
+            self.request_ping(id, true, now);
+        }
+    }
+
+    /// Records the demand in a probe's reply, and scales the popularity of its `commits` for the host cache.
+    pub(super) fn record_demand(
+        &mut self,
+        id: NodeId,
+        demand_bytes: u64,
+        commits: &mut [Option<Commit>],
+        now: Timestamp,
+    ) {
+        let node = self.nodes.get_mut(&id).expect("an open connection has a node");
+        let demand = demand_bytes as f64 / f64::from(node.weight.unwrap_or(1));
+        node.cache_weight = self.demand.record_demand(demand, now);
+        commits.iter_mut().flatten().for_each(|commit| *commit = node.cache_weight.scale_popularity(*commit));
+    }
+
+    /// Records the round trip of a call's request that the node answers at once.
+    pub(super) fn record_round_trip(&mut self, id: NodeId, round_trip: Duration, now: Timestamp) {
+        self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64());
+        if self.is_late(id, round_trip) {
+            self.request_ping(id, false, now);
+        }
+    }
+
+    /// Records that a get of `byte_count` bytes was complete `elapsed` after it was sent.
+    pub(super) fn record_get(&mut self, id: NodeId, byte_count: usize, elapsed: Duration) {
+        self.seconds_per_byte.record_cost(id, elapsed.as_secs_f64() / byte_count as f64);
+    }
+
+    fn is_late(&self, id: NodeId, round_trip: Duration) -> bool {
+        let Some(excess) = round_trip.checked_sub(self.late_threshold) else { return false };
+        self.round_trip_seconds.compute_median(id).is_some_and(|usual| excess.as_secs_f64() > usual)
+    }
+
+    /// Returns what a ping shows. `bytes_per_second` is the rate of the node's link, if that has been saturated.
+    pub(super) fn judge_ping(
+        &mut self,
+        id: NodeId,
+        round_trip: Duration,
+        bytes_per_second: Option<u64>,
+    ) -> Verdict {
+        // The pings of open breakers would soon be all of the baseline.
+        if self.find_cause(id).is_none() {
+            self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64());
+        }
+        let rates = bytes_per_second.zip(self.seconds_per_byte.compute_median(id));
+        if rates.is_some_and(|(rate, usual_cost)| rate as f64 * usual_cost * SLOW_LINK_FACTOR < 1.0) {
+            Verdict::SlowLink
+        } else if self.is_late(id, round_trip) {
+            Verdict::Late
+        } else {
+            Verdict::Passed
+        }
+    }
+
+    pub(super) fn request_ping(&mut self, id: NodeId, asks_for_rate: bool, now: Timestamp) {
+        self.update_breaker(id, |breaker| breaker.request_ping(asks_for_rate, now));
+    }
+
+    /// Changes the node's breaker, unless the node was removed.
+    pub(super) fn update_breaker<T>(
+        &mut self,
+        id: NodeId,
+        update: impl FnOnce(&mut CircuitBreaker) -> T,
+    ) -> Option<T> {
+        let breaker = &mut self.nodes.get_mut(&id)?.breaker;
+        if let Some(time) = breaker.poll_timeout(self.ping_timeout) {
+            self.timers.remove(&(time, id));
+        }
+        let result = update(breaker);
+        self.timers.extend(breaker.poll_timeout(self.ping_timeout).map(|time| (time, id)));
+        Some(result)
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
+        self.timers.first().map(|&(time, _)| time)
+    }
+
+    /// Returns the next action of a breaker that is due.
+    pub(super) fn poll_breaker(&mut self, now: Timestamp) -> Option<(NodeId, BreakerAction)> {
+        let &(_, id) = self.timers.first().filter(|(time, _)| *time <= now)?;
+        Some((id, self.update_breaker(id, |breaker| breaker.handle_timeout(now))?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfence_core::ring::Generation;
+
+    use super::*;
+
+    const START: Timestamp = Timestamp::ZERO;
+
+    fn create_ring(weights: &[Option<u32>]) -> Arc<Ring> {
+        let create_member = |(index, weight): (u64, &Option<u32>)| {
+            let epoch = Epoch { generation: Generation::default(), revision: index, incarnation: 0 };
+            Some(Member {
+                name: format!("cache-{index}").into(),
+                address: "".into(),
+                epoch,
+                weight: (*weight)?,
+            })
+        };
+        Arc::new(Ring { members: (0..).zip(weights).filter_map(create_member).collect(), ..Ring::default() })
+    }
+
+    fn create_router(weights: &[Option<u32>]) -> Router {
+        let mut router = Router::new(&Settings {
+            seed_count: 1,
+            thread_count: 1,
+            connections_per_node: None,
+            stall_timeout: Duration::from_millis(200),
+            has_host_cache: false,
+            credential_version: 0,
+            random_seed: 0,
+        });
+        router.install_ring(create_ring(weights), START);
+        router
+    }
+
+    /// Asserts that each route has the owners in the rings with `expected_weights`, in that order.
+    fn assert_routes(router: &Router, now: Timestamp, expected_weights: &[&[Option<u32>]]) {
+        for hash in 0..500 {
+            let find_owner = |weights: &&[Option<u32>]| {
+                let ring = create_ring(weights);
+                ring.members[Placement::new(&ring).find_owner(hash).unwrap()].name.clone()
+            };
+            let mut expected: Vec<_> = expected_weights.iter().map(find_owner).collect();
+            expected.dedup();
+            let candidates = router.find_route(router.view(), hash, false, now).candidates;
+            let names = candidates.iter().map(|&index| router.view().members[index].1.name.clone());
+            assert_eq!(Vec::from_iter(names), expected);
+        }
+    }
+
+    const ALL: &[Option<u32>] = &[Some(3), Some(1), Some(2), Some(5)];
+    const WITHOUT_FIRST: &[Option<u32>] = &[None, Some(1), Some(2), Some(5)];
+
+    #[test]
+    fn previous_owner_is_asked_for_a_while_after_a_join() {
+        let mut router = create_router(WITHOUT_FIRST);
+        assert_routes(&router, START, &[WITHOUT_FIRST]);
+        router.install_ring(create_ring(ALL), START);
+        assert_routes(&router, START, &[ALL, WITHOUT_FIRST]);
+        assert_routes(&router, START + FALLBACK_PERIOD, &[ALL]);
+    }
+
+    #[test]
+    fn draining_member_keeps_its_node_and_is_asked_second() {
+        let mut router = create_router(ALL);
+        let change = router.install_ring(create_ring(&[Some(0), Some(1), Some(2), Some(5)]), START);
+        assert!(change.added_indexes.is_empty() && change.removed_nodes.is_empty());
+        assert_routes(&router, START + 9 * FALLBACK_PERIOD, &[WITHOUT_FIRST, ALL]);
+    }
+
+    #[test]
+    fn open_breaker_routes_as_a_removal_and_a_closed_one_as_a_join() {
+        let mut router = create_router(ALL);
+        let id = router.view().members[0].0;
+        router.update_breaker(id, |breaker| breaker.handle_unreachable(Reason::NodeStalled, START, START));
+        assert_routes(&router, START, &[WITHOUT_FIRST]);
+        let now = START + Duration::from_secs(1);
+        for time in [START, now] {
+            router.update_breaker(id, |breaker| breaker.handle_pong(Verdict::Passed, true, time));
+        }
+        assert_routes(&router, now, &[ALL, WITHOUT_FIRST]);
+        assert_routes(&router, now + FALLBACK_PERIOD, &[ALL]);
+    }
+
+    #[test]
+    fn only_member_is_used_unless_it_is_unreachable() {
+        for weight in [0, 1] {
+            let mut router = create_router(&[Some(weight)]);
+            let id = router.view().members[0].0;
+            router.update_breaker(id, |breaker| breaker.handle_unreachable(Reason::TlsFailed, START, START));
+            let route = router.find_route(router.view(), 1, false, START);
+            assert_eq!((route.candidates, route.skipped_owner), (vec![], Some((0, Reason::TlsFailed))));
+            router.update_breaker(id, |breaker| breaker.handle_pong(Verdict::Late, true, START));
+            let route = router.find_route(router.view(), 1, false, START);
+            assert_eq!((route.candidates, route.skipped_owner), (vec![0], None));
+        }
+    }
+}

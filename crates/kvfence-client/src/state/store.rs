@@ -1,0 +1,230 @@
+//! Stores: reserve, upload, commit.
+//!
+//! A run is reserved piece by piece, each when a connection's upload window has room. The node says where the run
+//! splits, and the rest of it then goes to the member that this key selects.
+
+use std::time::Duration;
+
+use kvfence_core::acceptance::LeaseEvidence;
+use kvfence_core::checksum::Checksum;
+use kvfence_core::keys::BlockKey;
+use kvfence_core::limits::MAX_REQUEST_BLOCKS;
+use kvfence_core::message::{Request, ReservationId, ReserveOutcome};
+use kvfence_core::time::Timestamp;
+
+use super::action::{ConnectionId, NodeId};
+use super::answers::check_answer;
+use super::blocks::{Blocks, Step};
+use super::context::Context;
+use super::pool::ConnectionPool;
+use super::request::{Answer, Pending, Reserve, Upload};
+use crate::outcome::Reason;
+
+/// The bounds of a connection's upload window. Reserved memory is idle and keeps other writers from its key.
+const MIN_WINDOW_BYTES: usize = 4 << 20;
+const MAX_WINDOW_BYTES: usize = 64 << 20;
+/// The window covers two round trips at this rate, which is about the most that one TCP stream reaches.
+const STREAM_BYTES_PER_SECOND: f64 = 4e9;
+/// Where a node has several connections and a short round trip, a run is dealt out to them in pieces of this size.
+const SPREAD_PIECE_BYTES: usize = 1 << 20;
+/// A block takes at least this much of the window, which bounds the number of small blocks in it.
+const MIN_BLOCK_CHARGE: usize = 16 << 10;
+
+/// Returns a connection of the node whose upload window has room, and the bytes to reserve on it.
+pub(super) fn find_upload_room(
+    pool: &mut ConnectionPool,
+    node: NodeId,
+    now: Timestamp,
+) -> Option<(ConnectionId, usize)> {
+    let round_trip_bytes = pool.get_min_round_trip(node).as_secs_f64() * STREAM_BYTES_PER_SECOND;
+    let window_bytes = (2 * round_trip_bytes as usize).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    let (connection, room_bytes) = pool.choose_upload_connection(node, window_bytes, now)?;
+    let is_spread = pool.get_connection_limit() > 1 && window_bytes == MIN_WINDOW_BYTES;
+    Some((connection, if is_spread { room_bytes.min(SPREAD_PIECE_BYTES) } else { room_bytes }))
+}
+
+/// The fields of a `Reply::Reserved`.
+pub(super) struct Reserved {
+    pub(super) evidence: LeaseEvidence,
+    pub(super) accepted_count: usize,
+    pub(super) outcomes: Vec<ReserveOutcome>,
+    pub(super) time_since_purge: Option<Duration>,
+}
+
+/// Where the rest of a run goes.
+struct Destination {
+    /// The block whose key selects the member.
+    anchor: usize,
+    /// The member at which the run was last queued.
+    member: Option<usize>,
+}
+
+pub(super) struct Store {
+    blocks: Blocks,
+    /// One for each run.
+    destinations: Vec<Destination>,
+}
+
+impl Store {
+    pub(super) fn new(blocks: Blocks) -> Self {
+        let destinations = blocks.runs().iter().map(|run| Destination { anchor: run.start, member: None });
+        Self { destinations: destinations.collect(), blocks }
+    }
+
+    pub(super) fn blocks(&self) -> &Blocks {
+        &self.blocks
+    }
+
+    pub(super) fn blocks_mut(&mut self) -> &mut Blocks {
+        &mut self.blocks
+    }
+
+    /// Returns the run's next blocks to reserve. There are none while an unanswered reserve may split the run.
+    fn list_unreserved_blocks(&self, run_index: usize) -> impl Iterator<Item = usize> {
+        let is_waiting = self.blocks.list_blocks_in(run_index, Step::Asked).next().is_some();
+        let unlocated = self.blocks.list_blocks_in(run_index, Step::Unlocated);
+        unlocated.filter(move |&index| index >= self.blocks.context_count() && !is_waiting)
+    }
+
+    /// Passes each changed run with unreserved blocks to `queue_run`, with the node that is next for it.
+    pub(super) fn advance(&mut self, context: &Context, mut queue_run: impl FnMut(NodeId, usize)) {
+        while let Some(run_index) = self.blocks.pop_changed_run() {
+            let indexes: Vec<_> = self.list_unreserved_blocks(run_index).collect();
+            if indexes.is_empty() {
+                continue;
+            }
+            let destination = &mut self.destinations[run_index];
+            let hash = self.blocks.get_placement_hash(destination.anchor);
+            let route = context.router.find_route(self.blocks.view(), hash, false, context.now);
+            let member = route.get_first_member();
+            destination.member = Some(member);
+            indexes.iter().for_each(|&index| self.blocks.set_member(index, member));
+            match context.find_failure(self.blocks.get_node(member)) {
+                Some(reason) => indexes.into_iter().for_each(|index| self.blocks.fail(index, reason)),
+                None => queue_run(self.blocks.get_node(member), run_index),
+            }
+        }
+    }
+
+    /// Handles the loss of the request for block `index`, which is repeated if `may_retry` is set.
+    pub(super) fn handle_lost_block(&mut self, index: usize, reason: Reason, may_retry: bool) {
+        if reason == Reason::Overloaded {
+            // The node is short of CPU time, and blocks behind a hole would be of no use.
+            self.blocks.fail(index, reason);
+            for later_index in index..self.blocks.len() {
+                if self.blocks.get_step(later_index) == Step::Unlocated {
+                    self.blocks.fail(later_index, reason);
+                }
+            }
+        } else if !may_retry {
+            self.blocks.fail(index, reason);
+        } else if self.blocks.retry(index, reason) {
+            let run_index = self.blocks.find_run(index);
+            self.destinations[run_index] =
+                Destination { anchor: self.blocks.runs()[run_index].start, member: None };
+        }
+    }
+
+    /// Reserves the next blocks of a run that was queued at `node`, up to the `room` of [`find_upload_room`].
+    pub(super) fn reserve_run(
+        &mut self,
+        run_index: usize,
+        node: NodeId,
+        (connection, room_bytes): (ConnectionId, usize),
+        context: &mut Context,
+    ) {
+        let Destination { anchor, member } = self.destinations[run_index];
+        let member = member.filter(|&member| self.blocks.get_node(member) == node);
+        let Some((member, first)) = member.zip(self.list_unreserved_blocks(run_index).next()) else { return };
+        let blocks = &mut self.blocks;
+        let charge = blocks.block_bytes().max(MIN_BLOCK_CHARGE);
+        let end = blocks.runs()[run_index].end.min(first + (room_bytes / charge).max(1));
+        let is_unreserved = |&index: &usize| blocks.get_step(index) == Step::Unlocated;
+        let indexes: Vec<_> = (first..end).take(MAX_REQUEST_BLOCKS / 2).take_while(is_unreserved).collect();
+        let listed = anchor.max(first.saturating_sub(MAX_REQUEST_BLOCKS / 2))..first + indexes.len();
+        let context_count = first - listed.start;
+        let is_ordered = blocks.request().keys.get_position(0).is_some();
+        let first_position = is_ordered.then(|| blocks.get_position(listed.start) as u32);
+        let mut batch = blocks.create_batch(member, &Vec::from_iter(listed), context.now);
+        batch.context_count = context_count as u32;
+        indexes.iter().for_each(|&index| blocks.set_step(index, Step::Asked));
+        let store_id = blocks.request().keys.to_parts().0.last().map_or(0, BlockKey::to_short_hash);
+        let pending = Pending::Reserve(Reserve { call: context.call, indexes, context_count, charge });
+        let request = Request::Reserve { batch, first_position, store_id };
+        context.pool.send_request(connection, request, pending, context.now);
+    }
+
+    /// Uploads the granted blocks, settles the others and moves the rest of a split run to its next member.
+    pub(super) fn handle_reserved(
+        &mut self,
+        connection: ConnectionId,
+        Reserve { call, indexes, context_count, charge }: Reserve,
+        Reserved { evidence, accepted_count, outcomes, time_since_purge }: Reserved,
+        context: &mut Context,
+    ) {
+        let (blocks, answered_count) = (&mut self.blocks, outcomes.len());
+        let call_age = context.now.duration_since(blocks.request().started_at);
+        // The node's clock may run faster than this one.
+        let may_precede_purge = time_since_purge.is_some_and(|age| call_age >= age - age / 12);
+        for (&index, outcome) in indexes.iter().zip(outcomes) {
+            if may_precede_purge {
+                blocks.settle(index, Reason::ReservationExpired);
+            }
+            let reason = match outcome {
+                _ if blocks.get_step(index) != Step::Asked => {
+                    abort_reservation(context.pool, connection, outcome);
+                    continue;
+                }
+                ReserveOutcome::Granted(reservation) => {
+                    blocks.set_step(index, Step::Uploading);
+                    let (upload, slice_index) =
+                        (Upload { call, index, charge }, index - blocks.context_count());
+                    context.pool.start_upload(connection, reservation, upload, slice_index);
+                    continue;
+                }
+                ReserveOutcome::AlreadyPresent => Reason::AlreadyPresent,
+                ReserveOutcome::InProgress => Reason::OtherWriter,
+                ReserveOutcome::Refused(refusal) => refusal.into(),
+            };
+            check_answer(blocks, index, Answer::Result(reason), &evidence, true, context);
+        }
+        if answered_count < indexes.len() {
+            let anchor = indexes[0] - context_count + accepted_count;
+            self.destinations[blocks.find_run(anchor)] = Destination { anchor, member: None };
+            indexes[answered_count..].iter().for_each(|&index| blocks.set_step(index, Step::Unlocated));
+        }
+    }
+
+    /// Sends the commit of a fully sent block, unless it was reported as aborted. Returns whether it did.
+    pub(super) fn commit_block(
+        &mut self,
+        index: usize,
+        (connection, reservation): (ConnectionId, ReservationId),
+        checksum: Checksum,
+        context: &mut Context,
+    ) -> bool {
+        let is_uploading = self.blocks.get_step(index) == Step::Uploading;
+        if is_uploading {
+            self.blocks.set_step(index, Step::CommitSent);
+            let pending = Pending::Commit { call: context.call, index };
+            context.pool.send_request(
+                connection,
+                Request::Commit { reservation, checksum },
+                pending,
+                context.now,
+            );
+        }
+        is_uploading
+    }
+}
+
+/// Releases a reservation that no call needs, if `outcome` has one.
+pub(super) fn abort_reservation(
+    pool: &mut ConnectionPool,
+    connection: ConnectionId,
+    outcome: ReserveOutcome,
+) {
+    if let ReserveOutcome::Granted(reservation) = outcome {
+        pool.send_message(connection, Request::Abort { reservation });
+    }
+}

@@ -1,0 +1,113 @@
+//! Calls continue at the next candidate, and ask the previous owner.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use kvfence_client::{Client, Outcome, Reason, Status};
+use kvfence_core::message::{Admission, Rejection, Reply, Request};
+
+use crate::mock::*;
+
+const BLOCK_COUNT: u32 = 200;
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+fn serve_misses(request: &Request) -> Vec<Reply> {
+    match request {
+        Request::Get { batch, .. } => {
+            vec![Reply::Admitted {
+                wait: Duration::ZERO,
+                admissions: vec![Admission::Absent; batch.keys.len()],
+            }]
+        }
+        Request::Probe { batch, .. } => serve_probe(batch, Duration::ZERO, |_| None),
+        request => serve_hits(request),
+    }
+}
+
+fn connect_to_ring(nodes: &[(&MockNode, u32)]) -> Client {
+    nodes.iter().for_each(|(node, _)| node.offer_nodes(nodes));
+    nodes[0].0.connect_with(STALL_TIMEOUT)
+}
+
+fn count_blocks_of(outcome: &Outcome, node: &MockNode) -> usize {
+    outcome.blocks.iter().filter(|block| *block.member.as_ref().unwrap().address == node.address).count()
+}
+
+fn count_reads(node: &MockNode) -> usize {
+    node.count_requests(|request| matches!(request, Request::Get { .. } | Request::Probe { .. }))
+}
+
+#[test]
+fn call_that_opens_a_breaker_continues_at_the_next_candidate() {
+    let (healthy, silent) = (MockNode::start(serve_hits), MockNode::start(|_| Vec::new()));
+    let client = connect_to_ring(&[(&healthy, 1), (&silent, 1)]);
+    let (keys, mut buffer) = (create_keys(BLOCK_COUNT), vec![0; BLOCK_COUNT as usize * BLOCK_BYTES]);
+    let outcome = client.restore(&keys, &mut buffer, LONG_TIMEOUT).unwrap();
+    assert_eq!((outcome.prefix_blocks, count_blocks_of(&outcome, &healthy)), (keys.len(), keys.len()));
+    assert!(buffer == keys.keys().iter().flat_map(generate_block).collect::<Vec<_>>());
+    let read_count = count_reads(&silent);
+    assert_eq!(restore_blocks(&client, BLOCK_COUNT).prefix_blocks, keys.len());
+    assert!(read_count > 0 && count_reads(&silent) == read_count);
+}
+
+#[test]
+fn block_that_the_next_candidate_lacks_has_its_owners_failure() {
+    let (healthy, silent) = (MockNode::start(serve_misses), MockNode::start(|_| Vec::new()));
+    let outcome = restore_blocks(&connect_to_ring(&[(&healthy, 1), (&silent, u32::MAX)]), 1);
+    assert_eq!(list_results(&outcome), [(Status::Timeout, Reason::NodeStalled)]);
+    assert_eq!((count_blocks_of(&outcome, &silent), count_reads(&healthy)), (1, 1));
+}
+
+#[test]
+fn blocks_on_the_substitute_stay_hits_after_the_breaker_closes() {
+    let is_serving = Arc::new(AtomicBool::new(false));
+    let owner_is_serving = is_serving.clone();
+    let owner = MockNode::start(move |request| {
+        wait_until(|| owner_is_serving.load(Ordering::SeqCst));
+        serve_misses(request)
+    });
+    let substitute = MockNode::start(serve_hits);
+    let client = connect_to_ring(&[(&substitute, 1), (&owner, u32::MAX)]);
+    assert_eq!(restore_blocks(&client, 1).prefix_blocks, 1);
+    is_serving.store(true, Ordering::SeqCst);
+    wait_until(|| {
+        assert_eq!(count_blocks_of(&restore_blocks(&client, 1), &substitute), 1);
+        count_reads(&owner) > 2
+    });
+}
+
+#[test]
+fn draining_member_serves_what_the_owner_lacks_and_its_failure_is_a_miss() {
+    let (owner, draining) = (MockNode::start(serve_misses), MockNode::start(serve_hits));
+    let outcome = restore_blocks(&connect_to_ring(&[(&draining, 0), (&owner, 1)]), 1);
+    let is_previous_owner = count_reads(&draining) > 0;
+    assert!(is_previous_owner, "the test's first key must select the first member");
+    assert_eq!((outcome.prefix_blocks, count_blocks_of(&outcome, &draining)), (1, 1));
+
+    let fenced = MockNode::start(|_| vec![Reply::Rejected(Rejection::NoLease)]);
+    let outcome = restore_blocks(&connect_to_ring(&[(&fenced, 0), (&owner, 1)]), 1);
+    assert_eq!((list_results(&outcome), count_reads(&fenced)), (vec![(Status::Miss, Reason::NotFound)], 1));
+}
+
+#[test]
+fn miss_in_a_stable_ring_asks_only_the_owner() {
+    let nodes = [MockNode::start(serve_misses), MockNode::start(serve_misses)];
+    let outcome = restore_blocks(&connect_to_ring(&[(&nodes[0], 1), (&nodes[1], 1)]), 1);
+    assert_eq!(list_results(&outcome), [(Status::Miss, Reason::NotFound)]);
+    assert_eq!(nodes.iter().map(count_reads).sum::<usize>(), 1);
+}
+
+#[test]
+fn node_that_sheds_requests_is_not_failed_over() {
+    let other = MockNode::start(serve_hits);
+    let busy = MockNode::start(|_| vec![Reply::Rejected(Rejection::Overloaded)]);
+    let client = connect_to_ring(&[(&other, 1), (&busy, u32::MAX)]);
+    for _ in 0..3 {
+        assert_eq!(
+            list_results(&restore_blocks(&client, BLOCK_COUNT))[0],
+            (Status::Unavailable, Reason::Overloaded)
+        );
+    }
+    assert_eq!(count_reads(&other), 0);
+}
