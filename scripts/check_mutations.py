@@ -36,7 +36,7 @@ def skip_statement(path: str, statement: str) -> Edit:
 
 ACCEPTANCE = "core/src/acceptance.rs"
 IDENTITY = "core/src/identity.rs"
-READ = "client/src/state/read.rs"
+READ = "client/src/state/restore.rs"
 AGE = "node/src/store/age.rs"
 BLOCK = "node/src/store/block.rs"
 RESERVATION = "node/src/store/reservation.rs"
@@ -66,7 +66,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
     ],
     "unknown-status": [
         Edit(
-            "client/src/state/call.rs",
+            "client/src/state/blocks.rs",
             "(Status::Unknown, reason)",
             "if $OFF { (Status::Aborted, reason) } else { $OLD }",
         )
@@ -95,7 +95,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "client-epoch": [Edit(ACCEPTANCE, "self.grant.epoch != self.expected_epoch")],
     "client-ring": [Edit(ACCEPTANCE, "!ring.contains_epoch(&self.expected_epoch)")],
     "connection-retirement": [
-        skip_statement("client/src/state/discovery.rs", "self.remove_peer(*id, Reason::EpochRemoved);")
+        skip_statement("client/src/state/machine.rs", "self.pool.remove_node(node, Reason::EpochRemoved);")
     ],
     "client-lease": [Edit(ACCEPTANCE, "now >= self.sent_at + self.grant.remaining")],
     "node-epoch": [Edit("node/src/node_state.rs", "grant.epoch != expected_epoch")],
@@ -146,7 +146,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
         )
     ],
     "put-before-purge": [
-        Edit("client/src/state/write.rs", "now.duration_since(call.request.started_at) >= age - age / 12")
+        Edit("client/src/state/store.rs", "call_age >= age - age / 12")
     ],
     "secret-revocation": [
         Edit(
@@ -166,25 +166,26 @@ PROTECTIONS: dict[str, list[Edit]] = {
         ),
         Edit(
             READ,
-            "Some(commit) if has_host_cache => {",
+            "Some(commit) if self.options.has_host_cache => {",
             """$OLD if $OFF {
-                let key = call.request.keys.keys()[index - call.context_count].0;
+                let key = blocks.request().keys.keys()[index - blocks.context_count()].0;
                 ANSWERS.lock().unwrap().insert(key, (commit, evidence));
             }""",
         ),
         Edit(
             READ,
-            "for (owner, indexes) in list_in_chain_order(probes) {",
-            """for (owner, mut indexes) in list_in_chain_order(probes) {
-            let is_restore = call.request.operation == Operation::Restore && call.context_count == 0;
-            if $OFF && is_restore && self.settings.has_host_cache {
+            "for (member, mut indexes) in list_in_chain_order(probes) {",
+            """$OLD
+            let (request, context_count) = (self.blocks.request().clone(), self.blocks.context_count());
+            let is_restore = request.operation == Operation::Restore && context_count == 0;
+            if $OFF && is_restore && self.options.has_host_cache {
                 indexes.retain(|&index| {
-                    let answer = ANSWERS.lock().unwrap().get(&call.request.keys.keys()[index].0).copied();
+                    let answer = ANSWERS.lock().unwrap().get(&request.keys.keys()[index].0).copied();
                     let Some((commit, evidence)) = answer else { return true };
-                    call.set_step(index, Step::Searching);
-                    let evidence = LeaseEvidence { sent_at: self.now, ..evidence };
+                    self.blocks.set_step(index, Step::Searching);
+                    let evidence = LeaseEvidence { sent_at: context.now, ..evidence };
                     let blocks = vec![(index, commit)];
-                    self.actions.push_back(Action::ReadCached { call: id, evidence, blocks });
+                    context.actions.push_back(Action::ReadCached { call: context.call, evidence, blocks });
                     false
                 });
             }""",
