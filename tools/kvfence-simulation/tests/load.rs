@@ -25,7 +25,7 @@ const MAX_STALL: Duration = Duration::from_millis(100);
 /// Compares each scenario with a fault-free run of the same requests.
 fn check_scenarios(setup: Setup, scenarios: &[Scenario]) {
     let control = setup.run_scenario(NoFault);
-    assert_eq!(control.count_events("avoidances"), 0, "{setup:?}\n{control:?}");
+    assert_eq!(control.count_events("breakers opened"), 0, "{setup:?}\n{control:?}");
     for &scenario in scenarios {
         let report = setup.run_scenario(scenario);
         let meets_target = match scenario {
@@ -34,7 +34,7 @@ fn check_scenarios(setup: Setup, scenarios: &[Scenario]) {
                 // A check only samples random loss, so 1% of the 400 clients may see two pass in a row.
                 let max_readmission_count = if matches!(scenario, HeavyLoss) { 4 } else { 0 };
                 report.settled.p99 <= control.settled.p99.mul_f64(1.5)
-                    && report.count_events("readmissions") <= max_readmission_count
+                    && report.count_events("breakers closed") <= max_readmission_count
             }
         };
         let keeps_hits = report.settled.prefix_hit_rate >= 0.85 * control.settled.prefix_hit_rate;
@@ -72,7 +72,10 @@ fn overload_ends_prefixes_early_and_the_cluster_recovers() {
     let setup = Setup { node_count: 16, load: 1.5, seconds: 4, ..PEAK };
     let (control, report) = (setup.run_scenario(NoFault), setup.run_scenario(TripleLoad));
     let recovered = report.recovered.unwrap();
-    assert!(report.settled.prefix_hit_rate < 0.7 && report.count_events("avoidances") == 0, "{report:?}");
+    assert!(
+        report.settled.prefix_hit_rate < 0.7 && report.count_events("breakers opened") == 0,
+        "{report:?}"
+    );
     assert!(report.settled.p99 <= Duration::from_secs(1) / 3, "{report:?}");
     assert!(
         report.settled.prefix_blocks_per_second >= control.settled.prefix_blocks_per_second,
