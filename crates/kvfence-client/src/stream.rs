@@ -15,6 +15,9 @@ use crate::outcome::{BlockOutcome, Outcome, Reason};
 use crate::pending::{Call, Pending};
 use crate::sync::Mutex;
 
+/// The resolution of the timeout of a stream that waits for a slot.
+const MIN_EXPIRY_WAIT: Duration = Duration::from_millis(5);
+
 /// The memory of one slot.
 pub trait Slot: Source + Destination {
     /// Makes the segments cover `byte_count` bytes, at most the `slot_bytes` of the ring.
@@ -99,6 +102,7 @@ struct State<B> {
     free_slots: BTreeMap<usize, B>,
     streams: BTreeMap<StreamId, Stream<B>>,
     next_stream: StreamId,
+    clock: CallClock,
     events: VecDeque<Event<B>>,
     /// Calls that still need their callback, which must not be registered under the lock.
     new_calls: Vec<(StreamId, usize, Call)>,
@@ -114,11 +118,38 @@ struct Stream<B> {
     slot_count: usize,
     /// By first block: the slot's index and the call. An ended restore waits here for its predecessors.
     calls: BTreeMap<usize, (usize, Pending<B>)>,
-    running_count: usize,
-    /// The timeout that was left at `running_since`. It elapses only while a call runs.
-    timeout: Duration,
-    running_since: Instant,
+    /// A time on the ring's `CallClock`.
+    deadline: Duration,
     submitted_at: Instant,
+}
+
+/// Advances while any call of the ring runs. A stream that waits for a slot therefore spends its timeout on
+/// the other streams' calls, and none spends it while the ring waits only for the caller.
+struct CallClock {
+    running_count: usize,
+    /// The time at `running_since`, or the present time if no call runs.
+    elapsed: Duration,
+    running_since: Instant,
+}
+
+impl CallClock {
+    fn get_time(&self) -> Duration {
+        if self.running_count == 0 { self.elapsed } else { self.elapsed + self.running_since.elapsed() }
+    }
+
+    fn start_call(&mut self) {
+        if self.running_count == 0 {
+            self.running_since = Instant::now();
+        }
+        self.running_count += 1;
+    }
+
+    fn finish_call(&mut self) {
+        if self.running_count == 1 {
+            self.elapsed = self.get_time();
+        }
+        self.running_count -= 1;
+    }
 }
 
 impl<B: Slot> SlotRing<B> {
@@ -136,13 +167,14 @@ impl<B: Slot> SlotRing<B> {
             free_slots: slots.into_iter().enumerate().collect(),
             streams: BTreeMap::new(),
             next_stream: 0,
+            clock: CallClock { running_count: 0, elapsed: Duration::ZERO, running_since: Instant::now() },
             events: VecDeque::new(),
             new_calls: Vec::new(),
         };
         Self(Arc::new(Shared { state: Mutex::new(state), has_events: Condvar::new() }))
     }
 
-    /// Starts a stream. `timeout` does not elapse while the stream only waits for slots or for the caller.
+    /// Starts a stream. `timeout` elapses while any call of the ring runs, not while all wait for the caller.
     pub fn submit(&self, keys: &KeyChain, timeout: Duration) -> Result<StreamId, UsageError> {
         self.0.update(|state| {
             let block_bytes = keys.identity().block_bytes();
@@ -159,20 +191,31 @@ impl<B: Slot> SlotRing<B> {
                 end_block: keys.len(),
                 slot_count: 0,
                 calls: BTreeMap::new(),
-                running_count: 0,
-                timeout,
-                running_since: Instant::now(),
+                deadline: state.clock.get_time().saturating_add(timeout),
                 submitted_at: Instant::now(),
             };
             state.streams.insert(id, stream);
+            // A waiting `receive` must learn of the new deadline.
+            self.0.has_events.notify_all();
             Ok(id)
         })
     }
 
     /// Waits up to `timeout` for an event, and returns all that are ready.
     pub fn receive(&self, timeout: Duration) -> Vec<Event<B>> {
-        let mut state = self.0.state.wait_while(&self.0.has_events, timeout, |state| state.events.is_empty());
-        state.events.drain(..).collect()
+        let started_at = Instant::now();
+        loop {
+            // No call's end is due at the deadline of a stream that has no slot.
+            let (next_stream, expiry_wait) =
+                self.0.update(|state| (state.next_stream, state.find_expiry_wait()));
+            let wait = timeout.saturating_sub(started_at.elapsed()).min(expiry_wait);
+            let mut state = self.0.state.wait_while(&self.0.has_events, wait, |state| {
+                state.events.is_empty() && state.next_stream == next_stream
+            });
+            if !state.events.is_empty() || started_at.elapsed() >= timeout {
+                return state.events.drain(..).collect();
+            }
+        }
     }
 
     /// Returns batches of this ring. To discard a store's batch instead of storing it, cancel its stream first.
@@ -223,6 +266,7 @@ impl<B: Slot> Shared<B> {
     fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State<B>) -> T) -> T {
         let mut state = self.state.lock();
         let result = change(&mut state);
+        state.expire_streams();
         state.assign_slots();
         state.end_streams();
         let new_calls = std::mem::take(&mut state.new_calls);
@@ -254,6 +298,31 @@ impl<B> Stream<B> {
 }
 
 impl<B: Slot> State<B> {
+    /// Returns a time before which no stream with blocks left reaches its deadline.
+    fn find_expiry_wait(&self) -> Duration {
+        let unfinished = self.streams.values().filter(|stream| stream.next_block < stream.end_block);
+        let deadline = unfinished.map(|stream| stream.deadline).min().unwrap_or(Duration::MAX);
+        deadline.saturating_sub(self.clock.get_time()).max(MIN_EXPIRY_WAIT)
+    }
+
+    /// Gives no further slot to a stream whose deadline has passed. Its running calls end by themselves.
+    fn expire_streams(&mut self) {
+        let now = self.clock.get_time();
+        for stream in self.streams.values_mut() {
+            if stream.deadline <= now && stream.next_block < stream.end_block {
+                let result = self.direction.create_result(Reason::Deadline);
+                // As in any restore, the blocks behind the first failure are skipped.
+                let end = if self.direction == Direction::Restore {
+                    stream.next_block + 1
+                } else {
+                    stream.end_block
+                };
+                stream.results[stream.next_block..end].fill(result);
+                stream.end_block = stream.next_block;
+            }
+        }
+    }
+
     fn assign_slots(&mut self) {
         while !self.free_slots.is_empty() {
             let waiting = self.streams.iter_mut().filter(|(_, stream)| {
@@ -279,11 +348,8 @@ impl<B: Slot> State<B> {
 
     fn start_call(&mut self, Batch { stream: id, blocks, slot_index, buffer }: Batch<B>) {
         let stream = self.streams.get_mut(&id).expect("a stream outlives its slots");
-        if stream.running_count == 0 {
-            stream.running_since = Instant::now();
-        }
-        stream.running_count += 1;
-        let timeout = stream.timeout.saturating_sub(stream.running_since.elapsed());
+        self.clock.start_call();
+        let timeout = stream.deadline.saturating_sub(self.clock.get_time());
         let keys = stream.keys.slice(blocks.clone());
         let pending = match self.direction {
             Direction::Restore => self.client.submit_restore(&keys, buffer, timeout),
@@ -299,11 +365,9 @@ impl<B: Slot> State<B> {
     }
 
     fn finish_call(&mut self, id: StreamId, first_block: usize) {
+        // A restore's callback can run after its stream has ended.
+        self.clock.finish_call();
         let Some(stream) = self.streams.get_mut(&id) else { return };
-        stream.running_count -= 1;
-        if stream.running_count == 0 {
-            stream.timeout = stream.timeout.saturating_sub(stream.running_since.elapsed());
-        }
         if self.direction == Direction::Store {
             let (slot_index, pending) = stream.calls.remove(&first_block).expect("a store ends once");
             let (outcome, buffer) = pending.finish();

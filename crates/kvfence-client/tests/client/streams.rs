@@ -1,4 +1,4 @@
-//! Stores through a ring of slots.
+//! Transfers through a ring of slots.
 
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -42,4 +42,24 @@ fn stream_that_began_before_a_purge_commits_nothing_after_it() {
     assert_eq!(finish_stream(), [(Status::Refused, Reason::ReservationExpired)]);
     ring.submit(&create_keys(1), LONG_TIMEOUT).unwrap();
     assert_eq!(finish_stream(), [(Status::Committed, Reason::Ok)]);
+}
+
+#[test]
+fn stream_without_a_slot_ends_at_its_deadline() {
+    let node = MockNode::start(|_| Vec::new());
+    let client = Arc::new(node.connect_with(LONG_TIMEOUT));
+    let ring = SlotRing::new(client, Direction::Restore, vec![Vec::new()], BLOCK_BYTES);
+    // Its call holds the only slot until the ring is dropped.
+    ring.submit(&create_keys(1), 3 * LONG_TIMEOUT).unwrap();
+    let events = std::thread::scope(|scope| {
+        let receiver = scope.spawn(|| ring.receive(LONG_TIMEOUT / 2));
+        std::thread::sleep(Duration::from_millis(100));
+        ring.submit(&create_keys(2), Duration::from_millis(50)).unwrap();
+        receiver.join().unwrap()
+    });
+    let [Event::End(1, outcome)] = &events[..] else { panic!("expected the end of the second stream") };
+    assert_eq!(
+        list_results(outcome),
+        [(Status::Timeout, Reason::Deadline), (Status::Skipped, Reason::BehindHole)]
+    );
 }
