@@ -49,11 +49,6 @@ class Refusals:
             remedy,
         )
 
-    def require_version(self, distribution: str, accepted: Collection[str]) -> None:
-        """Refuse unless the installed version of `distribution`, without a `+local` part, is accepted."""
-        version = importlib.metadata.version(distribution).partition("+")[0]
-        self.require_one_of(f"the version of {distribution}", version, accepted, "install a tested version")
-
     def require_model(
         self,
         config: Mapping[str, Any],

@@ -6,6 +6,9 @@ import inspect
 import json
 from typing import Any
 
+REQUEST_RULES_VERSION = "2"
+"""In every engine's identity. Incremented when earlier releases of an adapter could store wrong state."""
+
 STORED_STATUSES = frozenset({"committed", "already_present", "in_progress"})
 """The store statuses after which an engine need not offer the block again."""
 

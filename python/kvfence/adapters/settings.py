@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import kvfence
+from kvfence.adapters.releases import FATAL_SETTING, VERIFIED_SETTING
 
 _CLIENT_OPTION_NAMES = (
     "cluster_name",
@@ -40,6 +41,7 @@ class Settings:
     def refuse_unknown_names(self, *adapter_names: str) -> None:
         """Raise `ValueError` for a setting that is neither common nor in `adapter_names`."""
         known = {"seeds", "token_file", "timeout", "tenant", *_CLIENT_OPTION_NAMES, *adapter_names}
+        known |= {FATAL_SETTING, VERIFIED_SETTING}
         if unknown := sorted(set(self.values) - known):
             raise ValueError(
                 f"the kvfence {self.adapter_name} adapter has no setting {unknown}; expected {sorted(known)}"

@@ -1,6 +1,8 @@
 """Prefill for a transformers causal language model that reuses prefixes through the cache."""
 
 import copy
+import logging
+import operator
 import threading
 from collections.abc import Sequence
 from contextlib import closing
@@ -13,23 +15,20 @@ import transformers
 from numpy.typing import NDArray
 
 import kvfence
+from kvfence.adapters import hub_kernels
 from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import STORED_STATUSES, compute_digest
 from kvfence.adapters.processor import describe_processor
+from kvfence.adapters.releases import FATAL_SETTING, VERIFIED_SETTING, Releases, find_untested_release
 from kvfence.adapters.state_layout import StateLayout
+from kvfence.adapters.status import UNTESTED_RELEASE, WEIGHTS_CHANGED, ExportedStatus
 from kvfence.adapters.weights import WeightsGuard, compute_weights_digest
 
+_logger = logging.getLogger(__name__)
+
 # test_transformers.py and test_model_types.py have passed with each of these.
-SUPPORTED_VERSIONS = (
-    "5.19.0",
-    "5.20.2",
-    "5.21.1",
-    "5.22.2",
-    "5.23.0",
-    "5.24.1",
-    "5.25.1",
-    "5.26.0",
-    "5.27.1",
+RELEASES = Releases(
+    "transformers", ["5.19.0", "5.20.2", "5.21.1", "5.22.2", "5.23.0", "5.24.1", "5.25.1", "5.26.0", "5.27.1"]
 )
 _ATTENTION_IMPLEMENTATIONS = ("eager", "sdpa", "flash_attention_2", "flash_attention_3")
 _ATTRIBUTE_TYPES = (bool, int, float, str, type(None))
@@ -55,6 +54,8 @@ class PrefixCache:
     The identity has a digest of the weights, the configuration, the dtypes, the attention implementation,
     the processor and the library versions. `model_version` names the model in a purge. Once the model has
     changed, `prefill` and `restore` raise `ValueError`.
+
+    On an untested release of transformers, it computes every prompt and stores nothing.
     """
 
     def __init__(
@@ -66,10 +67,21 @@ class PrefixCache:
         model_version: str,
         block_tokens: int = 256,
         verified_model_type: str | None = None,
+        verified_engine_version: str | None = None,
+        fail_on_untested_release: bool = False,
     ) -> None:
-        _check_model(model, verified_model_type)
         self._client = client
         self._model = model
+        self._status = ExportedStatus("transformers")
+        settings = {VERIFIED_SETTING: verified_engine_version, FATAL_SETTING: fail_on_untested_release}
+        error = find_untested_release([RELEASES], settings)
+        self._is_disabled = error is not None
+        if error:
+            _logger.error(error)
+            self._status.record_disabled(UNTESTED_RELEASE)
+            self.identity = kvfence.Identity(tenant, model_version, "transformers-disabled", block_tokens, 1)
+            return
+        _check_model(model, verified_model_type)
         self._lock = threading.Lock()
         self._memory = np.empty(0, np.uint8)
         cache = self._create_cache()
@@ -78,7 +90,8 @@ class PrefixCache:
         samples = _list_tensors(cache)
         self._layout = StateLayout(samples, block_tokens)
         self._guard = WeightsGuard(model)
-        self._modules = list(model.modules())
+        self._modules = _list_modules(model)
+        self._replaced_methods = _list_replaced_methods(self._modules)
         self._attributes = _list_attributes(self._modules)
         self._forward_methods = {type(module): type(module).forward for module in self._modules}
         self._config_fields = copy.deepcopy(vars(model.config))
@@ -94,6 +107,8 @@ class PrefixCache:
             extras={
                 "model": compute_digest(type(model).__name__, configuration, model.dtype),
                 "attention": str(model.config._attn_implementation),
+                "experts": str(getattr(model.config, "_experts_implementation", None)),
+                "kernels": hub_kernels.describe_kernels(self._modules),
                 "weights": compute_weights_digest(model),
                 "modules": compute_digest([type(module) for module in self._modules]),
                 "attributes": compute_digest([(name, value) for _, name, value in self._attributes]),
@@ -110,10 +125,12 @@ class PrefixCache:
         The rest is computed one block at a time, because the bytes of the state depend on the chunk
         boundaries. A restored and a cold run then give identical logits on the same hardware.
         """
-        if len(tokens) == 0:
-            raise ValueError("tokens is empty")
+        tokens = _copy_tokens(tokens)
         block_tokens = self.identity.block_tokens
         keys = self.identity.derive_keys(tokens)
+        if self._is_disabled:
+            cache = self._create_cache()
+            return Prefill(self._run_model(tokens, cache), cache, keys, 0, (keys[:0], []))
         # The last token is always computed, because the cache holds no logits.
         restorable_keys = keys[: (len(tokens) - 1) // block_tokens]
         byte_count = len(restorable_keys) * self.identity.block_bytes
@@ -142,6 +159,8 @@ class PrefixCache:
         """
         if keys.identity != self.identity or keys.start != 0:
             raise ValueError("keys must come from this object's identity and start at the first block")
+        if self._is_disabled:
+            return self._create_cache(), 0
         if not keys:
             self._check_unchanged()
             return self._create_cache(), 0
@@ -180,11 +199,13 @@ class PrefixCache:
             self._guard.has_changed()
             or any(fields.get(name) != value for fields, name, value in self._attributes)
             or any(owner.forward is not method for owner, method in self._forward_methods.items())
+            or _list_replaced_methods(self._modules) != self._replaced_methods
             or _has_global_hooks()
             or vars(self._model.config) != self._config_fields
             or _describe_precision(self._model.device) != self._precision
             or any(module.training or _is_forward_altered(module) for module in self._modules)
         ):
+            self._status.record_disabled(WEIGHTS_CHANGED)
             raise ValueError(
                 f"the model changed under model_version {self.identity.model_version!r}: its weights, "
                 "modules, hooks, configuration, precision or training mode differ; create a new PrefixCache"
@@ -198,6 +219,26 @@ class PrefixCache:
         with torch.no_grad():
             output = self._model(input_ids=input_ids, past_key_values=cache, use_cache=True, logits_to_keep=1)
         return output.logits[0, -1]
+
+
+def _copy_tokens(tokens: Sequence[int]) -> list[int]:
+    """The keys and the model must read the same integers, whatever the type of `tokens` and its owner do."""
+    values = tokens.tolist() if isinstance(tokens, np.ndarray | torch.Tensor) else tokens
+    if isinstance(values, str | bytes | bytearray):
+        raise TypeError(f"tokens is a {type(values).__name__}, expected a sequence of token ids")
+    if len(values) == 0:
+        raise ValueError("tokens is empty")
+    return list(map(operator.index, values))
+
+
+def _list_modules(model: Any) -> list[Any]:
+    modules = list(model.modules())
+    # `eval()` does not reach these, and the mode has no effect on a function.
+    return modules + [each.eval() for each in hub_kernels.list_kernel_functions(modules)]
+
+
+def _list_replaced_methods(modules: Sequence[torch.nn.Module]) -> list[object]:
+    return [hub_kernels.has_kernel(module) and module.forward for module in modules]
 
 
 def _list_tensors(cache: transformers.DynamicCache) -> list[torch.Tensor]:
@@ -230,7 +271,7 @@ def _is_forward_altered(module: torch.nn.Module) -> bool:
     """Return whether code other than the class's own runs in the forward pass and could change the state."""
     fields = vars(module)
     # accelerate and torch.compile replace `forward` with an equivalent.
-    if "forward" in fields and "_hf_hook" not in fields:
+    if "forward" in fields and "_hf_hook" not in fields and not hub_kernels.has_kernel(module):
         return not hasattr(fields["forward"], "_torchdynamo_orig_callable") or _has_foreign_hooks(fields)
     return _has_foreign_hooks(fields)
 
@@ -244,7 +285,6 @@ def _has_foreign_hooks(fields: dict[str, Any]) -> bool:
 
 def _check_model(model: Any, verified_model_type: str | None) -> None:
     refusals = Refusals("transformers")
-    refusals.require_version("transformers", SUPPORTED_VERSIONS)
     config = model.config.get_text_config().to_dict()
     refusals.require_model(config, verified_model_type=verified_model_type)
     layer_types = {type(layer).__name__ for layer in transformers.DynamicCache(config=model.config).layers}
@@ -262,13 +302,12 @@ def _check_model(model: Any, verified_model_type: str | None) -> None:
         "the model is quantized, so its parameters may not hold all weights",
         "load it without quantization",
     )
-    modules = list(model.modules())
+    modules = _list_modules(model)
     # The identity has the versions of these packages. Custom model code is the operator's to verify.
     classes: set[Any] = set(map(type, modules))
-    # `functools.wraps` hides the `__module__` of a patched method, but not its globals.
-    names = {getattr(each.forward, "__globals__", {}).get("__name__", "unknown") for each in classes}
-    names |= {each.__module__ for each in classes}
-    packages = {name.partition(".")[0] for name in names} - {"torch", "transformers"}
+    packages = {hub_kernels.find_forward_package(each.forward) for each in classes}
+    packages |= {each.__module__.partition(".")[0] for each in classes}
+    packages -= {"torch", "transformers", hub_kernels.PACKAGE_NAME}
     if verified_model_type == config.get("model_type"):
         packages -= {type(model).__module__.partition(".")[0]} - {"peft"}
     refusals.refuse_if(

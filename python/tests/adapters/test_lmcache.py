@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from typing import Any
 
 import pytest
+from engine_releases import get_metric, replace_version
 from support import LONG_TIMEOUT, wait_until
 
 from kvfence.adapters.lmcache import KvfenceConnector
@@ -149,3 +150,17 @@ def test_paused_node_is_a_miss(settings: dict[str, Any]) -> None:
                 assert read_chunks(manager, create_keys()) == 0
             finally:
                 os.kill(cluster.nodes[0].pid, signal.SIGCONT)
+
+
+def test_untested_release_serves_without_the_cache(settings, monkeypatch):
+    replace_version(monkeypatch, "lmcache", "9.0.1")
+    verified = settings | {"verified_engine_version": "9.0.1"}
+    write_chunks(verified, create_keys())
+    with start_manager(settings) as manager:
+        assert read_chunks(manager, create_keys()) == 0
+        assert get_metric("lmcache", "untested_release") == 1
+    with start_manager(verified) as manager:
+        assert read_chunks(manager, create_keys()) == CHUNK_COUNT
+        assert get_metric("lmcache", "untested_release") == 0
+    with pytest.raises(ValueError, match="fail_on_untested_release"):
+        KvfenceConnector(**settings, fail_on_untested_release=True)

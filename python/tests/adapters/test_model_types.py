@@ -87,8 +87,8 @@ def test_unknown_model_type_is_accepted_only_by_its_name() -> None:
 
 def test_refusal_names_every_cause() -> None:
     refusals = Refusals("test")
-    refusals.require_version("transformers", ["0.1"])
+    refusals.refuse_if(True, "the model is large", "use a small one")
     refusals.require_one_of("size", 2, [1], "set size to 1")
     refusals.require_one_of("count", 1, [1], "unused")
-    with pytest.raises(ValueError, match=r"version of transformers is '5.*; size is 2.*set size to 1\)$"):
+    with pytest.raises(ValueError, match=r"the model is large.*; size is 2.*set size to 1\)$"):
         refusals.raise_if_any()

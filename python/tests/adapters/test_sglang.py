@@ -12,6 +12,7 @@ from typing import Any
 from unittest import mock
 
 import pytest
+from engine_releases import get_metric
 
 pytest.importorskip("sglang")
 
@@ -161,6 +162,8 @@ def test_weight_update_disables_the_back_end(server: Server) -> None:
         assert len(write_pages(controller, 2)) == 2
         get_context().override("scheduler.weight_version", weight_version="updated")
         assert read_pages(controller) == write_pages(controller) == []
+        assert get_metric("sglang", "weights_changed") == 1
+    assert get_metric("sglang", "weights_changed") == 0
 
 
 @pytest.mark.parametrize("is_successful", [True, False])
@@ -224,6 +227,7 @@ def test_only_known_command_line_arguments_are_accepted(
     server: Server, command_line: str, message: str | None
 ) -> None:
     config = mock.Mock(attn_cp_size=1, dcp_size=1, kv_sharded_store=False, should_split_heads=False)
+    config.extra_config = {"interface_v1": 1}
     arguments = ["--model-path", str(server.model_directory), "--device", "cpu", *command_line.split()]
     arguments += ["--enable-hierarchical-cache", "--hicache-storage-backend", "dynamic"]
     state = runtime_context.snapshot_context()

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from engine_releases import get_metric, replace_version
 
 import kvfence
 
@@ -259,3 +260,32 @@ def test_example_restores_a_real_model_in_a_second_process() -> None:
     output = subprocess.check_output([sys.executable, example, "--blocks", "4"], text=True)
     assert "4 blocks restored" in output
     assert "the logits are identical" in output
+
+
+def test_untested_release_computes_without_the_cache(client, tenant, monkeypatch, caplog):
+    model = create_model()
+    expected = create_cache(client, tenant, model).prefill(TOKENS)
+    replace_version(monkeypatch, "transformers", "9.0.1")
+    cache = create_cache(client, tenant, model)
+    for _ in range(2):
+        prefill = cache.prefill(TOKENS)
+        assert (prefill.restored_blocks, cache.store(prefill)) == (0, 0)
+        assert torch.allclose(prefill.logits, expected.logits, atol=1e-4)
+    assert "set verified_engine_version to '9.0.1'" in caplog.text
+    assert get_metric("transformers", "untested_release") == 1
+    cache = PrefixCache(
+        client, model, tenant=tenant, model_version="v1", block_tokens=16, verified_engine_version="9.0.1"
+    )
+    assert get_metric("transformers", "untested_release") == 0
+    assert cache.store(cache.prefill(TOKENS)) == 4
+    with pytest.raises(ValueError, match="fail_on_untested_release"):
+        PrefixCache(client, model, tenant=tenant, model_version="v1", fail_on_untested_release=True)
+
+
+def test_only_integer_tokens_are_accepted(client, tenant):
+    cache = create_cache(client, tenant, create_model())
+    cache.store(cache.prefill(TOKENS))
+    assert cache.prefill(torch.tensor(TOKENS, dtype=torch.int16)).restored_blocks == 4
+    for tokens in (bytes(TOKENS), torch.tensor(TOKENS) + 0.5, torch.tensor([TOKENS]), {"input_ids": TOKENS}):
+        with pytest.raises(TypeError):
+            cache.prefill(tokens)

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
@@ -12,7 +13,6 @@ from vllm_setup import BLOCK_TOKENS, OFFLOADING, ROUTES, requires_offloading
 from vllm_simulation import Engine, create_prompt
 
 # isort: split
-import prometheus_client
 import torch
 from vllm.config import KVEventsConfig
 from vllm.lora.lora_model import LoRAModel
@@ -23,6 +23,7 @@ from vllm.multimodal.inputs import MultiModalFeatureSpec, MultiModalKwargsItem, 
 from vllm.v1.worker.gpu_worker import Worker
 
 import kvfence
+from kvfence.adapters.status import DISABLED_METRIC
 from kvfence.adapters.vllm import worker_guard
 from kvfence.adapters.vllm.rows import RowClient, RowFormat
 from kvfence.testing import LocalCluster
@@ -52,7 +53,7 @@ def count_hit_tokens(config, prompt=PROMPT, **fields):
         return engine.run_prompt(prompt, **fields)
 
 
-def check_cache_is_unused_after_update(config, update):
+def check_cache_is_unused_after_update(config, update, reason="weights_changed"):
     """`update` changes the weights of an idle engine, so that the scheduler plans a load before it knows."""
     count_hit_tokens(config)
     with Engine(config) as engine:
@@ -60,6 +61,7 @@ def check_cache_is_unused_after_update(config, update):
         engine.weights += 1
         assert engine.run_prompt(PROMPT) == 0
         engine.run_prompt(OTHER_PROMPT)
+    assert engine.get_metric(DISABLED_METRIC, reason) == 1
     assert count_hit_tokens(config) == ALL_TOKENS
     assert count_hit_tokens(config, OTHER_PROMPT) == 0
 
@@ -71,7 +73,9 @@ def test_update_method_stops_loads_and_stores(config, monkeypatch, method):
 
 
 def test_prefix_cache_reset_stops_loads_and_stores(config):
-    check_cache_is_unused_after_update(config, lambda engine: engine.scheduler.reset_prefix_cache())
+    check_cache_is_unused_after_update(
+        config, lambda engine: engine.scheduler.reset_prefix_cache(), "prefix_cache_reset"
+    )
 
 
 @pytest.mark.parametrize("is_replaced", [False, True], ids=["written", "replaced"])
@@ -158,12 +162,22 @@ def test_adapter_replaced_under_its_name_neither_loads_nor_stores(config, new_id
         run_with_adapter(engine, 1, 0.5, OTHER_PROMPT[:100])
         manager.load(new_id, 0.25)
         assert run_with_adapter(engine, new_id, 0.25) == 0
-        # vLLM's own prefix cache returns the old adapter's state for this request.
-        engine.add_request(OTHER_PROMPT, content=0.25, lora_request=LoRARequest("name", new_id, "/adapter"))
-        engine.run_until_idle()
-        assert engine.wrong_reads
+        # vLLM's own prefix cache has the old adapter's state under the same name.
+        assert run_with_adapter(engine, new_id, 0.25, OTHER_PROMPT) == 0
     assert count_adapter_hit_tokens(config, 1, 0.25, OTHER_PROMPT) == 0
     assert count_adapter_hit_tokens(config, 1, 0.5, OTHER_PROMPT) <= 100
+
+
+def test_replaced_adapter_does_not_affect_other_adapters(config):
+    other = {"content": 1.0, "lora_request": LoRARequest("other", 2, "/other")}
+    for expected_tokens in (0, ALL_TOKENS):
+        with Engine(config) as engine:
+            manager = AdapterManager()
+            for adapter_id, value in [(1, 0.5), (2, 1.0), (1, 0.25)]:
+                manager.load(adapter_id, value)
+            engine.run_prompt([5, 6])
+            assert engine.run_prompt(PROMPT, **other) == expected_tokens
+        assert engine.get_metric(DISABLED_METRIC, "lora_replaced") == 1
 
 
 def test_request_that_reloads_its_adapter_loads_nothing(config):
@@ -252,8 +266,19 @@ def test_state_from_another_connector_is_never_stored(
             engine.add_request(OTHER_PROMPT, 40)
             engine.run_until_idle()
         assert engine.wrong_reads
+        assert engine.get_connector()._scheduler_guard.status.disabled_reasons == {"foreign_state"}
     with mock.patch.object(DecodeBenchConnector, "get_num_new_matched_tokens", return_value=(0, False)):
         assert count_hit_tokens(multi_config, OTHER_PROMPT) == 0
+    # A request that asks for a prefill engine's state is isolated, so the others still store.
+    prompt = create_prompt(3, len(PROMPT))
+    with Engine(multi_config) as engine:
+        engine.add_request(prompt, 40, extra_args={"kv_transfer_params": {"do_remote_prefill": True}})
+        engine.run_until_idle()
+        assert engine.wrong_reads
+        engine.wrong_reads.clear()
+        with mock.patch.object(DecodeBenchConnector, "get_num_new_matched_tokens", return_value=(0, False)):
+            assert engine.run_prompt(prompt) == 0
+            assert count_hit_tokens(multi_config, prompt) == ALL_TOKENS
 
 
 @pytest.mark.parametrize(
@@ -267,19 +292,16 @@ def test_role_limits_direction(config, role, expected_tokens):
     assert (loaded_tokens, count_hit_tokens(config, OTHER_PROMPT)) == expected_tokens
 
 
+def purge_tenant(cluster, tenant):
+    command = [os.environ["KVFENCE_EXECUTABLE"], "purge", "--seeds", ",".join(cluster.seeds)]
+    subprocess.run([*command, "--tenant", tenant], check=True)
+
+
 def test_blocks_lost_after_the_lookup_are_recomputed_and_stored(cluster, tenant, config):
     count_hit_tokens(config)
     with Engine(config) as engine:
         run = engine.add_request(PROMPT)
-        command = [
-            os.environ["KVFENCE_EXECUTABLE"],
-            "purge",
-            "--seeds",
-            ",".join(cluster.seeds),
-            "--tenant",
-            tenant,
-        ]
-        subprocess.run(command, check=True)
+        purge_tenant(cluster, tenant)
         engine.run_until_idle()
         assert (run.hit_tokens, engine.wrong_reads) == (0, [])
     assert count_hit_tokens(config) == ALL_TOKENS
@@ -311,6 +333,55 @@ def test_blocks_are_placed_in_runs(model_directory, route):
         os.kill(cluster.nodes[0].pid, signal.SIGKILL)
         with Engine(config) as reader:
             assert sum(reader.run_prompt(prompt) == 16 * BLOCK_TOKENS for prompt in prompts) >= 16
+
+
+@tier_only
+def test_window_chunk_with_absent_pages_is_not_stored(cluster, tenant, model_directory, route):
+    """The window has 3 pages and a chunk 2, so the window of the first turn reaches into a further chunk."""
+    transfer = setup.create_transfer(cluster, tenant, route, host_buffer_bytes=256 << 10)
+    config, stages = setup.create_config(model_directory, transfer), [["full", "window"]]
+    for token_count in range(200, 264, 16):
+        first_turn = create_prompt(token_count, token_count)
+        with Engine(config, stages, page_count=1024) as writer:
+            writer.run_prompt(first_turn)
+            # Other traffic replaces the rows of the host buffer.
+            for seed in range(4):
+                writer.run_prompt(create_prompt(seed, 500))
+            purge_tenant(cluster, tenant)
+            assert writer.run_prompt([*first_turn, *PROMPT[:40]]) > 0
+        for length in range(token_count - 64, token_count + 40, 16):
+            with Engine(config, stages) as reader:
+                reader.run_prompt([*first_turn, *PROMPT[:40]][:length])
+
+
+@tier_only
+def test_running_engine_has_no_file_in_shared_memory(config):
+    with Engine(config) as engine:
+        assert not list(Path("/dev/shm").glob(f"*{engine.config.kv_transfer_config.engine_id}*"))
+
+
+@pytest.mark.parametrize("route", [setup.DIRECT])
+@pytest.mark.parametrize("force_staging", [False, True])
+@requires_offloading
+def test_layers_with_separate_storages_are_transferred(config, monkeypatch, force_staging):
+    """vLLM's extensible cache gives each layer its own storage."""
+    create_caches = setup.create_caches
+
+    def create_separate_storages(*arguments):
+        scheduler_config, workers = create_caches(*arguments)
+        for _, tensors in workers:
+            tensors.update({name: torch.from_dlpack(tensor) for name, tensor in tensors.items()})
+            assert len({each.untyped_storage().data_ptr() for each in tensors.values()}) == 3
+        return scheduler_config, workers
+
+    monkeypatch.setattr(setup, "create_caches", create_separate_storages)
+    config.kv_transfer_config.kv_connector_extra_config |= {
+        "force_staging": force_staging,
+        "staging_bytes": 1,
+    }
+    for expected_tokens in (0, ALL_TOKENS):
+        with Engine(config, [["full"] * 3]) as engine:
+            assert engine.run_prompt(PROMPT) == expected_tokens
 
 
 @tier_only
@@ -350,12 +421,7 @@ def test_metrics_reach_the_engines_registry(config, monkeypatch):
     count_hit_tokens(config)
     with Engine(config) as engine:
         engine.run_prompt(PROMPT)
-    registry = prometheus_client.CollectorRegistry()
-    classes = (prometheus_client.Gauge, prometheus_client.Counter, prometheus_client.Histogram)
-    factories = {each: lambda each=each, **keywords: each(**keywords, registry=registry) for each in classes}
-    metrics = engine.get_connector().build_prom_metrics(config, factories, ["engine"], {0: ["0"]})
-    for data in engine.stats:
-        metrics.observe(data)
+    registry = engine.collect_metrics()
     labels = {"engine": "0", "operation": "load", "status": "hit"}
     assert registry.get_sample_value("vllm:kvfence_blocks_total", labels) == 8
     samples = [sample for family in registry.collect() for sample in family.samples]

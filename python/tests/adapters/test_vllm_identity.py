@@ -1,7 +1,6 @@
 """What the connectors refuse, and what separates two engines, on vLLM's real configuration classes."""
 
 import dataclasses
-import importlib.metadata
 import operator
 from types import SimpleNamespace
 from unittest import mock
@@ -43,15 +42,6 @@ def create_config(cluster, tenant, model_directory, route):
 def count_hit_tokens(config, **arguments):
     with Engine(config, **arguments) as engine:
         return engine.run_prompt(PROMPT)
-
-
-def test_only_tested_releases_are_accepted(create_config):
-    config = create_config()
-    with (
-        mock.patch.object(importlib.metadata, "version", return_value="0.33.1"),
-        pytest.raises(ValueError, match=r"the version of vllm is '0\.33\.1'"),
-    ):
-        Engine(config)
 
 
 @requires_offloading

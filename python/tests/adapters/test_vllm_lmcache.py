@@ -20,7 +20,10 @@ from vllm_simulation import Engine, create_prompt, generate_tokens, run_random_w
 
 # isort: split
 from vllm.lora.request import LoRARequest
+from vllm.v1.request import RequestStatus
 from vllm.v1.worker.gpu_worker import Worker
+
+from kvfence.adapters.status import BYPASSES_METRIC, DISABLED_METRIC
 
 pytestmark = pytest.mark.skipif(setup.HAS_OFFLOADING, reason="the connector accepts only vLLM 0.33")
 
@@ -195,6 +198,33 @@ def test_lora_request_neither_loads_nor_stores(model_directory, port, tenant):
     assert count_hit_tokens(config, **lora) == 0
 
 
+@pytest.mark.parametrize(
+    ("reason", "options", "salt_suffix"),
+    [
+        ("kv_transfer_params", {"lmcache.max_offload_tokens": "64"}, ""),
+        ("kv_transfer_params", {"lmcache.tag.user": {"name": 1}}, ""),
+        ("cache_salt", None, "@"),
+    ],
+)
+def test_unsafe_request_affects_no_other(model_directory, port, tenant, reason, options, salt_suffix):
+    config = create_config(model_directory, port)
+    unsafe = {"extra_args": {"kv_transfer_params": options}, "cache_salt": tenant + salt_suffix}
+    with LMCacheEngine(config) as engine:
+        assert engine.run_prompt(PROMPT, content="unsafe", **unsafe) == 0
+        assert engine.run_prompt(PROMPT, cache_salt=tenant) == 0
+    assert engine.get_metric(BYPASSES_METRIC, reason) == 1
+    wait_until(lambda: count_hit_tokens(config, cache_salt=tenant) == HIT_TOKENS)
+    assert count_hit_tokens(config, content="unsafe", **unsafe) == 0
+
+
+def test_request_for_statistics_can_be_aborted_before_its_lookup(model_directory, port):
+    with LMCacheEngine(create_config(model_directory, port)) as engine:
+        run = engine.add_request(PROMPT, extra_args={"kv_transfer_params": {"cached_token_stats": True}})
+        engine.scheduler.finish_requests(run.request.request_id, RequestStatus.FINISHED_ABORTED)
+        engine.run_until_idle()
+        assert not engine.scheduler.requests
+
+
 def test_weight_update_stops_loads_and_stores(model_directory, port, tenant, monkeypatch):
     config = create_config(model_directory, port)
     store_prompt(config, tenant)
@@ -204,6 +234,7 @@ def test_weight_update_stops_loads_and_stores(model_directory, port, tenant, mon
             Worker.reload_weights(None)
             engine.weights += 1
             assert engine.run_prompt(PROMPT, cache_salt=salt) == 0
+        assert engine.get_metric(DISABLED_METRIC, "weights_changed") == 1
     store_prompt(config, f"{tenant}-new")
 
 

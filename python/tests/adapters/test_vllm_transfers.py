@@ -35,6 +35,14 @@ PAGE_MAJOR = PageLayout(64, PAGE_COUNT, LAYER_COUNT * LAYER_BYTES, LAYER_COUNT, 
 UNWRITTEN = 0xEE
 
 
+@pytest.fixture(autouse=True)
+def replace_request_rules(monkeypatch):
+    """They need vLLM's request classes, with which test_vllm_requests.py tests them."""
+    monkeypatch.setattr(
+        "kvfence.adapters.vllm.scheduler_guard.find_bypass_reason", lambda request: request.bypass_reason
+    )
+
+
 @dataclass
 class MockPage:
     reference_count: int = 0
@@ -126,11 +134,14 @@ class MockEngine:
             "num_preemptions": 0,
             "lora_request": None,
             "mm_features": [],
-            "prompt_embeds": None,
-            "resumable": False,
+            "bypass_reason": None,
             "skip_reading_prefix_cache": False,
         }
+        defaults |= dict.fromkeys(("sampling_params", "kv_transfer_params", "cache_salt", "_block_hasher"))
         request = SimpleNamespace(**defaults | attributes)
+        # The hashes ignore the salt, so only the planner's own check keeps a bypassing request out.
+        hashes = list(request.block_hashes)
+        request.update_block_hashes = lambda: request.block_hashes.extend(hashes)
         self.guard.add_request(request)
         self.planner.add_request(request)
         return request
@@ -359,8 +370,7 @@ def test_background_stores_are_bounded_and_continue_later(
             )
         },
         {"mm_features": ["image"]},
-        {"prompt_embeds": []},
-        {"resumable": True},
+        {"bypass_reason": "prompt_embeds"},
     ],
 )
 def test_request_with_unverifiable_input_bypasses_cache(

@@ -5,6 +5,7 @@ Each forward pass checks every state that the real one would read, and writes wr
 """
 
 import copy
+import functools
 import itertools
 import pickle
 import random
@@ -19,6 +20,7 @@ import vllm_setup as setup
 from vllm_setup import PAGE_TOKENS, WINDOW_TOKENS
 
 # isort: split
+import prometheus_client
 import torch
 from vllm.distributed.kv_transfer.kv_connector.utils import KVOutputAggregator
 from vllm.sampling_params import SamplingParams
@@ -27,6 +29,8 @@ from vllm.v1.core.kv_cache_utils import get_request_block_hasher, init_none_hash
 from vllm.v1.outputs import DraftTokenIds, KVConnectorOutput, ModelRunnerOutput
 from vllm.v1.request import Request, RequestStatus
 from vllm.v1.structured_output import StructuredOutputManager
+
+from kvfence.adapters.vllm.disabled_connector import DisabledConnector
 
 WRONG_STATE = -1
 
@@ -108,9 +112,9 @@ class Engine:
                     words = tensors[name].view(torch.int64).view(page_count, PAGE_TOKENS, -1).numpy()
                     self._layers.append((f"{rank}.{name}", group_id, words))
 
-    def add_request(self, prompt, output_count=1, *, content=None, **fields):
+    def add_request(self, prompt, output_count=1, *, content=None, extra_args=None, **fields):
         index = next(self._request_ids)
-        parameters = SamplingParams(max_tokens=output_count, ignore_eos=True)
+        parameters = SamplingParams(max_tokens=output_count, ignore_eos=True, extra_args=extra_args)
         request = Request(
             str(index),
             list(prompt),
@@ -173,8 +177,25 @@ class Engine:
         connectors = getattr(self.scheduler.connector, "_connectors", [self.scheduler.connector])
         return next(each for each in connectors if type(each).__name__.startswith("Kvfence"))
 
+    def collect_metrics(self):
+        """Return a registry with what vLLM's API server would export."""
+        registry = prometheus_client.CollectorRegistry()
+        classes = (prometheus_client.Gauge, prometheus_client.Counter, prometheus_client.Histogram)
+        factories = {each: functools.partial(each, registry=registry) for each in classes}
+        metrics = self.scheduler.connector.build_prom_metrics(self.config, factories, ["engine"], {0: ["0"]})
+        for data in self.stats:
+            metrics.observe(data)
+        return registry
+
+    def get_metric(self, name, reason):
+        samples = [sample for family in self.collect_metrics().collect() for sample in family.samples]
+        matches = (each.value for each in samples if (each.name, each.labels.get("reason")) == (name, reason))
+        return next(matches, None)
+
     def _list_lookups(self, request_id):
         connector = self.get_connector()
+        if isinstance(connector, DisabledConnector):
+            return []
         if hasattr(connector, "_tier"):
             return [call.handle for call in connector._tier._requests[request_id].lookups]
         admission = connector._planner._admissions.get(request_id)

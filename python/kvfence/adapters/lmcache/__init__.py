@@ -1,4 +1,4 @@
-"""The LMCache adapter: `plugin` runs in the LMCache server, and `connector` in vLLM."""
+"""The LMCache adapter: `plugin` runs in the LMCache server, and `engine_connector` in vLLM."""
 
 from kvfence.adapters.lmcache.plugin import KvfenceConnector
 

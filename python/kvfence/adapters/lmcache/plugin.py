@@ -2,7 +2,7 @@
 
 LMCache's key is `model@rank@group@hash[@salt]`. It omits the weights, the model configuration, the dtypes,
 the layout and the parallel sizes, and the plugin sees none of them. It therefore accepts only keys whose
-model name ends in the digest that `connector` computes in the engine.
+model name ends in the digest that `engine_connector` computes in the engine.
 """
 
 import contextlib
@@ -19,13 +19,15 @@ import prometheus_client
 import kvfence
 from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import STORED_STATUSES, find_caller_variable
+from kvfence.adapters.releases import Releases, find_untested_release
 from kvfence.adapters.settings import Settings
+from kvfence.adapters.status import UNTESTED_RELEASE, ExportedStatus
 from kvfence.prometheus import ClientCollector
 
 _logger = logging.getLogger(__name__)
 _adapter_numbers = itertools.count()
 
-SUPPORTED_VERSIONS = ("0.5.7.post1",)
+LMCACHE_RELEASES = Releases("lmcache", ["0.5.7.post1"])
 _ENGINE_CONNECTOR = "KvfenceLMCacheConnector"
 _CONNECTOR_REMEDY = (
     f"start vLLM with kv_connector {_ENGINE_CONNECTOR!r} and kv_connector_module_path "
@@ -61,8 +63,12 @@ class KvfenceConnector:
 
     def __init__(self, **values: Any) -> None:
         settings = Settings("LMCache", values)
+        self._status = ExportedStatus("lmcache")
+        self._release_error = find_untested_release([LMCACHE_RELEASES], values)
+        if self._release_error:
+            _logger.error(self._release_error)
+            self._status.record_disabled(UNTESTED_RELEASE)
         refusals = Refusals("LMCache")
-        refusals.require_version("lmcache", SUPPORTED_VERSIONS)
         refusals.require_one_of(
             "engine_connector",
             values.get("engine_connector"),
@@ -88,7 +94,7 @@ class KvfenceConnector:
         # Held during submission, so that a batch is in `_batches` before it can be drained.
         self._lock = threading.Lock()
         self._batches: dict[kvfence.Handle, _Batch] = {}
-        self._last_refusal = ""
+        self._last_refusal = self._release_error
 
     def event_fd(self) -> int:
         """Return a descriptor that is readable when `drain_completions` has results."""
@@ -132,6 +138,7 @@ class KvfenceConnector:
     def close(self) -> None:
         """Cancel all batches. No buffer is touched afterwards."""
         self._client.close()
+        self._status.close()
         with contextlib.suppress(KeyError):
             prometheus_client.REGISTRY.unregister(self._collector)
 
@@ -144,6 +151,8 @@ class KvfenceConnector:
         with self._lock:
             refusal = ""
             try:
+                if self._release_error:
+                    raise ValueError(self._release_error)
                 handle = submit(self._derive_keys(keys))
             except ValueError as error:
                 # An exception would leave LMCache's request waiting, so the batch completes as failed.
@@ -151,6 +160,8 @@ class KvfenceConnector:
                 if refusal != self._last_refusal:
                     _logger.error("kvfence refused an LMCache batch: %s", refusal)
                 self._last_refusal = refusal
+                if not self._release_error:
+                    self._status.record_bypass("refused_batch")
                 handle = self._client.submit_lookup(self._derive_keys([]), completion_queue=self._queue)
             batch = self._batches[handle] = _Batch(next(self._batch_ids), len(keys), is_store, refusal)
             return batch.batch_id

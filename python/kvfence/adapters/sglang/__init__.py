@@ -1,5 +1,11 @@
 """A `dynamic` storage back end for SGLang's HiCache."""
 
-from kvfence.adapters.sglang.storage import KvfenceStorage
+from kvfence.adapters.sglang.disabled_storage import RELEASES
+
+# `storage` imports and changes SGLang's internals, which an untested release may lack.
+if RELEASES.describe_mismatch({}):
+    from kvfence.adapters.sglang.disabled_storage import DisabledStorage as KvfenceStorage
+else:
+    from kvfence.adapters.sglang.storage import KvfenceStorage
 
 __all__ = ["KvfenceStorage"]

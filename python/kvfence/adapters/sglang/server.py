@@ -12,10 +12,9 @@ from sglang.srt.environ import Envs
 from sglang.srt.plugins import GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 
 from kvfence.adapters.allowlist import Refusals, list_plugins
-from kvfence.adapters.common import compute_digest
+from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest
 from kvfence.adapters.processor import describe_processor
-
-SUPPORTED_VERSIONS = ("1.0.1",)
+from kvfence.adapters.sglang.disabled_storage import RELEASES
 
 # A server argument may differ from its default only if one of the next four values has it or its namespace.
 # These select kernels and number formats, and enter the identity.
@@ -92,9 +91,8 @@ def get_argument(name: str) -> Any:
 
 def check_server(config: Any, verified_model_type: str | None) -> None:
     """Raise `ValueError` with every reason for which the back end is not known to be safe."""
+    RELEASES.require_accepted(config.extra_config)
     refusals = Refusals("SGLang")
-    refusals.require_version("sglang", SUPPORTED_VERSIONS)
-    refusals.raise_if_any()
     model = runtime_context.process_model_config()
     refusals.require_model(model.hf_text_config.to_dict(), verified_model_type=verified_model_type)
     refusals.refuse_if(
@@ -149,6 +147,7 @@ def describe_server(config: Any) -> dict[str, str]:
     }
     return {
         "sglang_version": sglang.__version__,
+        "rules": REQUEST_RULES_VERSION,
         # Ends with the page format and the KV dtype.
         "model_name": config.model_name,
         "model": compute_digest(

@@ -22,9 +22,10 @@ from kvfence.adapters.common import STORED_STATUSES
 from kvfence.adapters.settings import Settings
 from kvfence.adapters.sglang.chains import ChainIndex, create_chain
 from kvfence.adapters.sglang.pools import HostPool
-from kvfence.adapters.sglang.request_keys import escape_request_keys
+from kvfence.adapters.sglang.requests import install_request_guard
 from kvfence.adapters.sglang.server import check_server, describe_server
 from kvfence.adapters.sglang.weights import compute_server_weights_digest, count_weight_updates
+from kvfence.adapters.status import WEIGHTS_CHANGED, ExportedStatus
 
 _logger = logging.getLogger(__name__)
 
@@ -33,7 +34,7 @@ _SGLANG_SETTING_NAMES = ("backend_name", "module_path", "class_name", "interface
 _HIT_STATUSES = frozenset({"hit"})
 _KV_POOL_NAME = "kv"
 
-escape_request_keys()
+install_request_guard()
 
 
 class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
@@ -47,7 +48,7 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         check_server(config, settings.values.get("verified_model_type"))
         self._config = config
         self._weight_update_count = count_weight_updates()
-        self._is_disabled = False
+        self._status = ExportedStatus("sglang")
         self._fields = describe_server(config) | {"weights": compute_server_weights_digest()}
         self._pools: dict[str, HostPool] = {}
         self._chains = ChainIndex()
@@ -71,7 +72,7 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
             self._pools[name] = HostPool(name, host_pool, create_identity, fields)
         except ValueError:
             # A running server reports the refusal of a second pool, but keeps the back end attached.
-            self._is_disabled = True
+            self._status.record_disabled("unsupported_pool")
             raise
 
     def exists(self, key: str) -> bool:
@@ -135,6 +136,7 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
     def close(self) -> None:
         """Cancel all transfers and close the connections."""
         self._client.close()
+        self._status.close()
 
     def _refuse_copying_call(self, *arguments: Any, **keywords: Any) -> NoReturn:
         raise NotImplementedError("the kvfence back end implements only the calls of interface_v1")
@@ -170,14 +172,15 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         return failures | results if self._is_enabled() else failures
 
     def _is_enabled(self) -> bool:
-        if not self._is_disabled and count_weight_updates() != self._weight_update_count:
-            self._is_disabled = True
+        if count_weight_updates() != self._weight_update_count and self._status.record_disabled(
+            WEIGHTS_CHANGED
+        ):
             _logger.error(
                 "the weights of model_version %r changed; kvfence is disabled until the back end is "
                 "detached, the cache is flushed and the back end is attached again",
                 self._model_version,
             )
-        return not self._is_disabled
+        return not self._status.disabled_reasons
 
 
 def _list_restorable_lengths(transfer: PoolTransfer, hits: Sequence[bool]) -> list[int]:

@@ -1,4 +1,4 @@
-"""The vLLM connectors: `connector` transfers pages itself, and `offloading` adds a tier to vLLM's own.
+"""The vLLM connectors: `direct_connector` transfers pages itself, and `tier_connector` extends vLLM's own.
 
 `planner`, `worker`, `scheduler_guard` and the modules that they import need neither vLLM nor PyTorch.
 """

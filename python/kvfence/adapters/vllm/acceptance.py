@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from kvfence.adapters.allowlist import ROPE_TYPES, Refusals
+from kvfence.adapters.releases import Releases
 from kvfence.adapters.vllm import groups
 from kvfence.adapters.vllm.options import Options
 
@@ -73,14 +74,14 @@ _USE_OFFLOADING = "use KvfenceOffloadingConnector"
 class Coverage:
     """What one connector accepts in addition to the common rules."""
 
-    releases: Collection[str]
+    releases: Releases
     group_kinds: Collection[str]
     group_remedy: str
     restrictions: _Restrictions
 
 
 DIRECT_COVERAGE = Coverage(
-    releases=["0.33.0", "0.36.0"],
+    releases=Releases("vllm", ["0.33.0", "0.36.0"]),
     group_kinds=[groups.FULL_ATTENTION],
     group_remedy=f"{_USE_OFFLOADING}, with vLLM 0.36",
     restrictions={
@@ -89,7 +90,7 @@ DIRECT_COVERAGE = Coverage(
     },
 )
 OFFLOADING_COVERAGE = Coverage(
-    releases=["0.36.0"],
+    releases=Releases("vllm", ["0.36.0"]),
     group_kinds=[groups.FULL_ATTENTION, groups.MLA, groups.SLIDING_WINDOW, groups.MAMBA],
     group_remedy="use a model with these kinds of layers",
     restrictions={
@@ -110,10 +111,9 @@ OFFLOADING_COVERAGE = Coverage(
 
 def check_configuration(config: Any, kv_cache_config: Any, options: Options, coverage: Coverage) -> None:
     """Raise `ValueError` with each reason for which `config`, a `VllmConfig`, is not known to be safe."""
-    refusals = Refusals("vLLM")
-    refusals.require_version("vllm", coverage.releases)
     # The rules below read the classes of these releases.
-    refusals.raise_if_any()
+    coverage.releases.require_accepted(options.settings.values)
+    refusals = Refusals("vLLM")
     for path, (accepted, remedy) in {**_RESTRICTIONS, **coverage.restrictions}.items():
         refusals.require_one_of(path, get_setting(config, path), accepted, remedy)
     refusals.require_model(

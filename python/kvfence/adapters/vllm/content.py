@@ -37,28 +37,37 @@ def _count_elements(value: Any) -> int:
     return int(value.numel()) if hasattr(value, "numel") else 0
 
 
-def rename_media(request: Any) -> bool:
-    """Name each media item of `request` by its content. Return whether all content was available.
+def name_media_by_content(request: Any) -> None:
+    """Give each media item of `request` a digest as identifier. Raise `TypeError` if content is missing.
 
     A caller can choose an item's identifier, and vLLM trusts it in its prefix cache and its encoder cache.
     A digest in kvfence's keys alone would store another item's local hit under that digest.
     """
     adapter = request.lora_request and (request.lora_request.lora_name, request.lora_request.lora_path)
-    is_complete = True
+    digests = []
     for feature in request.mm_features:
-        try:
-            if not feature.data or getattr(feature, "is_metadata_only", False):
-                raise TypeError("the item has no content")
-            inputs = {name: element.data for name, element in feature.data.items()}
-            position = feature.mm_position
-            # A request may carry only an item's sizes, which vLLM 0.33 does not mark.
-            if _count_elements(list(inputs.values())) <= max(position.length, _MAX_METADATA_ELEMENTS):
-                raise TypeError("the item has only metadata")
-            digest = hash_content([feature.modality, inputs, position.length, position.is_embed, adapter])
-            feature.identifier = f"content:{digest.hex()}"
-        except TypeError:
+        inputs = {name: element.data for name, element in (feature.data or {}).items()}
+        position = feature.mm_position
+        # A request may carry only an item's sizes, which vLLM 0.33 does not mark.
+        if _count_elements(list(inputs.values())) <= max(position.length, _MAX_METADATA_ELEMENTS):
+            raise TypeError("the item has no content")
+        digests.append(hash_content([feature.modality, inputs, position.length, position.is_embed, adapter]))
+    for feature, digest in zip(request.mm_features, digests, strict=True):
+        feature.identifier = f"content:{digest.hex()}"
+
+
+def escape_media_names(request: Any) -> None:
+    """Keep the identifiers that the caller of `request` has chosen distinct from all digests.
+
+    Streaming input appends items without passing a connector's hook, and then calls the request's hasher.
+    """
+    hasher, escaped_count = request._block_hasher, 0
+
+    def escape_and_hash(request: Any) -> Any:
+        nonlocal escaped_count
+        for feature in request.mm_features[escaped_count:]:
             feature.identifier = f"name:{feature.identifier}"
-            is_complete = False
-    request.block_hashes.clear()
-    request.update_block_hashes()
-    return is_complete
+        escaped_count = len(request.mm_features)
+        return hasher(request) if hasher else []
+
+    request._block_hasher = escape_and_hash

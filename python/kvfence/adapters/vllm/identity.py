@@ -18,7 +18,7 @@ from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_bac
 from vllm.model_executor.model_loader.utils import get_model_cls
 
 from kvfence.adapters.allowlist import list_plugins
-from kvfence.adapters.common import compute_digest
+from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest
 from kvfence.adapters.processor import describe_processor
 from kvfence.adapters.vllm.acceptance import get_setting
 from kvfence.adapters.vllm.groups import FULL_ATTENTION, SLIDING_WINDOW, list_groups
@@ -81,6 +81,7 @@ def describe_worker(config: Any, kv_cache_config: Any, kv_caches: Mapping[str, A
     tensors = [each for each in kv_caches.values() if isinstance(each, torch.Tensor)]
     fields = {
         "software": " ".join(importlib.metadata.version(name) for name in ("vllm", "torch", "transformers")),
+        "rules": REQUEST_RULES_VERSION,
         "plugins": compute_digest(list_plugins("vllm.general_plugins", "vllm.platform_plugins")),
         "processor": _describe_kernels(config, kv_cache_config, tensors[0].device),
         "backends": ",".join(sorted(backend.get_name() for backend in get_current_attn_backends(config))),

@@ -11,7 +11,10 @@ import kvfence
 
 
 class Adapter(NamedTuple):
-    """A LoRA adapter: vLLM's id, and the digest of the weights that a worker loaded under it."""
+    """A LoRA adapter: vLLM's id, and the digest of the weights that a worker loaded under it.
+
+    The digest is empty if the weights are unknown.
+    """
 
     id: int
     digest: bytes
@@ -57,13 +60,11 @@ class WorkerStatus:
     """What has happened to the weights of one or more workers since they derived their identity."""
 
     has_changed_weights: bool = False
-    has_replaced_adapter: bool = False
     loaded_adapters: set[Adapter] = field(default_factory=set)
 
     def aggregate(self, other: "WorkerStatus") -> Self:
         """Add another worker's status."""
         self.has_changed_weights |= other.has_changed_weights
-        self.has_replaced_adapter |= other.has_replaced_adapter
         self.loaded_adapters |= other.loaded_adapters
         return self
 

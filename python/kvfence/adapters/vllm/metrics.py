@@ -3,16 +3,16 @@
 # vLLM's classes are untyped where it is not installed.
 # mypy: allow-subclassing-any
 
-import functools
 import math
 import time
 from collections import Counter
 from typing import Any, Self
 
-from prometheus_client.parser import text_string_to_metric_families
 from vllm.distributed.kv_transfer.kv_connector.v1.metrics import KVConnectorPromMetrics, KVConnectorStats
 
 import kvfence
+from kvfence.adapters.status import AdapterStatus
+from kvfence.adapters.vllm.gauges import export_samples
 
 BLOCKS_METRIC = "vllm:kvfence_blocks"
 # The key, in the data of a `KVConnectorStats`, of each client's metrics in text form by the client's name.
@@ -22,41 +22,34 @@ _SAMPLE_INTERVAL_SECONDS = 1.0
 
 
 class ClientSampler:
-    """Reads the metrics of `client` at most once a second, because vLLM asks in every step."""
+    """Reads the metrics of `client` at most once a second, because vLLM asks in every step.
 
-    def __init__(self, client: kvfence.Client, name: str) -> None:
+    A change of `status` is reported at once: the engine may run no later step.
+    """
+
+    def __init__(self, client: kvfence.Client | None, name: str, status: AdapterStatus | None = None) -> None:
         self._client = client
         self._name = name
+        self._status = status
+        self._status_text = ""
         self._sample_time = -math.inf
 
     def take_sample(self) -> dict[str, str]:
         """Return the value for `CLIENTS_KEY`, which is empty if no sample is due."""
-        if time.monotonic() < self._sample_time + _SAMPLE_INTERVAL_SECONDS:
-            return {}
-        self._sample_time = time.monotonic()
-        return {self._name: self._client.encode_metrics()}
+        text = ""
+        if self._status and (status_text := self._status.encode_metrics()) != self._status_text:
+            text = self._status_text = status_text
+        if self._client and time.monotonic() >= self._sample_time + _SAMPLE_INTERVAL_SECONDS:
+            self._sample_time = time.monotonic()
+            text = self._status_text + self._client.encode_metrics()
+        return {self._name: text} if text else {}
 
 
 def export_client_samples(metrics: Any, data: dict[str, Any], engine_index: int) -> None:
-    """Set a gauge for each series in `data`: only vLLM's metric classes work with several API servers."""
+    """Export the samples in `data` through `metrics`, a `KVConnectorPromMetrics`."""
     engine_labels = dict(zip(metrics._labelnames, metrics.per_engine_labelvalues[engine_index], strict=True))
     for client_name, text in data.get(CLIENTS_KEY, {}).items():
-        for family in text_string_to_metric_families(text):
-            for sample in family.samples:
-                labels = {**sample.labels, **engine_labels, "client": client_name}
-                _get_gauge(metrics._gauge_cls, sample.name, tuple(sorted(labels))).labels(**labels).set(
-                    sample.value
-                )
-
-
-@functools.cache
-def _get_gauge(gauge_class: Any, name: str, label_names: tuple[str, ...]) -> Any:
-    return gauge_class(
-        name=name,
-        documentation="The latest value of this series in a kvfence client.",
-        labelnames=label_names,
-        multiprocess_mode="mostrecent",
-    )
+        export_samples(metrics._gauge_cls, text, engine_labels | {"client": client_name})
 
 
 class DirectStats(KVConnectorStats):

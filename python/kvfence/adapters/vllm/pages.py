@@ -36,6 +36,12 @@ class PageLayout:
         return self.layer_count * self.layer_bytes
 
     @property
+    def span_bytes(self) -> int:
+        """The distance from the first byte of the first page to the end of the last page's last layer."""
+        last_start = (self.page_count - 1) * self.page_stride + (self.layer_count - 1) * self.layer_stride
+        return last_start + self.layer_bytes
+
+    @property
     def shape(self) -> tuple[int, int, int]:
         """The shape of a byte array that is indexed by page, layer and byte."""
         return self.page_count, self.layer_count, self.layer_bytes
@@ -49,11 +55,12 @@ class PageLayout:
     def from_tensors(cls, tensors: Sequence[Any], page_count: int, layer_bytes: int) -> Self:
         """Describe vLLM's per-layer tensors, or raise `ValueError` if this class cannot.
 
-        Their first dimension counts kernel pages, of which a page may have several.
+        Their first dimension counts kernel pages, of which a page may have several. Offsets are relative to
+        the lowest address of a layer.
         """
         first = tensors[0]
-        if len({(each.untyped_storage().data_ptr(), each.shape, each.stride()) for each in tensors}) != 1:
-            raise ValueError("the layers' KV tensors differ in storage, shape or strides")
+        if len({(each.device, each.shape, each.stride()) for each in tensors}) != 1:
+            raise ValueError("the layers' KV tensors differ in device, shape or strides")
         item_bytes = first.element_size()
         dense_items = 1
         for stride, size in sorted(zip(first.stride()[1:], first.shape[1:], strict=True)):
@@ -71,12 +78,15 @@ class PageLayout:
                 f"{page_count} contiguous pages of {layer_bytes} bytes"
             )
         # Layers that share their KV state have the same offset.
-        offsets = sorted({each.storage_offset() * item_bytes for each in tensors})
-        layer_strides = set(np.diff(offsets).tolist()) or {layer_bytes}
+        addresses = sorted({each.data_ptr() for each in tensors})
+        layer_strides = set(np.diff(addresses).tolist()) or {layer_bytes}
         if len(layer_strides) != 1:
-            raise ValueError(f"the layers' KV tensors are not evenly spaced: byte offsets {offsets}")
+            raise ValueError(
+                f"the layers' KV tensors are {sorted(layer_strides)} bytes apart, expected one distance: "
+                "pass --no-enable-extensible-kv-cache, or use KvfenceOffloadingConnector"
+            )
         page_stride = split_count * first.stride()[0] * item_bytes
-        return cls(offsets[0], page_count, page_stride, len(offsets), layer_strides.pop(), layer_bytes)
+        return cls(0, page_count, page_stride, len(addresses), layer_strides.pop(), layer_bytes)
 
 
 def choose_pages_per_block(block_tokens: int | None, page_tokens: int, page_bytes: int) -> int:

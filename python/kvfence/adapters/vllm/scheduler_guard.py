@@ -7,9 +7,11 @@ import logging
 from collections.abc import Container
 from typing import Any
 
-from kvfence.adapters.vllm.content import rename_media
+from kvfence.adapters.status import WEIGHTS_CHANGED, AdapterStatus
+from kvfence.adapters.vllm.content import escape_media_names, name_media_by_content
 from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
 from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.requests import discard_malformed_options, find_bypass_reason, isolate_request
 
 # vLLM configures handlers only for loggers below its own.
 _logger = logging.getLogger("vllm.kvfence")
@@ -28,7 +30,9 @@ class SchedulerGuard:
         may_load: bool = True,
         may_store: bool = True,
         can_hash_media: bool = True,
+        adapter_name: str = "vllm",
     ) -> None:
+        self.status = AdapterStatus(adapter_name)
         self._cache_manager = cache_manager
         self._options = options
         self._may_load = may_load
@@ -54,28 +58,50 @@ class SchedulerGuard:
         """Return whether each page that a finished step has read or written is valid under the identity."""
         return self._may_store
 
-    def add_request(self, request: Any) -> None:
-        """Call it before any other use of `request.block_hashes`."""
-        if request.resumable:
-            # Its later input does not pass through here, and other requests can hit the pages of that input.
-            self._stop_stores("a request has streaming input")
-        if request.lora_request:
-            self._adapters.add_name(request.lora_request)
-            if request.lora_request.load_inplace:
-                # The workers read the adapter's files again, but only after a load for this request.
-                self._bypassing_request_ids.add(request.request_id)
-        has_unknown_media = request.mm_features and not (self._can_hash_media and rename_media(request))
-        if has_unknown_media or request.resumable or request.prompt_embeds is not None:
+    def add_request(self, request: Any, bypass_reason: str | None = None) -> None:
+        """Call it before any other use of `request.block_hashes`. A connector can add its own reason."""
+        if discard_malformed_options(request):
+            bypass_reason = "kv_transfer_params"
+        if bypass_reason := self._check_request(request, bypass_reason):
+            self.status.record_bypass(bypass_reason)
             self._bypassing_request_ids.add(request.request_id)
+            isolate_request(request, bypass_reason)
+            escape_media_names(request)
+        if bypass_reason or request.mm_features:
+            request.block_hashes.clear()
+            request.update_block_hashes()
+
+    def _check_request(self, request: Any, bypass_reason: str | None) -> str | None:
+        try:
+            if bypass_reason := find_bypass_reason(request) or bypass_reason:
+                return bypass_reason
+            if request.lora_request and not self._adapters.add_name(request.lora_request):
+                return "lora_request"
+            if request.mm_features:
+                if not self._can_hash_media:
+                    return "mm_features"
+                try:
+                    name_media_by_content(request)
+                except TypeError:
+                    return "mm_features"
+        except Exception:
+            # An exception would end the engine and all its requests.
+            _logger.exception("kvfence could not check request %s", request.request_id)
+            return "error"
+        return None
 
     def remove_request(self, request_id: str) -> None:
         """Forget a request for which no transfer will start."""
         self._bypassing_request_ids.discard(request_id)
         self._external_token_counts.pop(request_id, None)
 
+    def is_bypassing(self, request: Any) -> bool:
+        """Return whether `request` never loads or stores, and no cacheable one hits its pages."""
+        return request.request_id in self._bypassing_request_ids
+
     def is_cacheable(self, request: Any) -> bool:
         """Return whether the hashes of `request` and `find_adapter` determine its state. This can change."""
-        if request.request_id in self._bypassing_request_ids:
+        if self.is_bypassing(request):
             return False
         return not request.lora_request or self.find_adapter(request) is not None
 
@@ -85,9 +111,13 @@ class SchedulerGuard:
 
     def confirm_load(self, request: Any, token_count: int) -> None:
         """Record that this connector loads `token_count` tokens into the pages that `request` just got."""
-        if self._external_token_counts.pop(request.request_id, 0) != token_count:
-            # Its source may run other weights, and any later request can hit those pages locally.
-            self._stop_stores("another connector has loaded state that kvfence cannot verify")
+        is_foreign = self._external_token_counts.pop(request.request_id, 0) != token_count
+        # The source may run other weights. Only the pages of a bypassing request are hidden from later ones.
+        if is_foreign and not self.is_bypassing(request):
+            self._may_store = False
+            self._report_disabled(
+                "foreign_state", "kvfence stores nothing: another connector has loaded unverified state"
+            )
 
     def finish_schedule(self, scheduled_request_ids: Container[str]) -> None:
         """Remove the pages that no forward pass will write from vLLM's local prefix index.
@@ -111,18 +141,21 @@ class SchedulerGuard:
     def apply_status(self, status: WorkerStatus) -> None:
         """Take note of the workers' weights."""
         if status.has_changed_weights:
-            self._disable_cache("a worker's weights have changed")
-        if status.has_replaced_adapter:
-            self._adapters.disable("an adapter was replaced under its id")
+            self._disable_cache(WEIGHTS_CHANGED, "a worker's weights have changed")
         for adapter in status.loaded_adapters:
-            self._adapters.add_digest(adapter)
+            if not self._adapters.add_digest(adapter):
+                self._report_disabled(
+                    "lora_replaced",
+                    "kvfence is disabled for each LoRA adapter that was replaced under its id",
+                )
 
     def handle_cache_reset(self) -> None:
         """Stop using the cache: a reset can be the only sign of weights that were written in place."""
         if not self._options.constant_weights:
             self._disable_cache(
+                "prefix_cache_reset",
                 "the prefix cache was reset, so the weights may have changed. "
-                "Set 'constant_weights' to true if this engine never replaces them."
+                "Set 'constant_weights' to true if this engine never replaces them.",
             )
 
     def _record_allocation(self, request: Any, *arguments: Any, **keywords: Any) -> Any:
@@ -141,18 +174,18 @@ class SchedulerGuard:
         self.handle_cache_reset()
         return bool(self._reset_prefix_cache())
 
-    def _stop_stores(self, reason: str) -> None:
-        if self._may_store:
-            _logger.warning("kvfence stores nothing until the engine restarts: %s", reason)
-        self._may_store = False
-
-    def _disable_cache(self, reason: str) -> None:
-        if self._may_load or self._may_store:
-            _logger.warning("kvfence is disabled until the engine restarts: %s", reason)
+    def _disable_cache(self, reason: str, cause: str) -> None:
         self._may_load = self._may_store = False
+        self._report_disabled(reason, f"kvfence is disabled: {cause}")
+
+    def _report_disabled(self, reason: str, message: str) -> None:
+        if self.status.record_disabled(reason):
+            _logger.error("until the engine restarts, %s", message)
 
 
-def create_scheduler_guard(config: Any, cache_manager: Any, options: Options) -> SchedulerGuard:
+def create_scheduler_guard(
+    config: Any, cache_manager: Any, options: Options, adapter_name: str = "vllm"
+) -> SchedulerGuard:
     """Return the guard of the engine with the `VllmConfig` `config`."""
     media_config = config.model_config.multimodal_config
     return SchedulerGuard(
@@ -162,6 +195,7 @@ def create_scheduler_guard(config: Any, cache_manager: Any, options: Options) ->
         may_store=config.kv_transfer_config.is_kv_producer,
         # With the shared-memory cache, a request carries only the addresses of its media.
         can_hash_media=media_config is not None and media_config.mm_processor_cache_type == "lru",
+        adapter_name=adapter_name,
     )
 
 
@@ -176,24 +210,23 @@ class _AdapterTable:
         self._ids_by_name: dict[tuple[str, str], set[int]] = {}
         self._digests: dict[int, bytes] = {}
         self._entry_count = 0
-        self._is_enabled = True
 
-    def add_name(self, lora_request: Any) -> None:
-        if self._is_enabled:
-            ids = self._ids_by_name.setdefault((lora_request.lora_name, lora_request.lora_path), set())
-            self._entry_count += lora_request.lora_int_id not in ids
-            ids.add(lora_request.lora_int_id)
-            if self._entry_count > _MAX_ADAPTER_COUNT:
-                self.disable(f"the engine has seen more than {_MAX_ADAPTER_COUNT} adapters")
+    def add_name(self, lora_request: Any) -> bool:
+        """Return `False` if the table is full or the name is ambiguous."""
+        name, adapter_id = (lora_request.lora_name, lora_request.lora_path), lora_request.lora_int_id
+        if adapter_id not in self._ids_by_name.get(name, ()):
+            if self._entry_count == _MAX_ADAPTER_COUNT:
+                return False
+            self._entry_count += 1
+            self._ids_by_name.setdefault(name, set()).add(adapter_id)
+        digests = {self._digests[each] for each in self._ids_by_name[name] if each in self._digests}
+        return len(digests) <= 1 and b"" not in digests
 
-    def add_digest(self, adapter: Adapter) -> None:
-        if self._is_enabled and self._digests.setdefault(adapter.id, adapter.digest) != adapter.digest:
-            self.disable(f"the workers loaded different weights for adapter {adapter.id}")
-
-    def disable(self, reason: str) -> None:
-        if self._is_enabled:
-            _logger.warning("requests with LoRA bypass kvfence until the engine restarts: %s", reason)
-        self._is_enabled, self._ids_by_name, self._digests = False, {}, {}
+    def add_digest(self, adapter: Adapter) -> bool:
+        """Return whether the id still stands for one known content."""
+        if self._digests.setdefault(adapter.id, adapter.digest) != adapter.digest:
+            self._digests[adapter.id] = b""
+        return bool(self._digests[adapter.id])
 
     def find_adapter(self, lora_request: Any) -> Adapter | None:
         ids = self._ids_by_name.get((lora_request.lora_name, lora_request.lora_path), ())

@@ -35,7 +35,6 @@ class WorkerGuard:
         self._updates = CallCounter()
         self._detect_direct_write: Callable[[], bool] = lambda: False
         self._has_direct_write = False
-        self._has_replaced_adapter = False
         self._adapter_digests: dict[int, bytes] = {}
         self._unreported_adapters: set[Adapter] = set()
         self._adapter_manager: Any = None
@@ -57,7 +56,9 @@ class WorkerGuard:
 
     def may_store(self, adapter: Adapter | None) -> bool:
         """Return whether the state that this worker has computed with `adapter` matches its keys."""
-        return not self._has_changed_weights() and not (adapter and self._has_replaced_adapter)
+        return not self._has_changed_weights() and not (
+            adapter and self._adapter_digests.get(adapter.id) == b""
+        )
 
     def may_load(self, adapter: Adapter | None) -> bool:
         """Also require that `adapter` is in memory: otherwise vLLM reads its files again."""
@@ -68,7 +69,7 @@ class WorkerGuard:
     def take_status(self) -> WorkerStatus:
         """Return the status, with the adapters that were loaded since the last call."""
         adapters, self._unreported_adapters = self._unreported_adapters, set()
-        return WorkerStatus(self._has_changed_weights(), self._has_replaced_adapter, adapters)
+        return WorkerStatus(self._has_changed_weights(), adapters)
 
     def _has_changed_weights(self) -> bool:
         return self._updates.call_count > 0 or self._has_direct_write
@@ -96,10 +97,10 @@ class WorkerGuard:
         try:
             digest = hash_content(vars(adapter) | {"id": None})
         except TypeError:
-            self._has_replaced_adapter = True
-            return
+            digest = b""
         if self._adapter_digests.setdefault(adapter.id, digest) != digest:
-            self._has_replaced_adapter = True
+            # Pages of both versions may exist, so the id has no known weights from now on.
+            digest = self._adapter_digests[adapter.id] = b""
         self._unreported_adapters.add(Adapter(adapter.id, digest))
 
 

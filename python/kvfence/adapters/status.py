@@ -1,0 +1,84 @@
+"""Why an adapter has turned itself off, and why requests bypass it, as metrics of the engine."""
+
+import functools
+import weakref
+from collections import Counter
+from typing import Any
+
+DISABLED_METRIC = "kvfence_adapter_disabled"
+BYPASSES_METRIC = "kvfence_adapter_bypassed_requests_total"
+UNTESTED_RELEASE = "untested_release"
+WEIGHTS_CHANGED = "weights_changed"
+
+
+class AdapterStatus:
+    """The status of an adapter in a process without metrics. Reasons are label values, never request data."""
+
+    def __init__(self, adapter_name: str) -> None:
+        self.adapter_name = adapter_name
+        self.disabled_reasons: set[str] = set()
+        self.bypass_counts: Counter[str] = Counter()
+
+    def record_disabled(self, reason: str) -> bool:
+        """Record that the adapter, or a part of it, is off. Return whether `reason` is new."""
+        is_new = reason not in self.disabled_reasons
+        self.disabled_reasons.add(reason)
+        return is_new
+
+    def record_bypass(self, reason: str) -> None:
+        """Count a request that neither loads nor stores."""
+        self.bypass_counts[reason] += 1
+
+    def encode_metrics(self) -> str:
+        """Return the series in Prometheus's text format."""
+        series = [(DISABLED_METRIC, reason, 1) for reason in sorted(self.disabled_reasons)]
+        series += [(BYPASSES_METRIC, reason, count) for reason, count in self.bypass_counts.items()]
+        return "".join(
+            f'{name}{{adapter="{self.adapter_name}",reason="{reason}"}} {value}\n'
+            for name, reason, value in series
+        )
+
+
+class ExportedStatus(AdapterStatus):
+    """Also updates the default registry of `prometheus_client`, if that package is installed."""
+
+    def __init__(self, adapter_name: str) -> None:
+        super().__init__(adapter_name)
+        self._gauge_decrements: list[Any] = []
+
+    def record_disabled(self, reason: str) -> bool:
+        """The gauge counts this object until it is closed or collected."""
+        is_new = super().record_disabled(reason)
+        if is_new and (metrics := _create_metrics()):
+            gauge = metrics[DISABLED_METRIC].labels(self.adapter_name, reason)
+            gauge.inc()
+            self._gauge_decrements.append(weakref.finalize(self, gauge.dec))
+        return is_new
+
+    def record_bypass(self, reason: str) -> None:
+        """See `AdapterStatus`."""
+        super().record_bypass(reason)
+        if metrics := _create_metrics():
+            metrics[BYPASSES_METRIC].labels(self.adapter_name, reason).inc()
+
+    def close(self) -> None:
+        """Withdraw this object from the gauge, so that an alert ends when the adapter is replaced."""
+        for decrement in self._gauge_decrements:
+            decrement()
+
+
+@functools.cache
+def _create_metrics() -> dict[str, Any]:
+    try:
+        import prometheus_client
+    except ImportError:
+        return {}
+    labels = ("adapter", "reason")
+    return {
+        DISABLED_METRIC: prometheus_client.Gauge(
+            DISABLED_METRIC, "Adapters that have turned themselves off.", labels, multiprocess_mode="livemax"
+        ),
+        BYPASSES_METRIC: prometheus_client.Counter(
+            BYPASSES_METRIC, "Requests that neither load from nor store to kvfence.", labels
+        ),
+    }

@@ -1,0 +1,251 @@
+"""Binds `Planner` and `Worker` to vLLM's KV connector interface."""
+
+# vLLM's classes are untyped where it is not installed.
+# mypy: allow-subclassing-any
+
+import logging
+from dataclasses import dataclass
+from typing import Any, Self
+
+import torch
+from vllm.distributed import get_tensor_model_parallel_rank
+from vllm.distributed.kv_transfer.kv_connector.v1.base import (
+    KVConnectorBase_V1,
+    KVConnectorHandshakeMetadata,
+    KVConnectorMetadata,
+    KVConnectorRole,
+    KVConnectorWorkerMetadata,
+)
+
+import kvfence
+from kvfence.adapters.vllm.acceptance import DIRECT_COVERAGE, check_configuration
+from kvfence.adapters.vllm.groups import list_groups
+from kvfence.adapters.vllm.identity import describe_worker, get_model_version
+from kvfence.adapters.vllm.messages import StepPlan, StepReport
+from kvfence.adapters.vllm.metrics import ClientSampler, DirectMetrics, DirectStats
+from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.pages import (
+    MAX_BLOCK_BYTES,
+    DirectPages,
+    PageLayout,
+    Pages,
+    choose_pages_per_block,
+)
+from kvfence.adapters.vllm.planner import Planner
+from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard, create_scheduler_guard
+from kvfence.adapters.vllm.staging import StagedPages
+from kvfence.adapters.vllm.worker import StepResult, Worker
+from kvfence.adapters.vllm.worker_guard import WorkerGuard
+
+_logger = logging.getLogger("vllm.kvfence")
+
+# Incremented when the order of bytes within a block changes.
+_BLOCK_FORMAT = 1
+
+
+@dataclass
+class _Handshake(KVConnectorHandshakeMetadata):
+    identity: kvfence.Identity
+
+
+@dataclass
+class _PlanMetadata(KVConnectorMetadata):
+    plan: StepPlan
+
+
+@dataclass
+class _ReportMetadata(KVConnectorWorkerMetadata):
+    report: StepReport
+
+    def aggregate(self, other: Self) -> Self:
+        self.report.aggregate(other.report)
+        return self
+
+
+def _view_layer_span(tensors: list[Any], layout: PageLayout) -> Any:
+    """Return a uint8 tensor from the first byte of the first layer to the last byte of the last.
+
+    In vLLM's extensible cache each layer has its own storage, within one range of addresses that is only
+    partly mapped. The result does not own its memory, and only the bytes of `layout` may be accessed.
+    """
+    first = min(tensors, key=lambda each: each.data_ptr())
+    storage = torch._C._construct_storage_from_data_pointer(first.data_ptr(), first.device, layout.span_bytes)
+    return torch.empty(0, dtype=torch.uint8, device=first.device).set_(storage)
+
+
+class KvfenceConnector(KVConnectorBase_V1):
+    """Shares prompt state between engines. vLLM creates one for its scheduler and one for each worker."""
+
+    _planner: Planner
+    _scheduler_guard: SchedulerGuard
+    _worker: Worker | None = None
+
+    def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
+        super().__init__(vllm_config, role, kv_cache_config)
+        self._options = Options.parse(
+            self._kv_transfer_config.kv_connector_extra_config, "force_staging", "staging_bytes"
+        )
+        check_configuration(vllm_config, kv_cache_config, self._options, DIRECT_COVERAGE)
+        self._client = self._options.settings.create_client()
+        (self._group,) = list_groups(kv_cache_config)
+        self._sampler = ClientSampler(self._client, "scheduler")
+        if role == KVConnectorRole.WORKER:
+            self._worker_guard = WorkerGuard(vllm_config)
+            self._sampler = ClientSampler(self._client, f"worker-{get_tensor_model_parallel_rank()}")
+        self._step_result = StepResult()
+
+    @property
+    def requires_kv_delivery(self) -> bool:
+        """A dropped store is only a later miss."""
+        return False
+
+    def shutdown(self) -> None:
+        if self._worker:
+            self._worker.close()
+        self._client.close()
+
+    @classmethod
+    def build_kv_connector_stats(cls, data: dict[str, Any] | None = None) -> DirectStats:
+        return DirectStats(data or {})
+
+    @classmethod
+    def build_prom_metrics(cls, *arguments: Any) -> DirectMetrics:
+        return DirectMetrics(*arguments)
+
+    def get_kv_connector_stats(self) -> DirectStats | None:
+        return DirectStats.create(self._step_result.block_counts, self._sampler.take_sample())
+
+    # The scheduler's hooks.
+
+    def set_xfer_handshake_metadata(self, metadata: dict[int, _Handshake]) -> None:
+        """Take the identities from the workers: only they know their devices and attention kernels."""
+        worker_count = self._vllm_config.parallel_config.tensor_parallel_size
+        if not all(isinstance(metadata.get(rank), _Handshake) for rank in range(worker_count)):
+            raise ValueError(
+                "kvfence received another connector's handshake: MultiConnector needs vLLM 0.36 for that"
+            )
+        self._scheduler_guard = create_scheduler_guard(
+            self._vllm_config, self._kv_cache_manager, self._options
+        )
+        self._sampler = ClientSampler(self._client, "scheduler", self._scheduler_guard.status)
+        self._planner = Planner(
+            self._client,
+            [metadata[rank].identity for rank in range(worker_count)],
+            self._options,
+            self._kv_cache_manager,
+            self._group.page_tokens,
+            self._scheduler_guard,
+        )
+
+    def on_new_request(self, request: Any) -> None:
+        self._scheduler_guard.add_request(request)
+        self._planner.add_request(request)
+
+    def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> tuple[int | None, bool]:
+        """Every load is asynchronous, so that no forward pass reads a page before it is verified."""
+        token_count = self._planner.count_loadable_tokens(request, num_computed_tokens)
+        return token_count, bool(token_count)
+
+    def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
+        self._scheduler_guard.confirm_load(request, num_external_tokens)
+        if num_external_tokens:
+            self._planner.plan_load(request, num_external_tokens)
+
+    def build_connector_meta(self, scheduler_output: Any) -> _PlanMetadata:
+        self._scheduler_guard.finish_schedule(scheduler_output.num_scheduled_tokens)
+        return _PlanMetadata(self._planner.take_plan(scheduler_output.num_scheduled_tokens))
+
+    def update_connector_output(self, connector_output: Any) -> None:
+        if metadata := connector_output.kv_connector_worker_meta:
+            self._planner.apply_report(metadata.report)
+
+    def request_finished(self, request: Any, block_ids: list[int]) -> tuple[bool, None]:
+        self._planner.finish_request(request)
+        self._scheduler_guard.remove_request(request.request_id)
+        return False, None
+
+    def has_pending_push_work(self) -> bool:
+        return self._planner.has_pending_stores()
+
+    def reset_cache(self) -> bool:
+        self._scheduler_guard.handle_cache_reset()
+        return True
+
+    # The workers' hooks.
+
+    def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
+        self._kv_caches = kv_caches
+
+    def unregister_kv_caches(self) -> None:
+        """vLLM is about to unmap the pages, for an update after which the guard permits no transfer."""
+        if self._worker:
+            self._worker.wait_for_transfers()
+
+    def get_handshake_metadata(self) -> _Handshake:
+        """Start the worker. vLLM calls this on all ranks at once, after its configuration is final."""
+        if self._worker is None:
+            self._worker = self._create_worker()
+        return _Handshake(self._identity)
+
+    def _create_worker(self) -> Worker:
+        tensors = list(self._kv_caches.values())
+        layer_bytes = self._group.specs[0].page_size_bytes
+        layout = PageLayout.from_tensors(tensors, self._kv_cache_config.num_blocks, layer_bytes)
+        self._worker_guard.install_hooks()
+        self._identity = self._derive_identity(layout)
+        memory = _view_layer_span(tensors, layout)
+        pages: Pages
+        if memory.is_cpu and not self._options.force_staging:
+            pages = DirectPages(self._client, memory.numpy(), layout)
+        else:
+            pages = StagedPages(
+                self._client, memory, layout, self._identity.block_bytes, self._options.staging_bytes
+            )
+        _logger.info("kvfence uses %s with %r", type(pages).__name__, self._identity)
+        return Worker(pages, self._identity, self._options, self._worker_guard)
+
+    def _derive_identity(self, layout: PageLayout) -> kvfence.Identity:
+        page_tokens = self._group.page_tokens
+        page_count = choose_pages_per_block(self._options.block_tokens, page_tokens, layout.page_bytes)
+        if page_count * layout.page_bytes > MAX_BLOCK_BYTES:
+            raise ValueError(
+                f"a block of {page_count * page_tokens} tokens has {page_count * layout.page_bytes} bytes, "
+                f"above the limit of {MAX_BLOCK_BYTES}: reduce block_tokens or vLLM's block_size"
+            )
+        return kvfence.Identity(
+            tenant=self._options.tenant,
+            model_version=get_model_version(self._vllm_config, self._options),
+            layout=f"vllm-{_BLOCK_FORMAT}-{self._kv_cache_config.kv_cache_layout}-{page_tokens}",
+            block_tokens=page_count * page_tokens,
+            block_bytes=page_count * layout.page_bytes,
+            extras={
+                **describe_worker(self._vllm_config, self._kv_cache_config, self._kv_caches),
+                "rank": str(get_tensor_model_parallel_rank()),
+            },
+        )
+
+    def start_load_kv(self, forward_context: Any, **keywords: Any) -> None:
+        assert self._worker is not None
+        self._worker.start_plan(self._get_connector_metadata().plan)
+
+    def wait_for_layer_load(self, layer_name: str) -> None:
+        """Do nothing: a load ends before its request is scheduled."""
+
+    def save_kv_layer(self, layer_name: str, kv_layer: Any, attn_metadata: Any, **keywords: Any) -> None:
+        """Do nothing: a block holds all layers."""
+
+    def wait_for_save(self) -> None:
+        """Do nothing. vLLM also calls this after a forward pass that raised, when pages are incomplete."""
+
+    def get_finished(self, finished_req_ids: set[str]) -> tuple[None, set[str]]:
+        """End the step. vLLM calls the hooks that read its result after this one."""
+        assert self._worker is not None
+        self._step_result = self._worker.finish_step()
+        return None, self._step_result.ended_loads
+
+    def get_block_ids_with_load_errors(self) -> set[int]:
+        return self._step_result.invalid_page_ids
+
+    def build_connector_worker_meta(self) -> _ReportMetadata | None:
+        report = self._step_result.report
+        return _ReportMetadata(report) if report != StepReport() else None

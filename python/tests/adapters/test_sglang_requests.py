@@ -1,0 +1,123 @@
+"""Which SGLang requests use the cache, and the back end on an untested release."""
+
+import inspect
+from array import array
+from dataclasses import replace
+from unittest import mock
+
+import pytest
+from engine_releases import get_metric, replace_version
+
+pytest.importorskip("sglang")
+
+import msgspec
+import torch
+from sglang.srt.managers.io_struct import TokenizedGenerateReqInput
+from sglang.srt.managers.req import Req
+from sglang.srt.mem_cache.base_prefix_cache import CacheRequestHandle, InsertParams, MatchPrefixParams
+from sglang.srt.mem_cache.radix_cache import RadixKey
+from sglang.srt.sampling.sampling_params import SamplingParams
+from sglang_driver import (
+    PAGE_COUNT,
+    PAGE_TOKENS,
+    provide_server,  # noqa: F401
+    read_pages,
+    start_controller,
+    write_pages,
+)
+from test_sglang_pools import start_tree
+
+from kvfence.adapters import sglang as adapter
+from kvfence.adapters.sglang.disabled_storage import DisabledStorage
+from kvfence.adapters.sglang.requests import SAFE_REQUEST_FIELDS, SAFE_SAMPLING_FIELDS
+from kvfence.adapters.status import BYPASSES_METRIC
+
+TOKENS = array("q", range(PAGE_COUNT * PAGE_TOKENS))
+# A request bypasses the cache unless each of these has its default.
+DEFAULT_ONLY_FIELDS = {
+    *("input_embeds", "positional_embed_overrides", "token_type_ids", "bidir_prefix_len", "decision_layout"),
+    *("multi_item_delimiter_indices", "token_indices_to_pool", "dllm_config", "custom_logit_processor"),
+    *("session", "session_params", "kv_hints", "external_cache_hit_length", "external_cache_store_start"),
+    *("mm_inputs", "need_wait_for_mm_inputs", "num_items_assigned", "encoder_urls", "mm_routing_labels"),
+    # Blocks hold none of these outputs.
+    *("return_hidden_states", "return_routed_experts", "routed_experts_start_len", "return_indexer_topk"),
+    *("return_pooled_hidden_states", "dimensions", "encoding_format"),
+}
+
+
+def create_request(parameters=None, message_fields=None, **arguments):
+    """The scheduler creates a request while it has the message in `recv_req`."""
+    required = [each.name for each in msgspec.structs.fields(TokenizedGenerateReqInput) if each.required]
+    recv_req = TokenizedGenerateReqInput(**dict.fromkeys(required) | (message_fields or {}))
+    return Req(recv_req.rid, "", TOKENS, SamplingParams(**parameters or {}), **arguments)
+
+
+def list_storage_calls(server, **fields):
+    """Return whether the tree prefetches, and whether it backs up, the pages of a request."""
+    with start_tree(server) as tree:
+        request = create_request(**fields)
+        namespace = {"extra_key": request.extra_key, "cache_salt": request.cache_salt}
+        key = RadixKey(TOKENS, **namespace)
+        handle = CacheRequestHandle("request", 0)
+        root = tree.match_prefix(MatchPrefixParams(key=key)).last_host_node
+        tree.prefetch_from_storage(handle, root, TOKENS, None, [], matched_prefix_tokens=[], **namespace)
+        tree.insert(InsertParams(key=key, value=torch.arange(len(TOKENS)) + PAGE_TOKENS))
+        with mock.patch.object(tree.tree_core, "build_storage_backup_spec", return_value=None) as backup:
+            tree.write_backup_storage(tree.match_prefix(MatchPrefixParams(key=key)).last_device_node)
+        is_local_hit = tree.match_prefix(MatchPrefixParams(key=RadixKey(TOKENS))).device_prefix_len > 0
+        return handle in tree.ongoing_prefetch, backup.called, is_local_hit
+
+
+def test_every_request_field_of_this_release_has_been_reviewed():
+    """Read what a new field does, then add it to the safe fields or to `DEFAULT_ONLY_FIELDS`."""
+    names = {*inspect.signature(Req).parameters, *TokenizedGenerateReqInput.__struct_fields__}
+    assert names - SAFE_REQUEST_FIELDS == DEFAULT_ONLY_FIELDS
+    assert set(SamplingParams.__struct_fields__) - SAFE_SAMPLING_FIELDS == {"beam_width"}
+
+
+def test_ordinary_request_loads_and_stores(server):
+    parameters = {"temperature": 0.5, "json_schema": "{}", "custom_params": {"thinking_budget": 9}}
+    calls = list_storage_calls(server, parameters=parameters, return_logprob=True, priority=1, stream=True)
+    assert calls == (True, True, True)
+
+
+@pytest.mark.parametrize(
+    ("reason", "fields"),
+    [
+        ("input_embeds", {"input_embeds": [[0.0]]}),
+        ("token_type_ids", {"token_type_ids": [1]}),
+        ("bidir_prefix_len", {"bidir_prefix_len": 4}),
+        ("decision_layout", {"decision_layout": [1], "lora_id": "0" * 32}),
+        ("custom_params", {"parameters": {"custom_params": {"window": 4}}}),
+        ("beam_width", {"parameters": {"beam_width": 2}}),
+        ("external_cache_hit_length", {"message_fields": {"external_cache_hit_length": 4}}),
+        ("cache_salt", {"cache_salt": "\ud800"}),
+        ("extra_key", {"extra_key": "kvfence-bypass:"}),
+    ],
+)
+def test_unsafe_request_neither_loads_nor_stores_nor_shares_local_pages(server, reason, fields):
+    count_before = get_metric("sglang", reason, BYPASSES_METRIC)
+    assert list_storage_calls(server, **fields) == (False, False, False)
+    assert get_metric("sglang", reason, BYPASSES_METRIC) == count_before + 1
+
+
+def test_untested_release_serves_without_the_cache(server, monkeypatch, caplog):
+    replace_version(monkeypatch, "sglang", "9.0.1")
+    # The package selects this class when it is imported.
+    monkeypatch.setattr(adapter, "KvfenceStorage", DisabledStorage)
+    verified = replace(server, settings=server.settings | {"verified_engine_version": "9.0.1"})
+    with start_controller(server) as controller:
+        write_pages(controller)
+        assert get_metric("sglang", "untested_release") == 1
+    assert "set verified_engine_version to '9.0.1'" in caplog.text
+    with start_controller(verified) as controller:
+        assert get_metric("sglang", "untested_release") == 0
+        assert read_pages(controller) == []
+        write_pages(controller)
+    with start_controller(verified) as controller:
+        assert len(read_pages(controller)) == PAGE_COUNT
+    with start_controller(server) as controller:
+        assert read_pages(controller) == []
+    server.settings["fail_on_untested_release"] = True
+    with pytest.raises(ValueError, match="fail_on_untested_release"), start_controller(server):
+        pass
