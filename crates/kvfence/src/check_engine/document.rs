@@ -61,9 +61,11 @@ impl Document {
         self.0.iter().map(|Record { subject, value }| format!("{subject} {value}.\n")).collect()
     }
 
-    /// Returns the text that asks for the value of record `index`.
+    /// Returns the text that asks for the value of record `index`. A small model copies reliably only if the
+    /// text includes the previous record.
     pub fn format_query(&self, index: usize) -> String {
-        format!("\nTo repeat:\n{}", self.0[index].subject)
+        let previous_record = Self(self.0[index.saturating_sub(1)..index].to_vec()).format_records();
+        format!("\nTo repeat:\n{previous_record}{}", self.0[index].subject)
     }
 
     pub fn format_prompt(&self, index: usize) -> String {
