@@ -96,11 +96,12 @@ groups:
             + sum by (job, instance) (rate(kvfence_get_blocks_total[5m]))
             + sum by (job, instance) (rate(kvfence_put_blocks_total[5m]))
 
-      # The node's peers reach it, so it stays in the ring, and its share of every prompt misses.
+      # The node's peers reach it, so it stays in the ring, while clients fail over to the other nodes.
       - alert: KvfenceNodeUnreachableForClients
         expr: |
           kvfence:client_blocks:rate5m < on (job) group_left 0.02 * (avg by (job) (kvfence:client_blocks:rate5m) > 1)
             and on (job, instance) kvfence_serving == 1
+            unless on (job, instance) kvfence_draining == 1
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -116,6 +117,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Clients have stopped using {{ $labels.job }}."
+
+      - alert: KvfenceMovesFailing
+        expr: rate(kvfence_move_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot move blocks to or from another node."
 
       - alert: KvfenceGetsRefused
         expr: |

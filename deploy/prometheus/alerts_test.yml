@@ -213,3 +213,32 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: engines, instance: a}
             exp_annotations: {summary: 90% of the cache operations of a fail.}
+
+  - name: KvfenceMovesFailing
+    interval: 1m
+    input_series:
+      # A peer of b crashes once during a move.
+      - {series: 'kvfence_move_failures_total{job="kvfence", instance="a"}', values: 0+10x20}
+      - {series: 'kvfence_move_failures_total{job="kvfence", instance="b"}', values: 0 0 6x18}
+    alert_rule_test:
+      - {alertname: KvfenceMovesFailing, eval_time: 14m, exp_alerts: []}
+      - alertname: KvfenceMovesFailing
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence, instance: a}
+            exp_annotations: {summary: a cannot move blocks to or from another node.}
+
+  - name: A draining node needs no clients
+    interval: 1m
+    input_series:
+      - {series: 'kvfence:client_blocks:rate5m{job="kvfence", instance="a"}', values: 0x20}
+      - {series: 'kvfence:client_blocks:rate5m{job="kvfence", instance="b"}', values: 1000x20}
+      - {series: 'kvfence_serving{job="kvfence", instance="a"}', values: 1x20}
+      - {series: 'kvfence_draining{job="kvfence", instance="a"}', values: 1x10 0x10}
+    alert_rule_test:
+      - {alertname: KvfenceNodeUnreachableForClients, eval_time: 10m, exp_alerts: []}
+      - alertname: KvfenceNodeUnreachableForClients
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: kvfence, instance: a}
+            exp_annotations: {summary: "a is in the ring, but clients use only the other nodes."}

@@ -183,6 +183,20 @@ fn wrong_advertised_address() {
 }
 
 #[test]
+fn new_owner_whose_connections_are_closed() {
+    let mut scenario = Scenario::start(1, "");
+    // Some of these chains belong to the new node.
+    for model_version in 0..32 {
+        store_blocks(&scenario.client, &derive_keys("acme", &model_version.to_string()).slice(..16));
+    }
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let flags = format!("--advertise {}", listener.local_addr().unwrap());
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    let _process = scenario.add_node(&flags, |_| ());
+    scenario.expect_alerts_in(scenario.wait_for_sum("move_failures", 1.0), &["KvfenceMovesFailing"]);
+}
+
+#[test]
 fn clients_that_reach_only_the_other_node() {
     let scenario = Scenario::start(2, "");
     run_async(async {

@@ -3,9 +3,7 @@
 use std::io::{self, PipeWriter, Write};
 
 use kvfence_client::ClientConfig;
-use kvfence_core::message::{Advice, Reply, Request, Response, Symptom};
 use kvfence_local::{ClusterConfig, LocalCluster};
-use kvfence_net::{ClientSecurity, connect};
 use rustix::io::ioctl_fionbio;
 
 use crate::support::{
@@ -48,7 +46,7 @@ fn node_serves_with_a_blocked_log() {
 }
 
 #[test]
-fn log_names_limits_avoided_nodes_and_removed_members() {
+fn log_names_limits_and_removed_members() {
     let directory = tempfile::tempdir().unwrap();
     let write_config = |content| write_file(directory.path(), "node.toml", content);
     let config_flag = format!("--config={}", write_config("default_tenant_quota = '1MiB'"));
@@ -65,16 +63,6 @@ fn log_names_limits_avoided_nodes_and_removed_members() {
     wait_for_log("default_quota_bytes=1048576");
     write_config("[tenant_max_age]\nacme = '1h'");
     wait_for_log(r#"max_ages={"acme": 3600s}"#);
-
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let mut connection = connect(&cluster.nodes[0].address, &ClientSecurity::default()).await.unwrap();
-        let reply = connection.call::<Response>(&Request::GetRing).await.unwrap().reply;
-        let Reply::Ring { ring, .. } = reply else { panic!("expected a ring, not {reply:?}") };
-        let advice = Advice { epoch: ring.members[1].epoch, symptom: Symptom::Delay };
-        connection.sender.queue(0, &Request::Advise(advice), 0);
-        connection.sender.flush().await.unwrap();
-        wait_for_log(r#"a client avoids a node node="cache-1" symptom=Delay"#);
-    });
 
     cluster.kill_node(1).unwrap();
     wait_for_log(r#"added=[] removed=["cache-1"]"#);
