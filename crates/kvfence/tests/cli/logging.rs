@@ -61,7 +61,7 @@ fn log_names_limits_and_removed_members() {
     let read_log = || std::fs::read_to_string(directory.path().join("cache-0.log")).unwrap();
     let wait_for_log = |text| wait_until(text, || read_log().contains(text));
     wait_for_log("default_quota_bytes=1048576");
-    write_config("[tenant_max_age]\nacme = '1h'");
+    write_config("default_tenant_quota = '1MiB'\n[tenant_max_age]\nacme = '1h'");
     wait_for_log(r#"max_ages={"acme": 3600s}"#);
 
     cluster.kill_node(1).unwrap();
