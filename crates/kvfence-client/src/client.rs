@@ -180,7 +180,8 @@ impl Client {
         list_series(&registry)
     }
 
-    /// Exports the client's metrics through `registry`. For several clients, use sub-registries with labels.
+    /// Exports the client's metrics through `registry`. For several clients, use a registry for each, or
+    /// sub-registries with different prefixes: a registry does not merge families of one name.
     pub fn register_metrics(&self, registry: &mut Registry) {
         registry.register_collector(Box::new(self.driver.get_metrics().clone()));
     }

@@ -22,6 +22,10 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
 const SHORT_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SHORT_ROUND_COUNT: usize = 3;
 const MAX_RECHECK_COUNT: usize = 32_768;
+/// A round asks for this many blocks in each interval. Its requests and answers pass through all I/O threads, and
+/// glibc keeps for each thread the most memory that it ever used at once.
+const RECHECK_BURST_COUNT: usize = 512;
+const RECHECK_BURST_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The blocks of one call that one probe has found.
 pub(super) struct CachedRead {
@@ -113,8 +117,17 @@ pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, lo
         blocks.iter().for_each(|(namespace, epoch, key)| {
             groups.entry((namespace.clone(), *epoch)).or_default().push(*key)
         });
+        let mut burst_count = 0;
         for ((namespace, epoch), keys) in groups {
-            sink.post(move |state, now| state.handle_recheck(now, &namespace, epoch, &keys));
+            for keys in keys.chunks(RECHECK_BURST_COUNT) {
+                burst_count += keys.len();
+                if burst_count > RECHECK_BURST_COUNT {
+                    burst_count = keys.len();
+                    tokio::time::sleep(RECHECK_BURST_INTERVAL).await;
+                }
+                let (namespace, keys) = (namespace.clone(), keys.to_vec());
+                sink.post(move |state, now| state.handle_recheck(now, &namespace, epoch, &keys));
+            }
         }
         has_more = blocks.len() == MAX_RECHECK_COUNT;
     }
