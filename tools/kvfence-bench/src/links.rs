@@ -1,8 +1,12 @@
 //! `kvfence-bench links`: kvfence and memcached behind rate-limited links, on one machine.
 
 mod clients;
+mod delay_line;
+mod fault;
+mod injection;
 mod network;
 mod options;
+mod parallel;
 mod plot;
 mod run;
 mod servers;
@@ -13,27 +17,17 @@ mod traffic;
 
 use std::process::ExitCode;
 use std::time::Instant;
-use std::{fs, io, thread};
+use std::{fs, io};
 
 use anyhow::{Context, Result};
 use serde_json::json;
 
 use self::network::Network;
 pub use self::options::LinksOptions;
+use self::options::Reference;
 use self::run::{Run, RunResult};
 use crate::worker::write_message;
 use crate::workload::read_trace_file;
-
-/// Calls `function` for each item on a thread of its own.
-fn map_in_parallel<T: Send, R: Send>(
-    items: impl IntoIterator<Item = T>,
-    function: impl Fn(T) -> Result<R> + Sync,
-) -> Result<Vec<R>> {
-    thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| function(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a setup thread panicked")).collect()
-    })
-}
 
 fn measure_all(options: &LinksOptions) -> Result<Vec<RunResult>> {
     let trace = options.trace.as_ref().map(|path| read_trace_file(path, options.trace_format)).transpose()?;
@@ -54,8 +48,16 @@ fn measure_all(options: &LinksOptions) -> Result<Vec<RunResult>> {
                 let report_progress = |message: &dyn std::fmt::Display| {
                     eprintln!("{:4}s {name}: {message}", start.elapsed().as_secs())
                 };
-                let run = Run::start(options, &network, (workload, &trace), system, seed);
-                results.push(run.and_then(|run| run.measure(report_progress)).with_context(|| name.clone())?);
+                let measure = |is_reference| {
+                    let run = Run::start(options, &network, (workload, &trace), (system, is_reference), seed);
+                    run.and_then(|run| run.measure(report_progress)).with_context(|| name.clone())
+                };
+                let mut result = measure(options.reference == Reference::Only)?;
+                if options.needs_reference_run() {
+                    report_progress(&"repeating the run without the faults");
+                    result.add_reference(measure(true)?);
+                }
+                results.push(result);
             }
         }
     }
@@ -73,7 +75,7 @@ pub fn run_links(options: &LinksOptions) -> Result<ExitCode> {
     let lines: String = summaries.iter().map(|summary| format!("{summary}\n")).collect();
     let text = format!(
         "{} nodes, {} hosts, divisor {}, seed {}, {} repeat(s), times in ms; {wrong_hits} wrong hits, {late_calls} late kvfence calls\n{lines}",
-        options.nodes,
+        options.count_nodes(),
         options.count_hosts(),
         options.divisor,
         options.seed,

@@ -64,6 +64,9 @@ pub struct ReplayOptions {
     /// Length of each entry of the JSON timeline; 0s disables it
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
     interval: Duration,
+    /// A request delays its store by this time for each block that it missed, such as 12ms
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_short_duration)]
+    compute_time_per_block: Duration,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -117,6 +120,13 @@ fn parse_fraction(text: &str) -> anyhow::Result<f64> {
     };
     ensure!((0.0..1.0).contains(&fraction), "expected a value from 0 to below 1, or a percentage");
     Ok(fraction)
+}
+
+/// Parses a duration of at most 10 s.
+pub(crate) fn parse_short_duration(text: &str) -> anyhow::Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(duration <= Duration::from_secs(10), "expected a duration of at most 10s");
+    Ok(duration)
 }
 
 /// The work of one process.
@@ -190,8 +200,12 @@ impl ReplayOptions {
         let requests: Vec<Request> = requests.take(MAX_REQUEST_COUNT + 1).collect();
         ensure!(requests.len() <= MAX_REQUEST_COUNT, "the run has more than {MAX_REQUEST_COUNT} requests");
         ensure!(!requests.is_empty(), "no request arrives within --duration");
-        let mut schedule =
-            Schedule { warmup_fraction: self.warmup, interval: self.interval, ..Schedule::new(requests) };
+        let mut schedule = Schedule {
+            warmup_fraction: self.warmup,
+            interval: self.interval,
+            compute_time_per_block: self.compute_time_per_block,
+            ..Schedule::new(requests)
+        };
         let mut prefill = Vec::new();
         if let Some(workload) = self.workload.get_tellwick() {
             schedule.duration = self.workload.duration.unwrap_or(WorkloadOptions::DEFAULT_DURATION);

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::num::NonZero;
 
-use anyhow::Context;
+use anyhow::ensure;
 use rustix::time::{ClockId, clock_gettime};
 
 /// Returns the number of usable cores.
@@ -34,23 +34,24 @@ pub fn read_own_cpu_seconds() -> f64 {
 
 /// Returns the sum of the user and system time of the processes `pids`.
 pub fn read_cpu_seconds(pids: &[u32]) -> anyhow::Result<f64> {
-    let mut tick_count = 0;
-    for pid in pids {
-        let path = format!("/proc/{pid}/stat");
-        let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {path}"))?;
-        // The command name may contain spaces; utime and stime are the 12th and 13th fields after it.
-        let (_, fields) = text.rsplit_once(')').with_context(|| format!("{path} has no command name"))?;
-        for field in fields.split_whitespace().skip(11).take(2) {
-            tick_count += field.parse::<u64>()?;
-        }
-    }
-    Ok(tick_count as f64 / rustix::param::clock_ticks_per_second() as f64)
+    let read_process_seconds = |&pid: &u32| {
+        let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+        #[allow(unsafe_code)]
+        // SAFETY: each call writes only to the local variable that it is given.
+        let is_read = unsafe {
+            libc::clock_getcpuclockid(pid as libc::pid_t, &mut clock) == 0
+                && libc::clock_gettime(clock, &mut time) == 0
+        };
+        ensure!(is_read, "cannot read the CPU time of process {pid}");
+        Ok(time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9)
+    };
+    pids.iter().map(read_process_seconds).sum()
 }
 
 /// Asks the scheduler to run the calling thread promptly when it wakes on a busy machine, through
 /// the shortest time slice. Its share of the CPU stays the same, and threads that it starts do not
 /// inherit the slice. Kernels before 6.12 ignore the request.
-pub(crate) fn request_prompt_wakeups() {
+pub fn request_prompt_wakeups() {
     thread_local!(static IS_REQUESTED: Cell<bool> = const { Cell::new(false) });
     if IS_REQUESTED.replace(true) {
         return;

@@ -42,13 +42,18 @@ pub struct Schedule {
     pub warmup_fraction: f64,
     /// The length of each entry of the timeline. Zero disables the timeline.
     pub interval: Duration,
+    /// A request delays its store by this time for each block that it missed.
+    #[serde(default)]
+    pub compute_time_per_block: Duration,
 }
 
 impl Schedule {
-    /// Returns a schedule that ends with the last arrival, with a 20% warm-up and 1 s intervals.
+    /// Returns a schedule that ends with the last arrival, with a 20% warm-up, 1 s intervals and no
+    /// compute time.
     pub fn new(requests: Vec<Request>) -> Self {
         let duration = requests.last().map_or(Duration::ZERO, |request| request.arrival);
-        Self { requests, duration, warmup_fraction: 0.2, interval: Duration::from_secs(1) }
+        let (interval, compute_time_per_block) = (Duration::from_secs(1), Duration::ZERO);
+        Self { requests, duration, warmup_fraction: 0.2, interval, compute_time_per_block }
     }
 }
 
@@ -165,7 +170,7 @@ impl Replay {
 
     /// Starts each request at its arrival time, whether or not earlier ones have ended.
     pub fn run_schedule(&self, schedule: &Schedule) -> anyhow::Result<Statistics> {
-        let Schedule { duration, warmup_fraction, interval, .. } = *schedule;
+        let Schedule { duration, warmup_fraction, interval, compute_time_per_block, .. } = *schedule;
         ensure!(
             (0.0..1.0).contains(&warmup_fraction),
             "the warm-up is {warmup_fraction}; expected 0 to below 1"
@@ -185,7 +190,7 @@ impl Replay {
         let sleep_until = |time: Duration| thread::sleep(time.saturating_sub(start.elapsed()));
         let mut dispatch_requests = |requests: &[Request]| {
             for request in requests {
-                let prepared = self.prepare_request(request);
+                let prepared = PreparedRequest { compute_time_per_block, ..self.prepare_request(request) };
                 while let Some(result) = tasks.try_join_next() {
                     result?;
                 }
@@ -237,6 +242,7 @@ impl Replay {
             identity: self.identities.lock()[&request.identity].clone(),
             client: self.clients.lock()[&request.client].clone(),
             request: request.clone(),
+            compute_time_per_block: Duration::ZERO,
         }
     }
 

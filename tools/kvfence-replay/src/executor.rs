@@ -34,6 +34,7 @@ pub(crate) struct PreparedRequest {
     pub tokens: Vec<u32>,
     pub identity: Identity,
     pub client: Arc<dyn CacheClient>,
+    pub compute_time_per_block: Duration,
 }
 
 impl PreparedRequest {
@@ -70,12 +71,14 @@ impl Executor {
         let block_count = prepared.request.count_blocks() - prepared.request.engine_blocks;
         let buffers = tokio::time::timeout(deadline, self.pool.acquire_buffers(block_count)).await;
         record.buffer_wait = arrival_time.elapsed() - record.dispatch_delay;
+        record.compute_time = prepared.compute_time_per_block * block_count as u32;
         if let Ok(buffers) = buffers {
             let (keys, prepared) = (prepared.derive_keys(), Arc::new(prepared));
             let (result, _) =
                 prepared.call_cache(Operation::Restore, keys.clone(), buffers, cancel_at, &mut record).await;
             record.restore_latency = Some(arrival_time.elapsed());
             record.prefix_blocks = result.count_prefix_blocks();
+            record.compute_time -= prepared.compute_time_per_block * record.prefix_blocks as u32;
             record.restore_blocks = result.blocks;
             self.complete_request(prepared, keys, result.buffers, cancel_at, &mut record).await;
         } else {
@@ -96,7 +99,8 @@ impl Executor {
         self.statistics.lock().add_record(Duration::ZERO, &record);
     }
 
-    /// Compares the hits in `record`, then generates and stores the blocks behind the prefix.
+    /// Compares the hits in `record`, waits for its compute time, then generates and stores the blocks
+    /// behind the prefix.
     async fn complete_request(
         self: &Arc<Self>,
         prepared: Arc<PreparedRequest>,
@@ -105,43 +109,61 @@ impl Executor {
         cancel_at: Option<Instant>,
         record: &mut RequestRecord,
     ) {
-        let source = prepared.clone();
+        let (source, ready_time) = (prepared.clone(), Instant::now() + record.compute_time);
         let derive_seeds = move || source.request.identity.derive_seeds(&source.tokens, BLOCK_TOKENS);
         let seeds = join_task(self.spawn_work(derive_seeds)).await;
-        let seeds = seeds.into_iter().skip(prepared.request.engine_blocks);
+        let seeds = &seeds[prepared.request.engine_blocks..];
+        let has_compute_time = !record.compute_time.is_zero();
+        record.is_cancelled |= has_compute_time && cancel_at.is_some_and(|time| time <= ready_time);
         let store_start = if record.is_cancelled { keys.len() } else { record.prefix_blocks };
-        let mut jobs = buffers.into_iter().zip(seeds).enumerate().map(|(index, (buffer, seed))| BlockJob {
+        // A request holds no buffers while it computes, so that misses do not delay other restores.
+        let generation_start = if has_compute_time { keys.len() } else { store_start };
+        let jobs = buffers.into_iter().zip(seeds).enumerate().map(|(index, (buffer, &seed))| BlockJob {
             buffer,
             seed,
             is_hit: record.restore_blocks.get(index).is_some_and(|block| block.status == "hit"),
-            is_stored: index >= store_start,
+            is_stored: index >= generation_start,
         });
-        let task_blocks = (TASK_BYTES / self.pool.block_bytes()).max(1);
-        // Sampling a prefix takes less time than waking another thread.
-        let is_sampled = self.pool.verification() == Verification::Sampled;
-        let first_task_blocks = if is_sampled { store_start.max(task_blocks) } else { task_blocks };
-        let mut tasks = Vec::new();
-        while jobs.len() > 0 {
-            let block_count = if tasks.is_empty() { first_task_blocks } else { task_blocks };
-            let batch: Vec<BlockJob> = jobs.by_ref().take(block_count).collect();
-            tasks.push(self.spawn_work(move || process_blocks(batch)));
-        }
-        let mut store_buffers = Vec::new();
-        for task in tasks {
-            let (wrong_hits, buffers) = join_task(task).await;
-            record.wrong_hits += wrong_hits;
-            store_buffers.extend(buffers);
-        }
+        let (wrong_hits, mut store_buffers) = self.run_block_jobs(jobs.collect()).await;
+        record.wrong_hits = wrong_hits;
         record.verified_hits =
             record.restore_blocks.iter().filter(|block| block.status == "hit").count() as u64;
-        if store_buffers.is_empty() {
+        if store_start == keys.len() {
             return;
+        }
+        if has_compute_time {
+            tokio::time::sleep_until(ready_time.into()).await;
+            let buffers = self.pool.acquire_buffers(keys.len() - store_start).await;
+            let jobs = buffers.into_iter().zip(&seeds[store_start..]);
+            let jobs = jobs.map(|(buffer, &seed)| BlockJob { buffer, seed, is_hit: false, is_stored: true });
+            (_, store_buffers) = self.run_block_jobs(jobs.collect()).await;
         }
         let keys = keys.slice(store_start..);
         let (result, duration) =
             prepared.call_cache(Operation::Store, keys, store_buffers, cancel_at, record).await;
         (record.store_duration, record.store_blocks) = (Some(duration), result.blocks);
         join_task(self.spawn_work(move || drop(result.buffers))).await;
+    }
+
+    /// Runs `jobs` on blocking threads. Returns the number of wrong hits and the generated buffers.
+    async fn run_block_jobs(self: &Arc<Self>, jobs: Vec<BlockJob>) -> (u64, Vec<BlockBuffer>) {
+        let task_blocks = (TASK_BYTES / self.pool.block_bytes()).max(1);
+        // Sampling a prefix takes less time than waking another thread.
+        let is_sampled = self.pool.verification() == Verification::Sampled;
+        let sampled_blocks = jobs.iter().take_while(|job| is_sampled && !job.is_stored).count();
+        let (mut jobs, mut tasks) = (jobs.into_iter(), Vec::new());
+        while jobs.len() > 0 {
+            let block_count = if tasks.is_empty() { task_blocks.max(sampled_blocks) } else { task_blocks };
+            let batch: Vec<BlockJob> = jobs.by_ref().take(block_count).collect();
+            tasks.push(self.spawn_work(move || process_blocks(batch)));
+        }
+        let (mut wrong_hits, mut store_buffers) = (0, Vec::new());
+        for task in tasks {
+            let (task_wrong_hits, buffers) = join_task(task).await;
+            wrong_hits += task_wrong_hits;
+            store_buffers.extend(buffers);
+        }
+        (wrong_hits, store_buffers)
     }
 
     /// Runs `work` on a blocking thread and counts its CPU time as the generator's.

@@ -33,6 +33,12 @@ pub struct Report {
     pub host_cache_share: f64,
     /// From the scheduled arrival to the restore's return.
     pub restore_ms: Percentiles,
+    /// From the scheduled arrival until all blocks are restored or computed.
+    #[serde(default)]
+    pub ready_ms: Percentiles,
+    /// The compute time of the blocks behind the prefixes.
+    #[serde(default)]
+    pub compute_seconds: f64,
     /// From the store's entry to its return.
     pub store_ms: Percentiles,
     /// The part of `restore_ms` before the load generator started the request.
@@ -80,6 +86,12 @@ pub struct IntervalReport {
     pub prefix_hit_rate: f64,
     /// From the scheduled arrival to the restore's return.
     pub restore_ms: Percentiles,
+    /// From the scheduled arrival until all blocks are restored or computed.
+    #[serde(default)]
+    pub ready_ms: Percentiles,
+    /// The compute time of the blocks behind the prefixes.
+    #[serde(default)]
+    pub compute_seconds: f64,
     /// As in [`Report`].
     pub write_success_rate: f64,
     /// Bytes of prefix blocks.
@@ -123,6 +135,8 @@ impl Statistics {
             requests: counts.requests,
             prefix_hit_rate: counts.compute_prefix_hit_rate(),
             restore_ms: counts.restore_latency.compute_percentiles(),
+            ready_ms: counts.ready_latency.compute_percentiles(),
+            compute_seconds: counts.compute_time.as_secs_f64(),
             write_success_rate: counts.compute_write_success_rate(),
             read_gb_per_second: convert_to_gb(counts.prefix_blocks) / self.interval.as_secs_f64(),
         });
@@ -137,6 +151,8 @@ impl Statistics {
             host_cache_share: counts.compute_host_cache_share(),
             prefix_hit_rate: counts.compute_prefix_hit_rate(),
             restore_ms: counts.restore_latency.compute_percentiles(),
+            ready_ms: counts.ready_latency.compute_percentiles(),
+            compute_seconds: counts.compute_time.as_secs_f64(),
             store_ms: self.store_duration.compute_percentiles(),
             dispatch_delay_ms: self.dispatch_delay.compute_percentiles(),
             buffer_wait_ms: self.buffer_wait.compute_percentiles(),
@@ -189,6 +205,7 @@ impl fmt::Display for Report {
             ("restore", self.restore_ms.to_string()),
             ("  dispatch delay", self.dispatch_delay_ms.to_string()),
             ("  buffer wait", self.buffer_wait_ms.to_string()),
+            ("ready", format!("{}; {:.1} s of compute", self.ready_ms, self.compute_seconds)),
             ("store", self.store_ms.to_string()),
             (
                 "lookups",

@@ -22,6 +22,8 @@ pub(crate) struct RequestRecord {
     pub restore_latency: Option<Duration>,
     pub restore_blocks: Vec<BlockResult>,
     pub prefix_blocks: usize,
+    /// The time that the blocks behind the prefix take to compute.
+    pub compute_time: Duration,
     pub store_duration: Option<Duration>,
     pub store_blocks: Vec<BlockResult>,
     pub verified_hits: u64,
@@ -52,6 +54,12 @@ pub struct Counts {
     pub committed_blocks: u64,
     /// From the scheduled arrival to the restore's return.
     pub restore_latency: LatencyHistogram,
+    /// The compute time of the blocks behind the prefixes.
+    #[serde(default)]
+    pub compute_time: Duration,
+    /// From the scheduled arrival until all blocks are restored or computed.
+    #[serde(default)]
+    pub ready_latency: LatencyHistogram,
 }
 
 impl Counts {
@@ -71,7 +79,9 @@ impl Counts {
         }
         if let Some(latency) = record.restore_latency {
             self.restore_latency.record(latency);
+            self.ready_latency.record(latency + record.compute_time);
         }
+        self.compute_time += record.compute_time;
     }
 
     /// Adds the totals of other requests.
@@ -85,6 +95,8 @@ impl Counts {
         self.accepted_blocks += other.accepted_blocks;
         self.committed_blocks += other.committed_blocks;
         self.restore_latency.merge(&other.restore_latency);
+        self.compute_time += other.compute_time;
+        self.ready_latency.merge(&other.ready_latency);
     }
 }
 

@@ -26,7 +26,9 @@ pub use lru::LruModel;
 pub use pattern::Pattern;
 pub use request::{Request, RequestStream, TokenSegment};
 pub use state::{BlockSeed, StandinIdentity, VOCABULARY_SIZE, generate_tokens};
-pub use streams::{add_engine_caches, generate_conversations, repeat_trace};
+pub use streams::{
+    add_engine_caches, generate_conversations, repeat_trace, route_to_home_clients, shift_popularity,
+};
 pub use tellwick::{PrefixLevel, Tellwick, WorkloadError};
 pub use trace::{MAX_REQUEST_TOKENS, TraceError, TraceFormat, read_trace};
 

@@ -19,6 +19,8 @@ const LATER_TURN_BLOCKS: RangeInclusive<usize> = 1..=16;
 const FINAL_CONVERSATION_BLOCKS: usize = 128;
 /// Turns of each conversation before the stream starts. They give the steady mix of lengths.
 const INITIAL_TURN_COUNT: usize = 40;
+/// Prompts of similar length that exchange their ranks, which keeps the rate of blocks.
+const SHIFT_GROUP_SIZE: usize = 32;
 
 fn draw_interarrival_time(random: &mut StdRng, requests_per_second: f64) -> Duration {
     Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() / requests_per_second)
@@ -52,6 +54,37 @@ pub fn generate_conversations(workload: &Tellwick) -> Result<(Vec<Request>, Requ
         Request { arrival, client, ..append_turn(&mut conversations, &mut random).clone() }
     });
     Ok((prefill, Box::new(requests)))
+}
+
+/// Sends `share` of `requests` to the home client of their first segment, as a router with session
+/// affinity does. The others keep their client.
+pub fn route_to_home_clients(requests: RequestStream, share: f64, workload: &Tellwick) -> RequestStream {
+    let mut random = StdRng::seed_from_u64(mix_word(!workload.request_seed));
+    let client_count = workload.client_count as u64;
+    Box::new(requests.map(move |request| match request.segments.first() {
+        Some(segment) if random.random_bool(share) => {
+            Request { client: mix_word(segment.id) % client_count, ..request }
+        }
+        _ => request,
+    }))
+}
+
+/// Returns the requests of `workload`, in which each popularity rank passes to another of its prompts
+/// once in `period`, at a phase of its own. The prompts must have no shared prefix.
+pub fn shift_popularity(workload: &Tellwick, period: Duration) -> Result<RequestStream, WorkloadError> {
+    let mut prompts: Vec<TokenSegment> =
+        workload.generate_prefill()?.map(|request| request.segments[0]).collect();
+    prompts.sort_by_key(|prompt| prompt.token_count);
+    let indexes: HashMap<TokenSegment, usize> = prompts.iter().copied().zip(0..).collect();
+    Ok(Box::new(workload.generate_requests(Duration::MAX)?.map(move |mut request| {
+        let prompt = &mut request.segments[0];
+        let (index, phase) = (indexes[prompt], mix_word(prompt.id) as f64 / u64::MAX as f64);
+        let group =
+            prompts.chunks(SHIFT_GROUP_SIZE).nth(index / SHIFT_GROUP_SIZE).expect("the index is valid");
+        let shift_count = (request.arrival.div_duration_f64(period) + phase) as usize;
+        *prompt = group[(index % SHIFT_GROUP_SIZE + shift_count) % group.len()];
+        request
+    })))
 }
 
 /// Interleaves `copy_count` evenly staggered copies of `trace` and repeats them, with Poisson

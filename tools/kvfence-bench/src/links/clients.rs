@@ -7,16 +7,16 @@ use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kvfence_replay::cpu::count_cores;
 use kvfence_replay::{Schedule, Statistics};
 use kvfence_standin::Request;
 use parking_lot::Mutex;
 
 use super::network::{Network, SCRATCH_DIRECTORY};
-use super::options::System;
+use super::options::{LinksOptions, System};
+use super::parallel::map_in_parallel;
 use super::servers::Servers;
-use super::{LinksOptions, map_in_parallel};
 use crate::replay::Job;
 use crate::worker::{WorkerProcess, read_output};
 
@@ -45,8 +45,13 @@ impl Clients {
         has_private_caches: bool,
     ) -> Result<Self> {
         let program = programs.join("kvfence-bench");
-        let is_first_release =
-            !read_output(Command::new(&program).args(["replay", "--help"]))?.contains("--host-cache");
+        let help = read_output(Command::new(&program).args(["replay", "--help"]))?;
+        let is_first_release = !help.contains("--host-cache");
+        ensure!(
+            options.compute_time_per_block.is_zero() || help.contains("--compute-time-per-block"),
+            "{} has no --compute-time-per-block",
+            program.display()
+        );
         let cache_count = match system.has_host_cache() && options.host_cache.0 > 0 && !is_first_release {
             true if has_private_caches => options.count_clients(),
             true => options.count_hosts(),

@@ -8,12 +8,15 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
-use super::{LinksOptions, map_in_parallel};
+use super::delay_line::{DelayLine, Impairment};
+use super::options::LinksOptions;
+use super::parallel::map_in_parallel;
 
 pub const ROUTER_ADDRESS: &str = "10.255.0.1";
 /// A tmpfs that only this process and its children see.
@@ -26,6 +29,11 @@ const BURST_SECONDS: f64 = 0.0005;
 const RECEIVE_BUFFER_BYTES: u64 = 32 << 20;
 /// TCP segments in the largest packet.
 const PACKET_SEGMENT_COUNT: u32 = 46;
+/// Hosts that share one thread for the delay of `--round-trip`.
+const HOSTS_PER_DELAY_LINE: usize = 8;
+/// The routing table of a delay line is this number plus the index of its first machine.
+const ROUND_TRIP_TABLE_BASE: usize = 10_000;
+const FAULT_TABLE_BASE: usize = 20_000;
 const ROUTER_MAC_ADDRESS: &str = "02:00:00:00:00:01";
 const MACHINE_MAC_ADDRESS: &str = "02:00:00:00:00:02";
 
@@ -50,8 +58,64 @@ pub struct Machine {
 }
 
 pub struct Network {
-    pub nodes: Vec<Machine>,
-    pub hosts: Vec<Machine>,
+    /// The machines of the nodes, including those that join later. With `--colocate`, they are the hosts.
+    pub nodes: Vec<Arc<Machine>>,
+    pub hosts: Vec<Arc<Machine>>,
+    /// Each machine once, the nodes first.
+    machines: Vec<Arc<Machine>>,
+    _round_trip_lines: Vec<Detour>,
+}
+
+/// Routing rules that send some of the router's packets through a delay line, until it is dropped.
+pub struct Detour {
+    rules: Vec<String>,
+    _line: DelayLine,
+}
+
+impl Detour {
+    /// Each of `selectors` is the selector of an `ip rule`. The router tries tables with lower numbers first.
+    fn create(table: usize, selectors: Vec<String>, impairment: Impairment) -> Result<Self> {
+        let device = format!("line{table}");
+        let line = DelayLine::start(&device, impairment)?;
+        // Its packets arrive with the source addresses of other ports.
+        for name in ["all", &device] {
+            fs::write(format!("/proc/sys/net/ipv4/conf/{name}/rp_filter"), "0")?;
+        }
+        let mut rules = Vec::from_iter(
+            selectors.iter().map(|selector| format!("priority {table} {selector} lookup {table}")),
+        );
+        if table >= FAULT_TABLE_BASE {
+            // A packet that has passed a fault's line must not enter it again.
+            rules.push(format!("priority {} iif {device} lookup main", FAULT_TABLE_BASE - 1));
+        }
+        let additions: String = rules.iter().rev().map(|rule| format!("rule add {rule}\n")).collect();
+        let setup =
+            format!("link set {device} txqueuelen 100000 up\nroute add default dev {device} table {table}\n");
+        run_batch(Command::new("ip"), &(setup + &additions))?;
+        Ok(Self { rules, _line: line })
+    }
+
+    /// A delay applies to what `machine` sends, and a loss to both directions.
+    pub fn impair_machine(machine: &Machine, impairment: Impairment) -> Result<Self> {
+        let mut selectors = vec![format!("iif port{}", machine.index)];
+        if matches!(impairment, Impairment::Loss(_)) {
+            selectors.push(format!("to {}", machine.get_address()));
+        }
+        Self::create(FAULT_TABLE_BASE + machine.index, selectors, impairment)
+    }
+
+    /// Delays what `hosts` send, which is far less than what they receive.
+    fn delay_hosts(hosts: &[Arc<Machine>], impairment: Impairment) -> Result<Self> {
+        let selectors = hosts.iter().map(|host| format!("iif port{}", host.index)).collect();
+        Self::create(ROUND_TRIP_TABLE_BASE + hosts[0].index, selectors, impairment)
+    }
+}
+
+impl Drop for Detour {
+    fn drop(&mut self) {
+        let deletions: String = self.rules.iter().map(|rule| format!("rule delete {rule}\n")).collect();
+        _ = run_batch(Command::new("ip"), &deletions);
+    }
 }
 
 fn enter_namespaces(flags: UnshareFlags) -> Result<()> {
@@ -74,7 +138,7 @@ fn run_batch(mut command: Command, lines: &str) -> Result<()> {
 
 impl Machine {
     /// Moves the calling thread into the new namespace.
-    fn create(index: usize, options: &LinksOptions) -> Result<Self> {
+    fn create(index: usize, gbit: f64, options: &LinksOptions) -> Result<Self> {
         enter_namespaces(UnshareFlags::NEWNET)?;
         let packet_bytes = (2 * options.get_block_bytes()).clamp(16 << 10, 64 << 10);
         if options.divisor > 1 {
@@ -89,7 +153,6 @@ impl Machine {
             let max_bytes = (full_bytes / options.divisor).max(4 * packet_bytes).max(initial_bytes);
             fs::write(format!("/proc/sys/net/ipv4/{name}"), format!("4096 {initial_bytes} {max_bytes}"))?;
         }
-        let gbit = if index < options.nodes.into() { options.node_gbit } else { options.host_gbit };
         let namespace = File::open("/proc/thread-self/ns/net")?;
         Ok(Self { index, namespace, packet_bytes, link_rate: options.scale_rate(gbit) })
     }
@@ -173,10 +236,13 @@ impl Network {
             .with_context(|| format!("cannot mount a private {SCRATCH_DIRECTORY}; `links` needs root"))?;
         fs::write("/proc/sys/net/ipv4/ip_forward", "1")
             .context("cannot enable forwarding; `links` needs root")?;
-        let node_count = usize::from(options.nodes);
-        let mut machines =
-            map_in_parallel(0..node_count + options.count_hosts(), |index| Machine::create(index, options))?;
-        let ports: String = machines.iter().map(Machine::format_router_setup).collect();
+        let first_host_index =
+            if options.colocate { 0 } else { options.count_nodes() + options.count_spare_nodes() };
+        let machines = map_in_parallel(0..first_host_index + options.count_hosts(), |index| {
+            let gbit = if index < first_host_index { options.node_gbit } else { options.host_gbit };
+            Machine::create(index, gbit, options).map(Arc::new)
+        })?;
+        let ports: String = machines.iter().map(|machine| machine.format_router_setup()).collect();
         run_batch(
             Command::new("ip"),
             &format!("link set lo up\naddress add {ROUTER_ADDRESS}/32 dev lo\n{ports}"),
@@ -184,7 +250,13 @@ impl Network {
         map_in_parallel(&machines, |machine| {
             run_batch(machine.create_command("ip"), &machine.format_own_setup(options))
         })?;
-        Ok(Self { hosts: machines.split_off(node_count), nodes: machines })
+        let hosts = machines[first_host_index..].to_vec();
+        let nodes = if options.colocate { hosts.clone() } else { machines[..first_host_index].to_vec() };
+        // Between two hosts, both directions are delayed.
+        let delay = options.round_trip / if options.colocate { 2 } else { 1 };
+        let groups = hosts.chunks(HOSTS_PER_DELAY_LINE).filter(|_| !delay.is_zero());
+        let lines = groups.map(|group| Detour::delay_hosts(group, Impairment::Delay(delay)));
+        Ok(Self { _round_trip_lines: lines.collect::<Result<_>>()?, nodes, hosts, machines })
     }
 
     /// Limits every link to its nominal rate, or removes the limits.
@@ -192,17 +264,19 @@ impl Network {
         let get_state = |machine: &Machine| {
             if is_throttled { LinkState::Limited(machine.link_rate) } else { LinkState::Unthrottled }
         };
-        set_links(self.nodes.iter().chain(&self.hosts).map(|machine| (machine, get_state(machine))).collect())
+        set_links(self.machines.iter().map(|machine| (&**machine, get_state(machine))).collect())
     }
 
     /// Returns, for each direction of each link, its name and the time that its traffic so far takes
     /// at the nominal rate. The nodes come first, and each machine's sending direction.
     pub fn read_busy_seconds(&self) -> Result<Vec<(String, f64)>> {
         let text = fs::read_to_string("/proc/thread-self/net/dev")?;
-        let nodes = self.nodes.iter().zip(0..).map(|(machine, index)| (format!("node{index}"), machine));
-        let hosts = self.hosts.iter().zip(0..).map(|(machine, index)| (format!("host{index}"), machine));
         let mut directions = Vec::new();
-        for (name, machine) in nodes.chain(hosts) {
+        for machine in &self.machines {
+            let name = match machine.index.checked_sub(self.hosts[0].index) {
+                Some(host_index) => format!("host{host_index}"),
+                None => format!("node{}", machine.index),
+            };
             let (_, counters) =
                 text.split_once(&format!("port{}:", machine.index)).context("a port has no counters")?;
             // The counters leave out the headers that segmentation would add.

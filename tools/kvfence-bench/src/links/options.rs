@@ -7,12 +7,12 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytesize::ByteSize;
 use clap::ValueEnum;
-use humantime::parse_duration;
 use kvfence_standin::TraceFormat;
 use serde::Serialize;
 
-use super::timeline::Fault;
+use super::fault::{self, Fault, parse_factor, parse_period};
 use super::traffic::Workload;
+use crate::replay::parse_short_duration;
 
 const REFERENCE_NODE_COUNT: f64 = 48.0;
 const REFERENCE_HOST_COUNT: f64 = 100.0;
@@ -53,17 +53,16 @@ pub enum Membership {
     Etcd,
 }
 
-/// Parses a load, a rate or another positive factor.
-pub fn parse_factor(text: &str) -> anyhow::Result<f64> {
-    let value = text.parse()?;
-    ensure!((0.001..=1000.0).contains(&value), "expected a value from 0.001 to 1000");
-    Ok(value)
-}
-
-fn parse_period(text: &str) -> anyhow::Result<Duration> {
-    let period = parse_duration(text)?;
-    ensure!((1..=3600).contains(&period.as_secs()), "expected a duration from 1s to 1h");
-    Ok(period)
+/// Whether a timeline is repeated without its faults, which gives their recomputation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Reference {
+    /// Repeat it if there are faults and a --compute-time-per-block
+    Auto,
+    /// Make only the run with the faults
+    Skip,
+    /// Make only the run without the faults
+    Only,
 }
 
 /// The flags of `links`. Sizes and rates are those of the full-size deployment.
@@ -73,7 +72,7 @@ pub struct LinksOptions {
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', default_value = "memcached,kvfence")]
     pub(super) systems: Vec<System>,
     /// tellwick, shared-N, zipf-F, system-prompts, tree, private-caches, engine-cache, flash-crowd,
-    /// conversations, empty-caches or trace
+    /// conversations, sticky-conversations, sticky-engine-cache, shifting-popularity, empty-caches or trace
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', default_value = "tellwick")]
     #[arg(default_value_if("trace", clap::builder::ArgPredicate::IsPresent, "trace"))]
     pub(super) workload: Vec<Workload>,
@@ -116,6 +115,12 @@ pub struct LinksOptions {
     /// Traffic that warms the caches on unthrottled links, as time at the peak
     #[arg(long, value_name = "DURATION", default_value = "120s", value_parser = parse_period, help_heading = "Measurements")]
     pub(super) warmup: Duration,
+    /// Extend the warm-up until the nodes' memory is full
+    #[arg(long, help_heading = "Measurements")]
+    pub(super) fill_nodes: bool,
+    /// A measured request delays its store by this time for each block that it missed, such as 12ms
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_short_duration, help_heading = "Measurements")]
+    pub(super) compute_time_per_block: Duration,
     /// Also time single restores on idle links
     #[arg(long, help_heading = "Measurements")]
     pub(super) idle: bool,
@@ -125,8 +130,9 @@ pub struct LinksOptions {
     /// Load of that run
     #[arg(long, value_name = "F", default_value = "1", value_parser = parse_factor, requires = "timeline", help_heading = "Measurements")]
     pub(super) timeline_load: f64,
-    /// KIND@START[+DURATION][:NODE] in that run, such as pause@5s+10s. KIND is kill, pause, cut,
-    /// limit=GBIT, store-pause, store-kill or load=F
+    /// KIND@START[+DURATION][:NODE[-NODE]] in that run, such as pause@5s+10s. KIND is kill, pause,
+    /// pauses=LENGTH/PERIOD, cut, limit=GBIT, delay=DURATION, loss=PERCENT, cpu=F, leave, join=N,
+    /// rolling-restart, store-pause, store-kill or load=F
     #[arg(
         long,
         value_name = "FAULT,...",
@@ -135,6 +141,15 @@ pub struct LinksOptions {
         help_heading = "Measurements"
     )]
     pub(super) fault: Vec<Fault>,
+    /// Whether that run is repeated without the faults, for their recomputation
+    #[arg(
+        long,
+        value_name = "MODE",
+        default_value = "auto",
+        requires = "timeline",
+        help_heading = "Measurements"
+    )]
+    pub(super) reference: Reference,
     /// SVG file for that run
     #[arg(long, value_name = "FILE", requires = "timeline", help_heading = "Measurements")]
     pub(super) timeline_plot: Option<PathBuf>,
@@ -144,7 +159,10 @@ pub struct LinksOptions {
     pub(super) divisor: u64,
     /// Cache nodes
     #[arg(long, value_name = "N", default_value_t = 48, value_parser = clap::value_parser!(u16).range(1..=1000), help_heading = "Deployment")]
-    pub(super) nodes: u16,
+    nodes: u16,
+    /// Run a node on every client host, and none on machines of their own; --nodes then only scales the rest
+    #[arg(long, conflicts_with = "node_gbit", help_heading = "Deployment")]
+    pub(super) colocate: bool,
     /// Client hosts [default: 100 for 48 nodes]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4000), help_heading = "Deployment")]
     pub(super) hosts: Option<u16>,
@@ -157,6 +175,9 @@ pub struct LinksOptions {
     /// Link rate of a client host, in each direction
     #[arg(long, value_name = "GBIT", default_value = "100", value_parser = parse_factor, help_heading = "Deployment")]
     pub(super) host_gbit: f64,
+    /// Time that is added to every round trip between a host and another machine
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_short_duration, help_heading = "Deployment")]
+    pub(super) round_trip: Duration,
     /// Block memory of a node
     #[arg(long, value_name = "SIZE", default_value = "16GiB", help_heading = "Deployment")]
     pub(super) node_memory: ByteSize,
@@ -205,6 +226,20 @@ impl LinksOptions {
         self.hosts.map_or((REFERENCE_HOST_COUNT * self.get_scale()).round() as usize, usize::from)
     }
 
+    /// Returns the number of nodes before any joins or leaves.
+    pub(super) fn count_nodes(&self) -> usize {
+        if self.colocate { self.count_hosts() } else { self.nodes.into() }
+    }
+
+    /// Returns the number of nodes that only a `join` starts.
+    pub(super) fn count_spare_nodes(&self) -> usize {
+        self.fault.iter().map(Fault::count_joining_nodes).sum()
+    }
+
+    pub(super) fn needs_reference_run(&self) -> bool {
+        self.reference == Reference::Auto && !self.fault.is_empty() && !self.compute_time_per_block.is_zero()
+    }
+
     pub(super) fn count_clients(&self) -> usize {
         self.count_hosts() * usize::from(self.clients_per_host.get())
     }
@@ -244,10 +279,18 @@ impl LinksOptions {
                 path.display()
             );
         }
-        self.fault.iter().try_for_each(|fault| fault.validate(self))?;
+        fault::validate_faults(&self.fault, self.timeline.unwrap_or_default(), self.count_nodes())?;
+        ensure!(
+            !self.colocate || self.count_spare_nodes() == 0,
+            "--colocate has no machine for the fault join"
+        );
+        ensure!(
+            !self.colocate || self.round_trip.is_zero() || !self.fault.iter().any(Fault::is_impairment),
+            "the faults delay and loss cannot be combined with both --colocate and --round-trip"
+        );
         let has_cache = self.systems.iter().any(|system| system.has_host_cache());
         let cache_bytes = if has_cache { self.host_cache.0 as f64 } else { 0.0 };
-        let full_bytes = f64::from(self.nodes) * self.node_memory.0 as f64
+        let full_bytes = (self.count_nodes() + self.count_spare_nodes()) as f64 * self.node_memory.0 as f64
             + self.count_hosts() as f64 * cache_bytes
             + self.count_clients() as f64 * self.buffer_memory.0 as f64;
         let required = ByteSize((full_bytes / self.divisor as f64) as u64);

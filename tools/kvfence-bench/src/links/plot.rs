@@ -7,8 +7,7 @@ use plotters::coord::Shift;
 use plotters::coord::ranged1d::{AsRangedCoord, ValueFormatter};
 use plotters::prelude::*;
 
-use super::LinksOptions;
-use super::options::System;
+use super::options::{LinksOptions, System};
 use super::step::{Figures, MAX_P99_MS};
 use super::summary::Summary;
 
@@ -151,7 +150,9 @@ pub fn draw_plots(options: &LinksOptions, summaries: &[Summary]) -> Result<()> {
             Row {
                 caption: format!(
                     "{}, {} nodes, sizes and rates / {}",
-                    summaries[0].workload, options.nodes, options.divisor
+                    summaries[0].workload,
+                    options.count_nodes(),
+                    options.divisor
                 ),
                 x_label: if is_timeline { "time, s" } else { "load, multiples of the peak" },
                 curves: curves.collect(),

@@ -9,13 +9,14 @@ use kvfence_replay::{Schedule, Statistics};
 use kvfence_standin::Request;
 use serde::Serialize;
 
-use super::LinksOptions;
 use super::clients::Clients;
+use super::fault::{list_final_nodes, place_faults};
+use super::injection::Injector;
 use super::network::{Network, PAYLOAD_FRACTION};
-use super::options::System;
+use super::options::{LinksOptions, System};
 use super::servers::Servers;
 use super::step::{Figures, Step, Utilization, choose_next_load, find_bounds};
-use super::timeline::{Timeline, measure_timeline};
+use super::timeline::Timeline;
 use super::traffic::{Demand, MEAN_PROMPT_BLOCKS, Traffic, Workload};
 
 /// The unmeasured start of a step, in which the queues reach their length.
@@ -27,6 +28,8 @@ const TRANSIENT_STEP_DURATION: Duration = Duration::from_secs(10);
 const ALLOCATION_TIME: Duration = Duration::from_secs(2);
 /// The traffic, as time at the peak, that shows whether a system has recovered.
 const RECOVERY_TRAFFIC: Duration = Duration::from_secs(2);
+/// The traffic, as time at the peak, by which `--fill-nodes` extends the warm-up in each step.
+const FILL_TRAFFIC: Duration = Duration::from_secs(5);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_PREFILL_ATTEMPTS: usize = 3;
 const IDLE_RESTORE_COUNT: u32 = 25;
@@ -57,13 +60,26 @@ pub struct RunResult {
     pub deadline_violations: u64,
 }
 
+impl RunResult {
+    /// Takes the recomputation and the correctness counts from the same run without the faults.
+    pub fn add_reference(&mut self, reference: Self) {
+        self.verified_hits += reference.verified_hits;
+        self.wrong_hits += reference.wrong_hits;
+        self.deadline_violations += reference.deadline_violations;
+        if let Some((timeline, reference)) = self.timeline.as_mut().zip(reference.timeline) {
+            timeline.add_reference(reference);
+        }
+    }
+}
+
 /// A running system. Dropping it stops the clients and then the servers.
 pub struct Run<'a> {
-    pub options: &'a LinksOptions,
-    pub network: &'a Network,
-    pub clients: Clients,
-    pub servers: Servers,
-    pub traffic: Traffic,
+    options: &'a LinksOptions,
+    network: &'a Network,
+    clients: Clients,
+    servers: Servers,
+    traffic: Traffic,
+    is_reference: bool,
     result: RunResult,
 }
 
@@ -93,12 +109,13 @@ fn measure_utilization(network: &Network, duration: Duration) -> Result<Utilizat
 }
 
 impl<'a> Run<'a> {
-    /// Starts the servers on unthrottled links.
+    /// Starts the servers on unthrottled links. A reference run has the nodes that remain after all joins
+    /// and leaves, and no fault but changes of the load.
     pub fn start(
         options: &'a LinksOptions,
         network: &'a Network,
         (workload, trace): (Workload, &[Request]),
-        system: System,
+        (system, is_reference): (System, bool),
         seed: u64,
     ) -> Result<Self> {
         let own_directory: PathBuf =
@@ -106,7 +123,11 @@ impl<'a> Run<'a> {
         let programs = options.programs.as_ref().filter(|_| system.is_kvfence()).unwrap_or(&own_directory);
         let traffic = Traffic::new(options, workload, trace, seed)?;
         network.set_throttled(false)?;
-        let servers = Servers::start(options, network, system, programs, seed)?;
+        let node_indexes = match is_reference {
+            true => list_final_nodes(&options.fault, options.count_nodes()),
+            false => (0..options.count_nodes()).collect(),
+        };
+        let servers = Servers::start(options, network, (system, programs), &node_indexes, seed)?;
         let clients = Clients::new(
             options,
             network,
@@ -115,7 +136,7 @@ impl<'a> Run<'a> {
             workload == Workload::PrivateCaches,
         )?;
         ensure!(
-            !clients.is_first_release || workload != Workload::EngineCache,
+            !clients.is_first_release || !workload.has_engine_caches(),
             "the kvfence-bench in --programs cannot replay the workload {workload}"
         );
         let result = RunResult {
@@ -130,7 +151,7 @@ impl<'a> Run<'a> {
             wrong_hits: 0,
             deadline_violations: 0,
         };
-        Ok(Self { options, network, clients, servers, traffic, result })
+        Ok(Self { options, network, clients, servers, traffic, is_reference, result })
     }
 
     /// Warms the caches and makes all measurements of the options. Reports each to `report_progress`.
@@ -138,7 +159,11 @@ impl<'a> Run<'a> {
         let prefill = std::mem::take(&mut self.traffic.prefill);
         self.store_prompts(prefill)?;
         report_progress(&"stored the prompts");
-        if !self.run_warmup(self.options.warmup)? {
+        let mut is_complete = self.run_warmup(self.options.warmup)?;
+        while self.options.fill_nodes && !self.traffic.has_filled_nodes() {
+            is_complete &= self.run_warmup(FILL_TRAFFIC)?;
+        }
+        if !is_complete {
             report_progress(&"some calls of the warm-up failed");
             self.wait_for_recovery()?;
         }
@@ -160,7 +185,7 @@ impl<'a> Run<'a> {
             self.result.highest_load = Some(find_bounds(&self.result.steps).0.map_or(0.0, |step| step.load));
         }
         if let Some(duration) = options.timeline {
-            self.result.timeline = Some(measure_timeline(&mut self, duration)?);
+            self.result.timeline = Some(self.measure_timeline(duration)?);
         }
         Ok(self.result)
     }
@@ -208,7 +233,7 @@ impl<'a> Run<'a> {
     }
 
     /// Makes the changes that the workload needs before it measures `requests`.
-    pub fn prepare_workload(&mut self, requests: &mut [Request]) -> Result<()> {
+    fn prepare_workload(&mut self, requests: &mut [Request]) -> Result<()> {
         if self.needs_empty_caches() {
             self.clients.stop_processes()?;
         }
@@ -221,7 +246,7 @@ impl<'a> Run<'a> {
     }
 
     /// Starts the prepared job, and returns the origin of its arrival times.
-    pub fn start_schedule(&mut self) -> Result<Instant> {
+    fn start_schedule(&mut self) -> Result<Instant> {
         if self.needs_empty_caches() {
             thread::sleep(ALLOCATION_TIME);
         }
@@ -229,7 +254,7 @@ impl<'a> Run<'a> {
     }
 
     /// Waits for the end of the schedule.
-    pub fn collect_statistics(&mut self) -> Result<Statistics> {
+    fn collect_statistics(&mut self) -> Result<Statistics> {
         self.clients.collect_statistics().map(|statistics| self.record_correctness(statistics))
     }
 
@@ -249,7 +274,7 @@ impl<'a> Run<'a> {
         let get_restore_time = |link_rate| {
             Duration::from_secs_f64(MEAN_PROMPT_BLOCKS as f64 * self.get_block_seconds(link_rate))
         };
-        let node_rate: f64 = self.network.nodes.iter().map(|node| node.link_rate).sum();
+        let node_rate = self.options.count_nodes() as f64 * self.network.nodes[0].link_rate;
         let link_time = get_restore_time(self.network.hosts[0].link_rate.min(node_rate));
         let spacing = link_time.max(get_restore_time(self.network.nodes[0].link_rate)) * 2;
         let prefill: Vec<Request> =
@@ -272,8 +297,8 @@ impl<'a> Run<'a> {
 
     /// Returns the factor by which `demand`, which arrives within `duration`, can grow on balanced links.
     fn compute_headroom(&self, demand: Demand, duration: Duration) -> f64 {
-        let [node_rate, host_rate] = [&self.network.nodes, &self.network.hosts]
-            .map(|machines| machines.iter().map(|machine| machine.link_rate).sum::<f64>());
+        let node_rate = self.options.count_nodes() as f64 * self.network.nodes[0].link_rate;
+        let host_rate = self.options.count_hosts() as f64 * self.network.hosts[0].link_rate;
         let block_count = demand.lru_prefix_blocks.max(demand.requested_blocks - demand.lru_prefix_blocks);
         duration.as_secs_f64() / (block_count as f64 * self.get_block_seconds(node_rate.min(host_rate)))
     }
@@ -298,6 +323,7 @@ impl<'a> Run<'a> {
             duration: lead_time + duration,
             warmup_fraction: lead_time.div_duration_f64(lead_time + duration),
             interval: Duration::from_secs(1),
+            compute_time_per_block: self.options.compute_time_per_block,
         };
         self.clients.prepare_schedule(&schedule)?;
         self.start_schedule()?;
@@ -320,12 +346,40 @@ impl<'a> Run<'a> {
         if !matches!(step.failures[..], [] | ["p99"]) {
             self.network.set_throttled(false)?;
             self.wait_for_recovery()?;
-            if matches!(self.result.workload, Workload::Conversations | Workload::Trace) {
+            if self.result.workload.extends_prefixes() {
                 // Later requests extend the prefixes that this step failed to store.
                 self.run_closed_loop(&schedule.requests)?;
             }
             self.network.set_throttled(true)?;
         }
         Ok(step)
+    }
+
+    /// Runs the load for `duration` with the faults of the options.
+    fn measure_timeline(&mut self, duration: Duration) -> Result<Timeline> {
+        let (options, network) = (self.options, self.network);
+        let mut requests = Vec::new();
+        for second in 0..duration.as_secs() {
+            let load = options.fault.iter().find_map(|fault| fault.get_load(second));
+            let (start, length) = (Duration::from_secs(second), Duration::from_secs(1));
+            requests.extend(self.traffic.take_requests(load.unwrap_or(options.timeline_load), start, length));
+        }
+        self.prepare_workload(&mut requests)?;
+        self.clients.prepare_schedule(&Schedule {
+            duration,
+            warmup_fraction: 0.0,
+            compute_time_per_block: options.compute_time_per_block,
+            ..Schedule::new(requests)
+        })?;
+        let start = self.start_schedule()?;
+        let injector = Injector { options, network, servers: &self.servers, start, end: start + duration };
+        let faults = if self.is_reference { &[][..] } else { &options.fault };
+        let (utilization, injections) = thread::scope(|scope| {
+            let observer = scope.spawn(|| measure_utilization(network, duration));
+            let injections = injector.inject_faults(place_faults(faults, options.count_nodes()));
+            (observer.join().expect("the observer panicked"), injections)
+        });
+        let statistics = self.collect_statistics()?;
+        Ok(Timeline::new(statistics, duration, injections?, utilization?))
     }
 }

@@ -8,52 +8,68 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use kvfence_local::Process;
+use kvfence_local::{Process, fetch_page};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::network::{Network, ROUTER_ADDRESS, SCRATCH_DIRECTORY};
-use super::options::{Membership, System};
-use super::{LinksOptions, map_in_parallel};
+use super::options::{LinksOptions, Membership, System};
+use super::parallel::map_in_parallel;
 use crate::worker::{create_bound_command, read_output};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A process that can be started again. Dropping it kills the process.
 pub struct Server {
     /// The program and its arguments.
     template: Command,
     log_path: PathBuf,
-    pub process: Process,
+    readiness: Readiness,
+    /// `None` before the first start.
+    process: Option<Process>,
+}
+
+/// How a server shows that it is ready.
+enum Readiness {
+    /// This address accepts connections.
+    Connection(String),
+    /// `/readyz` of this admin address succeeds.
+    Endpoint(String),
 }
 
 impl Server {
-    fn start(template: Command, log_path: PathBuf) -> Result<Self> {
-        Ok(Self { process: Self::spawn_process(&template, &log_path)?, template, log_path })
-    }
-
-    fn spawn_process(template: &Command, log_path: &Path) -> Result<Process> {
-        let log = File::options().create(true).append(true).open(log_path);
-        let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
-        let mut command = Command::new(template.get_program());
-        command.args(template.get_args()).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
-        Process::spawn(command)
-    }
-
-    /// Starts the process again after it was killed.
-    pub fn restart(&mut self) -> Result<()> {
+    /// Starts the process, for the first time or after its exit.
+    pub fn start(&mut self) -> Result<()> {
+        let log = File::options().create(true).append(true).open(&self.log_path);
+        let log = log.with_context(|| format!("cannot open {}", self.log_path.display()))?;
         // A coordinator that restarts must wait for the leases of its predecessor.
-        let mut template = Command::new(self.template.get_program());
-        template.args(self.template.get_args().filter(|argument| *argument != "--new-cluster"));
-        self.process = Self::spawn_process(&template, &self.log_path)?;
+        let arguments = self
+            .template
+            .get_args()
+            .filter(|argument| self.process.is_none() || *argument != "--new-cluster");
+        let mut command = Command::new(self.template.get_program());
+        command.args(arguments).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
+        self.process = Some(Process::spawn(command)?);
         Ok(())
     }
 
-    /// Fails with the end of the log if the process exits or `is_ready` stays false.
-    fn wait_until_ready(&mut self, is_ready: impl Fn() -> bool) -> Result<()> {
+    pub fn get_process(&mut self) -> Result<&mut Process> {
+        self.process.as_mut().with_context(|| format!("{:?} has not been started", self.template))
+    }
+
+    pub fn is_ready(&self) -> bool {
+        match &self.readiness {
+            Readiness::Connection(address) => TcpStream::connect(address).is_ok(),
+            Readiness::Endpoint(address) => fetch_page(address, "/readyz").is_ok(),
+        }
+    }
+
+    /// Fails with the end of the log if the process exits or `condition` stays false.
+    fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) -> Result<()> {
         let deadline = Instant::now() + STARTUP_TIMEOUT;
-        while !is_ready() {
-            if self.process.get_exit_status()?.is_some() || Instant::now() > deadline {
+        while !condition(self) {
+            if self.get_process()?.get_exit_status()?.is_some() || Instant::now() > deadline {
                 let log = fs::read_to_string(&self.log_path)?;
                 let last_lines: Vec<&str> = log.lines().rev().take(5).collect();
                 bail!(
@@ -69,9 +85,11 @@ impl Server {
 }
 
 pub struct Servers {
-    pub nodes: Vec<Server>,
+    /// One for each of the network's node machines, started or not.
+    pub nodes: Vec<Mutex<Server>>,
     /// The membership store of kvfence.
-    pub store: Option<Server>,
+    pub store: Option<Mutex<Server>>,
+    /// The addresses of the nodes that ran from the start.
     pub addresses: Vec<String>,
     /// The clients' credential for kvfence.
     pub token: String,
@@ -93,12 +111,12 @@ fn create_store_command(options: &LinksOptions, program: &Path, directory: &Path
 }
 
 impl Servers {
-    /// Returns once every node serves. `programs` is the directory of `kvfence`.
+    /// Returns once the nodes `node_indexes` serve. `programs` is the directory of `kvfence`.
     pub fn start(
         options: &LinksOptions,
         network: &Network,
-        system: System,
-        programs: &Path,
+        (system, programs): (System, &Path),
+        node_indexes: &[usize],
         seed: u64,
     ) -> Result<Self> {
         let directory = TempDir::new_in(SCRATCH_DIRECTORY)?;
@@ -116,9 +134,12 @@ impl Servers {
                 Command::new(&program).args(["token", "--all-tenants", "--secret-file"]).arg(&secret_path),
             )?;
             let (command, url) = create_store_command(options, &program, directory.path());
-            let mut server = Server::start(command, get_log_path("store"))?;
-            server.wait_until_ready(|| TcpStream::connect((ROUTER_ADDRESS, 7400)).is_ok())?;
-            (store, membership_url) = (Some(server), url);
+            let readiness = Readiness::Connection(format!("{ROUTER_ADDRESS}:7400"));
+            let mut server =
+                Server { template: command, log_path: get_log_path("store"), readiness, process: None };
+            server.start()?;
+            server.wait_until(Server::is_ready)?;
+            (store, membership_url) = (Some(Mutex::new(server)), url);
         }
         let addresses: Vec<String> =
             network.nodes.iter().map(|node| format!("{}:7401", node.get_address())).collect();
@@ -131,11 +152,14 @@ impl Servers {
                 } else {
                     Path::new("memcached")
                 });
+                let mut readiness = Readiness::Connection(address.clone());
                 if system.is_kvfence() {
+                    let admin_address = format!("{}:7501", machine.get_address());
                     let flags = format!(
-                        "node --name node-{seed}-{index} --listen {address} --threads {threads} --memory {memory_bytes} \
-                     --membership {membership_url} --secret-file"
+                        "node --name node-{seed}-{index} --listen {address} --admin-listen {admin_address} \
+                         --threads {threads} --memory {memory_bytes} --membership {membership_url} --secret-file"
                     );
+                    readiness = Readiness::Endpoint(admin_address);
                     command.args(flags.split(' ')).arg(&secret_path).args(&options.node_argument);
                 } else {
                     // Slab classes and item headers waste up to a fifth of memcached's memory, and
@@ -148,21 +172,26 @@ impl Servers {
                     );
                     command.args(flags.split(' '));
                 }
-                let mut server = Server::start(command, get_log_path(&format!("node{index}")))?;
-                server.wait_until_ready(|| TcpStream::connect(address).is_ok())?;
-                Ok(server)
+                let log_path = get_log_path(&format!("node{index}"));
+                let mut server = Server { template: command, log_path, readiness, process: None };
+                if node_indexes.contains(&index) {
+                    server.start()?;
+                    server.wait_until(Server::is_ready)?;
+                }
+                Ok(Mutex::new(server))
             },
         )?;
-        let mut servers = Self { nodes, store, addresses, token, _directory: directory };
+        let addresses = node_indexes.iter().map(|&index| addresses[index].clone()).collect();
+        let servers = Self { nodes, store, addresses, token, _directory: directory };
         if system.is_kvfence() {
-            servers.wait_for_ring(&program)?;
+            servers.wait_for_ring(&program, node_indexes[0])?;
         }
         Ok(servers)
     }
 
-    fn wait_for_ring(&mut self, program: &Path) -> Result<()> {
+    fn wait_for_ring(&self, program: &Path, first_node_index: usize) -> Result<()> {
         let (address, node_count) = (&self.addresses[0], self.addresses.len());
-        self.nodes[0].wait_until_ready(|| {
+        self.nodes[first_node_index].lock().wait_until(|_| {
             let mut command = Command::new(program);
             command.args(["status", "--json", "--seeds", address]).env("KVFENCE_TOKEN", &self.token);
             let status = command.output().ok().and_then(|output| serde_json::from_slice(&output.stdout).ok());
@@ -176,6 +205,7 @@ impl Servers {
 impl Drop for Servers {
     /// The kernel frees the nodes' memory in parallel.
     fn drop(&mut self) {
-        self.nodes.iter_mut().for_each(|node| _ = node.process.request_kill());
+        let processes = self.nodes.iter_mut().filter_map(|node| node.get_mut().process.as_mut());
+        processes.for_each(|process| _ = process.request_kill());
     }
 }

@@ -23,6 +23,10 @@ const MAX_LOAD: f64 = 100.0;
 pub struct Figures {
     pub requests: u64,
     pub restore_ms: Percentiles,
+    /// From the scheduled arrival until all blocks are restored or computed.
+    pub ready_ms: Percentiles,
+    /// The compute time of the blocks behind the prefixes.
+    pub compute_seconds: f64,
     pub prefix_hit_rate: f64,
     /// Restores that were not cut short by a timeout, a refusal or a failure, over all restores.
     pub complete_restore_rate: f64,
@@ -37,6 +41,8 @@ impl Figures {
         Self {
             requests: counts.requests,
             restore_ms: counts.restore_latency.compute_percentiles(),
+            ready_ms: counts.ready_latency.compute_percentiles(),
+            compute_seconds: counts.compute_time.as_secs_f64(),
             prefix_hit_rate: counts.compute_prefix_hit_rate(),
             complete_restore_rate: 1.0 - counts.truncated_restores as f64 / counts.requests.max(1) as f64,
             write_success_rate: counts.compute_write_success_rate(),
@@ -80,6 +86,11 @@ pub struct Step {
     pub report: Option<Report>,
 }
 
+/// Whether the machine's CPUs delayed the requests.
+pub fn is_machine_limited(cpu_use: f64, dispatch_delay_p99_ms: f64) -> bool {
+    cpu_use > MAX_CPU_USE || dispatch_delay_p99_ms > MAX_DISPATCH_DELAY_MS
+}
+
 impl Step {
     /// Sets `failures` and `is_machine_limited` from the other fields.
     pub fn apply_criteria(mut self) -> Self {
@@ -91,8 +102,7 @@ impl Step {
             ("writes", self.figures.write_success_rate >= MIN_SUCCESS_RATE),
         ];
         self.failures = criteria.into_iter().filter(|(_, is_met)| !is_met).map(|(name, _)| name).collect();
-        self.is_machine_limited =
-            self.utilization.cpu_use > MAX_CPU_USE || self.dispatch_delay_p99_ms > MAX_DISPATCH_DELAY_MS;
+        self.is_machine_limited = is_machine_limited(self.utilization.cpu_use, self.dispatch_delay_p99_ms);
         self
     }
 }

@@ -4,10 +4,10 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::LinksOptions;
-use super::options::System;
+use super::options::{LinksOptions, System};
 use super::run::RunResult;
 use super::step::{Step, find_bounds};
+use super::timeline::FaultEffect;
 use super::traffic::Workload;
 
 /// Returns the median, or `None` without values.
@@ -131,7 +131,7 @@ impl Summary<'_> {
 
     fn format_phases(&self) -> impl Iterator<Item = String> {
         let timelines: Vec<_> = self.runs.iter().filter_map(|run| run.timeline.as_ref()).collect();
-        (0..timelines.first().map_or(0, |timeline| timeline.phases.len())).map(move |index| {
+        (0..timelines.iter().map(|timeline| timeline.phases.len()).min().unwrap_or(0)).map(move |index| {
             let phases = || timelines.iter().map(|timeline| &timeline.phases[index]);
             format!(
                 "{}: p99 {:.0} max {:.0} hit {:.3} goodput {:.0}/s",
@@ -141,6 +141,23 @@ impl Summary<'_> {
                 compute_median(phases().map(|phase| phase.figures.prefix_hit_rate)).unwrap_or(0.0),
                 compute_median(phases().map(|phase| phase.figures.hits_per_second)).unwrap_or(0.0),
             )
+        })
+    }
+
+    fn format_faults(&self) -> impl Iterator<Item = String> {
+        let timelines: Vec<_> = self.runs.iter().filter_map(|run| run.timeline.as_ref()).collect();
+        (0..timelines.first().map_or(0, |timeline| timeline.faults.len())).filter_map(move |index| {
+            let get_median = |get_value: fn(&FaultEffect) -> Option<f64>| {
+                compute_median(timelines.iter().filter_map(|timeline| get_value(&timeline.faults[index])))
+            };
+            let recomputation = get_median(|fault| fault.recomputation_seconds).map(|seconds| {
+                let is_complete = timelines.iter().all(|timeline| timeline.faults[index].is_complete);
+                format!(" recomputation {seconds:.0} s{}", if is_complete { "" } else { " (INCOMPLETE)" })
+            });
+            let pace = get_median(|fault| compute_median(fault.injection.restart_seconds.iter().copied()))
+                .map(|seconds| format!(" {seconds:.1} s a node"));
+            let figures: String = recomputation.into_iter().chain(pace).collect();
+            (!figures.is_empty()).then(|| format!("{}:{figures}", timelines[0].faults[index].injection.name))
         })
     }
 }
@@ -166,7 +183,15 @@ impl fmt::Display for Summary<'_> {
             let hit_rate = idle_restores().map(|idle| idle.figures.prefix_hit_rate).fold(1.0, f64::min);
             parts.push(format!("idle: p50 {p50:.1} (link {:.1}) hit {hit_rate:.3}", first.link_ms));
         }
-        parts.extend(self.format_phases());
+        parts.extend(self.format_phases().chain(self.format_faults()));
+        if self
+            .runs
+            .iter()
+            .filter_map(|run| run.timeline.as_ref())
+            .any(|timeline| timeline.is_machine_limited)
+        {
+            parts.push("timeline MACHINE-LIMITED".to_owned());
+        }
         write!(formatter, "{} {}: {}", self.workload, self.system.get_name(), parts.join("; "))
     }
 }

@@ -1,145 +1,52 @@
-//! A run with faults, and its figures for each second.
+//! The figures of a run with faults: for each second, each phase and each fault.
 
-use std::str::FromStr;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::ops::Range;
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use humantime::parse_duration;
-use kvfence_replay::{Counts, Schedule};
+use kvfence_replay::{Counts, Statistics};
 use serde::Serialize;
 
-use super::LinksOptions;
-use super::network::{LinkState, set_links};
-use super::options::parse_factor;
-use super::run::Run;
-use super::step::Figures;
+use super::injection::Injection;
+use super::step::{Figures, Utilization, is_machine_limited};
 
 /// The time that a system gets to react to the start or the end of a fault.
-const REACTION_SECONDS: u64 = 2;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum FaultKind {
-    Kill,
-    Pause,
-    Cut,
-    /// The node's link has this rate, in Gbit/s.
-    Limit(f64),
-    StorePause,
-    StoreKill,
-    /// The load is this multiple of the peak.
-    Load(f64),
-}
-
-/// A fault and its period, in whole seconds.
-#[derive(Clone, Debug, Serialize)]
-pub struct Fault {
-    pub name: String,
-    #[serde(skip)]
-    kind: FaultKind,
-    pub start_seconds: u64,
-    /// `None` if it lasts to the end of the run.
-    pub end_seconds: Option<u64>,
-    /// By default, the fault's index in the list, modulo the number of nodes.
-    node_index: Option<usize>,
-}
-
-fn parse_seconds(text: &str) -> Result<u64> {
-    let duration = parse_duration(text)?;
-    ensure!(duration.subsec_nanos() == 0, "{text} is not a whole number of seconds");
-    Ok(duration.as_secs())
-}
-
-impl FromStr for Fault {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let (name, period) = text.split_once('@').context("expected KIND@START[+DURATION][:NODE]")?;
-        let kind = match name.split_once('=').unwrap_or((name, "")) {
-            ("kill", "") => FaultKind::Kill,
-            ("pause", "") => FaultKind::Pause,
-            ("cut", "") => FaultKind::Cut,
-            ("store-pause", "") => FaultKind::StorePause,
-            ("store-kill", "") => FaultKind::StoreKill,
-            ("limit", gbit) => FaultKind::Limit(parse_factor(gbit)?),
-            ("load", load) => FaultKind::Load(parse_factor(load)?),
-            _ => bail!("expected kill, pause, cut, limit=GBIT, store-pause, store-kill or load=F before @"),
-        };
-        let (period, node) =
-            period.split_once(':').map_or((period, None), |(period, node)| (period, Some(node)));
-        let (start, duration) =
-            period.split_once('+').map_or((period, None), |(start, rest)| (start, Some(rest)));
-        let start_seconds = parse_seconds(start)?;
-        let end_seconds =
-            duration.map(parse_seconds).transpose()?.map(|seconds| seconds.saturating_add(start_seconds));
-        ensure!(end_seconds != Some(start_seconds), "the duration is 0");
-        Ok(Self {
-            name: name.to_owned(),
-            kind,
-            start_seconds,
-            end_seconds,
-            node_index: node.map(str::parse).transpose()?,
-        })
-    }
-}
-
-impl Fault {
-    pub(super) fn validate(&self, options: &LinksOptions) -> Result<()> {
-        let (name, run_seconds) = (&self.name, options.timeline.unwrap_or_default().as_secs());
-        ensure!(
-            self.start_seconds < run_seconds && self.end_seconds.is_none_or(|end| end <= run_seconds),
-            "the fault {name} does not lie within the --timeline of {run_seconds}s"
-        );
-        let node_index = self.node_index.unwrap_or(0);
-        ensure!(
-            node_index < options.nodes.into(),
-            "the fault {name} names node {node_index} of {}",
-            options.nodes
-        );
-        Ok(())
-    }
-
-    fn get_load(&self, second: u64) -> Option<f64> {
-        let FaultKind::Load(load) = self.kind else { return None };
-        (self.start_seconds..self.end_seconds.unwrap_or(u64::MAX)).contains(&second).then_some(load)
-    }
-
-    /// Starts or ends the fault. memcached has no membership store, so that store's faults do nothing to it.
-    fn set_active(&self, run: &mut Run, default_node_index: usize, is_active: bool) -> Result<()> {
-        let node_index = self.node_index.unwrap_or(default_node_index % run.network.nodes.len());
-        let machine = &run.network.nodes[node_index];
-        let server = match self.kind {
-            FaultKind::StorePause | FaultKind::StoreKill => run.servers.store.as_mut(),
-            _ => run.servers.nodes.get_mut(node_index),
-        };
-        let Some(server) = server else { return Ok(()) };
-        match (self.kind, is_active) {
-            (FaultKind::Kill | FaultKind::StoreKill, true) => server.process.kill(),
-            (FaultKind::Kill | FaultKind::StoreKill, false) => server.restart(),
-            (FaultKind::Pause | FaultKind::StorePause, true) => server.process.pause(),
-            (FaultKind::Pause | FaultKind::StorePause, false) => server.process.resume(),
-            (FaultKind::Cut, true) => set_links(vec![(machine, LinkState::Cut)]),
-            (FaultKind::Limit(gbit), true) => {
-                set_links(vec![(machine, LinkState::Limited(run.options.scale_rate(gbit)))])
-            }
-            (FaultKind::Cut | FaultKind::Limit(_), false) => {
-                set_links(vec![(machine, LinkState::Limited(machine.link_rate))])
-            }
-            (FaultKind::Load(_), _) => Ok(()),
-        }
-    }
-}
+const REACTION_SECONDS: usize = 2;
+/// The recomputation of a fault counts until this long after its last event.
+const RECOVERY_SECONDS: usize = 240;
 
 /// The time between two changes of the faults.
 #[derive(Serialize)]
 pub struct Phase {
     /// `start`, a fault's name, or `after` and a fault's name.
     pub name: String,
+    pub start_seconds: usize,
     /// The longest restore of the whole phase.
     pub max_restore_ms: f64,
     /// Leaves out the first two seconds, unless the phase has no more.
     #[serde(flatten)]
     pub figures: Figures,
+    pub first_10s: Figures,
+    /// `None` if the phase is shorter.
+    pub from_5s: Option<Figures>,
+    pub from_30s: Option<Figures>,
+    /// The lowest prefix hit rate of any consecutive seconds; `None` if the phase is shorter.
+    pub min_hit_rate_2s: Option<f64>,
+    pub min_hit_rate_5s: Option<f64>,
+}
+
+/// The cost of one fault.
+#[derive(Serialize)]
+pub struct FaultEffect {
+    #[serde(flatten)]
+    pub injection: Injection,
+    /// From the fault's start until 240 s after its last event, the next fault or the end of the run.
+    pub counted_seconds: Range<usize>,
+    /// Whether `counted_seconds` lasts until 240 s after the last event.
+    pub is_complete: bool,
+    /// The compute time in `counted_seconds` beyond that of the reference run; `None` without that run.
+    pub recomputation_seconds: Option<f64>,
+    /// The requests from the fault's start to its last event, or to its end if that is later.
+    pub during: Figures,
 }
 
 #[derive(Serialize)]
@@ -147,6 +54,14 @@ pub struct Timeline {
     /// The requests that arrived in each second.
     pub seconds: Vec<Figures>,
     pub phases: Vec<Phase>,
+    pub faults: Vec<FaultEffect>,
+    #[serde(flatten)]
+    pub utilization: Utilization,
+    pub dispatch_delay_p99_ms: f64,
+    pub max_buffer_wait_ms: f64,
+    pub is_machine_limited: bool,
+    /// The same requests without the faults.
+    pub reference: Option<Box<Timeline>>,
 }
 
 fn summarize_seconds(seconds: &[Counts]) -> Figures {
@@ -155,42 +70,126 @@ fn summarize_seconds(seconds: &[Counts]) -> Figures {
     Figures::new(&total, seconds.len() as f64)
 }
 
-/// Runs the load for `duration` with the faults of the options.
-pub fn measure_timeline(run: &mut Run, duration: Duration) -> Result<Timeline> {
-    let (options, second_count) = (run.options, duration.as_secs());
-    let mut requests = Vec::new();
-    for second in 0..second_count {
-        let load =
-            options.fault.iter().find_map(|fault| fault.get_load(second)).unwrap_or(options.timeline_load);
-        requests.extend(run.traffic.take_requests(load, Duration::from_secs(second), Duration::from_secs(1)));
-    }
-    let mut events = Vec::new();
-    for (index, fault) in options.fault.iter().enumerate() {
-        events.push((fault.start_seconds, true, index));
-        events.extend(fault.end_seconds.map(|second| (second, false, index)));
-    }
-    events.sort_unstable();
-    run.prepare_workload(&mut requests)?;
-    run.clients.prepare_schedule(&Schedule { duration, warmup_fraction: 0.0, ..Schedule::new(requests) })?;
-    let start = run.start_schedule()?;
-    let mut boundaries = vec![(0, "start".to_owned())];
-    for (second, is_active, index) in events {
-        thread::sleep((start + Duration::from_secs(second)).saturating_duration_since(Instant::now()));
-        let fault = &options.fault[index];
-        fault.set_active(run, index, is_active)?;
-        boundaries.push((second, format!("{}{}", if is_active { "" } else { "after " }, fault.name)));
-    }
-    boundaries.push((second_count, String::new()));
-    let mut seconds = run.collect_statistics()?.timeline;
-    seconds.resize_with(second_count as usize, Counts::default);
-    let phases = boundaries.windows(2).filter(|pair| pair[0].0 < pair[1].0).map(|pair| {
-        let phase = &seconds[pair[0].0 as usize..pair[1].0 as usize];
-        let settled = phase.get(REACTION_SECONDS as usize..).filter(|settled| !settled.is_empty());
-        Phase {
-            name: pair[0].1.clone(),
-            max_restore_ms: summarize_seconds(phase).restore_ms.max,
-            figures: summarize_seconds(settled.unwrap_or(phase)),
+impl Phase {
+    fn new(name: String, start_seconds: usize, seconds: &[Counts]) -> Self {
+        let summarize_from =
+            |start| seconds.get(start..).filter(|rest| !rest.is_empty()).map(summarize_seconds);
+        let find_min_hit_rate = |length| {
+            let windows =
+                seconds.windows(length).map(summarize_seconds).filter(|figures| figures.requests > 0);
+            windows.map(|figures| figures.prefix_hit_rate).reduce(f64::min)
+        };
+        let whole = summarize_seconds(seconds);
+        Self {
+            name,
+            start_seconds,
+            max_restore_ms: whole.restore_ms.max,
+            figures: summarize_from(REACTION_SECONDS).unwrap_or(whole),
+            first_10s: summarize_seconds(&seconds[..seconds.len().min(10)]),
+            from_5s: summarize_from(5),
+            from_30s: summarize_from(30),
+            min_hit_rate_2s: find_min_hit_rate(2),
+            min_hit_rate_5s: find_min_hit_rate(5),
         }
-    });
-    Ok(Timeline { phases: phases.collect(), seconds: seconds.chunks(1).map(summarize_seconds).collect() })
+    }
+}
+
+impl FaultEffect {
+    /// `fault_starts` has the start of every fault.
+    fn new(injection: Injection, fault_starts: &[usize], seconds: &[Counts]) -> Self {
+        let start = injection.start_seconds as usize;
+        let last_event = injection.last_event_seconds.map_or(seconds.len(), |time| time as usize);
+        let complete_end = last_event + RECOVERY_SECONDS;
+        let later_starts = fault_starts.iter().copied().filter(|&other| other > start);
+        let end = later_starts.fold(complete_end.min(seconds.len()), usize::min);
+        let active_end = (last_event + 1).max(injection.end_seconds.unwrap_or(0) as usize).min(seconds.len());
+        Self {
+            injection,
+            counted_seconds: start..end,
+            is_complete: end == complete_end,
+            recomputation_seconds: None,
+            during: summarize_seconds(&seconds[start..active_end]),
+        }
+    }
+}
+
+impl Timeline {
+    pub fn new(
+        statistics: Statistics,
+        duration: Duration,
+        injections: Vec<Injection>,
+        utilization: Utilization,
+    ) -> Self {
+        let (report, mut seconds) = (statistics.build_report(), statistics.timeline);
+        seconds.resize_with(duration.as_secs() as usize, Counts::default);
+        let mut boundaries = vec![(0, "start".to_owned())];
+        for Injection { name, end_seconds, .. } in &injections {
+            boundaries
+                .extend(end_seconds.map(|end| (seconds.len().min(end as usize), format!("after {name}"))));
+        }
+        let fault_starts =
+            Vec::from_iter(injections.iter().map(|injection| injection.start_seconds as usize));
+        boundaries
+            .extend(fault_starts.iter().zip(&injections).map(|(&start, fault)| (start, fault.name.clone())));
+        boundaries.push((seconds.len(), String::new()));
+        boundaries.sort_by_key(|&(second, _)| second);
+        let phases = boundaries.windows(2).filter(|pair| pair[0].0 < pair[1].0);
+        let phases =
+            phases.map(|pair| Phase::new(pair[0].1.clone(), pair[0].0, &seconds[pair[0].0..pair[1].0]));
+        let faults =
+            injections.into_iter().map(|injection| FaultEffect::new(injection, &fault_starts, &seconds));
+        Self {
+            phases: phases.collect(),
+            faults: faults.collect(),
+            seconds: seconds.chunks(1).map(summarize_seconds).collect(),
+            dispatch_delay_p99_ms: report.dispatch_delay_ms.p99,
+            max_buffer_wait_ms: report.buffer_wait_ms.max,
+            is_machine_limited: is_machine_limited(utilization.cpu_use, report.dispatch_delay_ms.p99),
+            utilization,
+            reference: None,
+        }
+    }
+
+    /// Sets the recomputation of each fault from `reference`, which had the same requests and no fault.
+    pub fn add_reference(&mut self, reference: Self) {
+        for fault in &mut self.faults {
+            let differences = fault.counted_seconds.clone().map(|second| {
+                self.seconds[second].compute_seconds - reference.seconds[second].compute_seconds
+            });
+            fault.recomputation_seconds = Some(differences.sum());
+        }
+        self.is_machine_limited |= reference.is_machine_limited;
+        self.reference = Some(Box::new(reference));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each of `periods` is a start and a last event. Each second has `compute_seconds`.
+    fn create_timeline(periods: &[(u64, u64)], compute_seconds: u64) -> Timeline {
+        let injections = periods.iter().map(|&(start_seconds, end_seconds)| Injection {
+            name: "pause".to_owned(),
+            start_seconds,
+            end_seconds: Some(end_seconds),
+            last_event_seconds: Some(end_seconds as f64 + 0.01),
+            restart_seconds: Vec::new(),
+        });
+        let mut statistics = Statistics::default();
+        let counts = Counts { compute_time: Duration::from_secs(compute_seconds), ..Counts::default() };
+        statistics.timeline = vec![counts; 600];
+        Timeline::new(statistics, Duration::from_secs(600), injections.collect(), Utilization::default())
+    }
+
+    #[test]
+    fn recomputation_counts_until_240_s_after_the_last_event_or_is_marked_incomplete() {
+        let mut timeline = create_timeline(&[(10, 30), (300, 310), (400, 410)], 5);
+        timeline.add_reference(create_timeline(&[], 3));
+        let effects = timeline.faults.iter().map(|fault| (fault.recomputation_seconds, fault.is_complete));
+        assert_eq!(
+            Vec::from_iter(effects),
+            [(Some(520.0), true), (Some(200.0), false), (Some(400.0), false)]
+        );
+    }
 }

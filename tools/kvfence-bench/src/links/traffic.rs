@@ -11,13 +11,13 @@ use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use kvfence_standin::{
     BLOCK_TOKENS, LruModel, PrefixLevel, Request, RequestStream, Tellwick, TokenSegment, add_engine_caches,
-    generate_conversations, repeat_trace,
+    generate_conversations, repeat_trace, route_to_home_clients, shift_popularity,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde::{Serialize, Serializer};
 
-use super::LinksOptions;
+use super::options::LinksOptions;
 
 /// The length of the mean prompt, which the flash crowd and the restores on idle links request.
 pub const MEAN_PROMPT_BLOCKS: usize = 80;
@@ -25,6 +25,12 @@ const FLASH_CROWD_SHARE: f64 = 0.5;
 const ENGINE_CACHE: ByteSize = ByteSize::gib(16);
 /// Traffic that only the engines' caches see, so that they are full.
 const ENGINE_WARMUP: Duration = Duration::from_secs(600);
+/// The share of a conversation's turns that go to its home client.
+const STICKY_SHARE: f64 = 0.9;
+/// The time at the peak for which a prompt keeps its rank in [`Workload::ShiftingPopularity`].
+const SHIFT_PERIOD: Duration = Duration::from_secs(120);
+/// The nodes are all full once they were offered this multiple of their capacity.
+const FILL_FACTOR: f64 = 1.2;
 
 /// See `docs/benchmarks.md`.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,11 +44,14 @@ pub enum Workload {
     EngineCache,
     FlashCrowd,
     Conversations,
+    StickyConversations,
+    StickyEngineCache,
+    ShiftingPopularity,
     EmptyCaches,
     Trace,
 }
 
-const WORKLOAD_NAMES: [(&str, Workload); 9] = [
+const WORKLOAD_NAMES: [(&str, Workload); 12] = [
     ("tellwick", Workload::Tellwick),
     ("system-prompts", Workload::SystemPrompts),
     ("tree", Workload::Tree),
@@ -50,6 +59,9 @@ const WORKLOAD_NAMES: [(&str, Workload); 9] = [
     ("engine-cache", Workload::EngineCache),
     ("flash-crowd", Workload::FlashCrowd),
     ("conversations", Workload::Conversations),
+    ("sticky-conversations", Workload::StickyConversations),
+    ("sticky-engine-cache", Workload::StickyEngineCache),
+    ("shifting-popularity", Workload::ShiftingPopularity),
     ("empty-caches", Workload::EmptyCaches),
     ("trace", Workload::Trace),
 ];
@@ -85,6 +97,18 @@ impl Serialize for Workload {
 }
 
 impl Workload {
+    /// Whether requests extend the blocks that earlier requests stored.
+    pub fn extends_prefixes(self) -> bool {
+        matches!(
+            self,
+            Self::Conversations | Self::StickyConversations | Self::StickyEngineCache | Self::Trace
+        )
+    }
+
+    pub fn has_engine_caches(self) -> bool {
+        matches!(self, Self::EngineCache | Self::StickyEngineCache)
+    }
+
     /// Returns the parameters of the prompts and arrivals.
     pub fn build_parameters(self, options: &LinksOptions, seed: u64) -> Tellwick {
         let mut parameters = Tellwick::new(options.get_scale(), seed);
@@ -120,6 +144,8 @@ pub struct Traffic {
     requests: Peekable<RequestStream>,
     parameters: Tellwick,
     model: LruModel,
+    /// Blocks that the nodes must still be offered until all of them are full.
+    unfilled_blocks: usize,
     random: StdRng,
 }
 
@@ -129,23 +155,42 @@ impl Traffic {
         let parameters = workload.build_parameters(options, seed);
         let (prefill, mut requests) = match workload {
             Workload::Conversations => generate_conversations(&parameters)?,
+            Workload::StickyConversations | Workload::StickyEngineCache => {
+                let (prefill, requests) = generate_conversations(&parameters)?;
+                (prefill, route_to_home_clients(requests, STICKY_SHARE, &parameters))
+            }
+            Workload::ShiftingPopularity => {
+                (parameters.generate_prefill()?.collect(), shift_popularity(&parameters, SHIFT_PERIOD)?)
+            }
             Workload::Trace => {
                 let requests = repeat_trace(trace.to_vec(), options.trace_copies.get().into(), &parameters);
                 (Vec::new(), requests.context("the trace has no full block")?)
             }
             _ => (parameters.generate_prefill()?.collect(), parameters.generate_requests(Duration::MAX)?),
         };
-        let mut origin = Duration::ZERO;
-        if workload == Workload::EngineCache {
-            origin = ENGINE_WARMUP;
+        // Conversations that only the engines saw would be absent from the nodes.
+        let origin = if workload == Workload::EngineCache { ENGINE_WARMUP } else { Duration::ZERO };
+        if workload.has_engine_caches() {
             let filtered = add_engine_caches(requests, LinksOptions::count_blocks(ENGINE_CACHE));
-            requests = Box::new(filtered.skip_while(|request| request.arrival < ENGINE_WARMUP));
+            requests = Box::new(filtered.skip_while(move |request| request.arrival < origin));
         }
-        let mut model =
-            LruModel::new(LinksOptions::count_blocks(options.node_memory) * usize::from(options.nodes));
-        prefill.iter().for_each(|request| _ = model.serve_request(request));
-        let (requests, random) = (requests.peekable(), StdRng::seed_from_u64(!seed));
-        Ok(Self { prefill, position: Duration::ZERO, origin, requests, parameters, model, random })
+        let capacity_blocks = LinksOptions::count_blocks(options.node_memory) * options.count_nodes();
+        let mut traffic = Self {
+            prefill: Vec::new(),
+            position: Duration::ZERO,
+            origin,
+            requests: requests.peekable(),
+            parameters,
+            model: LruModel::new(capacity_blocks),
+            unfilled_blocks: (capacity_blocks as f64 * FILL_FACTOR) as usize,
+            random: StdRng::seed_from_u64(!seed),
+        };
+        traffic.record_requests(&prefill);
+        Ok(Self { prefill, ..traffic })
+    }
+
+    pub fn has_filled_nodes(&self) -> bool {
+        self.unfilled_blocks == 0
     }
 
     /// Returns the next requests, which arrive at `load` times the peak from `start` for `duration`.
@@ -197,6 +242,8 @@ impl Traffic {
             demand.requested_blocks += request.count_blocks() - request.engine_blocks;
             demand.lru_prefix_blocks += self.model.serve_request(request);
         }
+        self.unfilled_blocks =
+            self.unfilled_blocks.saturating_sub(demand.requested_blocks - demand.lru_prefix_blocks);
         demand
     }
 }
