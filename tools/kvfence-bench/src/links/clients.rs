@@ -1,4 +1,4 @@
-//! The client processes of one system: a `replay --worker` for each client, on its host.
+//! The client processes of one system: a `replay --worker` for each client or each host.
 
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
@@ -59,20 +59,25 @@ impl Clients {
         };
         let cache_directories: Vec<PathBuf> =
             (0..cache_count).map(|index| format!("{SCRATCH_DIRECTORY}/cache-{index}").into()).collect();
+        let process_count =
+            if options.process_per_host { options.count_hosts() } else { options.count_clients() };
+        let clients_per_process = (options.count_clients() / process_count) as u64;
         let backend = match system.is_kvfence() {
             true => format!("kvfence --threads {}", options.count_threads()),
+            // The memcached clients of a process share their connections.
             false => format!(
                 "memcached-async --connections {} --window {}",
-                options.memcached_connections, options.memcached_window
+                u64::from(options.memcached_connections.get()) * clients_per_process,
+                options.memcached_window
             ),
         };
         let flags = format!(
             "replay --worker --workload tellwick --verify sampled --backend {backend} --block-bytes {} --buffer-memory {} --seeds {}",
             options.get_block_bytes(),
-            options.buffer_memory.0 / options.divisor,
+            options.buffer_memory.0 * clients_per_process / options.divisor,
             servers.addresses.join(","),
         );
-        let commands = (0..options.count_clients()).map(|id| {
+        let commands = (0..process_count).map(|id| {
             let mut command = network.hosts[id % network.hosts.len()].create_command(&program);
             command.args(flags.split(' '));
             if !is_first_release {
@@ -130,8 +135,11 @@ impl Clients {
         if self.workers.is_empty() {
             self.start_processes()?;
         }
-        for (worker, id) in self.workers.iter_mut().zip(0..) {
-            let requests = schedule.requests.iter().filter(|request| request.client == id).cloned().collect();
+        let mut parts = vec![Vec::new(); self.workers.len()];
+        for request in &schedule.requests {
+            parts[request.client as usize % self.workers.len()].push(request.clone());
+        }
+        for (worker, requests) in self.workers.iter_mut().zip(parts) {
             worker.send(&Job { has_successors: true, ..Job::new(Schedule { requests, ..*schedule }) })?;
         }
         self.workers.iter_mut().try_for_each(|worker| worker.receive::<String>().map(drop))
@@ -159,7 +167,7 @@ impl Clients {
         let next_index = AtomicUsize::new(0);
         map_in_parallel(0..count_cores(), |_| {
             while let Some(request) = requests.get(next_index.fetch_add(1, Ordering::Relaxed)) {
-                let mut worker = workers[request.client as usize].lock();
+                let mut worker = workers[request.client as usize % workers.len()].lock();
                 worker.send(&Job::new(create_schedule(vec![reschedule(request, Duration::ZERO)])))?;
                 worker.send(&"start")?;
                 worker.receive::<String>()?;

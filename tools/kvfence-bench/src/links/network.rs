@@ -90,7 +90,7 @@ impl Detour {
         }
         let additions: String = rules.iter().rev().map(|rule| format!("rule add {rule}\n")).collect();
         let setup =
-            format!("link set {device} txqueuelen 100000 up\nroute add default dev {device} table {table}\n");
+            format!("link set {device} txqueuelen 30000 up\nroute add default dev {device} table {table}\n");
         run_batch(Command::new("ip"), &(setup + &additions))?;
         Ok(Self { rules, _line: line })
     }

@@ -166,9 +166,12 @@ pub struct LinksOptions {
     /// Client hosts [default: 100 for 48 nodes]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4000), help_heading = "Deployment")]
     pub(super) hosts: Option<u16>,
-    /// Client processes on each host
+    /// Clients on each host, each a process by default
     #[arg(long, value_name = "N", default_value = "4", help_heading = "Deployment")]
     pub(super) clients_per_host: NonZero<u8>,
+    /// Run the clients of a host in one process, which needs less CPU time; each keeps its own connections
+    #[arg(long, help_heading = "Deployment")]
+    pub(super) process_per_host: bool,
     /// Link rate of a node, in each direction
     #[arg(long, value_name = "GBIT", default_value = "25", value_parser = parse_factor, help_heading = "Deployment")]
     pub(super) node_gbit: f64,
@@ -287,6 +290,10 @@ impl LinksOptions {
         ensure!(
             !self.colocate || self.round_trip.is_zero() || !self.fault.iter().any(Fault::is_impairment),
             "the faults delay and loss cannot be combined with both --colocate and --round-trip"
+        );
+        ensure!(
+            !self.process_per_host || !self.workload.contains(&Workload::PrivateCaches),
+            "the workload private-caches needs a process for each client, not --process-per-host"
         );
         let has_cache = self.systems.iter().any(|system| system.has_host_cache());
         let cache_bytes = if has_cache { self.host_cache.0 as f64 } else { 0.0 };

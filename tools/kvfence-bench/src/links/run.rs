@@ -90,6 +90,20 @@ fn read_cpu_ticks() -> Result<(f64, f64)> {
     Ok((ticks[3] + ticks[4], ticks.iter().sum()))
 }
 
+/// Returns the use of all CPUs in each second of `duration` from `start`.
+fn sample_cpu_use(start: Instant, duration: Duration) -> Result<Vec<f64>> {
+    let samples = (0..=duration.as_secs()).map(|second| {
+        thread::sleep(Duration::from_secs(second).saturating_sub(start.elapsed()));
+        read_cpu_ticks()
+    });
+    let samples = samples.collect::<Result<Vec<_>>>()?;
+    Ok(samples.windows(2).map(|pair| compute_cpu_use(pair[0], pair[1])).collect())
+}
+
+fn compute_cpu_use(first_ticks: (f64, f64), last_ticks: (f64, f64)) -> f64 {
+    1.0 - (last_ticks.0 - first_ticks.0) / (last_ticks.1 - first_ticks.1).max(1.0)
+}
+
 /// Observes the links and the CPUs for `duration`.
 fn measure_utilization(network: &Network, duration: Duration) -> Result<Utilization> {
     let (start, first_links, first_ticks) = (Instant::now(), network.read_busy_seconds()?, read_cpu_ticks()?);
@@ -104,7 +118,7 @@ fn measure_utilization(network: &Network, duration: Duration) -> Result<Utilizat
         busiest_link,
         busiest_link_use,
         mean_node_link_use: node_link_use / network.nodes.len() as f64,
-        cpu_use: 1.0 - (ticks.0 - first_ticks.0) / (ticks.1 - first_ticks.1),
+        cpu_use: compute_cpu_use(first_ticks, ticks),
     })
 }
 
@@ -374,12 +388,12 @@ impl<'a> Run<'a> {
         let start = self.start_schedule()?;
         let injector = Injector { options, network, servers: &self.servers, start, end: start + duration };
         let faults = if self.is_reference { &[][..] } else { &options.fault };
-        let (utilization, injections) = thread::scope(|scope| {
-            let observer = scope.spawn(|| measure_utilization(network, duration));
+        let (cpu_use, injections) = thread::scope(|scope| {
+            let observer = scope.spawn(|| sample_cpu_use(start, duration));
             let injections = injector.inject_faults(place_faults(faults, options.count_nodes()));
             (observer.join().expect("the observer panicked"), injections)
         });
         let statistics = self.collect_statistics()?;
-        Ok(Timeline::new(statistics, duration, injections?, utilization?))
+        Ok(Timeline::new(statistics, duration, injections?, cpu_use?))
     }
 }

@@ -7,7 +7,7 @@ use kvfence_replay::{Counts, Statistics};
 use serde::Serialize;
 
 use super::injection::Injection;
-use super::step::{Figures, Utilization, is_machine_limited};
+use super::step::{Figures, is_machine_limited};
 
 /// The time that a system gets to react to the start or the end of a fault.
 const REACTION_SECONDS: usize = 2;
@@ -55,10 +55,11 @@ pub struct Timeline {
     pub seconds: Vec<Figures>,
     pub phases: Vec<Phase>,
     pub faults: Vec<FaultEffect>,
-    #[serde(flatten)]
-    pub utilization: Utilization,
+    /// The use of the machine's CPUs in each second.
+    pub cpu_use: Vec<f64>,
     pub dispatch_delay_p99_ms: f64,
     pub max_buffer_wait_ms: f64,
+    /// A change of the ring can exhaust the CPUs briefly, so the busiest second counts.
     pub is_machine_limited: bool,
     /// The same requests without the faults.
     pub reference: Option<Box<Timeline>>,
@@ -118,7 +119,7 @@ impl Timeline {
         statistics: Statistics,
         duration: Duration,
         injections: Vec<Injection>,
-        utilization: Utilization,
+        cpu_use: Vec<f64>,
     ) -> Self {
         let (report, mut seconds) = (statistics.build_report(), statistics.timeline);
         seconds.resize_with(duration.as_secs() as usize, Counts::default);
@@ -144,8 +145,11 @@ impl Timeline {
             seconds: seconds.chunks(1).map(summarize_seconds).collect(),
             dispatch_delay_p99_ms: report.dispatch_delay_ms.p99,
             max_buffer_wait_ms: report.buffer_wait_ms.max,
-            is_machine_limited: is_machine_limited(utilization.cpu_use, report.dispatch_delay_ms.p99),
-            utilization,
+            is_machine_limited: is_machine_limited(
+                cpu_use.iter().copied().fold(0.0, f64::max),
+                report.dispatch_delay_ms.p99,
+            ),
+            cpu_use,
             reference: None,
         }
     }
@@ -179,7 +183,7 @@ mod tests {
         let mut statistics = Statistics::default();
         let counts = Counts { compute_time: Duration::from_secs(compute_seconds), ..Counts::default() };
         statistics.timeline = vec![counts; 600];
-        Timeline::new(statistics, Duration::from_secs(600), injections.collect(), Utilization::default())
+        Timeline::new(statistics, Duration::from_secs(600), injections.collect(), Vec::new())
     }
 
     #[test]
