@@ -14,6 +14,7 @@ mod step;
 mod summary;
 mod timeline;
 mod traffic;
+mod workload;
 
 use std::process::ExitCode;
 use std::time::Instant;
@@ -32,8 +33,8 @@ use crate::workload::read_trace_file;
 fn measure_all(options: &LinksOptions) -> Result<Vec<RunResult>> {
     let trace = options.trace.as_ref().map(|path| read_trace_file(path, options.trace_format)).transpose()?;
     let trace = trace.unwrap_or_default();
-    for workload in &options.workload {
-        workload.build_parameters(options, 0).generate_prefill().map(drop)?;
+    for &workload in &options.workload {
+        traffic::build_parameters(workload, options, 0).generate_prefill().map(drop)?;
     }
     for path in options.plot.iter().chain(&options.timeline_plot) {
         fs::File::create(path).with_context(|| format!("cannot write {}", path.display()))?;

@@ -60,6 +60,59 @@ fn a_node_that_is_cut_off_lowers_the_hit_rate_until_the_fault_ends() {
     assert!(get_number(run, "/timeline/seconds/5/prefix_hit_rate") > 0.5, "{run}");
 }
 
+#[test]
+fn a_killed_node_costs_recomputation_beyond_the_reference_run() {
+    let flags = "--systems memcached --loads --timeline 4s --fault kill@1s --compute-time-per-block 12ms \
+                 --fill-nodes --process-per-host --json";
+    let Some(mut command) = create_command(flags) else { return };
+    let run = &parse_runs(&command.output().unwrap())[0];
+    // Without the node, nearly all of about 3,700 blocks are computed, instead of an eighth.
+    assert!(get_number(run, "/timeline/faults/0/recomputation_seconds") > 15.0, "{run}");
+    assert!(get_number(run, "/timeline/reference/phases/0/prefix_hit_rate") > 0.7, "{run}");
+    assert_eq!(run["timeline"]["faults"][0]["is_complete"], false);
+}
+
+#[test]
+fn the_round_trip_and_a_delay_add_up_and_a_loss_ends() {
+    let flags = "--systems memcached --loads --timeline 9s --timeline-load 0.4 --round-trip 30ms \
+                 --fault delay=100ms@0s+3s:0-1,loss=100%@3s+3s:0-1 --json";
+    let Some(mut command) = create_command(flags) else { return };
+    let run = &parse_runs(&command.output().unwrap())[0];
+    assert!(get_number(run, "/timeline/seconds/1/restore_ms/p50") >= 130.0, "{run}");
+    assert_eq!(get_number(run, "/timeline/seconds/4/prefix_hit_rate"), 0.0, "{run}");
+    assert!(get_number(run, "/timeline/phases/2/prefix_hit_rate") > 0.0, "{run}");
+    assert!(get_number(run, "/timeline/phases/2/restore_ms/p50") >= 30.0, "{run}");
+}
+
+#[test]
+fn pauses_and_cpu_quotas_delay_restores() {
+    for fault in ["pauses=900ms/1s@1s:0-1", "cpu=0.01@1s:0-1"] {
+        let flags = format!("--systems memcached --loads --timeline 3s --fault {fault} --json");
+        let Some(mut command) = create_command(&flags) else { return };
+        let run = &parse_runs(&command.output().unwrap())[0];
+        assert!(get_number(run, "/timeline/phases/1/max_restore_ms") > 500.0, "{run}");
+    }
+}
+
+#[test]
+fn a_rolling_restart_waits_for_each_node_on_the_client_hosts() {
+    let flags = "--systems memcached --colocate --loads --timeline 8s --fault rolling-restart@0s --json";
+    let Some(mut command) = create_command(flags) else { return };
+    let run = &parse_runs(&command.output().unwrap())[0];
+    assert_eq!(run["timeline"]["faults"][0]["restart_seconds"].as_array().unwrap().len(), 2, "{run}");
+    assert!(get_number(run, "/timeline/phases/0/first_10s/prefix_hit_rate") < 0.8, "{run}");
+}
+
+#[test]
+fn a_node_that_joins_becomes_ready() {
+    let Some(mut command) = create_command("--systems kvfence --loads --timeline 8s --fault join@0s --json")
+    else {
+        return;
+    };
+    let run = &parse_runs(&command.output().unwrap())[0];
+    assert!(get_number(run, "/timeline/faults/0/last_event_seconds") > 0.0, "{run}");
+}
+
 fn list_children(pid: u32) -> Vec<u32> {
     let is_child = |path: &Path| {
         std::fs::read_to_string(path.join("status"))
@@ -98,6 +151,10 @@ fn flags_that_cannot_work_are_refused_with_their_cause() {
         ("--workload shared-65", "shared leading blocks"),
         ("--timeline 5s --fault kill@9s", "--timeline"),
         ("--timeline 5s --fault kill@1s:48", "node 48"),
+        ("--timeline 5s --fault cut@1s:40-48", "node 48"),
+        ("--timeline 5s --fault leave@1s:0-47", "none returns"),
+        ("--timeline 5s --fault pauses=2s/1s@1s", "period"),
+        ("--timeline 5s --fault join@1s --colocate", "--colocate"),
         ("--plot load.png", ".svg"),
         ("--divisor 1 --nodes 1000", "--divisor"),
     ] {

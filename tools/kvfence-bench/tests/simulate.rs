@@ -65,6 +65,7 @@ fn a_host_cache_saves_nodes_and_tls_costs_nodes() {
     let [plain, tls, cached, _] =
         [0, 1, 2, 3].map(|index| results[index]["cluster"]["node_count"].as_u64().unwrap());
     assert!(cached < plain && plain < tls, "{results:?}");
+    assert!(results.iter().all(|result| result["cluster"]["run_length"] == 8), "{results:?}");
     assert_eq!([&results[0]["limit"], &results[1]["limit"]], ["link", "cpu"]);
     // The stream reads at least 2,000 blocks of 2 MiB a second, and the links must carry twice that.
     assert!(plain as f64 * 25e9 / 8.0 >= 2.0 * 2000.0 * f64::from(2 << 20), "{results:?}");

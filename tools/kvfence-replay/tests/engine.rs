@@ -152,3 +152,28 @@ fn statistics_merge_after_serialization() {
     assert_eq!(merged.restore_ms, single.restore_ms);
     assert_eq!(merged.lookups_per_second, 2.0 * single.lookups_per_second);
 }
+
+#[test]
+fn missed_blocks_are_stored_only_after_their_compute_time_and_hold_no_buffer() {
+    // The pool has buffers for one request. Both arrive before the first store is due.
+    let replay = create_replay(Defect::None, Verification::Full, 3, 5);
+    let compute_time_per_block = Duration::from_secs(1);
+    let requests = vec![create_request(0, 5), create_request(200, 5)];
+    let schedule = Schedule { warmup_fraction: 0.0, compute_time_per_block, ..Schedule::new(requests) };
+    let report = replay.run_schedule(&schedule).unwrap().build_report();
+    assert_eq!((report.compute_seconds, report.store_statuses["committed"]), (4.0, 4));
+    assert!(report.ready_ms.p50 >= 2000.0, "{}", report.ready_ms);
+    let report = replay.run_schedule(&schedule).unwrap().build_report();
+    assert_eq!((report.compute_seconds, report.prefix_hit_rate, report.wrong_hits), (0.0, 1.0, 0));
+}
+
+#[test]
+fn request_that_is_cancelled_while_it_computes_stores_nothing() {
+    let replay = create_replay(Defect::None, Verification::Full, 3, 5);
+    let request = Request { cancel_after: Some(Duration::from_secs(5)), ..create_request(0, 5) };
+    let schedule =
+        Schedule { compute_time_per_block: Duration::from_secs(10), ..Schedule::new(vec![request]) };
+    assert_eq!(replay.run_schedule(&schedule).unwrap().cancelled_requests, 1);
+    let report = replay.run_schedule(&Schedule::new(vec![create_request(0, 5)])).unwrap().build_report();
+    assert_eq!(report.prefix_hit_rate, 0.6);
+}

@@ -1,6 +1,6 @@
 //! The LRU model and the endless request streams.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use kvfence_standin::*;
@@ -68,4 +68,33 @@ fn each_client_has_its_own_engine_cache() {
         .map(|(client, id)| Request { client, ..create_request(&[(1, 5), (id, 1)]) });
     let filtered = add_engine_caches(Box::new(requests.into_iter()), 100);
     assert_eq!(filtered.map(|request| request.engine_blocks).collect::<Vec<_>>(), [0, 0, 5]);
+}
+
+#[test]
+fn sticky_routing_sends_its_share_of_the_turns_to_one_client() {
+    let workload = Tellwick::new(0.1, 5);
+    let requests = route_to_home_clients(generate_conversations(&workload).unwrap().1, 0.9, &workload);
+    let mut last_clients = HashMap::new();
+    let is_repeated =
+        |request: Request| Some(last_clients.insert(request.segments[0], request.client)? == request.client);
+    let repeat_count = requests.filter_map(is_repeated).take(10_000).filter(|&is_same| is_same).count();
+    // Two consecutive turns both go to the home client with a probability of 0.81.
+    assert!((7900..8400).contains(&repeat_count), "{repeat_count}");
+}
+
+#[test]
+fn shifting_popularity_changes_the_top_prompt_and_keeps_the_prompts_and_the_rate() {
+    let (workload, period) = (Tellwick::new(1.0, 5), Duration::from_secs(20));
+    let find_top_prompt = |start_seconds| {
+        let requests = shift_popularity(&workload, period).unwrap();
+        let mut counts = HashMap::<u64, usize>::new();
+        for request in requests.skip_while(|request| request.arrival.as_secs() < start_seconds).take(1000) {
+            *counts.entry(request.segments[0].id).or_default() += 1;
+        }
+        counts.into_iter().max_by_key(|&(_, count)| count).unwrap().0
+    };
+    assert_ne!(find_top_prompt(0), find_top_prompt(40));
+    let prefill: Vec<Request> = workload.generate_prefill().unwrap().collect();
+    let (rate, hit_rate) = measure_stream(&prefill, shift_popularity(&workload, period).unwrap());
+    assert!((29_000.0..31_000.0).contains(&rate) && hit_rate > 0.86, "{rate}, {hit_rate}");
 }

@@ -11,7 +11,7 @@ use kvfence_standin::TraceFormat;
 use serde::Serialize;
 
 use super::fault::{self, Fault, parse_factor, parse_period};
-use super::traffic::Workload;
+use super::workload::Workload;
 use crate::replay::parse_short_duration;
 
 const REFERENCE_NODE_COUNT: f64 = 48.0;

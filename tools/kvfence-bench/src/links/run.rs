@@ -17,7 +17,8 @@ use super::options::{LinksOptions, System};
 use super::servers::Servers;
 use super::step::{Figures, Step, Utilization, choose_next_load, find_bounds};
 use super::timeline::Timeline;
-use super::traffic::{Demand, MEAN_PROMPT_BLOCKS, Traffic, Workload};
+use super::traffic::{Demand, MEAN_PROMPT_BLOCKS, Traffic};
+use super::workload::Workload;
 
 /// The unmeasured start of a step, in which the queues reach their length.
 const LEAD_TIME: Duration = Duration::from_secs(1);

@@ -8,7 +8,7 @@ use super::options::{LinksOptions, System};
 use super::run::RunResult;
 use super::step::{Step, find_bounds};
 use super::timeline::FaultEffect;
-use super::traffic::Workload;
+use super::workload::Workload;
 
 /// Returns the median, or `None` without values.
 pub fn compute_median(values: impl Iterator<Item = f64>) -> Option<f64> {

@@ -1,13 +1,11 @@
 //! The workloads of `links`. Each is an endless stream at the peak rate, and a step plays its next
 //! part faster or slower.
 
-use std::fmt;
 use std::iter::Peekable;
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use kvfence_standin::{
     BLOCK_TOKENS, LruModel, PrefixLevel, Request, RequestStream, Tellwick, TokenSegment, add_engine_caches,
@@ -15,9 +13,9 @@ use kvfence_standin::{
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use serde::{Serialize, Serializer};
 
 use super::options::LinksOptions;
+use super::workload::Workload;
 
 /// The length of the mean prompt, which the flash crowd and the restores on idle links request.
 pub const MEAN_PROMPT_BLOCKS: usize = 80;
@@ -32,98 +30,20 @@ const SHIFT_PERIOD: Duration = Duration::from_secs(120);
 /// The nodes are all full once they were offered this multiple of their capacity.
 const FILL_FACTOR: f64 = 1.2;
 
-/// See `docs/benchmarks.md`.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Workload {
-    Tellwick,
-    Shared(usize),
-    Zipf(f64),
-    SystemPrompts,
-    Tree,
-    PrivateCaches,
-    EngineCache,
-    FlashCrowd,
-    Conversations,
-    StickyConversations,
-    StickyEngineCache,
-    ShiftingPopularity,
-    EmptyCaches,
-    Trace,
-}
-
-const WORKLOAD_NAMES: [(&str, Workload); 12] = [
-    ("tellwick", Workload::Tellwick),
-    ("system-prompts", Workload::SystemPrompts),
-    ("tree", Workload::Tree),
-    ("private-caches", Workload::PrivateCaches),
-    ("engine-cache", Workload::EngineCache),
-    ("flash-crowd", Workload::FlashCrowd),
-    ("conversations", Workload::Conversations),
-    ("sticky-conversations", Workload::StickyConversations),
-    ("sticky-engine-cache", Workload::StickyEngineCache),
-    ("shifting-popularity", Workload::ShiftingPopularity),
-    ("empty-caches", Workload::EmptyCaches),
-    ("trace", Workload::Trace),
-];
-
-impl FromStr for Workload {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        match (text.split_once('-'), WORKLOAD_NAMES.iter().find(|(name, _)| *name == text)) {
-            (_, Some(&(_, workload))) => Ok(workload),
-            (Some(("shared", block_count)), _) => Ok(Self::Shared(block_count.parse()?)),
-            (Some(("zipf", exponent)), _) => Ok(Self::Zipf(exponent.parse()?)),
-            _ => bail!("expected shared-N, zipf-F, {}", WORKLOAD_NAMES.map(|(name, _)| name).join(", ")),
-        }
+/// Returns the parameters of the prompts and arrivals.
+pub fn build_parameters(workload: Workload, options: &LinksOptions, seed: u64) -> Tellwick {
+    let mut parameters = Tellwick::new(options.get_scale(), seed);
+    parameters.client_count = options.count_clients();
+    parameters.prompt_count = options.prompts.unwrap_or(parameters.prompt_count);
+    let create_level = |(fanout, block_counts)| PrefixLevel { fanout, block_counts };
+    match workload {
+        Workload::Shared(block_count) => parameters.shared_leading_blocks = block_count,
+        Workload::Zipf(exponent) => parameters.zipf_exponent = exponent,
+        Workload::SystemPrompts => parameters.prefix_levels = vec![create_level((8, 4..=40))],
+        Workload::Tree => parameters.prefix_levels = PrefixLevel::TREE.into(),
+        _ => {}
     }
-}
-
-impl fmt::Display for Workload {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Shared(block_count) => write!(formatter, "shared-{block_count}"),
-            Self::Zipf(exponent) => write!(formatter, "zipf-{exponent}"),
-            _ => formatter
-                .write_str(WORKLOAD_NAMES.iter().find(|(_, workload)| workload == self).ok_or(fmt::Error)?.0),
-        }
-    }
-}
-
-impl Serialize for Workload {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(self)
-    }
-}
-
-impl Workload {
-    /// Whether requests extend the blocks that earlier requests stored.
-    pub fn extends_prefixes(self) -> bool {
-        matches!(
-            self,
-            Self::Conversations | Self::StickyConversations | Self::StickyEngineCache | Self::Trace
-        )
-    }
-
-    pub fn has_engine_caches(self) -> bool {
-        matches!(self, Self::EngineCache | Self::StickyEngineCache)
-    }
-
-    /// Returns the parameters of the prompts and arrivals.
-    pub fn build_parameters(self, options: &LinksOptions, seed: u64) -> Tellwick {
-        let mut parameters = Tellwick::new(options.get_scale(), seed);
-        parameters.client_count = options.count_clients();
-        parameters.prompt_count = options.prompts.unwrap_or(parameters.prompt_count);
-        let create_level = |(fanout, block_counts)| PrefixLevel { fanout, block_counts };
-        match self {
-            Self::Shared(block_count) => parameters.shared_leading_blocks = block_count,
-            Self::Zipf(exponent) => parameters.zipf_exponent = exponent,
-            Self::SystemPrompts => parameters.prefix_levels = vec![create_level((8, 4..=40))],
-            Self::Tree => parameters.prefix_levels = PrefixLevel::TREE.into(),
-            _ => {}
-        }
-        parameters
-    }
+    parameters
 }
 
 /// Blocks that some requests ask for, and their prefix hits in an LRU cache of the nodes' capacity.
@@ -152,7 +72,7 @@ pub struct Traffic {
 impl Traffic {
     /// `trace` has the requests of [`Workload::Trace`].
     pub fn new(options: &LinksOptions, workload: Workload, trace: &[Request], seed: u64) -> Result<Self> {
-        let parameters = workload.build_parameters(options, seed);
+        let parameters = build_parameters(workload, options, seed);
         let (prefill, mut requests) = match workload {
             Workload::Conversations => generate_conversations(&parameters)?,
             Workload::StickyConversations | Workload::StickyEngineCache => {

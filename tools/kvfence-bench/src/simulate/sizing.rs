@@ -7,17 +7,13 @@ use bytesize::ByteSize;
 use kvfence_core::placement::RunLayout;
 use serde::Serialize;
 
+use super::StreamOptions;
 use super::chains::Router;
-use super::cluster::{Counts, Scenario};
+use super::cluster::Scenario;
 use super::node::PolicyName;
-use super::{StreamOptions, map_in_parallel};
 
 const NODE_COUNTS: [u16; 22] =
     [1, 2, 3, 4, 6, 8, 10, 12, 16, 20, 24, 32, 40, 48, 64, 80, 96, 128, 192, 256, 384, 480];
-/// Shorter runs balance better, so the shortest one that keeps [`MIN_USABLE_PREFIX`] is recommended.
-const RUN_LENGTHS: [u8; 4] = [1, 4, 8, 16];
-/// The share of the prefix blocks that should remain after the loss of one node.
-const MIN_USABLE_PREFIX: f64 = 0.85;
 
 /// The flags of `kvfence-bench size`.
 #[derive(Clone, Debug, clap::Args)]
@@ -28,6 +24,10 @@ pub struct SizeOptions {
     /// Cores of each node
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     cores: u16,
+    /// The nodes' --run-length
+    #[arg(long, value_name = "N", default_value_t = RunLayout::default().run_length,
+        value_parser = clap::value_parser!(u8).range(1..))]
+    run_length: u8,
     /// Rates of a node's link to compare, in Gbit/s
     #[arg(long, value_name = "N,...", value_delimiter = ',', default_value = "25,100",
         value_parser = clap::value_parser!(u16).range(1..))]
@@ -110,16 +110,6 @@ impl SizeOptions {
     }
 }
 
-/// Returns the recommended run length for `node_count` nodes, and the counts with it.
-fn select_run_length(scenario: Scenario, node_count: u16) -> (u8, Counts) {
-    let mut results = map_in_parallel(&RUN_LENGTHS, |&run_length| {
-        let router = Router::new(0..node_count, RunLayout { run_length, ..RunLayout::default() });
-        (run_length, Scenario { router: &router, ..scenario }.replay(PolicyName::Default))
-    });
-    let index = results.iter().position(|(_, counts)| counts.compute_usable_prefix().0 >= MIN_USABLE_PREFIX);
-    results.swap_remove(index.unwrap_or(RUN_LENGTHS.len() - 1))
-}
-
 /// Returns the hit rate with unlimited memory, and the recommendations.
 fn recommend_clusters(options: &SizeOptions) -> anyhow::Result<(f64, Vec<Recommendation>)> {
     options.validate()?;
@@ -152,7 +142,9 @@ fn recommend_clusters(options: &SizeOptions) -> anyhow::Result<(f64, Vec<Recomme
             break;
         }
         eprintln!("simulating a node count of {node_count}");
-        let (run_length, counts) = select_run_length(scenario, node_count);
+        let run_length = options.run_length;
+        let router = Router::new(0..node_count, RunLayout { run_length, ..RunLayout::default() });
+        let counts = Scenario { router: &router, ..scenario }.replay(PolicyName::Default);
         for recommendation in pending {
             let index = host_cache_sizes.iter().position(|&size| size == recommendation.host_cache_bytes);
             let sent_bytes = &counts.sent_bytes[index.expect("each recommendation has a listed size")];
