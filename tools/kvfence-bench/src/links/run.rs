@@ -31,6 +31,8 @@ const ALLOCATION_TIME: Duration = Duration::from_secs(2);
 const RECOVERY_TRAFFIC: Duration = Duration::from_secs(2);
 /// The traffic, as time at the peak, by which `--fill-nodes` extends the warm-up in each step.
 const FILL_TRAFFIC: Duration = Duration::from_secs(5);
+/// The traffic, as time at the peak, in which the prefixes that a step failed to store are stored again or expire.
+const REPAIR_TRAFFIC: Duration = Duration::from_secs(30);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_PREFILL_ATTEMPTS: usize = 3;
 const IDLE_RESTORE_COUNT: u32 = 25;
@@ -362,8 +364,8 @@ impl<'a> Run<'a> {
             self.network.set_throttled(false)?;
             self.wait_for_recovery()?;
             if self.result.workload.extends_prefixes() {
-                // Later requests extend the prefixes that this step failed to store.
-                self.run_closed_loop(&schedule.requests)?;
+                // Repeating the step instead would make all its blocks look reused to the eviction policy.
+                self.run_warmup(REPAIR_TRAFFIC)?;
             }
             self.network.set_throttled(true)?;
         }
