@@ -9,6 +9,7 @@ use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
@@ -31,9 +32,11 @@ const RECEIVE_BUFFER_BYTES: u64 = 32 << 20;
 const PACKET_SEGMENT_COUNT: u32 = 46;
 /// Hosts that share one thread for the delay of `--round-trip`.
 const HOSTS_PER_DELAY_LINE: usize = 8;
-/// The routing table of a delay line is this number plus the index of its first machine.
-const ROUND_TRIP_TABLE_BASE: usize = 10_000;
-const FAULT_TABLE_BASE: usize = 20_000;
+/// The routing tables of the delay lines, and the priorities of their rules, count from these numbers.
+/// The main table has the priority 32,766.
+const ROUND_TRIP_TABLE_BASE: usize = 1_000;
+const FAULT_TABLE_BASE: usize = 10_000;
+static NEXT_FAULT_TABLE: AtomicUsize = AtomicUsize::new(FAULT_TABLE_BASE);
 const ROUTER_MAC_ADDRESS: &str = "02:00:00:00:00:01";
 const MACHINE_MAC_ADDRESS: &str = "02:00:00:00:00:02";
 
@@ -101,7 +104,7 @@ impl Detour {
         if matches!(impairment, Impairment::Loss(_)) {
             selectors.push(format!("to {}", machine.get_address()));
         }
-        Self::create(FAULT_TABLE_BASE + machine.index, selectors, impairment)
+        Self::create(NEXT_FAULT_TABLE.fetch_add(1, Ordering::Relaxed), selectors, impairment)
     }
 
     /// Delays what `hosts` send, which is far less than what they receive.
