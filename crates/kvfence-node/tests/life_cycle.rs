@@ -122,7 +122,7 @@ async fn nodes_join_purge_rotate_their_secret_and_leave() {
     let reply = call(&mut writer, Request::Probe { batch, purpose: Purpose::Lookup }).await;
     assert!(matches!(&reply, Reply::Probed { commits, .. } if *commits == [None, None]), "{reply:?}");
 
-    std::fs::write(&secret_file, NEW_SECRET).unwrap();
+    std::fs::write(&secret_file, format!("{NEW_SECRET}\n")).unwrap();
     kill_process(getpid(), Signal::HUP).unwrap();
     wait_until(async || connect(&first, NEW_SECRET).await.is_ok()).await;
     assert!(matches!(connect(&first, OLD_SECRET).await, Err(NetError::Refused(_))));
