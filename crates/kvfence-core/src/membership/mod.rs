@@ -8,6 +8,7 @@ mod machine;
 mod monitor;
 mod promise;
 mod purge;
+mod purge_log;
 mod reachability;
 pub mod records;
 mod registration;
@@ -18,6 +19,7 @@ mod timing;
 
 pub use machine::{Config, Machine, Output, Phase, Statistics};
 pub use promise::{PeerCall, PeerReply, PeerRequest, find_quorum_time, get_vote_quorum};
-pub use purge::{PurgeError, PurgePosition, PurgeScope};
+pub use purge::PurgeError;
+pub use purge_log::{PurgePosition, PurgeScope};
 pub use reachability::AddressReport;
 pub use timing::{Timing, subtract_drift_margin};

@@ -1,34 +1,18 @@
-//! The purge log, and the purges that this node has been asked to carry out.
+//! The purges that this node has been asked to carry out.
 //!
 //! A purge is appended to the log. It is complete once every member has reported it as applied or
 //! has been removed, and the lease grants issued before that have run out. The store must keep one history
 //! during that wait, because another history may have other members.
-//!
-//! The log drops an entry only after every member has reported it, because a member that misses a purge
-//! would have to drop the blocks of all tenants. Further purges wait for room until their timeout.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
+use super::purge_log::{MAX_PURGE_COUNT, PurgePosition, PurgeScope};
 use super::records::Snapshot;
 use crate::time::Timestamp;
 
-/// The number of purges in the log, and the number that one node runs at once.
-const MAX_PURGE_COUNT: usize = 32;
 /// A purge fails if the members have not applied it after this many member timeouts.
 const PURGE_TIMEOUT_FACTOR: u32 = 5;
-
-/// The blocks that a purge removes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PurgeScope {
-    /// The blocks' tenant.
-    pub tenant: Arc<str>,
-    /// The blocks' model version; `None` matches all.
-    pub model_version: Option<Arc<str>>,
-}
 
 /// Why a purge is not known to be complete. Repeating a purge is safe.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,84 +28,6 @@ pub enum PurgeError {
     StoreUnavailable,
     #[error("the purge is recorded, but not every member confirmed it before the timeout")]
     Unconfirmed,
-}
-
-/// Identifies a purge, and with it all purges before it in the log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PurgePosition {
-    /// The number of purges up to and including this one.
-    pub sequence: u64,
-    /// Random, because a restored store issues sequence numbers again.
-    pub nonce: u64,
-}
-
-/// The most recent purges.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct PurgeLog {
-    /// The position of the purge before the first entry.
-    base: PurgePosition,
-    /// The nonce and the scope of each purge.
-    entries: VecDeque<(u64, PurgeScope)>,
-}
-
-impl PurgeLog {
-    pub fn append_scope(&mut self, nonce: u64, scope: PurgeScope) {
-        self.entries.push_back((nonce, scope));
-        if self.entries.len() > MAX_PURGE_COUNT {
-            self.base = self.get_position(1);
-            self.entries.pop_front();
-        }
-    }
-
-    /// Whether an append keeps every entry that a member at one of `positions` may still need.
-    pub fn has_room(&self, mut positions: impl Iterator<Item = PurgePosition>) -> bool {
-        self.entries.len() < MAX_PURGE_COUNT
-            || positions.all(|position| self.count_entries_through(position).is_some_and(|count| count > 0))
-    }
-
-    pub fn get_last_position(&self) -> PurgePosition {
-        self.get_position(self.entries.len())
-    }
-
-    /// Returns the purges after `position`, or `None` if the log no longer has them all or belongs to a
-    /// history without `position`.
-    pub fn list_purges_after(&self, position: PurgePosition) -> Option<Vec<(PurgePosition, PurgeScope)>> {
-        let indexes = self.count_entries_through(position)?..self.entries.len();
-        Some(indexes.map(|index| (self.get_position(index + 1), self.entries[index].1.clone())).collect())
-    }
-
-    fn count_entries_through(&self, position: PurgePosition) -> Option<usize> {
-        let entry_count = usize::try_from(position.sequence.checked_sub(self.base.sequence)?).ok()?;
-        (entry_count <= self.entries.len() && self.get_position(entry_count) == position)
-            .then_some(entry_count)
-    }
-
-    /// Returns the position after the first `entry_count` entries.
-    fn get_position(&self, entry_count: usize) -> PurgePosition {
-        entry_count.checked_sub(1).map_or(self.base, |index| PurgePosition {
-            sequence: self.base.sequence + entry_count as u64,
-            nonce: self.entries[index].0,
-        })
-    }
-}
-
-/// The number of blocks that each recent purge removed on one node. Purges that matched none are omitted.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct PurgeCounts(Vec<(PurgePosition, u64)>);
-
-impl PurgeCounts {
-    /// The node that runs a purge sees all counts before the log has advanced by two lengths, because the
-    /// log advances by one length at most beyond the last purge that this node has read.
-    const RETAINED_PURGE_COUNT: u64 = 2 * MAX_PURGE_COUNT as u64;
-
-    pub fn add_count(&mut self, position: PurgePosition, block_count: u64) {
-        self.0.retain(|(earlier, _)| earlier.sequence + Self::RETAINED_PURGE_COUNT > position.sequence);
-        self.0.extend((block_count > 0).then_some((position, block_count)));
-    }
-
-    fn sum_counts(&self, nonces: &BTreeSet<u64>) -> u64 {
-        self.0.iter().filter(|(position, _)| nonces.contains(&position.nonce)).map(|(_, count)| count).sum()
-    }
 }
 
 #[derive(Clone, Debug)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::purge::{PurgeCounts, PurgeLog, PurgePosition};
+use super::purge_log::{PurgeCounts, PurgeLog, PurgePosition};
 use super::reachability::AddressReport;
 use super::store::{Condition, Entry, Selector, Transaction, Write};
 use crate::placement::RunLayout;

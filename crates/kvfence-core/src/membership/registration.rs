@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::promise::find_quorum_time;
-use super::purge::{PurgeCounts, PurgePosition};
+use super::purge_log::{PurgeCounts, PurgePosition};
 use super::records::MemberRecord;
 use super::timing::subtract_drift_margin;
 use crate::lease::Lease;

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::monitor::Monitor;
-use super::purge::{PurgeLog, PurgePosition, PurgeScope, RunningPurges};
+use super::purge::RunningPurges;
+use super::purge_log::{PurgeLog, PurgePosition, PurgeScope};
 use super::records::{MemberRecord, Snapshot, StoredMember};
 use crate::placement::RunLayout;
 use crate::time::Timestamp;
