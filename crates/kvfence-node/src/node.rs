@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::{Phase, PurgePosition, PurgeScope};
@@ -30,6 +31,7 @@ pub(crate) struct Node {
     pub(crate) lease_granted: Notify,
     /// The members with another name.
     pub(crate) peers: watch::Sender<Vec<Member>>,
+    member_timeout: Duration,
     /// Weak, because the membership thread holds this node and runs until its handle is dropped.
     membership: OnceLock<Weak<Membership>>,
 }
@@ -41,6 +43,7 @@ impl Node {
         security: ServerSecurity,
         thread_count: usize,
         link_bytes_per_second: Option<f64>,
+        member_timeout: Duration,
     ) -> Arc<Self> {
         Arc::new(Self {
             name,
@@ -50,6 +53,7 @@ impl Node {
             security: watch::Sender::new(security),
             lease_granted: Notify::new(),
             peers: watch::Sender::default(),
+            member_timeout,
             membership: OnceLock::new(),
         })
     }
@@ -105,7 +109,7 @@ fn list_extra_members<'a>(ring: &'a Ring, other: &Ring) -> Vec<&'a str> {
 impl NodeHooks for Node {
     fn begin_epoch(&self, epoch: Epoch, last_purge: PurgePosition) {
         self.end_epoch();
-        self.state.begin_epoch(epoch, last_purge);
+        self.state.begin_epoch(epoch, last_purge, self.member_timeout, read_clock());
         tracing::debug!(%epoch, "began an epoch with an empty block store");
     }
 

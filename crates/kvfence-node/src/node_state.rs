@@ -3,9 +3,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use kvfence_core::lease::{Lease, LeaseGrant};
-use kvfence_core::membership::{PurgePosition, PurgeScope};
+use kvfence_core::membership::{PurgePosition, PurgeScope, subtract_drift_margin};
 use kvfence_core::message::{Rejection, Reply, Response};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
@@ -121,7 +122,19 @@ impl NodeState {
 
     /// Creates the empty store of `epoch`, which needs only the purges after `last_purge`. The previous epoch must
     /// have ended.
-    pub fn begin_epoch(&self, epoch: Epoch, last_purge: PurgePosition) {
+    pub fn begin_epoch(
+        &self,
+        epoch: Epoch,
+        last_purge: PurgePosition,
+        member_timeout: Duration,
+        now: Timestamp,
+    ) {
+        // A put can have begun before a purge that this epoch never applies. Even an empty log may have replaced
+        // one with purges, but each of those that returned had waited for a member timeout.
+        let min_purge_age =
+            if last_purge.sequence > 0 { Duration::ZERO } else { subtract_drift_margin(member_timeout) };
+        let purged_at = now.duration_since(Timestamp::ZERO).saturating_sub(min_purge_age);
+        self.store_context.record_unknown_purge(Timestamp::from_origin(purged_at));
         let store = BlockStore::new(epoch, self.store_context.clone());
         let rebalancer = Rebalancer::new(store.clone(), last_purge, self.move_counters.clone());
         let mut registration = self.registration.write();
@@ -164,5 +177,24 @@ impl NodeState {
             self.moves_changed.notify_one();
             previous
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::Policies;
+    use crate::test_support::{EPOCH, MIB, create_context, create_namespace};
+
+    #[test]
+    fn a_new_epoch_reports_the_latest_time_at_which_a_purge_can_have_begun_without_it() {
+        let (member_timeout, now) =
+            (Duration::from_secs(12), Timestamp::from_origin(Duration::from_secs(100)));
+        for (sequence, expected_seconds) in [(0, 11), (1, 0)] {
+            let node = NodeState::new(create_context(2 * MIB, Policies::default()), 1, None);
+            node.begin_epoch(EPOCH, PurgePosition { sequence, nonce: 0 }, member_timeout, now);
+            let age = node.get_store().unwrap().get_time_since_purge(&create_namespace("acme", 1), now);
+            assert_eq!(age, Some(Duration::from_secs(expected_seconds)));
+        }
     }
 }

@@ -79,9 +79,10 @@ pub async fn run_reloadable_node(
     let memory_bytes = arena.capacity_bytes();
     policies.log_limits();
     let context = StoreContext::new(arena, policies, rand::random());
-    let node = Node::new(config.name, context, security, thread_count, config.link_rate);
+    let member_timeout = config.membership.member_timeout;
+    let node = Node::new(config.name, context, security, thread_count, config.link_rate, member_timeout);
     node.start_maintenance().context("cannot start the maintenance thread")?;
-    let (moves, member_timeout) = (run_moves(node.clone())?, config.membership.member_timeout);
+    let moves = run_moves(node.clone())?;
     let membership = Arc::new(Membership::start(
         config.membership,
         &info.name,

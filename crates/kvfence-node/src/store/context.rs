@@ -72,6 +72,11 @@ impl StoreContext {
         self.purge_log.write().record_purge(self.compute_hash((tenant, model_version)), now);
     }
 
+    /// Records that a purge of any tenant may have begun until `time`, without this node.
+    pub fn record_unknown_purge(&self, time: Timestamp) {
+        self.purge_log.write().record_unknown_purge(time);
+    }
+
     pub(super) fn get_purge_time(&self, namespace: &Namespace) -> Option<Timestamp> {
         let scopes = [None, Some(&*namespace.model_version)]
             .map(|model_version| self.compute_hash((&*namespace.tenant, model_version)));

@@ -14,8 +14,8 @@ pub(super) struct PurgeLog {
     last_purges: HashMap<u64, (u64, Timestamp)>,
     scopes_by_sequence: BTreeMap<u64, u64>,
     last_sequence: u64,
-    /// The time of the newest forgotten purge, which stands in for every scope. It affects only a call
-    /// that has been running during the purges of [`MAX_SCOPE_COUNT`] different scopes.
+    /// A time that is no earlier than any purge that this node has forgotten or never seen. It stands in for
+    /// every scope.
     forgotten_at: Option<Timestamp>,
 }
 
@@ -32,6 +32,10 @@ impl PurgeLog {
             self.forgotten_at = self.get_purge_time(oldest_scope);
             self.last_purges.remove(&oldest_scope);
         }
+    }
+
+    pub(super) fn record_unknown_purge(&mut self, time: Timestamp) {
+        self.forgotten_at = self.forgotten_at.max(Some(time));
     }
 
     /// Returns a time that is no earlier than the last purge of `scope`.
