@@ -13,6 +13,7 @@ use kvfence_local::Process;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use super::auditor::{Auditor, NodeConnection};
 use super::history::{
     BOOT_TIME_VARIABLE, Expectation, HistoryWriter, Micros, Operation, Record, Span, Status, Usage,
     get_boot_time, read_time, to_micros,
@@ -76,10 +77,12 @@ pub struct Harness {
     pub testbed: Testbed,
     pub history: HistoryWriter,
     pub random: StdRng,
+    pub auditor: Auditor,
     directory: PathBuf,
     loads: BTreeMap<LoadId, LoadProcess>,
     pub host_cache: SharedHostCache,
     silence_starts: BTreeMap<usize, Micros>,
+    pause_starts: BTreeMap<usize, Micros>,
     next_sample_time: Micros,
 }
 
@@ -93,11 +96,13 @@ impl Harness {
             host_cache: SharedHostCache::create(config.host_cache_blocks, settings.block_bytes)?,
             testbed: Testbed::start(config, directory, history.clone())?,
             history,
+            auditor: Auditor::new(directory)?,
             random: StdRng::seed_from_u64(settings.seed),
             settings,
             directory: directory.to_owned(),
             loads: BTreeMap::new(),
             silence_starts: BTreeMap::new(),
+            pause_starts: BTreeMap::new(),
             next_sample_time: 0,
         })
     }
@@ -209,12 +214,17 @@ impl Harness {
         self.add_note(format!("pause node {index}"));
         self.testbed.cluster.nodes[index].process.pause()?;
         self.begin_silence(index);
+        self.pause_starts.entry(index).or_insert_with(read_time);
         Ok(())
     }
 
     pub fn resume_node(&mut self, index: usize) -> Result<()> {
         self.add_note(format!("resume node {index}"));
         self.end_silence(index);
+        if let Some(start) = self.pause_starts.remove(&index) {
+            let node = self.testbed.get_node_name(index);
+            self.history.append(&Record::Pause { node, span: Span::until_now(start) });
+        }
         self.testbed.cluster.resume_node(index)
     }
 
@@ -230,6 +240,27 @@ impl Harness {
             }
         }
         Span::until_now(start)
+    }
+
+    /// Connects to each running node that is not silent, through its proxy.
+    pub fn connect_to_nodes(&self) -> Result<Vec<NodeConnection>> {
+        let indexes = self.testbed.list_running_nodes().into_iter();
+        let connect = |index| {
+            Ok((
+                self.testbed.get_node_name(index),
+                self.testbed.connect_through_proxy(index, Claims::UNRESTRICTED)?,
+            ))
+        };
+        indexes.filter(|index| !self.silence_starts.contains_key(index)).map(connect).collect()
+    }
+
+    /// Reads every copy of the current prompts of `workload`, on all nodes of [`Self::connect_to_nodes`].
+    pub fn audit_copies(&self, workload: &Workload) -> Result<()> {
+        let prompts = workload.list_prompts()?;
+        for node in &mut self.connect_to_nodes()? {
+            prompts.iter().try_for_each(|prompt| self.auditor.read_copies(node, prompt))?;
+        }
+        Ok(())
     }
 
     fn sample_usage(&mut self) {
@@ -331,7 +362,7 @@ impl Drop for Harness {
     /// The history is completed last, because the proxies write to it for as long as calls are made.
     fn drop(&mut self) {
         self.loads.clear();
-        if let Err(error) = self.history.finish() {
+        if let Err(error) = self.history.finish().and(self.auditor.finish()) {
             eprintln!("{error:#}");
         }
     }

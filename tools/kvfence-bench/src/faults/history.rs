@@ -163,6 +163,19 @@ impl Call {
     }
 }
 
+/// A block that one node read from another, as a proxy saw it. The reader may have discarded it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub attempt: AttemptId,
+    pub position: u8,
+    pub source_epoch: TextIndex,
+    pub target_epoch: TextIndex,
+    /// The target can prove the source's lease until this time at most.
+    pub lease_end: Micros,
+    /// The target did not have the block's last byte before this time.
+    pub time: Micros,
+}
+
 /// A ring that a node reported under a valid lease.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RingObservation {
@@ -242,7 +255,7 @@ pub enum Record {
         time: Micros,
         is_write: bool,
     },
-    /// Every commit of the run passes a proxy that records it.
+    /// Every commit and every move of the run passes a proxy that records it.
     CommitsAreRecorded,
     CommitSent {
         time: Micros,
@@ -291,4 +304,15 @@ pub enum Record {
         time: Micros,
         text: String,
     },
+    Move(Move),
+    /// The process of `node` did not run during `span`.
+    Pause {
+        node: String,
+        span: Span,
+    },
+    /// At least this many blocks must be hits on a node that they have moved to.
+    MinMovedCount(u64),
+    /// Nodes reach each other except during a [`Record::Silence`], so duplicate puts are checked. At least this
+    /// many blocks must be committed beside a readable copy.
+    MinDuplicateCount(u64),
 }

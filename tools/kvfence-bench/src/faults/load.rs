@@ -6,9 +6,11 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use kvfence_client::stream::{Direction, Event, SlotRing};
 use kvfence_client::{BlockSource, CallOptions, Client, ClientConfig, Outcome, Pending, Runtime};
 use kvfence_core::credential::{Claims, Rights};
+use kvfence_core::keys::KeyChain;
 use kvfence_standin::generate_tokens;
 use parking_lot::RwLock;
 use rand::rngs::StdRng;
@@ -54,6 +56,8 @@ pub struct Workload {
     pub max_cancel_delay: Duration,
     /// Only stores, and uses each prompt this long before the other processes do.
     pub write_ahead: Option<Duration>,
+    /// Each store is a stream, whose blocks are released only when the process gets another workload.
+    pub holds_stores: bool,
 }
 
 impl Workload {
@@ -70,6 +74,7 @@ impl Workload {
             cancel_share: 0.01,
             max_cancel_delay: Duration::from_millis(2),
             write_ahead: None,
+            holds_stores: false,
         }
     }
 
@@ -94,15 +99,29 @@ impl Workload {
         Ok(())
     }
 
-    /// Draws one of the current prompts. Older ones are more popular.
-    fn draw_prompt(&self, random: &mut StdRng) -> Result<Prompt> {
+    fn compute_newest_id(&self) -> u64 {
         let time = read_time() + self.write_ahead.map_or(0, to_micros);
-        let newest_id = (u128::from(time) * u128::from(self.prompts_per_second) / 1_000_000) as u64;
+        (u128::from(time) * u128::from(self.prompts_per_second) / 1_000_000) as u64
+    }
+
+    /// Returns the current prompts of all models.
+    pub fn list_prompts(&self) -> Result<Vec<Prompt>> {
+        let newest_id = self.compute_newest_id();
+        let ids = (0..self.prompt_count).map(|offset| newest_id - offset);
+        ids.flat_map(|id| self.models.iter().map(move |model| self.create_prompt(id, model))).collect()
+    }
+
+    /// Draws one of the current prompts. Older ones are more popular.
+    pub fn draw_prompt(&self, random: &mut StdRng) -> Result<Prompt> {
+        let newest_id = self.compute_newest_id();
         let id = match self.write_ahead {
             Some(_) => newest_id,
             None => newest_id - (random.random::<f64>().sqrt() * self.prompt_count as f64) as u64,
         };
-        let model = self.models.choose(random).expect("a workload has a model");
+        self.create_prompt(id, self.models.choose(random).expect("a workload has a model"))
+    }
+
+    fn create_prompt(&self, id: u64, model: &Model) -> Result<Prompt> {
         let segment_id = self.seed.wrapping_mul(0x9E37_79B9_7F4A_7C15).wrapping_add(id << 1);
         let length_range = self.max_blocks - self.min_blocks + 1;
         let block_count = self.min_blocks + generate_tokens(segment_id, 1)[0] as usize % length_range;
@@ -116,7 +135,7 @@ impl Workload {
 
 /// The state that the threads of a load process share.
 pub struct Load {
-    clients: Vec<Client>,
+    clients: Vec<Arc<Client>>,
     claims: Claims,
     history: HistoryWriter,
     workload: RwLock<Arc<Workload>>,
@@ -138,7 +157,7 @@ impl Load {
         let uncached_config = ClientConfig { host_cache_bytes: Some(0), ..config.clone() };
         let create_client = |index| {
             let config = if index + uncached_count < client_count { config } else { &uncached_config };
-            Client::with_runtime(config.clone(), &runtime)
+            Arc::new(Client::with_runtime(config.clone(), &runtime))
         };
         Ok(Self {
             clients: (0..client_count).map(create_client).collect(),
@@ -287,7 +306,7 @@ impl<'a> Caller<'a> {
         Ok(hit_count)
     }
 
-    fn store(&mut self, client: &Client, prompt: &Prompt, first_position: usize) -> Result<()> {
+    fn store(&mut self, client: &Arc<Client>, prompt: &Prompt, first_position: usize) -> Result<()> {
         let keys = prompt.keys.slice(first_position..);
         let sequence = self.load.attempt_count.fetch_add(1, Ordering::Relaxed);
         let attempt = AttemptId { process_id: self.load.history.process_id(), sequence };
@@ -295,8 +314,10 @@ impl<'a> Caller<'a> {
         prompt.fill_blocks(attempt, first_position, &mut buffer);
         let split = self.random.random_range(0..=buffer.len());
         let cancel_delay = self.draw_cancel_delay();
-        let start = self.start_call(Operation::Store, first_position);
-        let outcome = if let Some(delay) = cancel_delay {
+        let mut start = self.start_call(Operation::Store, first_position);
+        let outcome = if self.workload.holds_stores {
+            self.store_stream(client, &keys, &buffer, &mut start)?
+        } else if let Some(delay) = cancel_delay {
             cancel_call(
                 client.submit_store(&keys, std::mem::take(&mut buffer), start.options)?,
                 delay,
@@ -310,6 +331,33 @@ impl<'a> Caller<'a> {
         let end = self.finish_call(&start);
         self.return_buffer(buffer);
         self.record_call(&start, end, prompt, &outcome, |_, _| Content::Attempt(attempt))
+    }
+
+    /// Stores `blocks` once the workload has changed, and adds that wait to the timeout of `start`.
+    fn store_stream(
+        &self,
+        client: &Arc<Client>,
+        keys: &KeyChain,
+        blocks: &[u8],
+        start: &mut CallStart,
+    ) -> Result<Outcome> {
+        let ring = SlotRing::new(client.clone(), Direction::Store, vec![Vec::new()], blocks.len());
+        ring.submit(keys, start.options.timeout)?;
+        while Arc::ptr_eq(&self.workload, &self.load.workload.read())
+            && !self.load.is_stopping.load(Ordering::Relaxed)
+        {
+            thread::sleep(IDLE_INTERVAL);
+        }
+        let Some(Event::Batch(mut batch)) = ring.receive(START_TIMEOUT).pop() else {
+            bail!("the stream has no batch")
+        };
+        batch.buffer_mut().copy_from_slice(blocks);
+        ring.release([batch]);
+        start.options.timeout += Duration::from_micros(read_time() - start.time);
+        let Some(Event::End(_, outcome)) = ring.receive(START_TIMEOUT).pop() else {
+            bail!("the stream did not end")
+        };
+        Ok(outcome)
     }
 
     /// Returns `None` for a blocking call. A fifth of the uncancelled calls are submitted.

@@ -15,7 +15,7 @@ use super::observer::Observer;
 
 /// The process sends one ring poll in this time, to its seeds in turn.
 const OBSERVER_INTERVAL: Duration = Duration::from_millis(5);
-const PURGED_TENANT: &str = "purged";
+pub const PURGED_TENANT: &str = "purged";
 pub const EXPIRING_TENANT: &str = "expiring";
 pub const PURGE_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -5,6 +5,7 @@
 
 #![allow(missing_docs, reason = "the modules are public only for this package's integration tests")]
 
+mod auditor;
 mod checker;
 pub mod content;
 mod harness;

@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const OBSERVER_INTERVAL: Duration = Duration::from_millis(10);
 /// Bounds every wait for a state. Nothing is promised about these times, so it is generous.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(45);
+/// Longer than the default drain timeout and a leave.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Polls `condition` until it holds. `description` names it in the error.
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
@@ -241,10 +244,22 @@ impl Testbed {
 
     /// Lets node `index` leave gracefully.
     pub fn terminate_node(&mut self, index: usize) -> Result<()> {
-        let status = self.cluster.terminate_node(index)?;
-        self.set_node_up(index, false);
+        self.begin_termination(index)?;
+        let status = self.wait_for_exit(index)?;
         ensure!(status.success(), "node {index} ended with {status} after SIGTERM");
         Ok(())
+    }
+
+    /// Sends SIGTERM to node `index`. It serves until [`Self::wait_for_exit`], but no longer counts as running.
+    pub fn begin_termination(&mut self, index: usize) -> Result<()> {
+        self.links[index].poller = None;
+        self.cluster.nodes[index].process.request_termination()
+    }
+
+    pub fn wait_for_exit(&mut self, index: usize) -> Result<ExitStatus> {
+        let status = self.cluster.nodes[index].process.wait_for_exit(EXIT_TIMEOUT)?;
+        self.set_node_up(index, false);
+        Ok(status)
     }
 
     /// Kills node `index` if it runs and starts it at the same address, without waiting for it.

@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use super::duplicates::Lifetimes;
 use super::facts::Facts;
+use super::hits::{HitTimes, Hits};
+use super::moves::Moves;
 use super::report::{Check, Report};
-use crate::faults::history::{
-    AttemptId, Call, MAX_PROMPT_BLOCKS, Micros, Run, Span, Status, TextIndex, to_micros,
-};
+use crate::faults::history::{AttemptId, Call, Micros, Move, Run, Span, Status, TextIndex, to_micros};
 
 /// A workload may use a prompt for at most this long after its first use.
 pub const MAX_PROMPT_LIFETIME: Duration = Duration::from_secs(60);
@@ -15,43 +16,10 @@ pub const MAX_PROMPT_LIFETIME: Duration = Duration::from_secs(60);
 const RETENTION: Micros = to_micros(MAX_PROMPT_LIFETIME) + 60_000_000;
 const EXPIRY_INTERVAL: Micros = 10_000_000;
 
-/// The hits on one attempt from one epoch.
-struct Hits {
-    epoch: TextIndex,
-    positions: u64,
-    /// The positions with a hit from a host cache.
-    cached_positions: u64,
-    count: u64,
-    times: [HitTimes; MAX_PROMPT_BLOCKS],
-}
-
-impl Hits {
-    /// Returns those of `positions` that had a hit and whose times meet `condition`.
-    fn select_positions(&self, positions: u64, condition: impl Fn(&HitTimes) -> bool) -> u64 {
-        let selected = iterate_positions(positions & self.positions)
-            .filter(|&position| condition(&self.times[position]));
-        selected.fold(0, |set, position| set | 1 << position)
-    }
-}
-
-/// The extremes of the calls that hit one block.
-#[derive(Clone, Copy)]
-struct HitTimes {
-    earliest_end: Micros,
-    latest_start: Micros,
-    /// The latest of the lower bounds on the calls' final checks.
-    latest_acceptance: Micros,
-}
-
 /// The blocks of one prompt that one store committed on one epoch.
 struct Commits {
     span: Span,
     positions: u64,
-}
-
-fn iterate_positions(positions: u64) -> impl Iterator<Item = usize> {
-    let end = (u64::BITS - positions.leading_zeros()) as usize;
-    (positions.trailing_zeros() as usize..end).filter(move |position| positions >> position & 1 == 1)
 }
 
 #[derive(Default)]
@@ -61,6 +29,7 @@ struct Attempt {
     sent_commits: u64,
     store: Option<Call>,
     hits: Vec<Hits>,
+    moves: Moves,
 }
 
 #[derive(Default)]
@@ -68,6 +37,7 @@ pub struct Attempts {
     open: HashMap<AttemptId, Attempt>,
     /// By the prompt's digest and the epoch.
     commits: HashMap<(u64, TextIndex), Vec<Commits>>,
+    lifetimes: Lifetimes,
     next_expiry_time: Micros,
 }
 
@@ -103,20 +73,14 @@ impl Attempts {
     ) {
         let groups = &mut self.get_attempt(id, restore.span.end).hits;
         let index = groups.iter().position(|hits| hits.epoch == run.epoch).unwrap_or_else(|| {
-            let times = [HitTimes { earliest_end: Micros::MAX, latest_start: 0, latest_acceptance: 0 }; _];
-            groups.push(Hits { epoch: run.epoch, positions: 0, cached_positions: 0, count: 0, times });
+            groups.push(Hits::new(run.epoch));
             groups.len() - 1
         });
-        let hits = &mut groups[index];
-        hits.positions |= positions;
-        hits.cached_positions |= if run.is_cached { positions } else { 0 };
-        hits.count += u64::from(run.block_count);
-        for position in iterate_positions(positions) {
-            let times = &mut hits.times[position];
-            times.earliest_end = times.earliest_end.min(restore.span.end);
-            times.latest_start = times.latest_start.max(restore.span.start);
-            times.latest_acceptance = times.latest_acceptance.max(acceptance_time);
-        }
+        groups[index].add_run(restore, run, positions, acceptance_time);
+    }
+
+    pub fn add_move(&mut self, read: Move) {
+        self.get_attempt(read.attempt, read.time).moves.add_move(read);
     }
 
     /// Judges and forgets the attempts that no record after `now` can concern.
@@ -125,7 +89,13 @@ impl Attempts {
             return;
         }
         self.next_expiry_time = now.saturating_add(EXPIRY_INTERVAL);
-        for (id, attempt) in self.open.extract_if(|_, attempt| attempt.last_record_time + RETENTION < now) {
+        let expired: Vec<_> =
+            self.open.extract_if(|_, attempt| attempt.last_record_time + RETENTION < now).collect();
+        let list_stores =
+            || expired.iter().filter_map(|(_, attempt)| Some((attempt.store.as_ref()?, &attempt.hits)));
+        list_stores().for_each(|(store, hits)| self.lifetimes.add_store(store, hits, facts));
+        list_stores().for_each(|(store, hits)| self.lifetimes.check_store(store, hits, facts, report));
+        for (id, attempt) in expired {
             for hits in &attempt.hits {
                 let commits =
                     attempt.store.as_ref().and_then(|store| self.commits.get(&(store.digest, hits.epoch)));
@@ -135,6 +105,7 @@ impl Attempts {
         // An attempt stays open for up to one retention after its prompt's lifetime.
         self.commits
             .retain(|_, commits| commits.iter().any(|commits| commits.span.end + 2 * RETENTION >= now));
+        self.lifetimes.remove_before(now.saturating_sub(2 * RETENTION));
     }
 }
 
@@ -163,8 +134,9 @@ fn check_hits(
         report.unattributed_hit_count += hits.count;
         return;
     };
+    let skew = facts.max_clock_skew;
     let mut unmatched = hits.positions;
-    let (mut is_unknown, mut committed) = (true, 0);
+    let (mut is_unknown, mut committed, mut moved) = (true, 0, 0);
     for (run, positions) in store.iterate_runs().filter(|(_, positions)| positions & hits.positions != 0) {
         let positions = positions & hits.positions;
         unmatched &= !positions;
@@ -174,8 +146,24 @@ fn check_hits(
             let problem = format!("it was reported as {:?} ({})", run.status, facts.texts.get(run.reason));
             report.add_violation(Check::I2, || describe(positions, &problem));
         } else if run.epoch != hits.epoch {
-            let problem = format!("it was stored under epoch {}", facts.texts.get(run.epoch));
-            report.add_violation(Check::I3, || describe(positions, &problem));
+            moved |= positions;
+            let unexplained = if facts.are_commits_recorded {
+                report.moved_block_count += u64::from(positions.count_ones());
+                hits.select_positions(positions, |position, times| {
+                    let arrival = attempt.moves.find_arrival(position, (run.epoch, hits.epoch), facts);
+                    arrival.is_none_or(|time| time > times.earliest_end + skew)
+                })
+            } else {
+                report.untraced_block_count += u64::from(positions.count_ones());
+                let find_generation = |epoch| facts.members.get(&epoch).map(|&(_, generation)| generation);
+                let generations = find_generation(run.epoch).zip(find_generation(hits.epoch));
+                if generations.is_some_and(|(put, hit)| put != hit) { positions } else { 0 }
+            };
+            if unexplained != 0 {
+                let epoch = facts.texts.get(run.epoch);
+                let problem = format!("no moves under live leases lead there from epoch {epoch} of its put");
+                report.add_violation(Check::I3, || describe(unexplained, &problem));
+            }
         }
     }
     if unmatched != 0 {
@@ -184,12 +172,11 @@ fn check_hits(
     if is_unknown {
         report.unknown_attempt_hit_count += hits.count;
     }
-    let skew = facts.max_clock_skew;
     for purge in &facts.purges {
         let is_purged = purge.tenant == store.tenant
             && purge.model_version.is_none_or(|version| version == store.model_version)
             && store.span.start + skew < purge.span.start;
-        let late = hits.select_positions(u64::MAX, |times| times.latest_start > purge.span.end + skew);
+        let late = hits.select_positions(u64::MAX, |_, times| times.latest_start > purge.span.end + skew);
         if is_purged && late != 0 {
             let problem = format!("its put ({:?}) began before a purge ({:?})", store.span, purge.span);
             report.add_violation(Check::Purge, || describe(late, &problem));
@@ -197,22 +184,33 @@ fn check_hits(
     }
     if let Some(&max_age) = facts.max_ages.get(&store.tenant) {
         // A commit precedes its acknowledgement and its first hit. An `unknown` one may follow its store's end.
-        let expired = hits
-            .select_positions(committed, |times| times.latest_acceptance > store.span.end + max_age + skew)
-            | hits.select_positions(u64::MAX, |times| {
-                times.latest_acceptance > times.earliest_end + max_age + skew
-            });
+        let expired = hits.select_positions(committed, |_, times| {
+            times.latest_acceptance > store.span.end + max_age + skew
+        }) | hits.select_positions(u64::MAX, |position, times| {
+            times.latest_acceptance
+                > HitTimes::merge_epochs(&attempt.hits, position).earliest_end + max_age + skew
+        });
         if expired != 0 {
             let problem = format!("more than {max_age} us after the commit of its put ({:?})", store.span);
             report.add_violation(Check::MaxAge, || describe(expired, &problem));
         }
     }
-    // A node commits a key again only after it has dropped the earlier block.
+    // A node commits a key again only after it has dropped the earlier block, which only a move brings back.
     let mut rewritten = 0;
     for rewrite in commits.iter().filter(|rewrite| rewrite.span.start > store.span.end + skew) {
         let positions = rewrite.positions & committed;
         rewritten |= positions;
-        let stale = hits.select_positions(positions, |times| times.latest_start > rewrite.span.end + skew);
+        let stale = hits.select_positions(positions, |position, times| {
+            let may_have_returned = if facts.are_commits_recorded {
+                attempt.moves.may_arrive_after(position, hits.epoch, rewrite.span.start, facts)
+            } else {
+                // A block leaves its node and returns only after a ring change.
+                let period = store.span.start..times.latest_start + skew;
+                moved >> position & 1 == 1
+                    || facts.ring_times.iter().skip(1).any(|time| period.contains(time))
+            };
+            times.latest_start > rewrite.span.end + skew && !may_have_returned
+        });
         if stale != 0 {
             let problem = format!("a later put ({:?}) had replaced it", rewrite.span);
             report.add_violation(Check::Revalidation, || describe(stale, &problem));

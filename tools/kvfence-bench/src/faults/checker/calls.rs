@@ -1,12 +1,12 @@
 //! The second pass: the checks on each call.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 
 use super::attempts::Attempts;
 use super::facts::{Facts, Process};
 use super::report::{Check, Report};
 use super::trend::Trend;
-use crate::faults::history::{Call, Content, Micros, Operation, Run, Span, Status, TextIndex};
+use crate::faults::history::{Call, Content, Micros, Move, Operation, Run, Span, Status, TextIndex};
 
 /// The promised bound on a call's overrun.
 const DEADLINE_SLACK: Micros = 50_000;
@@ -34,9 +34,7 @@ impl<'a> CallChecker<'a> {
 
     pub fn check_call(&mut self, process: &Process, mut call: Call) -> Result<()> {
         let run_texts = call.runs.iter_mut().flat_map(|run| [&mut run.reason, &mut run.node, &mut run.epoch]);
-        for index in run_texts.chain([&mut call.tenant, &mut call.model_version]) {
-            *index = *process.text_indexes.get(*index as usize).context("a call uses an undefined text")?;
-        }
+        process.translate_texts(run_texts.chain([&mut call.tenant, &mut call.model_version]))?;
         self.report.call_count += 1;
         self.check_deadline(process, &call);
         for (run, positions) in call.iterate_runs() {
@@ -51,6 +49,12 @@ impl<'a> CallChecker<'a> {
         {
             self.attempts.add_store(id, call);
         }
+        Ok(())
+    }
+
+    pub fn add_move(&mut self, process: &Process, mut read: Move) -> Result<()> {
+        process.translate_texts([&mut read.source_epoch, &mut read.target_epoch])?;
+        self.attempts.add_move(read);
         Ok(())
     }
 
@@ -189,10 +193,16 @@ impl<'a> CallChecker<'a> {
             );
             self.report.add_evidence(description, matching_count >= min_count && share >= min_share);
         }
-        if let Some(min_count) = self.facts.min_rewrite_count {
-            let count = self.report.rewritten_block_count;
-            let description = format!("{count} blocks rewritten after a cached hit (at least {min_count})");
-            self.report.add_evidence(description, count >= min_count);
+        let (facts, report) = (self.facts, &self.report);
+        for (min_count, count, subject) in [
+            (facts.min_rewrite_count, report.rewritten_block_count, "rewritten after a cached hit"),
+            (facts.min_moved_count, report.moved_block_count, "read after a move"),
+            (facts.min_duplicate_count, report.duplicate_block_count, "committed beside a readable copy"),
+        ] {
+            if let Some(min_count) = min_count {
+                let description = format!("{count} blocks {subject} (at least {min_count})");
+                self.report.add_evidence(description, count >= min_count);
+            }
         }
         if self.report.compared_hit_count == 0 {
             self.report.add_violation(Check::Expectation, || "the history has no hit".to_owned());

@@ -44,6 +44,14 @@ pub struct Process {
 }
 
 impl Process {
+    /// Converts indexes of this process's file to those of [`Texts`].
+    pub fn translate_texts<'a>(&self, indexes: impl IntoIterator<Item = &'a mut TextIndex>) -> Result<()> {
+        for index in indexes {
+            *index = *self.text_indexes.get(*index as usize).context("a record uses an undefined text")?;
+        }
+        Ok(())
+    }
+
     /// Returns how long the process was without a core during `span`.
     pub fn sum_stalls(&self, span: Span) -> Micros {
         let first_index = self.stalls.partition_point(|(stall, _)| stall.end < span.start);
@@ -69,7 +77,12 @@ pub struct Facts {
     pub are_commits_recorded: bool,
     /// For each removed epoch, a time by which its removal had committed.
     pub removal_times: HashMap<TextIndex, Micros>,
+    /// The node and the generation of each epoch.
+    pub members: HashMap<TextIndex, (TextIndex, TextIndex)>,
+    /// When each ring was first observed.
+    pub ring_times: Vec<Micros>,
     pub silences: Vec<(TextIndex, Span)>,
+    pub pauses: Vec<(TextIndex, Span)>,
     pub purges: Vec<Purge>,
     /// By tenant.
     pub max_ages: HashMap<TextIndex, Micros>,
@@ -77,6 +90,8 @@ pub struct Facts {
     pub revocation_times: HashMap<u32, Micros>,
     pub expectations: Vec<Expectation>,
     pub min_rewrite_count: Option<u64>,
+    pub min_moved_count: Option<u64>,
+    pub min_duplicate_count: Option<u64>,
     pub intervals: Vec<Span>,
     pub usages: Vec<(Micros, TextIndex, Usage)>,
 }
@@ -113,6 +128,7 @@ impl Facts {
             }),
             Record::CommitsAreRecorded => self.are_commits_recorded = true,
             Record::Silence { node, span } => self.silences.push((self.texts.intern(&node), span)),
+            Record::Pause { node, span } => self.pauses.push((self.texts.intern(&node), span)),
             Record::Purge { span, tenant, model_version } => {
                 let model_version = model_version.map(|version| self.texts.intern(&version));
                 self.purges.push(Purge { span, tenant: self.texts.intern(&tenant), model_version });
@@ -123,6 +139,8 @@ impl Facts {
             }
             Record::Revocation { process_id, time } => _ = self.revocation_times.insert(process_id, time),
             Record::MinRewriteCount(count) => self.min_rewrite_count = Some(count),
+            Record::MinMovedCount(count) => self.min_moved_count = Some(count),
+            Record::MinDuplicateCount(count) => self.min_duplicate_count = Some(count),
             Record::Usage { time, process, usage, limit } => {
                 if usage.resident_bytes > limit.resident_bytes
                     || usage.descriptor_count > limit.descriptor_count
@@ -136,7 +154,11 @@ impl Facts {
             Record::Interval(span) => self.intervals.push(span),
             Record::Expectation(expectation) => self.expectations.push(expectation),
             Record::Evidence { description, is_met } => report.add_evidence(description, is_met),
-            Record::Call(_) | Record::CommitSent { .. } | Record::Ring(_) | Record::Note { .. } => {}
+            Record::Call(_)
+            | Record::CommitSent { .. }
+            | Record::Move(_)
+            | Record::Ring(_)
+            | Record::Note { .. } => {}
         }
     }
 
@@ -154,13 +176,14 @@ impl Facts {
             earliest_time = earliest_time.min(ring.time);
             ring.time = earliest_time;
         }
-        let mut names = HashMap::new();
+        self.ring_times = rings.iter().map(|ring| ring.time).collect();
         let mut previous_epochs = HashSet::new();
         for ring in &rings {
             let mut epochs = HashSet::new();
             for (name, epoch_text) in &ring.members {
                 let epoch = self.texts.intern(epoch_text);
-                let has_other_name = *names.entry(epoch).or_insert(name) != name;
+                let member = (self.texts.intern(name), self.texts.intern(&ring.generation));
+                let has_other_name = self.members.entry(epoch).or_insert(member).0 != member.0;
                 if !epochs.insert(epoch) || has_other_name || self.removal_times.contains_key(&epoch) {
                     report.add_violation(Check::I3, || {
                         format!(

@@ -5,7 +5,10 @@
 
 mod attempts;
 mod calls;
+mod duplicates;
 mod facts;
+mod hits;
+mod moves;
 mod report;
 #[cfg(test)]
 mod tests;
@@ -23,7 +26,7 @@ pub use report::Report;
 
 use self::calls::CallChecker;
 use self::facts::Facts;
-use super::history::{Call, FILE_EXTENSION, HistoryReader, Micros, Record, Span, to_micros};
+use super::history::{Call, FILE_EXTENSION, HistoryReader, Micros, Move, Record, Span, to_micros};
 
 /// Checks the history files at or below `paths`. `max_clock_skew` bounds the difference between the
 /// clocks of the processes that wrote them.
@@ -42,6 +45,7 @@ pub fn check_history(paths: &[PathBuf], max_clock_skew: Duration) -> Result<Repo
             Some(Record::CommitSent { time, attempt, position }) => {
                 checker.attempts.add_commit(time, attempt, position)
             }
+            Some(Record::Move(read)) => checker.add_move(&facts.processes[file_index], read)?,
             _ => {}
         }
         // A record waits for its own time. Checked earlier, it would expire attempts that are still in use.
@@ -53,11 +57,13 @@ pub fn check_history(paths: &[PathBuf], max_clock_skew: Duration) -> Result<Repo
     Ok(checker.finish())
 }
 
-/// Returns the next call or commit, with its time.
+/// Returns the next call, commit or move, with its time.
 fn read_timed_record(reader: &mut HistoryReader) -> Result<Option<(Micros, Record)>> {
     while let Some(record) = reader.read_record()? {
         match record {
-            Record::Call(Call { span: Span { end: time, .. }, .. }) | Record::CommitSent { time, .. } => {
+            Record::Call(Call { span: Span { end: time, .. }, .. })
+            | Record::CommitSent { time, .. }
+            | Record::Move(Move { time, .. }) => {
                 return Ok(Some((time, record)));
             }
             _ => {}

@@ -5,8 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::trend::IntervalSummary;
-use crate::faults::history::{Operation, Status};
+use crate::faults::history::{Operation, Status, Usage};
 
 const MAX_EXAMPLE_COUNT: usize = 5;
 
@@ -17,7 +16,7 @@ pub enum Check {
     I1,
     /// Only committed attempts are readable.
     I2,
-    /// Nothing crosses epochs or is accepted from a removed epoch.
+    /// A block crosses epochs only in a move under a live lease, and nothing is accepted from a removed epoch.
     I3,
     /// Calls return by their deadline plus 50 ms.
     I4,
@@ -31,6 +30,8 @@ pub enum Check {
     Purge,
     /// No block is a hit after its tenant's maximum age.
     MaxAge,
+    /// No duplicate put extends the age of a copy on a reachable node.
+    DuplicatePut,
     /// The owner confirms every hit: none comes from a silent node, or from a commit that its node has replaced.
     Revalidation,
     /// Memory, descriptors and latency do not grow.
@@ -45,6 +46,27 @@ pub struct Violations {
     pub examples: Vec<String>,
 }
 
+#[derive(Debug, Serialize)]
+pub struct IntervalSummary {
+    pub start_seconds: u64,
+    pub restore_p99_ms: f64,
+    /// The last sample of each process.
+    pub usages: BTreeMap<String, Usage>,
+}
+
+impl fmt::Display for IntervalSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "at {:4} s: restore p99 {:6.2} ms, {:4} MiB resident, {:4} descriptors",
+            self.start_seconds,
+            self.restore_p99_ms,
+            self.usages.values().map(|usage| usage.resident_bytes).sum::<u64>() >> 20,
+            self.usages.values().map(|usage| usage.descriptor_count).sum::<u64>()
+        )
+    }
+}
+
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub call_count: u64,
@@ -54,6 +76,12 @@ pub struct Report {
     pub cached_hit_count: u64,
     /// Blocks that were committed again on their node after a hit from a host cache.
     pub rewritten_block_count: u64,
+    /// Blocks that were hits on a node to which recorded moves had taken them.
+    pub moved_block_count: u64,
+    /// Blocks that were hits under another epoch than their put's, in a run that records no moves.
+    pub untraced_block_count: u64,
+    /// Blocks of tenants with a maximum age that were committed beside a readable copy.
+    pub duplicate_block_count: u64,
     pub purge_count: u64,
     /// Blocks by operation, status and reason.
     pub block_counts: BTreeMap<Operation, BTreeMap<Status, BTreeMap<String, u64>>>,
@@ -109,6 +137,11 @@ impl fmt::Display for Report {
             formatter,
             "  {} epochs removed, {} purges, {} cached blocks rewritten",
             self.removed_epoch_count, self.purge_count, self.rewritten_block_count
+        )?;
+        writeln!(
+            formatter,
+            "  {} moved blocks traced, {} not traceable, {} duplicates with a maximum age",
+            self.moved_block_count, self.untraced_block_count, self.duplicate_block_count
         )?;
         writeln!(
             formatter,

@@ -3,15 +3,16 @@
 use super::report::Check;
 use super::*;
 use crate::faults::history::{
-    AttemptId, Call, Content, Expectation, HistoryWriter, Micros, Operation, RingObservation, Run, Span,
-    Status, Usage,
+    AttemptId, Call, Content, Expectation, HistoryWriter, Micros, Move, Operation, RingObservation, Run,
+    Span, Status, Usage,
 };
 
 const SECOND: Micros = 1_000_000;
 const ATTEMPT: AttemptId = AttemptId { process_id: 1, sequence: 1 };
-const TEXTS: [&str; 4] = ["text", "node", "old-epoch", "new-epoch"];
+const TEXTS: [&str; 5] = ["text", "node", "old-epoch", "new-epoch", "third-epoch"];
 const OLD_EPOCH: u32 = 2;
 const NEW_EPOCH: u32 = 3;
+const THIRD_EPOCH: u32 = 4;
 
 /// A put at 1 s and a hit at 2 s. The ring replaces the epoch at 10 s.
 struct History {
@@ -133,6 +134,100 @@ fn hit_on_an_uncommitted_attempt_violates_i2() {
 #[test]
 fn hit_across_epochs_violates_i3() {
     assert_violations(&[Check::I3], |history| history.restore.runs[0].epoch = NEW_EPOCH);
+}
+
+/// Records the moves of both blocks at `time`, under a lease that lasts another 100 ms.
+fn add_moves(history: &mut History, (source_epoch, target_epoch): (u32, u32), time: Micros) {
+    let read =
+        Move { attempt: ATTEMPT, position: 0, source_epoch, target_epoch, lease_end: time + 100_000, time };
+    history.records.extend([3, 4].map(|position| Record::Move(Move { position, ..read })));
+}
+
+#[test]
+fn hit_across_epochs_needs_a_chain_of_moves_under_live_leases() {
+    let (direct, time) = ((OLD_EPOCH, NEW_EPOCH), SECOND * 3 / 2);
+    let (first, second) = ((OLD_EPOCH, THIRD_EPOCH), (THIRD_EPOCH, NEW_EPOCH));
+    let assert_moves = |expected: &[Check], moves: &[((u32, u32), Micros)], change: &dyn Fn(&mut History)| {
+        assert_violations(expected, |history| {
+            history.restore.runs[0].epoch = NEW_EPOCH;
+            moves.iter().for_each(|&(epochs, time)| add_moves(history, epochs, time));
+            change(history);
+        });
+    };
+    assert_moves(&[], &[(direct, time)], &|history| history.records.push(Record::MinMovedCount(2)));
+    assert_moves(&[Check::Expectation], &[(direct, time)], &|history| {
+        history.records.push(Record::MinMovedCount(3))
+    });
+    assert_moves(&[], &[(first, time), (second, time + 1)], &|_| ());
+    for moves in [
+        &[(first, time)][..],
+        &[(second, time)],
+        &[(second, time), (first, time + 1)],
+        &[(direct, 3 * SECOND)],
+    ] {
+        assert_moves(&[Check::I3], moves, &|_| ());
+    }
+    // One block has no move, or was read after the lease.
+    assert_moves(&[Check::I3], &[(direct, time)], &|history| _ = history.records.pop());
+    assert_moves(&[Check::I3], &[(direct, time)], &|history| {
+        let Some(Record::Move(read)) = history.records.last_mut() else { unreachable!() };
+        read.lease_end = time - 1;
+    });
+    // The source's epoch was removed, or the target was paused until after the lease.
+    for (time, expected) in [(10 * SECOND, &[][..]), (10 * SECOND + 1, &[Check::I3])] {
+        assert_moves(expected, &[(direct, time)], &|history| {
+            history.restore.span = create_span(11 * SECOND, 1000)
+        });
+    }
+    for (length, expected) in [(100_001, &[][..]), (100_002, &[Check::I3])] {
+        let pause = Record::Pause { node: "node".into(), span: create_span(time - 1, length) };
+        assert_moves(expected, &[(direct, time)], &|history| history.records.push(pause.clone()));
+    }
+    // A move neither renews the age nor escapes a purge.
+    let max_age = Record::MaxAge { tenant: "text".into(), max_age: SECOND * 3 / 4 };
+    let purge =
+        Record::Purge { span: create_span(SECOND + 1, 5000), tenant: "text".into(), model_version: None };
+    for (check, record) in [(Check::MaxAge, max_age), (Check::Purge, purge)] {
+        assert_moves(&[check], &[(direct, time)], &|history| history.records.push(record.clone()));
+    }
+}
+
+#[test]
+fn hit_on_a_duplicate_put_after_the_age_of_a_readable_copy_is_a_violation() {
+    let second_attempt = AttemptId { sequence: 2, ..ATTEMPT };
+    let add_duplicate = |history: &mut History, put_start, hit_start| {
+        history.records.push(Record::MaxAge { tenant: "text".into(), max_age: 2 * SECOND });
+        history.records.extend([3, 4].map(|position| Record::CommitSent {
+            time: put_start,
+            attempt: second_attempt,
+            position,
+        }));
+        for mut call in [
+            create_call(Operation::Store, put_start, Status::Committed),
+            create_call(Operation::Restore, hit_start, Status::Hit),
+        ] {
+            (call.runs[0].epoch, call.runs[0].content) = (NEW_EPOCH, Content::Attempt(second_attempt));
+            history.records.push(Record::Call(call));
+        }
+    };
+    let (put_start, expiry_time) = (SECOND * 5 / 4, 3 * SECOND + 1000);
+    for (put_start, hit_start, min_count, expected) in [
+        (put_start, expiry_time, 2, &[][..]),
+        (put_start, expiry_time + 1, 2, &[Check::DuplicatePut]),
+        // No hit shows that the first copy outlasted this put.
+        (2 * SECOND, expiry_time + 1, 0, &[]),
+        (2 * SECOND, expiry_time + 1, 1, &[Check::Expectation]),
+    ] {
+        assert_violations(expected, |history| {
+            add_duplicate(history, put_start, hit_start);
+            history.records.push(Record::MinDuplicateCount(min_count));
+        });
+    }
+    assert_violations(&[], |history| {
+        add_duplicate(history, put_start, expiry_time + 1);
+        let silence = Record::Silence { node: "node".into(), span: create_span(put_start, 1000) };
+        history.records.extend([Record::MinDuplicateCount(0), silence]);
+    });
 }
 
 #[test]
@@ -277,6 +372,14 @@ fn hit_on_a_replaced_commit_violates_revalidation() {
     };
     assert_violations(&[Check::Revalidation], |history| add_rewrite(history, SECOND * 3 / 2, 4));
     assert_violations(&[], |history| add_rewrite(history, SECOND * 3 / 2, 5));
+    // The first commit has moved away and back, before or after the rewrite.
+    for (time, expected) in [(SECOND * 5 / 4, &[Check::Revalidation][..]), (SECOND * 7 / 4, &[])] {
+        assert_violations(expected, |history| {
+            add_rewrite(history, SECOND * 3 / 2, 4);
+            add_moves(history, (OLD_EPOCH, NEW_EPOCH), SECOND + 2000);
+            add_moves(history, (NEW_EPOCH, OLD_EPOCH), time);
+        });
+    }
     for start in [SECOND / 2, SECOND, 2 * SECOND - 1000] {
         assert_violations(&[], |history| add_rewrite(history, start, 4));
     }

@@ -1,14 +1,10 @@
 //! Checks that memory, descriptors and latency stay flat over the intervals of a long run.
 
-use std::collections::BTreeMap;
-use std::fmt;
-
 use hdrhistogram::Histogram;
-use serde::Serialize;
 
 use super::facts::Facts;
-use super::report::{Check, Report};
-use crate::faults::history::{Call, Operation, Usage};
+use super::report::{Check, IntervalSummary, Report};
+use crate::faults::history::{Call, Operation};
 
 /// A late median may be `ratio` times the early median, plus `offset`.
 struct Tolerance {
@@ -19,27 +15,6 @@ struct Tolerance {
 const MEMORY_TOLERANCE: Tolerance = Tolerance { ratio: 1.05, offset: (8 << 20) as f64 };
 const DESCRIPTOR_TOLERANCE: Tolerance = Tolerance { ratio: 1.1, offset: 8.0 };
 const LATENCY_TOLERANCE: Tolerance = Tolerance { ratio: 1.5, offset: 2.0 };
-
-#[derive(Debug, Serialize)]
-pub struct IntervalSummary {
-    pub start_seconds: u64,
-    pub restore_p99_ms: f64,
-    /// The last sample of each process.
-    pub usages: BTreeMap<String, Usage>,
-}
-
-impl fmt::Display for IntervalSummary {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "at {:4} s: restore p99 {:6.2} ms, {:4} MiB resident, {:4} descriptors",
-            self.start_seconds,
-            self.restore_p99_ms,
-            self.usages.values().map(|usage| usage.resident_bytes).sum::<u64>() >> 20,
-            self.usages.values().map(|usage| usage.descriptor_count).sum::<u64>()
-        )
-    }
-}
 
 pub struct Trend<'a> {
     facts: &'a Facts,

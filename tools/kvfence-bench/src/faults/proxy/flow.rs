@@ -62,7 +62,7 @@ impl<'a> Output<'a> {
     }
 
     /// Waits until the flow lets the next byte pass.
-    async fn wait_for_flow(&mut self) -> Result<Flow> {
+    pub async fn wait_for_flow(&mut self) -> Result<Flow> {
         loop {
             if self.faults.has_changed()? || self.flow_offset == 0 {
                 let faults = self.faults.borrow_and_update();

@@ -1,6 +1,7 @@
-//! A loopback TCP proxy that injects network faults and records the commits that pass it.
+//! A loopback TCP proxy that injects network faults and records the commits and moves that pass it.
 
 mod flow;
+mod moves;
 mod tap;
 
 use std::ops::Range;
@@ -17,6 +18,7 @@ use tokio::task::{AbortHandle, JoinSet};
 
 pub use self::flow::Flow;
 use self::flow::Output;
+use self::moves::Pull;
 pub use self::tap::{PutTrap, TrapPoint};
 use super::history::HistoryWriter;
 
@@ -46,6 +48,8 @@ pub struct Faults {
     pub connections: Option<Range<u64>>,
     /// Needs a proxy with a history.
     pub put_trap: Option<PutTrap>,
+    /// Holds back the last byte of the next block that another node reads. Needs a proxy with a history.
+    pub traps_moves: bool,
     /// Replaces the protocol version in requests. Needs a proxy with a history.
     pub protocol_version: Option<u32>,
 }
@@ -61,6 +65,8 @@ pub enum Event {
     TrickledWrite,
     FlippedBit,
     CutConnection,
+    /// A block stopped at [`Faults::traps_moves`].
+    TrappedMove,
 }
 
 struct Shared {
@@ -68,7 +74,7 @@ struct Shared {
     faults: watch::Sender<Faults>,
     /// A change closes all open connections.
     reset: watch::Sender<()>,
-    event_counts: [AtomicU64; 6],
+    event_counts: [AtomicU64; 7],
     history: Option<HistoryWriter>,
 }
 
@@ -181,12 +187,17 @@ async fn forward_connection(mut client: TcpStream, shared: &Shared) -> Result<()
     let ((client_reader, client_writer), (server_reader, server_writer)) = (client.split(), server.split());
     let requests = Output::new(server_writer, shared, index, |faults| faults.requests);
     let responses = Output::new(client_writer, shared, index, |faults| faults.responses);
-    let forward_requests = async {
-        match &shared.history {
-            Some(history) => tap::forward_frames(client_reader, requests, shared, history).await,
-            None => flow::forward_bytes(client_reader, requests).await,
-        }
-    };
-    tokio::try_join!(forward_requests, flow::forward_bytes(server_reader, responses))?;
+    let pull = Pull::default();
+    match &shared.history {
+        Some(history) => tokio::try_join!(
+            tap::forward_frames(client_reader, requests, shared, history, |request| pull
+                .follow_request(request)),
+            pull.forward_responses(server_reader, responses, shared, history)
+        ),
+        None => tokio::try_join!(
+            flow::forward_bytes(client_reader, requests),
+            flow::forward_bytes(server_reader, responses)
+        ),
+    }?;
     Ok(())
 }

@@ -53,16 +53,18 @@ fn follow_put(
 }
 
 /// Returns the header of the frame at the start of `bytes`, once the whole frame has arrived.
-fn find_frame(bytes: &[u8]) -> Result<Option<Header>> {
+pub(super) fn find_frame(bytes: &[u8]) -> Result<Option<Header>> {
     let header = bytes.first_chunk().map(|header| Header::decode(header, MAX_RESPONSE_BYTES)).transpose()?;
     Ok(header.filter(|header| bytes.len() >= HEADER_BYTES + header.message_bytes + header.payload_bytes))
 }
 
+/// `observe_request` sees each request before it is forwarded.
 pub(super) async fn forward_frames(
     mut reader: ReadHalf<'_>,
     mut output: Output<'_>,
     shared: &Shared,
     history: &HistoryWriter,
+    observe_request: impl Fn(&Request),
 ) -> Result<()> {
     let mut puts = OpenPuts::new();
     let mut faults = shared.faults.subscribe();
@@ -78,6 +80,7 @@ pub(super) async fn forward_frames(
             }
             // Handshake messages do not decode as a part of a put.
             let request = header.decode_message(&bytes[frame_start + HEADER_BYTES..payload_start]).ok();
+            request.iter().for_each(&observe_request);
             let put = request.and_then(|request| follow_put(&mut puts, &request, payload));
             let current = faults.borrow().clone();
             if let Some(version) = current.protocol_version {

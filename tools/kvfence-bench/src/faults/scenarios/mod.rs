@@ -1,7 +1,9 @@
 //! The scenarios. Each injects faults and records evidence that it reached the intended situation.
 
 mod clients;
+mod copies;
 mod host_cache;
+mod moves;
 mod network;
 mod nodes;
 mod pauses;
@@ -56,6 +58,18 @@ pub const SCENARIOS: &[Scenario] = &[
         .configure_with(|config| config.node_count = 6),
     Scenario::new("join-leave", nodes::join_and_leave, "Added nodes and a graceful leave"),
     Scenario::new("rolling-restart", nodes::restart_in_turn, "SIGTERM and restart of each node in turn"),
+    Scenario::new(
+        "drain-faults",
+        moves::interrupt_drains,
+        "Either side of a drain's move fenced, paused or killed, with purges",
+    )
+    .configure_with(copies::set_max_age),
+    Scenario::new(
+        "join-faults",
+        moves::interrupt_joins,
+        "Either side of a join's move fenced, paused or killed, with purges",
+    )
+    .configure_with(copies::set_max_age),
     Scenario::new("client-cutoff", network::cut_off_clients, "Silent and one-way cutoffs from the clients"),
     Scenario::new(
         "store-cutoff",
@@ -90,6 +104,18 @@ pub const SCENARIOS: &[Scenario] = &[
     .configure_with(enlarge_host_cache),
     Scenario::new("purge", tenants::purge_blocks, "Purges under load, with delayed puts and a paused node")
         .configure_with(enlarge_host_cache),
+    Scenario::new(
+        "purge-restart",
+        copies::start_nodes_after_purges,
+        "Streams that outlast a purge, joins, restarts and a wiped store",
+    )
+    .configure_with(copies::set_max_age),
+    Scenario::new(
+        "duplicate-puts",
+        copies::put_duplicates,
+        "Puts beside a copy on another node, with splits, joins and a restart",
+    )
+    .configure_with(copies::set_max_age),
     Scenario::new(
         "max-age",
         tenants::exceed_max_age,

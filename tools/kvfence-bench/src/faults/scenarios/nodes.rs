@@ -7,7 +7,7 @@ use anyhow::Result;
 
 use super::millis;
 use crate::faults::harness::{FAILED_READS, HITS, Harness};
-use crate::faults::history::{Operation, Span, Status, read_time};
+use crate::faults::history::{Operation, Record, Span, Status, read_time};
 use crate::faults::testbed::wait_until;
 
 const MAX_RESTART_ATTEMPTS: usize = 5;
@@ -49,6 +49,7 @@ pub fn crash_nodes(harness: &mut Harness) -> Result<()> {
 
 pub fn join_and_leave(harness: &mut Harness) -> Result<()> {
     harness.start_default_loads()?;
+    harness.history.append(&Record::MinMovedCount(100));
     harness.add_note("add two nodes");
     let first_added = harness.testbed.links.len();
     harness.testbed.add_nodes(2)?;

@@ -1,0 +1,77 @@
+//! Checks that a put beside a readable copy does not outlast that copy's maximum age.
+//!
+//! A hit on the earlier put, after the later one has ended, proves that a copy existed throughout the later one.
+
+use std::collections::HashMap;
+
+use super::facts::Facts;
+use super::hits::{HitTimes, Hits, iterate_positions};
+use super::report::{Check, Report};
+use crate::faults::history::{Call, Micros, Span, Status};
+
+/// A node that is slow to answer counts as reachable again within this time.
+const CATCH_UP_TIME: Micros = 500_000;
+
+/// One committed block.
+struct Lifetime {
+    put: Span,
+    /// The start of the last call that hit it.
+    readable_at: Micros,
+}
+
+/// The committed blocks of tenants with a maximum age, by the prompt's digest and the position.
+#[derive(Default)]
+pub struct Lifetimes(HashMap<(u64, usize), Vec<Lifetime>>);
+
+/// Returns the positions that `store` committed, if the run checks its duplicates.
+fn list_committed(store: &Call, facts: &Facts) -> impl Iterator<Item = usize> {
+    let is_checked = facts.min_duplicate_count.is_some() && facts.max_ages.contains_key(&store.tenant);
+    let runs = store.iterate_runs().filter(move |(run, _)| is_checked && run.status == Status::Committed);
+    runs.flat_map(|(_, positions)| iterate_positions(positions))
+}
+
+impl Lifetimes {
+    pub fn add_store(&mut self, store: &Call, hits: &[Hits], facts: &Facts) {
+        for position in list_committed(store, facts) {
+            let readable_at = HitTimes::merge_epochs(hits, position).latest_start;
+            self.0
+                .entry((store.digest, position))
+                .or_default()
+                .push(Lifetime { put: store.span, readable_at });
+        }
+    }
+
+    /// Every store whose hits ended before those of `store` must have been added.
+    pub fn check_store(&self, store: &Call, hits: &[Hits], facts: &Facts, report: &mut Report) {
+        let skew = facts.max_clock_skew;
+        let inquiry = Span {
+            start: store.span.start.saturating_sub(CATCH_UP_TIME),
+            end: store.span.end + CATCH_UP_TIME,
+        };
+        if facts.silences.iter().any(|(_, span)| span.overlaps(&inquiry)) {
+            return;
+        }
+        for position in list_committed(store, facts) {
+            let copies = self.0[&(store.digest, position)].iter().filter(|copy| {
+                copy.put.end + skew < store.span.start && copy.readable_at > inquiry.end + skew
+            });
+            let Some(put) = copies.map(|copy| copy.put).min_by_key(|put| put.end) else { continue };
+            report.duplicate_block_count += 1;
+            let acceptance_time = HitTimes::merge_epochs(hits, position).latest_acceptance;
+            if acceptance_time > put.end + facts.max_ages[&store.tenant] + skew {
+                report.add_violation(Check::DuplicatePut, || {
+                    format!(
+                        "block {position} of prompt {:016x} was a hit after {acceptance_time}, although its put ({:?}) \
+                         duplicated a readable one ({put:?})",
+                        store.digest, store.span
+                    )
+                });
+            }
+        }
+    }
+
+    /// Forgets the blocks whose puts all ended before `time`.
+    pub fn remove_before(&mut self, time: Micros) {
+        self.0.retain(|_, lifetimes| lifetimes.iter().any(|lifetime| lifetime.put.end >= time));
+    }
+}

@@ -1,0 +1,148 @@
+//! Purges and maximum ages while keys are on several nodes, or reach nodes that have just started.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use super::millis;
+use super::tenants::purge_tenant;
+use crate::faults::auditor::AUDITOR_ID;
+use crate::faults::harness::{HITS, Harness, LoadSpec};
+use crate::faults::history::{Operation, Record, Span, Status, read_time, to_micros};
+use crate::faults::load::Workload;
+use crate::faults::load_only::{EXPIRING_TENANT, PURGED_TENANT};
+use crate::faults::testbed::TestbedConfig;
+
+const MAX_AGE: Duration = Duration::from_secs(3);
+/// No reader stores its prompts, so every hit is on a stream.
+const STREAMED_TENANT: &str = "streamed";
+const AUDIT_INTERVAL: Duration = Duration::from_millis(100);
+
+pub fn set_max_age(config: &mut TestbedConfig) {
+    config.node_arguments.push(format!("--tenant-max-age={EXPIRING_TENANT}={}ms", MAX_AGE.as_millis()));
+}
+
+/// Returns a load of few prompts, which share their first blocks and so split their runs.
+fn create_spec(harness: &Harness, tenants: &[&str]) -> LoadSpec {
+    let mut spec = harness.create_load_spec();
+    let derive_model = |tenant: &&str| {
+        spec.workload.models[0].derive_variant(|model| model.fields.tenant = (*tenant).into())
+    };
+    spec.workload.models = tenants.iter().map(derive_model).collect();
+    (spec.workload.prompt_count, spec.workload.prompts_per_second) = (24, 1);
+    spec
+}
+
+/// Starts a load on a tenant with a maximum age and on one for purges, and returns its specification.
+pub(super) fn start_tenants(harness: &mut Harness) -> Result<LoadSpec> {
+    harness.history.append(&Record::MaxAge { tenant: EXPIRING_TENANT.into(), max_age: to_micros(MAX_AGE) });
+    let spec = create_spec(harness, &[EXPIRING_TENANT, PURGED_TENANT]);
+    harness.start_load("tenants", &spec)?;
+    Ok(spec)
+}
+
+/// Reads all copies of `workload` again and again, for long enough that a renewed age shows.
+pub(super) fn audit_past_max_age(harness: &mut Harness, workload: &Workload) -> Result<()> {
+    audit_for(harness, workload, MAX_AGE, |_| Ok(()))
+}
+
+fn audit_for(
+    harness: &mut Harness,
+    workload: &Workload,
+    duration: Duration,
+    step: impl Fn(&mut Harness) -> Result<()>,
+) -> Result<()> {
+    let end = Instant::now() + duration;
+    while Instant::now() < end {
+        step(harness)?;
+        harness.audit_copies(workload)?;
+        harness.run_for(AUDIT_INTERVAL);
+    }
+    Ok(())
+}
+
+/// Besides the load's own puts after splits, joins and restarts, the auditor puts random prompts on every node.
+pub fn put_duplicates(harness: &mut Harness) -> Result<()> {
+    harness.history.append(&Record::MinDuplicateCount(100));
+    start_tenants(harness)?;
+    let workload = create_spec(harness, &[EXPIRING_TENANT]).workload;
+    let put_duplicate = |harness: &mut Harness| {
+        harness.connect_to_nodes()?.iter_mut().try_for_each(|node| {
+            harness.auditor.put_copies(node, &workload.draw_prompt(&mut harness.random)?)
+        })
+    };
+    audit_for(harness, &workload, MAX_AGE * harness.select_form(1, 4), put_duplicate)?;
+    harness.add_note("add two nodes");
+    harness.testbed.add_nodes(2)?;
+    audit_for(harness, &workload, MAX_AGE, put_duplicate)?;
+    harness.add_note("kill and restart node 0");
+    harness.testbed.respawn_node(0)?;
+    harness.testbed.wait_for_full_ring()?;
+    audit_for(harness, &workload, MAX_AGE, put_duplicate)?;
+    audit_past_max_age(harness, &workload)
+}
+
+/// Streams begin before a purge, and release their blocks to nodes that never saw it.
+pub fn start_nodes_after_purges(harness: &mut Harness) -> Result<()> {
+    let tenants = start_tenants(harness)?;
+    let mut spec = create_spec(harness, &[STREAMED_TENANT]);
+    let audited = Workload { prompt_count: 60, min_blocks: 48, ..spec.workload.clone() };
+    spec.workload = Workload { request_rate: 0.0, write_ahead: Some(millis(0)), ..audited.clone() };
+    spec.thread_count = 1;
+    let writer = harness.start_load("stream-writer", &spec)?;
+    let mut holding = spec.clone();
+    (holding.workload.request_rate, holding.workload.holds_stores) = (10.0, true);
+
+    type Fault = fn(&mut Harness) -> Result<()>;
+    let restart_all: Fault =
+        |harness| (0..harness.testbed.links.len()).try_for_each(|index| harness.testbed.respawn_node(index));
+    let faults: [(&str, Fault); 3] = [
+        ("four joins", |harness| harness.testbed.add_nodes(4)),
+        ("a restart of all nodes", restart_all),
+        ("the loss of the purge log", |harness| {
+            harness.testbed.wipe_store()?;
+            (0..harness.testbed.links.len()).try_for_each(|index| harness.testbed.respawn_node(index))
+        }),
+    ];
+    for (description, inject_fault) in faults {
+        harness.set_workload(writer, &holding)?;
+        harness.run_for(millis(1000));
+        let purge = purge_tenant(harness, STREAMED_TENANT, None, |_| Ok(()))?;
+        harness.add_note(description);
+        let epochs: Vec<_> =
+            harness.testbed.observer.get_ring().members.iter().map(|member| member.epoch).collect();
+        inject_fault(harness)?;
+        harness.testbed.wait_for_full_ring()?;
+        let ring = harness.testbed.observer.get_ring();
+        harness.require(
+            ring.members.iter().any(|member| !epochs.contains(&member.epoch)),
+            format!("new epochs after {description}"),
+        );
+        // The writer's clients learn the ring from their own calls.
+        harness.run_for(millis(1000));
+        harness.set_workload(writer, &spec)?;
+        harness.run_for(spec.workload.timeout);
+        let refused = (Operation::Store, &[Status::Refused][..]);
+        harness.expect_blocks(
+            format!("refused blocks of a stream after {description}"),
+            purge,
+            refused,
+            |blocks| {
+                blocks.process_id = Some(writer);
+            },
+        );
+        harness.audit_copies(&audited)?;
+    }
+
+    // A stream that begins after the purges is stored, and the audit finds it.
+    let start = read_time();
+    harness.set_workload(writer, &holding)?;
+    harness.run_for(millis(1000));
+    harness.set_workload(writer, &spec)?;
+    harness.run_for(spec.workload.timeout);
+    harness.audit_copies(&audited)?;
+    harness.expect_blocks("hits on a later stream", Span::until_now(start), HITS, |blocks| {
+        (blocks.process_id, blocks.tenant) = (Some(AUDITOR_ID), Some(STREAMED_TENANT.into()));
+    });
+    harness.audit_copies(&tenants.workload)
+}
