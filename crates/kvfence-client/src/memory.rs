@@ -2,9 +2,10 @@
 //! copy at a time, and a call revokes that access before it reports its end.
 #![allow(unsafe_code)]
 
-use std::io::IoSliceMut;
 use std::ops::Range;
 
+use kvfence_core::checksum::BlockHasher;
+use kvfence_net::copy::copy_and_hash;
 use kvfence_net::pages::{HUGE_PAGE_BYTES, is_resident, may_fault_huge_page, prepare_huge_page};
 use rustix::mm::{Advice, madvise};
 
@@ -145,20 +146,20 @@ impl CallerMemory {
         }
     }
 
-    /// Passes `range` of a restore's memory to `write`, which must not block. `None` if access is revoked.
-    pub(crate) fn write<T>(
-        &self,
-        range: Range<usize>,
-        write: impl FnOnce(&mut [IoSliceMut<'_>]) -> T,
-    ) -> Option<T> {
-        let _guard = self.access.acquire()?;
-        let pieces = find_pieces(&self.segments, range).map(|piece| {
+    /// Copies `source` to `offset` of a restore's memory and adds it to `hasher`. `false` if access is revoked.
+    pub(crate) fn write(&self, offset: usize, source: &[u8], hasher: &mut BlockHasher) -> bool {
+        let Some(_guard) = self.access.acquire() else { return false };
+        let mut start = 0;
+        for piece in find_pieces(&self.segments, offset..offset + source.len()) {
+            let source = &source[start..start + piece.length];
+            start += piece.length;
             // SAFETY: the guard delays the release, so the contract of `new` holds. A block has one
             // source at a time, and gets another only after that one has stopped, so no other thread writes
             // this range.
-            IoSliceMut::new(unsafe { std::slice::from_raw_parts_mut(piece.address, piece.length) })
-        });
-        Some(write(&mut pieces.collect::<Vec<_>>()))
+            let destination = unsafe { std::slice::from_raw_parts_mut(piece.address, piece.length) };
+            copy_and_hash(destination, source, hasher);
+        }
+        true
     }
 
     /// Passes `range` of a store's memory to `read`, which must not block. `None` if access is revoked.
@@ -175,13 +176,12 @@ impl CallerMemory {
 
 #[cfg(test)]
 mod tests {
+    use kvfence_core::checksum::Checksum;
+    use kvfence_core::keys::BlockKey;
+
     use super::*;
 
-    fn write_bytes(memory: &CallerMemory, offset: usize, mut bytes: &[u8]) -> Option<usize> {
-        memory.write(offset..offset + bytes.len(), |pieces| {
-            std::io::Read::read_vectored(&mut bytes, pieces).unwrap()
-        })
-    }
+    const KEY: BlockKey = BlockKey([7; 32]);
 
     #[test]
     fn prefault_makes_a_page_resident_and_keeps_its_bytes() {
@@ -218,10 +218,12 @@ mod tests {
         // SAFETY: `buffers` is unused until its release.
         let memory =
             unsafe { CallerMemory::new(buffers.iter_mut().map(|buffer| Segment::from(&mut buffer[..]))) };
-        assert_eq!(write_bytes(&memory, 1, &[1, 2, 3, 4, 5]), Some(5));
+        let mut hasher = BlockHasher::new(&KEY);
+        memory.write(1, &[1, 2, 3, 4, 5], &mut hasher);
         assert_eq!(memory.read(2..7, |pieces| pieces.concat()), Some(vec![2, 3, 4, 5, 0]));
         memory.access.revoke();
-        assert_eq!(write_bytes(&memory, 0, &[9; 8]), None);
+        memory.write(0, &[9; 8], &mut hasher);
+        assert_eq!(hasher.finish(), Checksum::compute(&KEY, &[1, 2, 3, 4, 5]));
         assert_eq!(memory.read(0..1, |_| ()), None);
         assert_eq!(buffers.concat(), [0, 1, 2, 3, 4, 5, 0, 0]);
     }
@@ -233,7 +235,9 @@ mod tests {
         // SAFETY: `buffer` is only moved until its release.
         let memory = unsafe { CallerMemory::new(buffer.get_segments_mut()) };
         std::thread::scope(|scope| {
-            scope.spawn(|| (1..=20).for_each(|value| _ = write_bytes(&memory, 0, &[value; 64])));
+            scope.spawn(|| {
+                (1..=20).for_each(|value| _ = memory.write(0, &[value; 64], &mut BlockHasher::new(&KEY)))
+            });
             let moved = std::hint::black_box(buffer);
             std::thread::yield_now();
             memory.access.revoke();

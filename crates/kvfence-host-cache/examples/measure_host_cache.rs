@@ -3,7 +3,6 @@
 //! `cargo run --release -p kvfence-host-cache --example measure_host_cache`
 
 use std::hint::black_box;
-use std::io::IoSliceMut;
 use std::time::{Duration, Instant};
 
 use kvfence_core::checksum::{BlockHasher, Checksum};
@@ -11,8 +10,9 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::{Epoch, Generation};
-use kvfence_host_cache::{CacheKey, HostCache, READ_PIECE_BYTES, Settings};
+use kvfence_host_cache::{CacheKey, HostCache, Settings};
 use kvfence_net::clock::read_clock;
+use kvfence_net::copy::copy_and_hash;
 use rustix::time::{ClockId, clock_gettime};
 
 /// Much more than a processor's caches hold.
@@ -86,9 +86,10 @@ fn measure_block_size(block_bytes: usize) -> std::io::Result<()> {
         let (cache_key, target) = (get_cache_key(shuffle(index)), &mut destination[get_range(index)]);
         let mut hasher = BlockHasher::new(cache_key.key);
         let reader = cache.find_copy(cache_key, CommitId(1)).expect("the block is cached");
-        for piece in target.chunks_mut(READ_PIECE_BYTES) {
-            assert!(reader.read_piece(&mut [IoSliceMut::new(piece)], &mut hasher));
-        }
+        assert!(reader.read(|piece| {
+            copy_and_hash(&mut target[hasher.byte_count()..][..piece.len()], piece, &mut hasher);
+            true
+        }));
         assert_eq!(hasher.finish(), checksums[shuffle(index)]);
     });
     let confirm = measure_microseconds(block_count, |index| {

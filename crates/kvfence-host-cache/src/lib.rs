@@ -39,7 +39,7 @@ use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use rand::seq::IteratorRandom;
-pub use reader::{READ_PIECE_BYTES, Reader};
+pub use reader::Reader;
 use record::{Label, Phase, Record};
 pub use settings::{MAX_CAPACITY_BYTES, Settings, Timing, resolve_directory};
 use table::{Slot, Table, compute_priority};

@@ -15,13 +15,14 @@ const ALLOCATION_STEP_BYTES: usize = 256 << 10;
 /// Linux 6.1 and later have it on all architectures, but `libc` does not define it for all.
 const MADV_COLLAPSE: libc::c_int = 25;
 
-/// Allocates `range`, which must hold no data. Huge pages, where it gets them, make reads and writes about three
-/// times as fast.
+/// Allocates `range`, which must hold no data.
 pub(crate) fn allocate_pages(file: &File, range: Range<usize>) -> io::Result<()> {
     // Pages that were never written count as holes, where the sweep would not find them after damage.
     file.write_all_at(&[0], range.start as u64)?;
     for index in range.start.div_ceil(HUGE_PAGE_BYTES)..range.end / HUGE_PAGE_BYTES {
-        _ = allocate_huge_page(file, (index * HUGE_PAGE_BYTES) as u64);
+        // The kernel does not collapse a range without any page.
+        fallocate(file, FallocateFlags::KEEP_SIZE, (index * HUGE_PAGE_BYTES) as u64, 1)?;
+        _ = collapse_huge_page(file, index * HUGE_PAGE_BYTES);
     }
     for start in range.clone().step_by(ALLOCATION_STEP_BYTES) {
         let byte_count = ALLOCATION_STEP_BYTES.min(range.end - start);
@@ -30,17 +31,19 @@ pub(crate) fn allocate_pages(file: &File, range: Range<usize>) -> io::Result<()>
     Ok(())
 }
 
+/// Moves the aligned range at `offset` into a huge page, from which reads are up to 2.5 times as fast.
+///
 /// Works on a tmpfs without the `huge` option too. The mapping exists only during the call and is never accessed.
 #[allow(unsafe_code, reason = "MADV_COLLAPSE takes an address")]
-fn allocate_huge_page(file: &File, offset: u64) -> io::Result<()> {
-    // The kernel does not collapse a range without any page.
-    fallocate(file, FallocateFlags::KEEP_SIZE, offset, 1)?;
+pub(crate) fn collapse_huge_page(file: &File, offset: usize) -> io::Result<()> {
     // SAFETY: the file is mapped within a range that was reserved here. Neither is accessible, so neither can fault.
     unsafe {
         let (access, reserved_bytes) = (ProtFlags::empty(), 2 * HUGE_PAGE_BYTES);
         let reserved = mmap_anonymous(ptr::null_mut(), reserved_bytes, access, MapFlags::PRIVATE)?;
         let aligned = reserved.map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
-        if mmap(aligned, HUGE_PAGE_BYTES, access, MapFlags::SHARED | MapFlags::FIXED, file, offset).is_ok() {
+        if mmap(aligned, HUGE_PAGE_BYTES, access, MapFlags::SHARED | MapFlags::FIXED, file, offset as u64)
+            .is_ok()
+        {
             libc::madvise(aligned, HUGE_PAGE_BYTES, MADV_COLLAPSE);
         }
         Ok(munmap(reserved, reserved_bytes)?)

@@ -1,15 +1,19 @@
 //! A copy that is being read.
 
-use std::io::IoSliceMut;
+use std::cell::RefCell;
 use std::sync::Arc;
-
-use kvfence_core::checksum::BlockHasher;
 
 use crate::directory::Directory;
 use crate::table::{Slot, Table};
 
-/// The size of a piece that is still in the CPU's cache when it is hashed.
-pub const READ_PIECE_BYTES: usize = 256 << 10;
+/// A piece is still in the CPU's cache when it is hashed and copied.
+const PIECE_BYTES: usize = 256 << 10;
+/// On some AMD processors the kernel's copy is several times slower if its destination is not aligned like its source.
+const BUFFER_ALIGNMENT: usize = 4096;
+
+thread_local! {
+    static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; PIECE_BYTES + BUFFER_ALIGNMENT]);
+}
 
 /// A complete copy that a lookup has found.
 pub struct Reader {
@@ -19,22 +23,24 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Fills `segments` with the bytes that follow those in `hasher`, and hashes what `segments` then hold.
-    /// Returns false if the block has no such bytes, or the copy is gone.
+    /// Passes the copy to `consume`, in order and in pieces, until that returns false or the copy is gone. Returns
+    /// whether the whole block was consumed. `consume` must not read another copy.
     ///
-    /// The bytes are never those of another namespace, which has its own file. They can be damaged, so the caller
+    /// The pieces are never bytes of another namespace, which has its own file. They can be damaged, so the caller
     /// must verify the owner's checksum.
-    pub fn read_piece(&self, segments: &mut [IoSliceMut<'_>], hasher: &mut BlockHasher) -> bool {
+    pub fn read(&self, mut consume: impl FnMut(&[u8]) -> bool) -> bool {
         let Self { directory, table, slot } = self;
-        let byte_count: usize = segments.iter().map(|segment| segment.len()).sum();
-        let offset = table.layout.get_slot_range(slot.index).start + hasher.byte_count();
-        let is_read = hasher.byte_count() + byte_count <= table.header.namespace.block_bytes
-            && !directory.is_inherited()
-            && table.file.read_segments(offset, segments)
-            && table.reread_slot(slot).is_some();
-        if is_read {
-            segments.iter().for_each(|segment| hasher.update(segment));
-        }
-        is_read
+        let (start, block_bytes) =
+            (table.layout.get_slot_range(slot.index).start, table.header.namespace.block_bytes);
+        !directory.is_inherited()
+            && BUFFER.with_borrow_mut(|buffer| {
+                let padding_bytes = buffer.as_ptr().addr().wrapping_neg() % BUFFER_ALIGNMENT;
+                (0..block_bytes).step_by(PIECE_BYTES).all(|offset| {
+                    let piece = &mut buffer[padding_bytes..][..PIECE_BYTES.min(block_bytes - offset)];
+                    table.file.read_bytes(start + offset, piece)
+                        && table.reread_slot(slot).is_some()
+                        && consume(piece)
+                })
+            })
     }
 }

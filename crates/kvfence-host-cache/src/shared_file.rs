@@ -4,7 +4,7 @@
 //! after a truncation or on a full file system.
 
 use std::fs::File;
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, IntoRawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -24,8 +24,6 @@ use crate::file::open_file;
 const DESCRIPTOR_LIMIT_DIVISOR: u64 = 16;
 /// A lock excludes other processes only within one period, so a process that is stopped with it blocks nobody.
 const LOCK_PERIOD_MS: u64 = 64;
-/// Linux's `IOV_MAX`.
-const MAX_SEGMENT_COUNT: usize = 1024;
 
 static DESCRIPTOR_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -88,16 +86,6 @@ impl SharedFile {
 
     pub(crate) fn read_bytes(&self, offset: usize, bytes: &mut [u8]) -> bool {
         self.access(|file| file.read_exact_at(bytes, offset as u64)).is_ok()
-    }
-
-    /// Returns whether all of `segments` were filled.
-    pub(crate) fn read_segments(&self, mut offset: usize, segments: &mut [IoSliceMut<'_>]) -> bool {
-        segments.chunks_mut(MAX_SEGMENT_COUNT).all(|segments| {
-            let expected_count: usize = segments.iter().map(|segment| segment.len()).sum();
-            let result = self.access(|file| Ok(rustix::io::preadv(file, segments, offset as u64)?));
-            offset += expected_count;
-            result.is_ok_and(|byte_count| byte_count == expected_count)
-        })
     }
 
     pub(crate) fn write_bytes(&self, offset: usize, bytes: &[u8]) -> bool {

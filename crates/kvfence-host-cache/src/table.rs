@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use kvfence_core::message::CommitId;
+use kvfence_net::pages::HUGE_PAGE_BYTES;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
@@ -18,7 +19,7 @@ use crate::clock::{add_duration, read_time_ms};
 use crate::demand::Demand;
 use crate::file::{Header, check_size_limit, open_file, remove_file};
 use crate::layout::{Counter, Layout, get_record_offset};
-use crate::pages::{allocate_pages, free_pages};
+use crate::pages::{allocate_pages, collapse_huge_page, free_pages};
 use crate::record::{Label, Phase, RECORD_BYTES, Record, STATE_OFFSET};
 use crate::settings::Timing;
 use crate::shared_file::SharedFile;
@@ -238,7 +239,21 @@ impl Table {
             Ok(()) => self.finish_change(&claim, Phase::Free, threshold),
             Err(_) => _ = self.release_slot(&claim),
         }
-        result.map(|()| true)
+        result?;
+        self.collapse_shared_page(index);
+        Ok(true)
+    }
+
+    /// Creates the huge page that ends in slot `index` and begins in an earlier one, if all its slots have memory.
+    fn collapse_shared_page(&self, index: usize) {
+        let range = self.layout.get_slot_range(index);
+        let start = range.start - range.start % HUGE_PAGE_BYTES;
+        if (self.layout.data_offset..range.start).contains(&start) && start + HUGE_PAGE_BYTES <= range.end {
+            let first_index = (start - self.layout.data_offset) / self.layout.slot_bytes;
+            if (first_index..index).all(|index| self.victims.lock().has_memory(index)) {
+                _ = self.file.access(|file| collapse_huge_page(file, start));
+            }
+        }
     }
 
     /// Erases the bytes and the label of `slot`. Returns whether that freed its memory.

@@ -43,9 +43,12 @@ impl Victims {
         self.order.range(..(1, 0)).count()
     }
 
+    pub(crate) fn has_memory(&self, index: usize) -> bool {
+        self.priorities.get(index).is_some_and(|priority| *priority != UNALLOCATED)
+    }
+
     /// Returns the first unallocated slot from `start` on, which may lie behind the file's end.
     pub(crate) fn find_unallocated(&self, start: usize) -> usize {
-        let priorities = self.priorities.iter().skip(start);
-        start + priorities.take_while(|priority| **priority != UNALLOCATED).count()
+        start + (start..).take_while(|index| self.has_memory(*index)).count()
     }
 }

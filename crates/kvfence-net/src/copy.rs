@@ -6,6 +6,9 @@
 
 use kvfence_core::checksum::BlockHasher;
 
+#[cfg(target_arch = "x86_64")]
+use crate::fold::Kernel;
+
 /// Copies `source` to `destination`, which the CPU will not read again soon.
 ///
 /// # Panics
@@ -19,7 +22,7 @@ pub fn copy_streaming(destination: &mut [u8], source: &[u8]) {
     destination.copy_from_slice(source);
 }
 
-/// Like [`copy_streaming`], and adds the bytes to `hasher`. With AVX-512, one loop does both, and
+/// Like [`copy_streaming`], and adds the bytes to `hasher`. On x86-64, one loop does both, and
 /// the checksum is computed while the stores wait for memory.
 ///
 /// # Panics
@@ -28,21 +31,28 @@ pub fn copy_and_hash(destination: &mut [u8], source: &[u8], hasher: &mut BlockHa
     assert_eq!(destination.len(), source.len(), "the lengths of destination and source differ");
     #[cfg(target_arch = "x86_64")]
     if source.len() >= x86::MIN_STREAMING_BYTES
-        && is_x86_feature_detected!("avx512f")
-        && is_x86_feature_detected!("vpclmulqdq")
+        && let Some(kernel) = Kernel::list_supported().next()
     {
-        // SAFETY: the CPU has both features.
-        return unsafe { x86::copy_and_fold(destination, source, hasher) };
+        return kernel.copy_and_hash(destination, source, hasher);
     }
     hasher.update(source);
     copy_streaming(destination, source);
 }
 
+/// Adds `source` to `hasher`, twice as fast as [`BlockHasher::update`] on processors whose widest multiplier has 256 bits.
+pub fn hash_bytes(source: &[u8], hasher: &mut BlockHasher) {
+    #[cfg(target_arch = "x86_64")]
+    if source.len() >= x86::MIN_STREAMING_BYTES
+        && let Some(kernel) = Kernel::list_supported().next().filter(|kernel| kernel.vector_bits == 256)
+    {
+        return kernel.hash(source, hasher);
+    }
+    hasher.update(source);
+}
+
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
-
-    use kvfence_core::checksum::{BlockHasher, compute_fold_factors};
 
     /// Below this, the fence after the stores costs more than they save.
     pub(super) const MIN_STREAMING_BYTES: usize = 2048;
@@ -51,66 +61,13 @@ mod x86 {
     #[repr(C, align(64))]
     struct Line([u8; 64]);
 
-    /// Lines that are folded independently of each other, which hides the multiplier's latency.
-    const GROUP_LINE_COUNT: usize = 4;
-    const GROUP_BYTES: usize = GROUP_LINE_COUNT * size_of::<Line>();
-
-    /// Returns the bytes before the aligned groups of `N` lines in `destination`, those groups, and the rest.
-    fn split_groups<const N: usize>(destination: &mut [u8]) -> (&mut [u8], &mut [[Line; N]], &mut [u8]) {
-        // SAFETY: every bit pattern is a valid `Line`.
-        unsafe { destination.align_to_mut::<[Line; N]>() }
-    }
-
-    fn copy_then_hash(destination: &mut [u8], source: &[u8], hasher: &mut BlockHasher) {
-        destination.copy_from_slice(source);
-        hasher.update(source);
-    }
-
-    #[target_feature(enable = "avx512f,vpclmulqdq")]
-    pub(super) fn copy_and_fold(destination: &mut [u8], source: &[u8], hasher: &mut BlockHasher) {
-        let (head, groups, tail) = split_groups::<GROUP_LINE_COUNT>(destination);
-        if groups.is_empty() {
-            return copy_then_hash(destination, source, hasher);
-        }
-        let (source_head, rest) = source.split_at(head.len());
-        let (middle, source_tail) = rest.split_at(size_of_val(groups));
-        copy_then_hash(head, source_head, hasher);
-        hasher.update_folded::<GROUP_BYTES>(middle.len(), |register| {
-            let [low_factor, high_factor] = const { compute_fold_factors(GROUP_BYTES) };
-            let factors = _mm512_broadcast_i32x4(_mm_set_epi64x(high_factor as i64, low_factor as i64));
-            let mut sums = [_mm512_setzero_si512(); GROUP_LINE_COUNT];
-            // What the earlier groups add to the next one.
-            let mut carries = sums;
-            carries[0] = _mm512_maskz_set1_epi64(1, register as i64);
-            for (group, source_group) in groups.iter_mut().zip(middle.as_chunks::<GROUP_BYTES>().0) {
-                for (index, (line, bytes)) in
-                    group.iter_mut().zip(source_group.as_chunks::<64>().0).enumerate()
-                {
-                    // SAFETY: `bytes` covers 64 bytes.
-                    let value = unsafe { _mm512_loadu_si512(bytes.as_ptr().cast()) };
-                    // SAFETY: `line` is aligned, and the fence below comes before any other access to it.
-                    unsafe { _mm512_stream_si512(line.0.as_mut_ptr().cast(), value) };
-                    sums[index] = _mm512_xor_si512(carries[index], value);
-                    carries[index] = _mm512_xor_si512(
-                        _mm512_clmulepi64_epi128::<0x00>(sums[index], factors),
-                        _mm512_clmulepi64_epi128::<0x11>(sums[index], factors),
-                    );
-                }
-            }
-            fence_stores();
-            // SAFETY: both types are plain bytes of the same size.
-            unsafe { std::mem::transmute::<[__m512i; GROUP_LINE_COUNT], [u8; GROUP_BYTES]>(sums) }
-        });
-        copy_then_hash(tail, source_tail, hasher);
-    }
-
     pub(super) fn copy_non_temporal(destination: &mut [u8], source: &[u8]) {
-        let (head, groups, tail) = split_groups::<1>(destination);
+        // SAFETY: every bit pattern is a valid `Line`.
+        let (head, lines, tail) = unsafe { destination.align_to_mut::<Line>() };
         let (source_head, rest) = source.split_at(head.len());
-        let (source_lines, source_tail) = rest.split_at(size_of_val(groups));
+        let (source_lines, source_tail) = rest.split_at(size_of_val(lines));
         head.copy_from_slice(source_head);
         tail.copy_from_slice(source_tail);
-        let lines = groups.as_flattened_mut();
         if is_x86_feature_detected!("avx512f") {
             // SAFETY: the CPU has AVX-512F.
             unsafe { stream_lines_avx512(lines, source_lines) }

@@ -8,22 +8,24 @@ use std::arch::x86_64::*;
 use kvfence_core::checksum::{BlockHasher, compute_fold_factors};
 
 /// The bytes of one iteration. Its vectors are folded independently of each other, which hides the multiplier's latency.
-pub(crate) const GROUP_BYTES: usize = 256;
+const GROUP_BYTES: usize = 256;
 
 /// The aligned destination of one iteration.
 #[repr(C, align(64))]
-pub(crate) struct Group([u8; GROUP_BYTES]);
+struct Group([u8; GROUP_BYTES]);
+
+type Fold = unsafe fn(Option<&mut [Group]>, &[[u8; GROUP_BYTES]], u64) -> [u8; GROUP_BYTES];
 
 /// A loop that the processor supports.
 #[derive(Clone, Copy)]
-pub struct Kernel {
-    pub vector_bits: usize,
-    fold: unsafe fn(Option<&mut [Group]>, &[[u8; GROUP_BYTES]], u64) -> [u8; GROUP_BYTES],
+pub(crate) struct Kernel {
+    pub(crate) vector_bits: usize,
+    fold: Fold,
 }
 
 impl Kernel {
     /// Returns the fastest first.
-    pub fn list_supported() -> impl Iterator<Item = Self> {
+    pub(crate) fn list_supported() -> impl Iterator<Item = Self> {
         let has_wide_multiplier = is_x86_feature_detected!("vpclmulqdq");
         let kernels = [
             (
@@ -40,14 +42,14 @@ impl Kernel {
     }
 
     /// Adds `source` to `hasher`.
-    pub fn hash(self, source: &[u8], hasher: &mut BlockHasher) {
+    pub(crate) fn hash(self, source: &[u8], hasher: &mut BlockHasher) {
         let (groups, tail) = source.as_chunks();
         self.fold_groups(None, groups, hasher);
         hasher.update(tail);
     }
 
     /// Adds `source` to `hasher`, and copies it to `destination` of the same length with non-temporal stores.
-    pub fn copy_and_hash(self, destination: &mut [u8], source: &[u8], hasher: &mut BlockHasher) {
+    pub(crate) fn copy_and_hash(self, destination: &mut [u8], source: &[u8], hasher: &mut BlockHasher) {
         // SAFETY: every bit pattern is a valid `Group`.
         let (head, groups, tail) = unsafe { destination.align_to_mut::<Group>() };
         let (source_head, rest) = source.split_at(head.len());
@@ -147,3 +149,38 @@ define_fold!(
     _mm_xor_si128,
     _mm_clmulepi64_si128
 );
+
+#[cfg(test)]
+mod tests {
+    use kvfence_core::checksum::Checksum;
+    use kvfence_core::keys::BlockKey;
+    use proptest::collection::vec;
+    use proptest::prelude::any;
+
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn every_kernel_matches_the_library_at_any_alignment_and_split(
+            key: [u8; 32],
+            source in vec(any::<u8>(), 0..20_000),
+            offset in 0..300usize,
+            piece_bytes in 1..12_000usize,
+        ) {
+            let key = BlockKey(key);
+            for kernel in Kernel::list_supported() {
+                let mut destination = vec![0; offset + source.len() + 300];
+                let mut hashers = [BlockHasher::new(&key), BlockHasher::new(&key)];
+                let pieces = destination[offset..][..source.len()].chunks_mut(piece_bytes);
+                for (piece, source_piece) in pieces.zip(source.chunks(piece_bytes)) {
+                    kernel.copy_and_hash(piece, source_piece, &mut hashers[0]);
+                    kernel.hash(source_piece, &mut hashers[1]);
+                }
+                for hasher in hashers {
+                    assert_eq!((hasher.finish(), hasher.byte_count()), (Checksum::compute(&key, &source), source.len()));
+                }
+                assert_eq!(destination, [&vec![0; offset][..], &source, &[0; 300]].concat());
+            }
+        }
+    }
+}

@@ -5,8 +5,7 @@ pub mod copy;
 mod dial;
 mod error;
 #[cfg(target_arch = "x86_64")]
-#[allow(missing_docs)]
-pub mod fold;
+mod fold;
 mod handshake;
 pub mod machine_memory;
 pub mod pages;

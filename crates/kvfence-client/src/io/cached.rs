@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
 use kvfence_core::message::Commit;
-use kvfence_host_cache::{CacheKey, HostCache, READ_PIECE_BYTES, Reader};
+use kvfence_host_cache::{CacheKey, HostCache, Reader};
 use kvfence_net::WorkerPool;
 
 use super::call_context::CallContext;
@@ -83,13 +83,8 @@ impl CachedRead {
     }
 
     fn copy_block(&self, index: usize, commit: Commit, reader: &Reader) -> Option<ReceivedBlock> {
-        let (cache_key, range) = (self.get_cache_key(index), self.context.get_block_range(index));
-        let mut hasher = self.context.begin_block(index);
-        let is_complete = range.clone().step_by(READ_PIECE_BYTES).all(|start| {
-            let piece = start..range.end.min(start + READ_PIECE_BYTES);
-            self.context.memory.write(piece, |segments| reader.read_piece(segments, &mut hasher))
-                == Some(true)
-        });
+        let (cache_key, mut hasher) = (self.get_cache_key(index), self.context.begin_block(index));
+        let is_complete = reader.read(|piece| self.context.write_piece(index, piece, &mut hasher));
         let block = is_complete.then_some(ReceivedBlock { echoed_key: *cache_key.key, commit, hasher })?;
         if block.verify(self.context.block_bytes()).is_err() {
             self.cache.discard(cache_key);

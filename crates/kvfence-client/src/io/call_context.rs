@@ -1,6 +1,5 @@
 //! The data of one call that the caller and the I/O threads share.
 
-use std::io::IoSliceMut;
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -8,7 +7,6 @@ use std::time::{Duration, Instant};
 use kvfence_core::checksum::BlockHasher;
 use kvfence_core::keys::KeyChain;
 use kvfence_core::time::Timestamp;
-use kvfence_net::copy::copy_and_hash;
 
 use crate::memory::CallerMemory;
 use crate::outcome::{BlockOutcome, Operation, Outcome, Reason, Status};
@@ -84,17 +82,8 @@ impl CallContext {
     }
 
     /// Appends `piece` to block `index`. `false` if the call has ended or the block has no room for it.
-    pub(super) fn write_piece(&self, index: usize, mut piece: &[u8], hasher: &mut BlockHasher) -> bool {
-        let start = self.get_block_range(index).start + hasher.byte_count();
-        let has_room = hasher.byte_count() + piece.len() <= self.block_bytes();
-        let range = start..start + piece.len();
-        let copy = |segments: &mut [IoSliceMut<'_>]| {
-            for segment in segments {
-                let source;
-                (source, piece) = piece.split_at(segment.len());
-                copy_and_hash(segment, source, hasher);
-            }
-        };
-        has_room && self.memory.write(range, copy).is_some()
+    pub(super) fn write_piece(&self, index: usize, piece: &[u8], hasher: &mut BlockHasher) -> bool {
+        hasher.byte_count() + piece.len() <= self.block_bytes()
+            && self.memory.write(self.get_block_range(index).start + hasher.byte_count(), piece, hasher)
     }
 }

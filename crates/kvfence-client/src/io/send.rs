@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::message::{Request, ReservationId};
+use kvfence_net::copy::hash_bytes;
 use kvfence_net::{NetError, Sender};
 use tokio::sync::Notify;
 
@@ -87,7 +88,7 @@ impl Outbox {
             (context.get_block_range(index), BlockHasher::new(&context.keys.keys()[index]));
         for start in range.clone().step_by(CHUNK_BYTES) {
             let chunk = start..range.end.min(start + CHUNK_BYTES);
-            let hash = |pieces: &[&[u8]]| pieces.iter().for_each(|piece| hasher.update(piece));
+            let hash = |pieces: &[&[u8]]| pieces.iter().for_each(|piece| hash_bytes(piece, &mut hasher));
             if context.memory.read(chunk.clone(), hash).is_none() {
                 return Ok(None);
             }

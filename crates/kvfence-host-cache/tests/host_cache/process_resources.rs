@@ -91,7 +91,7 @@ fn forked_child_that_reuses_the_descriptors_keeps_its_files() {
             libc::dup2(own_file.as_raw_fd(), descriptors[0]);
             insertion.write(&blocks[1].generate_bytes());
             insertion.publish();
-            let is_miss = !blocks[0].restore(&cache);
+            let is_miss = !reader.read(|_| true) && !blocks[0].restore(&cache);
             drop((reader, cache));
             libc::_exit(i32::from(!is_miss || libc::fcntl(descriptors[0], libc::F_GETFD) < 0));
         }

@@ -112,20 +112,18 @@ fn writer_that_resumes_after_its_claim_was_reclaimed_changes_nothing() {
 }
 
 #[test]
-fn reader_that_resumes_after_its_slot_was_replaced_misses_and_gets_no_byte_of_another_tenant() {
+fn reader_that_resumes_after_its_slot_was_replaced_gets_no_further_byte() {
     if let Some((directory, _)) = get_assignment() {
         let (cache, block) =
             (open_cache(&create_settings(&directory, 4 * MIB)), Block::new("a", BLOCK_BYTES, 1, 0));
         fill_cache(&cache, std::slice::from_ref(&block));
         let mut piece_count = 0;
         let bytes = block.read_and_inspect(&cache, |piece| {
-            assert!(piece.iter().all(|byte| [block.get_tenant_bits(), 0].contains(&(byte & 0xf0))));
+            assert!(block.generate_bytes().starts_with(piece));
             piece_count += 1;
-            if piece_count == 1 {
-                stop_process();
-            }
+            stop_process();
         });
-        return assert_eq!((bytes, piece_count), (None, 2));
+        return assert_eq!((bytes, piece_count), (None, 1));
     }
     for tenant in ["a", "b"] {
         let directory = create_directory();

@@ -1,9 +1,7 @@
 //! Lookup, admission and capacity.
 
-use std::io::IoSliceMut;
 use std::time::Duration;
 
-use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::Epoch;
 use kvfence_host_cache::{CacheKey, HostCache};
@@ -68,23 +66,7 @@ fn only_a_complete_and_published_insertion_is_readable() {
         }
         assert_eq!(block.read(&cache).is_some(), is_published && byte_count == 5000);
     }
-}
-
-#[test]
-fn read_fills_any_number_of_segments_and_stays_within_the_block() {
-    let directory = create_directory();
-    let cache = open_cache(&create_settings(directory.path(), 8 * MIB));
-    let blocks = create_blocks("a", 8192, 2, 0);
-    fill_cache(&cache, &blocks);
-    for block in &blocks {
-        let reader = cache.find_copy(block.get_cache_key(), block.commit.id).unwrap();
-        let (mut bytes, mut hasher) = (vec![0; 8192], BlockHasher::new(&block.key));
-        assert!(
-            reader.read_piece(&mut Vec::from_iter(bytes.chunks_mut(3).map(IoSliceMut::new)), &mut hasher)
-        );
-        assert!(!reader.read_piece(&mut [IoSliceMut::new(&mut [0])], &mut hasher));
-        assert!(bytes == block.generate_bytes() && hasher.finish() == Checksum::compute(&block.key, &bytes));
-    }
+    assert!(!cache.find_copy(block.get_cache_key(), block.commit.id).unwrap().read(|_| false));
 }
 
 #[test]

@@ -1,14 +1,13 @@
 //! Blocks with known bytes, and caches with short time limits.
 
 use std::fs;
-use std::io::IoSliceMut;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use kvfence_core::checksum::{BlockHasher, Checksum};
+use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, CommitId};
@@ -75,14 +74,13 @@ impl Block {
         self.read_and_inspect(cache, |_| ())
     }
 
-    /// Passes the memory of each piece to `inspect` after its read, also if that failed.
     pub fn read_and_inspect(&self, cache: &HostCache, mut inspect: impl FnMut(&[u8])) -> Option<Vec<u8>> {
         let reader = cache.find_copy(self.get_cache_key(), self.commit.id)?;
-        let (mut bytes, mut hasher) = (vec![0; self.namespace.block_bytes], BlockHasher::new(&self.key));
-        let is_complete = bytes.chunks_mut(64 << 10).all(|piece| {
-            let is_read = reader.read_piece(&mut [IoSliceMut::new(piece)], &mut hasher);
+        let mut bytes = Vec::new();
+        let is_complete = reader.read(|piece| {
             inspect(piece);
-            is_read
+            bytes.extend(piece);
+            true
         });
         is_complete.then_some(bytes)
     }
