@@ -4,7 +4,7 @@ mod model;
 
 use std::time::Duration;
 
-use kvfence_node::schedule::{ConnectionId, Demand, Route, Scheduler, SendResult};
+use kvfence_node::schedule::{ConnectionId, Demand, MOVE_TENANT, Route, Scheduler, SendResult};
 use model::{CONNECTIONS_PER_HOST, Get, Model};
 
 /// 25 Gbit/s.
@@ -207,4 +207,27 @@ fn a_blocked_grant_resumes_only_after_a_tenant_that_has_sent_less() {
     assert!(!scheduler.resume_grant(blocked, now) && scheduler.take_grant(light, now).is_some());
     scheduler.finish_grant(light, result, now);
     assert!(scheduler.resume_grant(blocked, now));
+}
+
+#[test]
+fn moves_use_the_bandwidth_that_gets_leave_and_barely_delay_them() {
+    let run = |has_moves: bool| {
+        let (mut model, mut step_count) = (create_model(64), 0);
+        // Only the gets are random, so both runs have the same ones.
+        let mut offer = |model: &mut Model| {
+            model.offer_load("acme", 0..CONNECTION_COUNT / 2, 0.6 * model.link_rate);
+            step_count += 1;
+            if has_moves && step_count % 40 == 0 {
+                model.submit_get(MOVE_TENANT, CONNECTION_COUNT / 2 + step_count / 40 % (CONNECTION_COUNT / 2));
+            }
+        };
+        model.run(1.0, &mut offer);
+        let mut gets = model.run(20.0, &mut offer);
+        gets.retain(|get| get.tenant == "acme");
+        let wait_ms = compute_percentile_ms(gets.iter().map(|get| get.decision.wait), 99);
+        (compute_p99_ms(&gets), wait_ms, model.busy_time.as_secs_f64() / 20.0)
+    };
+    let ((base_ms, ..), (p99_ms, wait_ms, busy_share)) = (run(false), run(true));
+    println!("p99 {base_ms:.1} ms without moves and {p99_ms:.1} ms with them; busy {busy_share:.3}");
+    assert!(busy_share >= 0.97 && p99_ms.max(wait_ms) <= 1.5 * base_ms);
 }

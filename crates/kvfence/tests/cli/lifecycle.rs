@@ -52,7 +52,7 @@ fn rolling_restart_under_load_causes_only_misses() {
         }
     });
     assert_eq!(list_epochs().difference(&old_epochs).count(), seeds.len());
-    assert!(report.is_correct() && report.prefix_hit_rate > 0.3, "{report}");
+    assert!(report.is_correct() && report.prefix_hit_rate > 0.8, "{report}");
     // A leaving node is `fenced`, and `unavailable` once it has exited. Both mean recomputation.
     let expected_statuses = ["hit", "miss", "skipped", "fenced", "unavailable"];
     assert!(report.restore_statuses.keys().all(|status| expected_statuses.contains(&&**status)), "{report}");

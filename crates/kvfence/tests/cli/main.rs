@@ -12,6 +12,7 @@ mod lifecycle;
 mod logging;
 mod max_age;
 mod monitoring;
+mod moves;
 mod retransmission;
 mod rotation;
 mod security;

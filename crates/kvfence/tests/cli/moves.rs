@@ -1,0 +1,223 @@
+//! Drains and rebalances.
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use kvfence_client::{Client, ClientConfig, KeyChain};
+use kvfence_core::credential::{Claims, Rights, Secrets};
+use kvfence_core::message::{Rejection, Reply, Request, Response};
+use kvfence_core::moves::MoveRequest;
+use kvfence_local::{ClusterConfig, LocalCluster, fetch_metric, fetch_page};
+use kvfence_net::{ClientSecurity, connect};
+
+use crate::support::{
+    BLOCK_BYTES, EXECUTABLE, PROMPT_BLOCKS, SHORT_MEMBER_TIMEOUT, TIMEOUT, create_client, create_command,
+    derive_keys, expect_success, fetch_members, start_cluster, start_cluster_with_flags, wait_until,
+    write_file,
+};
+
+const CHAIN_COUNT: usize = 8;
+const BLOCK_COUNT: usize = CHAIN_COUNT * PROMPT_BLOCKS;
+const SECRET: &str = "a secret that only this test uses";
+/// A paused node stays in the ring for the whole test.
+const LONG_MEMBER_TIMEOUT: &str = "--member-timeout=600s";
+
+fn list_chains() -> impl Iterator<Item = (KeyChain, Vec<u8>)> {
+    (0..CHAIN_COUNT).map(|index| {
+        let content = (0..PROMPT_BLOCKS * BLOCK_BYTES).map(|offset| (offset % 251 + index) as u8).collect();
+        (derive_keys("acme", &format!("v{index}")), content)
+    })
+}
+
+fn connect_client(cluster: &LocalCluster) -> Client {
+    create_client(ClientConfig { host_cache_bytes: Some(0), ..ClientConfig::new(cluster.get_seeds()) })
+}
+
+fn store_chains(client: &Client) {
+    for (keys, content) in list_chains() {
+        assert_eq!(client.store(&keys, &content, TIMEOUT).unwrap().prefix_blocks, PROMPT_BLOCKS);
+    }
+}
+
+/// Returns the number of prefix hits, and checks their bytes.
+fn restore_chains(client: &Client) -> usize {
+    let restore = |(keys, content): (KeyChain, Vec<u8>)| {
+        let mut buffer = vec![0; content.len()];
+        let block_count = client.restore(&keys, &mut buffer, TIMEOUT).unwrap().prefix_blocks;
+        assert!(buffer[..block_count * BLOCK_BYTES] == content[..block_count * BLOCK_BYTES]);
+        block_count
+    };
+    list_chains().map(restore).sum()
+}
+
+fn sum_metric(cluster: &LocalCluster, series: &str) -> usize {
+    cluster.nodes.iter().map(|node| fetch_metric(&node.admin_address, series).unwrap() as usize).sum()
+}
+
+/// Adds a node, stores the chains and pauses that node.
+fn add_paused_node(cluster: &mut LocalCluster) {
+    let mut spec = cluster.create_node_spec(cluster.nodes.len()).unwrap();
+    spec.arguments.push(LONG_MEMBER_TIMEOUT.into());
+    cluster.add_nodes(vec![spec]).unwrap();
+    cluster.wait_for_complete_rings().unwrap();
+    store_chains(&connect_client(cluster));
+    cluster.pause_node(cluster.nodes.len() - 1).unwrap();
+}
+
+#[test]
+fn rolling_restart_keeps_every_block_once() {
+    let mut cluster = start_cluster(3);
+    store_chains(&connect_client(&cluster));
+    for index in 0..3 {
+        assert!(cluster.terminate_node(index).unwrap().success());
+        assert_eq!(restore_chains(&connect_client(&cluster)), BLOCK_COUNT, "after the drain of node {index}");
+        cluster.restart_node(index).unwrap();
+        cluster.wait_until_ready(index).unwrap();
+        assert_eq!(
+            restore_chains(&connect_client(&cluster)),
+            BLOCK_COUNT,
+            "after the return of node {index}"
+        );
+    }
+    wait_until("the previous owners have removed their copies", || {
+        sum_metric(&cluster, "kvfence_blocks") == BLOCK_COUNT
+    });
+    assert_eq!(sum_metric(&cluster, r#"kvfence_put_blocks_total{result="committed"}"#), 0);
+}
+
+#[test]
+fn joiner_is_ready_once_it_has_the_share_of_its_weight() {
+    let mut cluster = start_cluster(1);
+    store_chains(&connect_client(&cluster));
+    let mut spec = cluster.create_node_spec(1).unwrap();
+    spec.arguments.push("--weight=9".into());
+    cluster.add_nodes(vec![spec]).unwrap();
+    cluster.wait_until_ready(1).unwrap();
+    let received_count = sum_metric(&cluster, r#"kvfence_moved_blocks_total{result="received"}"#);
+    assert!(received_count > BLOCK_COUNT * 3 / 4, "{received_count}");
+    assert_eq!(sum_metric(&cluster, r#"kvfence_get_blocks_total{result="hit"}"#), 0);
+    assert_eq!(restore_chains(&connect_client(&cluster)), BLOCK_COUNT);
+}
+
+#[test]
+fn joiner_is_not_ready_while_a_member_has_not_answered() {
+    let mut cluster = start_cluster(1);
+    add_paused_node(&mut cluster);
+    let index = cluster.add_node().unwrap();
+    let address = cluster.nodes[index].admin_address.clone();
+    wait_until("a pull has failed", || fetch_metric(&address, "kvfence_move_failures_total").unwrap() > 0.0);
+    assert!(
+        fetch_page(&address, "/readyz").is_err() && fetch_metric(&address, "kvfence_filling").unwrap() == 1.0
+    );
+    cluster.resume_node(1).unwrap();
+    cluster.wait_until_ready(index).unwrap();
+}
+
+#[test]
+fn blocked_drain_shows_its_progress_and_ends_at_the_second_signal() {
+    let mut cluster = start_cluster_with_flags(1, "--drain-timeout=1h");
+    add_paused_node(&mut cluster);
+    let (seeds, address) = (&cluster.get_seeds()[..1], cluster.nodes[0].admin_address.clone());
+    let block_count = fetch_metric(&address, "kvfence_blocks").unwrap();
+    cluster.nodes[0].process.request_termination().unwrap();
+    wait_until("all blocks are queued", || {
+        fetch_metric(&address, r#"kvfence_move_pending_blocks{direction="outgoing"}"#).unwrap() == block_count
+    });
+    let member = &fetch_members(seeds)[0];
+    assert_eq!((&member["state"], &member["weight"]), (&"draining".into(), &0.into()));
+    let table = expect_success(&mut create_command(&format!("status --seeds {}", seeds[0])));
+    assert!(table.contains(&format!("{block_count} blocks to move")), "{table}");
+    assert!(fetch_page(&address, "/readyz").is_err() && fetch_page(&address, "/healthz").is_ok());
+    assert_eq!(cluster.terminate_node(0).unwrap().code(), Some(1));
+}
+
+#[test]
+fn blocked_drain_ends_at_the_drain_timeout() {
+    let mut cluster = start_cluster_with_flags(1, "--drain-timeout=4s");
+    add_paused_node(&mut cluster);
+    let started_at = Instant::now();
+    assert!(cluster.terminate_node(0).unwrap().success());
+    assert!(started_at.elapsed() >= Duration::from_secs(4));
+}
+
+#[test]
+fn whole_cluster_stops_without_the_drain_timeout() {
+    for is_coordinator_killed in [false, true] {
+        let mut cluster = start_cluster_with_flags(3, "--drain-timeout=1h");
+        store_chains(&connect_client(&cluster));
+        if is_coordinator_killed {
+            cluster.get_coordinator_process().unwrap().kill().unwrap();
+        }
+        cluster.nodes.iter_mut().for_each(|node| node.process.request_termination().unwrap());
+        assert!(cluster.nodes.iter_mut().all(|node| node.process.wait_for_exit(TIMEOUT).unwrap().success()));
+    }
+}
+
+#[test]
+fn drain_uses_tls_and_the_cluster_secret() {
+    let directory = tempfile::tempdir().unwrap();
+    let request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=cache.test \
+        -addext subjectAltName=DNS:cache.test -addext basicConstraints=CA:FALSE -keyout key.pem -out certificate.pem";
+    expect_success(Command::new("openssl").args(request.split_whitespace()).current_dir(&directory));
+    let [certificate, key] = ["certificate.pem", "key.pem"].map(|name| directory.path().join(name));
+    let flags = format!(
+        "--tls-certificate-file={0} --tls-key-file={1} --tls-authority-file={0} --tls-server-name=cache.test",
+        certificate.display(),
+        key.display()
+    );
+    let arguments: Vec<_> = flags.split(' ').map(str::to_owned).collect();
+    let mut cluster = LocalCluster::start(ClusterConfig {
+        secret_file: Some(write_file(directory.path(), "secret", SECRET).into()),
+        node_arguments: [&arguments[..], &[SHORT_MEMBER_TIMEOUT.into()]].concat(),
+        coordinator_arguments: arguments,
+        threads_per_node: Some(1),
+        ..ClusterConfig::new(EXECUTABLE, 2, 64 << 20)
+    })
+    .unwrap();
+    let client = create_client(ClientConfig {
+        token: Some(
+            SECRET.parse::<Secrets>().unwrap().issue_token(Claims { tenants: None, rights: Rights::Admin }),
+        ),
+        tls: Some(kvfence_net::ClientTls::load(&certificate, Some("cache.test")).unwrap()),
+        host_cache_bytes: Some(0),
+        ..ClientConfig::new(cluster.get_seeds())
+    });
+    store_chains(&client);
+    assert!(cluster.terminate_node(0).unwrap().success());
+    assert_eq!(restore_chains(&client), BLOCK_COUNT);
+}
+
+#[tokio::test]
+async fn admin_token_authorizes_no_move() {
+    let directory = tempfile::tempdir().unwrap();
+    let secret_file = Some(write_file(directory.path(), "secret", SECRET).into());
+    let cluster =
+        LocalCluster::start(ClusterConfig { secret_file, ..ClusterConfig::new(EXECUTABLE, 1, 16 << 20) })
+            .unwrap();
+    for rights in [Rights::Admin, Rights::Member] {
+        let token = Some(SECRET.parse::<Secrets>().unwrap().issue_token(Claims { tenants: None, rights }));
+        let security = ClientSecurity { token, ..ClientSecurity::default() };
+        let mut connection = connect(&cluster.nodes[0].address, &security).await.unwrap();
+        let Reply::Ring { ring, .. } = connection.call::<Response>(&Request::GetRing).await.unwrap().reply
+        else {
+            panic!("expected a ring")
+        };
+        let epoch = ring.members[0].epoch;
+        let namespace = derive_keys("acme", "v1").identity().namespace().clone();
+        let batch = kvfence_core::message::Batch {
+            epoch,
+            namespace,
+            keys: Vec::new(),
+            context_count: 0,
+            timeout: TIMEOUT,
+        };
+        for request in [
+            MoveRequest::Announce { sender: epoch, receiver: epoch, block_count: 0 },
+            MoveRequest::List { sender: epoch, receiver: epoch, receipt: None },
+            MoveRequest::Get(batch),
+        ] {
+            let reply = connection.call::<Response>(&Request::Move(request)).await.unwrap().reply;
+            assert_eq!(reply == Reply::Rejected(Rejection::Denied), rights == Rights::Admin, "{reply:?}");
+        }
+    }
+}
