@@ -14,7 +14,6 @@ pub mod lease;
 pub mod limits;
 pub mod membership;
 pub mod message;
-pub mod moves;
 pub mod placement;
 pub mod popularity;
 pub mod ring;

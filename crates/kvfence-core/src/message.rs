@@ -3,9 +3,12 @@
 //! Replies to different requests come in any order: a reply without payload overtakes queued payload.
 //! The encoding depends on the order of variants and fields, so new variants go at the end.
 
+pub mod moves;
+
 use std::sync::Arc;
 use std::time::Duration;
 
+use moves::{MoveRequest, Offer};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::Checksum;
@@ -13,7 +16,6 @@ use crate::identity::Namespace;
 use crate::keys::BlockKey;
 use crate::lease::LeaseGrant;
 use crate::membership::{PeerReply, PeerRequest};
-use crate::moves::{MoveRequest, Offer};
 use crate::ring::{Epoch, Ring, RingVersion};
 
 /// One use adds this much to [`Commit::popularity`].

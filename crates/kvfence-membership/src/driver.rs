@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::handle::NodeHooks;
+use crate::hooks::NodeHooks;
 use crate::peers::{call_peer, check_address};
 use crate::store::StoreClient;
 

@@ -1,41 +1,20 @@
-//! The interface between a node and its membership thread.
+//! What a node asks of its membership thread.
 
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use kvfence_core::lease::Lease;
 use kvfence_core::limits::MAX_NAME_BYTES;
-use kvfence_core::membership::{
-    Config, Machine, PeerReply, PeerRequest, PurgeError, PurgePosition, PurgeScope, Statistics,
-};
+use kvfence_core::membership::{Config, Machine, PeerReply, PeerRequest, PurgeError, PurgeScope, Statistics};
 use kvfence_core::placement::RunLayout;
-use kvfence_core::ring::{Epoch, Ring};
 use kvfence_net::{ClientSecurity, Connection, NetError, connect};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::driver::{Command, Driver};
+use crate::hooks::NodeHooks;
 use crate::options::MembershipOptions;
 use crate::store::StoreClient;
 
 const COMMAND_QUEUE_LENGTH: usize = 256;
-
-/// The node as the membership thread sees it. Calls come from that one thread and delay heartbeats,
-/// so their time must not depend on the number of blocks. Each takes effect before it returns.
-pub trait NodeHooks: Send + Sync {
-    /// Creates an empty block store for `epoch`, which needs only the purges after `last_purge`. The node has
-    /// no lease yet.
-    fn begin_epoch(&self, epoch: Epoch, last_purge: PurgePosition);
-    /// Drops the block store. The lease is already `None`.
-    fn end_epoch(&self);
-    /// Makes the matching blocks and reservations unusable, and returns the number of those blocks.
-    fn apply_purge(&self, position: PurgePosition, scope: &PurgeScope) -> u64;
-    /// Replaces the lease.
-    fn set_lease(&self, lease: Option<Lease>);
-    /// Replaces the ring.
-    fn set_ring(&self, ring: Arc<Ring>);
-    /// Whether the data path works. Heartbeats stop while it does not.
-    fn is_making_progress(&self) -> bool;
-}
 
 /// A handle to the membership thread, which stops without leaving when the last clone is dropped.
 #[derive(Clone)]

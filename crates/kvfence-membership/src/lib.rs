@@ -4,13 +4,15 @@ mod coordinator;
 mod driver;
 mod etcd;
 mod handle;
+mod hooks;
 mod options;
 mod peers;
 mod store;
 
 pub use coordinator::{CoordinatorOptions, run_coordinator, run_reloadable_coordinator};
 pub use etcd::{CompactionMode, EtcdOptions};
-pub use handle::{Membership, NodeHooks};
+pub use handle::Membership;
+pub use hooks::NodeHooks;
 pub use kvfence_core::membership::{Phase, PurgeError, Statistics};
 pub use options::{MembershipOptions, StoreUrl};
 pub use store::StoreClient;

@@ -6,10 +6,10 @@
 //! Each connection to another node is an [`Exchange`], which [`Rebalancer::poll`] starts.
 
 mod drain;
-mod driver;
 mod exchange;
 mod fetch;
 mod incoming;
+mod outcome;
 mod outgoing;
 mod purge_history;
 #[cfg(test)]
@@ -19,11 +19,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use drain::{Drain, DrainEnd};
-pub(crate) use driver::{drain_node, run_moves};
 pub use exchange::Exchange;
 use incoming::Incoming;
+pub(crate) use incoming::MAX_RUNNING_PULLS;
 use kvfence_core::membership::{PurgePosition, PurgeScope};
-use kvfence_core::moves::{Offer, Receipt};
+use kvfence_core::message::moves::{Offer, Receipt};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 use outgoing::Outgoing;

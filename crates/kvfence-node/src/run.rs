@@ -1,5 +1,7 @@
 //! A node's life cycle: start, join, reload, drain and leave.
 
+mod moves;
+
 use std::convert::Infallible;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::pin::pin;
@@ -12,6 +14,7 @@ use kvfence_net::clock::read_clock;
 use kvfence_net::{
     ClientSecurity, ServerSecurity, Watched, WorkerPool, bind_listener, get_default_thread_count,
 };
+use moves::{drain_node, run_moves};
 use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -22,7 +25,7 @@ use crate::arena::Arena;
 use crate::config::NodeConfig;
 use crate::listener::{raise_descriptor_limit, serve_clients};
 use crate::node::Node;
-use crate::rebalance::{Drain, drain_node, run_moves};
+use crate::rebalance::Drain;
 use crate::security::SecurityFiles;
 use crate::store::{Policies, StoreContext};
 

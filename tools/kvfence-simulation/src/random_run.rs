@@ -15,10 +15,11 @@ use crate::fault::{Defect, Fault};
 use crate::network::{HostId, Noise, STORE_HOST};
 use crate::world::World;
 
-const FAULT_KIND_COUNT: u32 = 20;
+const FAULT_KIND_COUNT: u32 = 21;
 const LOST_HISTORY_KIND: u32 = 17;
 const SUSPENDED_READ_KIND: u32 = 18;
 const INTERRUPTED_MOVE_KIND: u32 = 19;
+const LATE_MOVE_KIND: u32 = 20;
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(25);
 /// The time in which a cluster must converge after the last fault. It includes the remaining pauses.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -93,7 +94,9 @@ fn run_schedule(
     settings.run_layout.run_length = *[1, 2, 8].choose(&mut random).expect("not empty");
     settings.clients_per_host = random.random_range(1..=2);
     settings.host_cache_blocks = *[0, 64].choose(&mut random).expect("not empty");
-    settings.max_age = random.random_bool(0.2).then_some(Duration::from_secs(10));
+    // The shorter maximum age can end within one lease.
+    let max_age = Duration::from_secs(*[2, 10].choose(&mut random).expect("not empty"));
+    settings.max_age = random.random_bool(0.3).then_some(max_age);
     // With these timeouts, a call can outlast a lease and a purge.
     if random.random() {
         (settings.stall_timeout, settings.workload.timeout) = (Duration::from_secs(2), MAX_FAULT_DURATION);
@@ -120,6 +123,8 @@ fn run_schedule(
             run_suspended_read(&mut world, &mut random);
         } else if kind == INTERRUPTED_MOVE_KIND {
             run_interrupted_move(&mut world, &mut random);
+        } else if kind == LATE_MOVE_KIND {
+            run_late_move(&mut world, &mut random);
         } else {
             draw_faults(kind, &world, &mut random).into_iter().for_each(|fault| world.inject_fault(fault));
         }
@@ -248,13 +253,7 @@ fn run_interrupted_move(world: &mut World, random: &mut SmallRng) {
     }
     let name = format!("added-{}", world.context.network.count_hosts());
     world.inject_fault(if random.random() { Fault::Drain(node) } else { Fault::AddNode(name) });
-    let (get_count, round_trip) =
-        (world.get_counters().move_get_count, 4 * world.context.settings.node_link.delay);
-    let end = world.get_time() + Duration::from_secs(2);
-    while world.get_counters().move_get_count == get_count && world.get_time() < end {
-        world.run_for(round_trip / 2);
-    }
-    world.run_for(round_trip.mul_f64(random.random()));
+    run_until_move_get(world, random);
     let (nodes, duration) = (world.list_node_hosts(), MAX_FAULT_DURATION.mul_f64(random.random()));
     for &host in &nodes {
         match random.random_range(0..8) {
@@ -269,6 +268,36 @@ fn run_interrupted_move(world: &mut World, random: &mut SmallRng) {
         world.inject_fault(draw_purge(*nodes.choose(random).expect("the world has a node"), random));
     }
     world.run_for(duration);
+}
+
+/// Delays a drain until the sender's last lease is nearly over, and then pauses receivers for less than a lease.
+fn run_late_move(world: &mut World, random: &mut SmallRng) {
+    let nodes = world.list_node_hosts();
+    let sender = *nodes.choose(random).expect("the world has a node");
+    let others: Vec<_> = nodes.into_iter().filter(|&host| host != sender).collect();
+    let delay = Duration::from_secs_f64(random.random_range(2.0..5.0));
+    world.inject_fault(Fault::Cut(vec![sender], others.clone(), delay));
+    world.inject_fault(Fault::Drain(sender));
+    world.run_for(Duration::from_millis(10));
+    world.inject_fault(Fault::Cut(vec![sender], vec![STORE_HOST], MAX_FAULT_DURATION));
+    world.run_for(delay);
+    run_until_move_get(world, random);
+    let duration = Duration::from_secs_f64(random.random_range(2.0..4.0));
+    for host in others.into_iter().filter(|_| random.random()) {
+        world.inject_fault(Fault::Pause(host, duration));
+    }
+    world.run_for(duration);
+}
+
+/// Advances the time until within a round trip after the next get for a move, or by 2 s.
+fn run_until_move_get(world: &mut World, random: &mut SmallRng) {
+    let (get_count, round_trip) =
+        (world.get_counters().move_get_count, 4 * world.context.settings.node_link.delay);
+    let end = world.get_time() + Duration::from_secs(2);
+    while world.get_counters().move_get_count == get_count && world.get_time() < end {
+        world.run_for(round_trip / 2);
+    }
+    world.run_for(round_trip.mul_f64(random.random()));
 }
 
 /// Heals the network and leaves one process for each name.

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use kvfence_core::lease::LeaseGrant;
+use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
 
-use crate::node_state::NodeState;
+use super::Progress;
 
 /// Why a drain ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,12 +35,18 @@ impl Drain {
         Self { deadline: now + drain_timeout, mark_deadline: now + member_timeout }
     }
 
-    /// Returns `None` until `node` should leave.
-    pub fn find_end(&self, node: &NodeState, now: Timestamp) -> Option<DrainEnd> {
-        let Some(grant) = node.get_grant(now) else { return Some(DrainEnd::NoLease) };
-        if !node.get_ring().members.iter().any(|member| member.epoch == grant.epoch && member.weight == 0) {
+    /// Returns `None` until the node that has `grant`, `ring` and `progress` should leave.
+    pub fn find_end(
+        &self,
+        grant: Option<LeaseGrant>,
+        ring: &Ring,
+        progress: Progress,
+        now: Timestamp,
+    ) -> Option<DrainEnd> {
+        let Some(grant) = grant else { return Some(DrainEnd::NoLease) };
+        if !ring.members.iter().any(|member| member.epoch == grant.epoch && member.weight == 0) {
             (now >= self.mark_deadline).then_some(DrainEnd::NotMarked)
-        } else if node.get_move_progress(now).is_drained {
+        } else if progress.is_drained {
             Some(DrainEnd::Complete)
         } else {
             (now >= self.deadline).then_some(DrainEnd::TimedOut)

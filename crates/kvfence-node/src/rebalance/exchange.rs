@@ -4,31 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::lease::Lease;
+use kvfence_core::message::moves::{MoveRequest, Receipt};
 use kvfence_core::message::{Rejection, Reply, Request};
-use kvfence_core::moves::{MoveRequest, Receipt};
 use kvfence_core::ring::{Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use super::Rebalancer;
 use super::fetch::{Fetch, GET_TIMEOUT};
+use super::outcome::Outcome;
 
 /// The time for the connection, and for each reply without payload.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this time, a pull lets the next sender have its turn at the end of an offer.
 const PULL_DURATION: Duration = Duration::from_millis(500);
-
-/// How an exchange ended.
-pub(super) enum Outcome {
-    /// The announcement was delivered, or the sender has no more blocks.
-    Complete,
-    /// The sender may have more blocks, and does not have the receipt yet.
-    Yielded(Receipt),
-    /// The sender is busy, or one node has yet to read the other's ring or purge.
-    Postponed,
-    /// The other node runs a release without moves.
-    Unsupported,
-    Failed,
-}
 
 enum State {
     /// The request is not sent yet.

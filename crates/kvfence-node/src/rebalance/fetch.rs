@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use kvfence_core::acceptance::LeaseEvidence;
 use kvfence_core::lease::{Lease, LeaseGrant};
+use kvfence_core::message::moves::{Offer, Receipt};
 use kvfence_core::message::{Admission, Batch, Commit, CommitOutcome, Reply};
-use kvfence_core::moves::{Offer, Receipt};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 
 use super::Rebalancer;
-use super::exchange::Outcome;
+use super::outcome::Outcome;
 use crate::store::{NotReserved, Reservation};
 
 /// A get has this many blocks, within the two limits below. Their time on the link bounds the delay that a pull

@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::moves::Receipt;
+use kvfence_core::message::moves::Receipt;
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use super::POLL_INTERVAL;
-use super::exchange::Outcome;
+use super::outcome::Outcome;
 
 /// Each pull has one get outstanding. Two keep the link busy, and bound the queue before this node's ingress.
-pub(super) const MAX_RUNNING_PULLS: usize = 2;
+pub(crate) const MAX_RUNNING_PULLS: usize = 2;
 /// A new member counts as filled after this time, even if a member still has blocks for it.
 pub(super) const FILL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The pause after a failed pull, which keeps a silent member from occupying a pull all the time.

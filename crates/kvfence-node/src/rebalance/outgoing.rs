@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::membership::PurgePosition;
-use kvfence_core::moves::{Offer, OfferedBlock, Receipt};
+use kvfence_core::message::moves::{Offer, OfferedBlock, Receipt};
 use kvfence_core::placement::Placement;
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kvfence_core::credential::Rights;
+use kvfence_core::message::moves::MoveRequest;
 use kvfence_core::message::{Rejection, Reply};
-use kvfence_core::moves::MoveRequest;
 use kvfence_core::time::Timestamp;
 
 use super::NodeSession;

@@ -218,7 +218,8 @@ fn moves_use_the_bandwidth_that_gets_leave_and_barely_delay_them() {
             model.offer_load("acme", 0..CONNECTION_COUNT / 2, 0.6 * model.link_rate);
             step_count += 1;
             if has_moves && step_count % 40 == 0 {
-                model.submit_get(MOVE_TENANT, CONNECTION_COUNT / 2 + step_count / 40 % (CONNECTION_COUNT / 2));
+                model
+                    .submit_get(MOVE_TENANT, CONNECTION_COUNT / 2 + step_count / 40 % (CONNECTION_COUNT / 2));
             }
         };
         model.run(1.0, &mut offer);

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use kvfence_client::{Client, ClientConfig, KeyChain};
 use kvfence_core::credential::{Claims, Rights, Secrets};
+use kvfence_core::message::moves::MoveRequest;
 use kvfence_core::message::{Rejection, Reply, Request, Response};
-use kvfence_core::moves::MoveRequest;
 use kvfence_local::{ClusterConfig, LocalCluster, fetch_metric, fetch_page};
 use kvfence_net::{ClientSecurity, connect};
 

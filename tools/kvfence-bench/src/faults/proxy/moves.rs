@@ -4,8 +4,8 @@
 use anyhow::Result;
 use kvfence_core::frame::HEADER_BYTES;
 use kvfence_core::lease::LeaseGrant;
+use kvfence_core::message::moves::MoveRequest;
 use kvfence_core::message::{Reply, Request, Response};
-use kvfence_core::moves::MoveRequest;
 use kvfence_core::ring::Epoch;
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;

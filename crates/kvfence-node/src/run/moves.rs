@@ -1,4 +1,4 @@
-//! Connects the [`Rebalancer`](super::Rebalancer) to the clock and to other nodes.
+//! Connects the [`Rebalancer`](crate::rebalance::Rebalancer) to the clock and to other nodes.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -10,12 +10,11 @@ use kvfence_net::clock::read_clock;
 use kvfence_net::{Connection, WorkerPool, erase_scratch_buffer};
 use tokio::time::{sleep, timeout};
 
-use super::incoming::MAX_RUNNING_PULLS;
-use super::{Drain, DrainEnd, Exchange, POLL_INTERVAL};
 use crate::node::Node;
+use crate::rebalance::{Drain, DrainEnd, Exchange, MAX_RUNNING_PULLS, POLL_INTERVAL};
 
 /// Moves blocks until the future is dropped. Scans and transfers have their own threads, so they delay no client.
-pub(crate) fn run_moves(node: Arc<Node>) -> anyhow::Result<impl Future<Output = Infallible>> {
+pub(super) fn run_moves(node: Arc<Node>) -> anyhow::Result<impl Future<Output = Infallible>> {
     let workers =
         WorkerPool::new("kvfence-move", MAX_RUNNING_PULLS).context("cannot start the move threads")?;
     Ok(async move {
@@ -33,11 +32,12 @@ pub(crate) fn run_moves(node: Arc<Node>) -> anyhow::Result<impl Future<Output = 
 }
 
 /// Gives the node weight 0, and returns when it should leave.
-pub(crate) async fn drain_node(node: &Node, membership: &Membership, drain: Drain) {
+pub(super) async fn drain_node(node: &Node, membership: &Membership, drain: Drain) {
     tracing::info!("draining; a second signal stops the node at once");
     membership.start_drain().await;
     let end = loop {
-        match drain.find_end(&node.state, read_clock()) {
+        let (state, now) = (&node.state, read_clock());
+        match drain.find_end(state.get_grant(now), &state.get_ring(), state.get_move_progress(now), now) {
             Some(end) => break end,
             None => sleep(POLL_INTERVAL / 4).await,
         }

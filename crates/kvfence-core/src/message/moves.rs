@@ -3,11 +3,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::{Batch, CommitId};
 use crate::block_metadata::BlockMetadata;
 use crate::identity::Namespace;
 use crate::keys::BlockKey;
 use crate::membership::PurgePosition;
-use crate::message::{Batch, CommitId};
 use crate::ring::Epoch;
 
 /// The content of [`Request::Move`](crate::message::Request::Move).

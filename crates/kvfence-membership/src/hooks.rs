@@ -1,0 +1,25 @@
+//! What the membership thread asks of its node.
+
+use std::sync::Arc;
+
+use kvfence_core::lease::Lease;
+use kvfence_core::membership::{PurgePosition, PurgeScope};
+use kvfence_core::ring::{Epoch, Ring};
+
+/// The node as the membership thread sees it. Calls come from that one thread and delay heartbeats,
+/// so their time must not depend on the number of blocks. Each takes effect before it returns.
+pub trait NodeHooks: Send + Sync {
+    /// Creates an empty block store for `epoch`, which needs only the purges after `last_purge`. The node has
+    /// no lease yet.
+    fn begin_epoch(&self, epoch: Epoch, last_purge: PurgePosition);
+    /// Drops the block store. The lease is already `None`.
+    fn end_epoch(&self);
+    /// Makes the matching blocks and reservations unusable, and returns the number of those blocks.
+    fn apply_purge(&self, position: PurgePosition, scope: &PurgeScope) -> u64;
+    /// Replaces the lease.
+    fn set_lease(&self, lease: Option<Lease>);
+    /// Replaces the ring.
+    fn set_ring(&self, ring: Arc<Ring>);
+    /// Whether the data path works. Heartbeats stop while it does not.
+    fn is_making_progress(&self) -> bool;
+}
