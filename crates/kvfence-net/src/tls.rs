@@ -11,6 +11,14 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::watched::{Watched, describe_truncation, read_file};
 
+/// The encrypted bytes that may wait for the socket. A data frame of 256 KiB then leaves in one system call instead of
+/// five, which saves about a tenth of the CPU time. See `journal/tls-cost.md`.
+const SEND_BUFFER_BYTES: usize = 264 << 10;
+
+fn set_send_buffer_limit<Side>(connection: &mut rustls::ConnectionCommon<Side>) {
+    connection.set_buffer_limit(Some(SEND_BUFFER_BYTES));
+}
+
 fn describe_error(path: &Path, error: impl fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidInput, format!("cannot use TLS file {}: {error}", path.display()))
 }
@@ -100,7 +108,10 @@ impl ClientTls {
     pub(crate) async fn connect(&self, address: &str, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
         let name = self.server_name.clone().map_or_else(|| parse_server_name(host), Ok)?;
-        Ok(TlsConnector::from(self.config.get()).connect(name, stream).await?.into())
+        Ok(TlsConnector::from(self.config.get())
+            .connect_with(name, stream, |connection| set_send_buffer_limit(connection))
+            .await?
+            .into())
     }
 }
 
@@ -124,7 +135,10 @@ impl ServerTls {
     }
 
     pub(crate) async fn accept(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
-        Ok(TlsAcceptor::from(self.0.get().config.clone()).accept(stream).await?.into())
+        Ok(TlsAcceptor::from(self.0.get().config.clone())
+            .accept_with(stream, |connection| set_send_buffer_limit(connection))
+            .await?
+            .into())
     }
 }
 
