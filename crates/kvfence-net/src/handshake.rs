@@ -9,7 +9,10 @@ use kvfence_core::limits::MAX_RESPONSE_BYTES;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 
+use crate::arrival::TimestampedReader;
 use crate::dial::try_addresses;
+use crate::receiver::Receiver;
+use crate::sender::Sender;
 use crate::socket::{configure_socket, grow_receive_buffer, limit_same_host_send_buffer, open_stream};
 use crate::{ClientSecurity, Connection, HandshakeRefusal, NetError, ServerSecurity};
 
@@ -93,10 +96,16 @@ async fn connect_target(
 
 async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> Result<Connection, NetError> {
     configure_socket(&stream)?;
-    Ok(match &security.tls {
-        Some(tls) => Connection::from_tls_stream(tls.accept(stream).await.map_err(NetError::Tls)?),
-        None => Connection::from_stream(stream),
-    })
+    let (reader, writer) = stream.into_split();
+    let (reader, arrival_time) = TimestampedReader::new(reader);
+    let mut connection = match &security.tls {
+        Some(tls) => Connection::from_tls_stream(
+            tls.accept(tokio::io::join(reader, writer)).await.map_err(NetError::Tls)?,
+        ),
+        None => Connection { receiver: Receiver::new(Box::new(reader)), sender: Sender::from_plain(writer) },
+    };
+    connection.receiver.set_arrival_time(arrival_time);
+    Ok(connection)
 }
 
 /// Answers the handshake of an accepted stream with `refusal`. The caller sets the timeout.

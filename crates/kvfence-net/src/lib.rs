@@ -1,5 +1,6 @@
 //! Framed, authenticated connections, and the threads that drive them.
 
+mod arrival;
 pub mod clock;
 pub mod copy;
 mod dial;

@@ -6,6 +6,7 @@ use std::future::poll_fn;
 use std::io::ErrorKind;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use kvfence_core::frame::{HEADER_BYTES, Header};
 use kvfence_core::limits::MAX_REQUEST_BYTES;
@@ -13,6 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, ReadBuf};
 
 use crate::NetError;
+use crate::arrival::ArrivalTime;
 
 const SCRATCH_BYTES: usize = 256 << 10;
 /// Each read asks for this much beyond the current frame, so the next header needs no system call.
@@ -48,17 +50,35 @@ pub struct Receiver {
     unread_payload_bytes: usize,
     bytes_since_yield: usize,
     message_limit: usize,
+    arrival_time: Option<ArrivalTime>,
 }
 
 impl Receiver {
     /// Reads frames from `stream`.
     pub fn new(stream: Box<dyn AsyncRead + Send + Unpin>) -> Self {
         let message_limit = MAX_REQUEST_BYTES;
-        Self { stream, buffered: Vec::new(), unread_payload_bytes: 0, bytes_since_yield: 0, message_limit }
+        Self {
+            stream,
+            buffered: Vec::new(),
+            unread_payload_bytes: 0,
+            bytes_since_yield: 0,
+            message_limit,
+            arrival_time: None,
+        }
     }
 
     pub(crate) fn set_message_limit(&mut self, message_limit: usize) {
         self.message_limit = message_limit;
+    }
+
+    pub(crate) fn set_arrival_time(&mut self, arrival_time: ArrivalTime) {
+        self.arrival_time = Some(arrival_time);
+    }
+
+    /// Returns the time since the last frame, or data behind it, reached the socket. It is zero on a client's
+    /// connection and where the kernel gives no timestamps.
+    pub fn measure_queue_delay(&self) -> Duration {
+        self.arrival_time.as_ref().map_or(Duration::ZERO, ArrivalTime::measure_age)
     }
 
     /// Returns the next frame, after discarding what is unread of the last one's payload.

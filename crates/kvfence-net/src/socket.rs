@@ -10,6 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsStream;
 
@@ -187,7 +188,9 @@ impl Connection {
         Self { receiver: Receiver::new(Box::new(reader)), sender: Sender::from_plain(writer) }
     }
 
-    pub(crate) fn from_tls_stream(stream: TlsStream<TcpStream>) -> Self {
+    pub(crate) fn from_tls_stream(
+        stream: TlsStream<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>,
+    ) -> Self {
         let (reader, writer) = tokio::io::split(stream);
         Self { receiver: Receiver::new(Box::new(reader)), sender: Sender::new(Box::new(writer)) }
     }

@@ -14,6 +14,7 @@ use parking_lot::RwLock;
 use tokio::sync::Notify;
 
 use crate::age_inquiries::AgeInquiries;
+use crate::load_shedder::LoadShedder;
 use crate::metrics::Metrics;
 use crate::rebalance::{MoveCounters, Progress, Rebalancer};
 use crate::shared_scheduler::SharedScheduler;
@@ -37,6 +38,8 @@ pub struct NodeState {
     pub(crate) move_counters: MoveCounters,
     /// Notified when the rebalancer should be polled.
     pub(crate) moves_changed: Notify,
+    /// One for each I/O thread.
+    pub(crate) load_shedders: Vec<LoadShedder>,
     registration: RwLock<Registration>,
     ring_change_count: AtomicU64,
 }
@@ -55,6 +58,7 @@ impl NodeState {
             age_inquiries: AgeInquiries::default(),
             move_counters: MoveCounters::default(),
             moves_changed: Notify::new(),
+            load_shedders: (0..thread_count).map(|_| LoadShedder::default()).collect(),
             registration: RwLock::default(),
             ring_change_count: AtomicU64::new(0),
         })

@@ -11,16 +11,19 @@ mod authorization;
 mod moves;
 mod puts;
 mod reads;
+#[cfg(test)]
+mod tests;
 mod transfer;
 mod transfer_queue;
 
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 pub use action::{Action, NodeCall, OutgoingFrame, Payload, ProtocolViolation};
 use authorization::{authorize_batch, authorize_namespace, authorize_purge, check_ping};
 use kvfence_core::credential::{Claims, Rights};
-use kvfence_core::message::{Batch, Rejection, Reply, Request, ReservationId, Response};
+use kvfence_core::message::{Batch, Purpose, Rejection, Reply, Request, ReservationId, Response};
 use kvfence_core::time::Timestamp;
 use kvfence_net::Frame;
 use puts::OpenPuts;
@@ -29,6 +32,7 @@ use reads::GetRequest;
 pub(crate) use transfer_queue::MAX_TRANSFER_MEMORY_BYTES;
 use transfer_queue::TransferQueue;
 
+use crate::load_shedder::RequestKind;
 use crate::node_state::NodeState;
 use crate::schedule::{Delivery, Route};
 
@@ -52,6 +56,7 @@ pub struct SessionConfig {
 pub struct NodeSession {
     node: Arc<NodeState>,
     claims: Claims,
+    thread_index: usize,
     stored_block_bytes: Option<usize>,
     puts: OpenPuts,
     transfers: TransferQueue,
@@ -66,6 +71,7 @@ impl NodeSession {
         let scheduled = node.scheduler.open_connection(route, waker.clone());
         Self {
             claims,
+            thread_index: route.thread_index,
             stored_block_bytes,
             puts: OpenPuts::new(waker),
             transfers: TransferQueue::new(scheduled, route.segment_bytes, max_write_bytes),
@@ -74,10 +80,12 @@ impl NodeSession {
         }
     }
 
-    /// Carries out a request, and returns what the driver has to do for it.
+    /// Carries out a request, and returns what the driver has to do for it. `queue_delay` is the time since
+    /// the request reached the socket.
     pub fn handle_request(
         &mut self,
         frame: Frame<Request>,
+        queue_delay: Duration,
         now: Timestamp,
     ) -> Result<Action, ProtocolViolation> {
         let Frame { request_id, message, payload_bytes } = frame;
@@ -111,6 +119,7 @@ impl NodeSession {
                 return Ok(Action::Yield);
             }
             _ if request_id == 0 => return Err(ProtocolViolation("a request has id 0")),
+            _ if self.should_shed(&message, queue_delay, now) => Err(Rejection::Overloaded),
             Request::Ping { payload_bytes: 0 } => Ok(Some(Reply::Pong { grant: node.get_grant(now) })),
             Request::Ping { payload_bytes } => check_ping(payload_bytes)
                 .and_then(|byte_count| reads::admit_ping(&mut self.transfers, request_id, byte_count, now))
@@ -128,18 +137,18 @@ impl NodeSession {
                 Ok(Some(Reply::Ring { ring: node.get_ring(), grant }))
             }
             Request::Probe { mut batch, purpose } => self
-                .check_batch(&mut batch, Rights::Read)
+                .check_batch(&mut batch, Rights::Read, queue_delay)
                 .and_then(|_| reads::probe_blocks(node, &self.transfers, &batch, purpose, now))
                 .map(Some),
             Request::Get { mut batch, max_wait, is_probed } => {
-                self.check_batch(&mut batch, Rights::Read).and_then(|block_bytes| {
+                self.check_batch(&mut batch, Rights::Read, queue_delay).and_then(|block_bytes| {
                     let get =
                         GetRequest { request_id, batch, block_bytes, max_wait, is_probed, is_move: false };
                     reads::admit_get(node, &mut self.transfers, get, now).map(Some)
                 })
             }
             Request::Reserve { mut batch, first_position, store_id } => {
-                self.check_batch(&mut batch, Rights::ReadWrite).and_then(|_| {
+                self.check_batch(&mut batch, Rights::ReadWrite, queue_delay).and_then(|_| {
                     let should_shed = self.transfers.should_shed_writes(now);
                     self.puts.reserve(node, &batch, (first_position, store_id), should_shed, now).map(Some)
                 })
@@ -147,7 +156,9 @@ impl NodeSession {
             Request::Commit { reservation, checksum } => {
                 self.puts.commit(node, (request_id, reservation), checksum, now)
             }
-            Request::Move(request) => self.handle_move_request(request_id, request, now).map(Some),
+            Request::Move(request) => {
+                self.handle_move_request(request_id, request, queue_delay, now).map(Some)
+            }
             Request::GetStatus => return Ok(Action::Call(NodeCall::CollectStatus)),
             Request::Peer(request) if self.claims.rights >= Rights::Member => {
                 return Ok(Action::Call(NodeCall::Peer(request)));
@@ -164,9 +175,27 @@ impl NodeSession {
         Ok(reply.map_or(Action::None, |reply| Action::Respond(self.node.create_response(reply))))
     }
 
-    /// Authorizes `batch`, gives it the block size of the store, and returns the block size of its transfers.
-    fn check_batch(&self, batch: &mut Batch, rights: Rights) -> Result<usize, Rejection> {
+    /// Whether `request` begins new work for which the thread has no CPU time.
+    fn should_shed(&self, request: &Request, queue_delay: Duration, now: Timestamp) -> bool {
+        let kind = match request {
+            Request::Probe { purpose: Purpose::Restore | Purpose::Lookup, .. }
+            | Request::Get { is_probed: false, .. } => RequestKind::Read,
+            Request::Reserve { .. } => RequestKind::Write,
+            _ => return false,
+        };
+        self.node.load_shedders[self.thread_index].should_shed(kind, queue_delay, now)
+    }
+
+    /// Authorizes `batch`, counts its timeout from its arrival and gives it the block size of the store. Returns the
+    /// block size of its transfers.
+    fn check_batch(
+        &self,
+        batch: &mut Batch,
+        rights: Rights,
+        queue_delay: Duration,
+    ) -> Result<usize, Rejection> {
         authorize_batch(batch, &self.claims, rights)?;
+        batch.timeout = batch.timeout.saturating_sub(queue_delay);
         let block_bytes = batch.namespace.block_bytes;
         batch.namespace.block_bytes = self.stored_block_bytes.unwrap_or(block_bytes);
         Ok(block_bytes)

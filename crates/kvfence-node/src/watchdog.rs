@@ -1,7 +1,6 @@
 //! Detects an I/O thread that took a request and then stopped running tasks.
 //!
-//! A request starts a timer on its thread unless one is running, so an idle thread uses no CPU. The
-//! timer also erases the thread's receive buffer, where a block could otherwise outlast its maximum age.
+//! A request starts a timer on its thread unless one is running, so an idle thread uses no CPU.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +8,8 @@ use std::time::Duration;
 use kvfence_core::time::Timestamp;
 use parking_lot::Mutex;
 
-const TIMER_INTERVAL: Duration = Duration::from_millis(50);
+/// Each expiry wakes the thread, which costs more than a request does.
+const TIMER_INTERVAL: Duration = Duration::from_secs(1);
 /// A thread whose timer has not fired after this long is stuck.
 const STUCK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -27,7 +27,6 @@ impl Watchdog {
             let watchdog = self.clone();
             tokio::spawn(async move {
                 tokio::time::sleep(TIMER_INTERVAL).await;
-                kvfence_net::erase_scratch_buffer();
                 *watchdog.timer_started_at.lock() = None;
             });
         }

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use super::error::{ConnectionError, compute_transfer_timeout};
 use super::shared::SharedState;
 use crate::node::Node;
+use crate::scratch_eraser::schedule_scratch_erasure;
 use crate::session::{Action, NodeCall, ProtocolViolation};
 use crate::status::NodeStatus;
 
@@ -42,9 +43,10 @@ impl<'a> Reader<'a> {
     pub(super) async fn read_requests(&mut self) -> Result<Infallible, ConnectionError> {
         loop {
             let frame = self.receiver.receive::<Request>().await?;
+            let queue_delay = self.receiver.measure_queue_delay();
             let (request_id, payload_bytes, now) = (frame.request_id, frame.payload_bytes, read_clock());
             self.node.watchdogs[self.thread_index].record_request(now);
-            let action = self.shared.lock().session.handle_request(frame, now);
+            let action = self.shared.lock().session.handle_request(frame, queue_delay, now);
             match action.map_err(|ProtocolViolation(cause)| NetError::Protocol(cause))? {
                 Action::None => {}
                 Action::Respond(response) => self.shared.lock().pending.push(request_id, &response, None),
@@ -68,9 +70,10 @@ impl<'a> Reader<'a> {
 
     async fn receive_data(&mut self, id: ReservationId, byte_count: usize) -> Result<(), ConnectionError> {
         let shared = self.shared;
-        let transfer = self
-            .receiver
-            .receive_payload(|bytes| shared.lock().session.receive_data(id, bytes, read_clock()));
+        let transfer = self.receiver.receive_payload(|bytes| {
+            schedule_scratch_erasure();
+            shared.lock().session.receive_data(id, bytes, read_clock());
+        });
         let result = timeout(compute_transfer_timeout(byte_count), transfer).await;
         Ok(result.map_err(|_| ConnectionError::StalledWriter)??)
     }

@@ -433,7 +433,11 @@ async fn stalled_clients_release_their_memory_and_connections() {
     let reservation = stalled_writer.reserve(&namespace, 3).await;
     stalled_writer.0.sender.queue(1, &Request::Data { reservation }, 100);
     stalled_writer.0.sender.flush().await.unwrap();
-    node.wait_until(|status| status.connection_count == 1 && status.counters.expired_puts == 1).await;
+    // The stalled writer's reservation expires or ends with its connection, whichever is first.
+    node.wait_until(|status| {
+        status.connection_count == 1 && status.counters.expired_puts + status.counters.aborted_puts == 2
+    })
+    .await;
 
     let errors = node.node.state.metrics.collect_connection_errors();
     assert_eq!([errors["stalled_reader"], errors["stalled_writer"], errors["handshake_timeout"]], [1, 1, 1]);

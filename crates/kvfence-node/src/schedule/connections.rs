@@ -22,6 +22,8 @@ const SAME_HOST_TARGET_DELAY: Duration = Duration::from_millis(20);
 const MIN_LINK_HOST_COUNT: usize = 3;
 /// A connection is stalled after this long without an acknowledgement, or after four latencies if that is longer.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(50);
+/// A later report shows the thread's own delay and not that of a path. Timers alone are up to 2 ms late.
+const MAX_REPORT_LATENESS: Duration = Duration::from_millis(4);
 const MIN_REPORT_INTERVAL: Duration = Duration::from_micros(100);
 const MIN_STALLED_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_REPORT_INTERVAL: Duration = Duration::from_millis(250);
@@ -84,10 +86,11 @@ impl Scheduler {
         if self.flows[connection].state == FlowState::Inactive {
             self.mark_ready(connection);
             self.dispatch(now);
+            self.issue_small_grant(connection, now);
         }
         let flow = &mut self.flows[connection];
         let FlowState::Granted(grant) = flow.state else { return None };
-        flow.state = FlowState::Sending(grant);
+        flow.begin_sending(grant, now);
         Some(grant)
     }
 
@@ -142,6 +145,8 @@ impl Scheduler {
     ) -> Option<Duration> {
         let flow = &mut self.flows[connection];
         let (delivered_bytes, granted_at) = flow.acknowledge(delivery.unacknowledged_bytes);
+        let is_late = flow.report_at.is_some_and(|time| now > time + MAX_REPORT_LATENESS);
+        let granted_at = granted_at.filter(|_| !is_late);
         if delivered_bytes > 0 {
             flow.progress_at = now;
         }
@@ -165,7 +170,9 @@ impl Scheduler {
             });
         }
         self.dispatch(now);
-        is_in_flight.then(|| interval.clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL))
+        let interval = is_in_flight.then(|| interval.clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL));
+        self.flows[connection].report_at = interval.map(|interval| now + interval);
+        interval
     }
 
     /// Returns the rate at which the link, or the route to the connection's host, was last saturated, unless payload

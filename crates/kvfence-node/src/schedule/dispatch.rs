@@ -3,7 +3,7 @@
 use kvfence_core::time::Timestamp;
 
 use super::flow::{Flow, FlowState};
-use super::shares::Shares;
+use super::shares::{ShareId, Shares};
 use super::state::Scheduler;
 use super::thread::{Candidate, Thread};
 use super::types::{ConnectionId, TransferId};
@@ -12,6 +12,8 @@ use super::types::{ConnectionId, TransferId};
 const GRANTS_PER_WINDOW: u64 = 4;
 const MIN_GRANT_BYTES: u64 = 16 << 10;
 const MAX_GRANT_BYTES: u64 = 2 << 20;
+/// A transfer below this size is cheaper to send than to queue, which costs a further write and a wakeup.
+const SMALL_TRANSFER_BYTES: u64 = 256 << 10;
 /// A connection with this fraction of the window lets its tenant's later transfers pass. One TCP
 /// connection cannot be relied on to fill the link.
 const CONNECTIONS_PER_WINDOW: u64 = 2;
@@ -78,6 +80,23 @@ impl Scheduler {
             self.granted.push_back(connection);
         }
         self.threads.iter_mut().for_each(Thread::check_idle);
+    }
+
+    /// Lets a connection that is running on its thread send a small backlog at once, if the windows have room. The
+    /// holder of the thread runs only after all connections with new requests. If each small get waited for that,
+    /// the thread would read requests faster than it answers them.
+    pub(super) fn issue_small_grant(&mut self, connection: ConnectionId, now: Timestamp) {
+        let flow = &self.flows[connection];
+        if let (FlowState::Ready, [queue]) = (flow.state, &flow.queues[..])
+            && queue.share != ShareId::MOVES
+            && queue.byte_count < SMALL_TRANSFER_BYTES
+            && !self.link.is_window_full(now)
+            && self.get_open_window(flow.host_index, now).is_some()
+        {
+            let transfer = queue.transfers[0].0;
+            self.mark_inactive(connection);
+            self.issue_grant(connection, transfer, now);
+        }
     }
 
     /// A grant that resumes needs only its thread. A new one also needs room in the windows.

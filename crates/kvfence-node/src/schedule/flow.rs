@@ -40,6 +40,8 @@ pub(super) struct Flow {
     /// The bytes that the windows count for this flow.
     pub(super) counted_bytes: u64,
     pub(super) progress_at: Timestamp,
+    /// When the next report is due; `None` if no payload is in flight.
+    pub(super) report_at: Option<Timestamp>,
     /// Whether the scheduler's list of flows with a backlog has this one.
     pub(super) is_listed: bool,
     segment_bytes: u64,
@@ -60,6 +62,7 @@ impl Flow {
             is_stalled: false,
             counted_bytes: 0,
             progress_at: Timestamp::ZERO,
+            report_at: None,
             is_listed: false,
             segment_bytes: route.segment_bytes,
             grants: VecDeque::new(),
@@ -125,6 +128,14 @@ impl Flow {
         self.in_flight_bytes += byte_count;
         self.grants.push_back((byte_count, now));
         (queue.share, byte_count)
+    }
+
+    /// Begins to send under `grant`. Its latency counts from now, because the wait for the thread is no queue of a path.
+    pub(super) fn begin_sending(&mut self, grant: SendGrant, now: Timestamp) {
+        self.state = FlowState::Sending(grant);
+        if let Some((_, granted_at)) = self.grants.back_mut() {
+            *granted_at = now;
+        }
     }
 
     /// Takes back the `byte_count` bytes that the last grant did not use.

@@ -15,6 +15,7 @@ impl NodeSession {
         &mut self,
         request_id: u64,
         request: MoveRequest,
+        queue_delay: Duration,
         now: Timestamp,
     ) -> Result<Reply, Rejection> {
         if self.claims.rights < Rights::Member {
@@ -35,7 +36,8 @@ impl NodeSession {
                 Ok(Reply::Offer(get_rebalancer(sender)?.create_offer(receiver, receipt, now)))
             }
             MoveRequest::Get(mut batch) => {
-                let (block_bytes, max_wait) = (self.check_batch(&mut batch, Rights::Member)?, Duration::MAX);
+                let (block_bytes, max_wait) =
+                    (self.check_batch(&mut batch, Rights::Member, queue_delay)?, Duration::MAX);
                 let get =
                     GetRequest { request_id, batch, block_bytes, max_wait, is_probed: true, is_move: true };
                 admit_get(node, &mut self.transfers, get, now)

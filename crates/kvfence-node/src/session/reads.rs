@@ -31,11 +31,7 @@ pub(super) fn probe_blocks(
 ) -> Result<Reply, Rejection> {
     let (store, grant) = check_read(node, batch, now + batch.timeout, now)?;
     let context_count = batch.context_count as usize;
-    let commits = batch.keys.iter().enumerate().map(|(index, key)| {
-        let purpose = if index < context_count { Purpose::Recheck } else { purpose };
-        store.probe(&batch.namespace, key, purpose, now)
-    });
-    let commits: Vec<_> = commits.collect();
+    let commits: Vec<_> = store.probe_batch(batch, purpose, now).collect();
     let hit_count = commits[context_count..].iter().flatten().count();
     node.metrics.record_probe(purpose, hit_count, commits.len() - context_count - hit_count);
     let tenant = Some(batch.namespace.tenant.clone());
@@ -54,10 +50,9 @@ pub(super) fn admit_get(
     let deadline = now + batch.timeout;
     let (store, _) = check_read(node, &batch, deadline, now)?;
     let (mut admissions, mut indexes) = (Vec::with_capacity(batch.keys.len()), VecDeque::new());
-    for (index, key) in (0..).zip(&batch.keys) {
-        let is_context = index < batch.context_count;
-        let purpose = if is_probed || is_context { Purpose::Recheck } else { Purpose::Restore };
-        let is_present = store.probe(&batch.namespace, key, purpose, now).is_some();
+    let purpose = if is_probed { Purpose::Recheck } else { Purpose::Restore };
+    for (index, commit) in (0..).zip(store.probe_batch(&batch, purpose, now)) {
+        let (is_present, is_context) = (commit.is_some(), index < batch.context_count);
         admissions.push(if is_present { Admission::Refused } else { Admission::Absent });
         indexes.extend((is_present && !is_context).then_some(index));
     }

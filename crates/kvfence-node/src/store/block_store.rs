@@ -1,12 +1,13 @@
 //! The store's lock and state, and the calls that need no memory: reads and purges.
 
+use std::hash::Hasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::eviction::{BlockId, UseKind};
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::{Commit, Purpose};
+use kvfence_core::message::{Batch, Commit, Purpose};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use parking_lot::{Mutex, RwLock};
@@ -96,9 +97,26 @@ impl BlockStore {
         purpose: Purpose,
         now: Timestamp,
     ) -> Option<Commit> {
-        let name = self.create_name(namespace, key);
+        self.probe_name(&self.create_name(namespace, key), purpose, now)
+    }
+
+    /// Like [`Self::probe`] for each key of `batch`. Its context keys count as no use.
+    pub fn probe_batch(
+        &self,
+        batch: &Batch,
+        purpose: Purpose,
+        now: Timestamp,
+    ) -> impl Iterator<Item = Option<Commit>> {
+        let create_name = self.prepare_names(&batch.namespace);
+        batch.keys.iter().enumerate().map(move |(index, key)| {
+            let purpose = if index < batch.context_count as usize { Purpose::Recheck } else { purpose };
+            self.probe_name(&create_name(key), purpose, now)
+        })
+    }
+
+    fn probe_name(&self, name: &BlockName, purpose: Purpose, now: Timestamp) -> Option<Commit> {
         let mut state = self.state.lock();
-        let block = state.find_block(&name, now)?;
+        let block = state.find_block(name, now)?;
         if purpose == Purpose::Restore {
             block.record_restore(now);
         }
@@ -182,7 +200,20 @@ impl BlockStore {
     }
 
     pub(super) fn create_name<'a>(&self, namespace: &'a Namespace, key: &'a BlockKey) -> BlockName<'a> {
-        let id = self.context.compute_hash((key, namespace));
-        BlockName { id, namespace, key, max_age: self.context.get_max_age(&namespace.tenant) }
+        self.prepare_names(namespace)(key)
+    }
+
+    /// Returns a function from a key to its name, which hashes `namespace` and reads its maximum age only once.
+    pub(super) fn prepare_names<'a>(
+        &self,
+        namespace: &'a Namespace,
+    ) -> impl Fn(&'a BlockKey) -> BlockName<'a> + use<'a> {
+        let (hasher, max_age) =
+            (self.context.create_hasher(namespace), self.context.get_max_age(&namespace.tenant));
+        move |key| {
+            let mut hasher = hasher.clone();
+            hasher.write(&key.0);
+            BlockName { id: hasher.finish(), namespace, key, max_age }
+        }
     }
 }

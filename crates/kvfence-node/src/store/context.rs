@@ -1,6 +1,6 @@
 //! What the stores of successive epochs share.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -90,7 +90,14 @@ impl StoreContext {
         VersionId { tenant, model_version }
     }
 
+    /// Returns a keyed hasher that has taken `prefix`.
+    pub(super) fn create_hasher(&self, prefix: impl Hash) -> DefaultHasher {
+        let mut hasher = DefaultHasher::new();
+        (self.hash_seed, prefix).hash(&mut hasher);
+        hasher
+    }
+
     pub(super) fn compute_hash(&self, value: impl Hash) -> u64 {
-        BuildHasherDefault::<DefaultHasher>::default().hash_one((self.hash_seed, value))
+        self.create_hasher(value).finish()
     }
 }

@@ -51,10 +51,10 @@ impl BlockStore {
     ) -> ReservedRun {
         // Blocks with unknown positions have no order to keep.
         let store_id = first_position.map(|_| self.context.compute_hash((store_id, &batch.namespace.tenant)));
-        let mut run = ReservedRun::default();
+        let (mut run, create_name) = (ReservedRun::default(), self.prepare_names(&batch.namespace));
         let (mut parent, mut refusal) = (None::<BlockName>, None);
         for (index, key) in (0..).zip(&batch.keys) {
-            let (name, is_context) = (self.create_name(&batch.namespace, key), index < batch.context_count);
+            let (name, is_context) = (create_name(key), index < batch.context_count);
             let mut state = self.state.lock();
             let is_present = state.find_block(&name, now).is_some();
             if let Some(parent) = parent.as_ref().filter(|_| refusal.is_none()) {

@@ -4,7 +4,8 @@ mod model;
 
 use std::time::Duration;
 
-use kvfence_node::schedule::{ConnectionId, Demand, MOVE_TENANT, Route, Scheduler, SendResult};
+use kvfence_core::time::Timestamp;
+use kvfence_node::schedule::{ConnectionId, Delivery, Demand, MOVE_TENANT, Route, Scheduler, SendResult};
 use model::{CONNECTIONS_PER_HOST, Get, Model};
 
 /// 25 Gbit/s.
@@ -231,4 +232,42 @@ fn moves_use_the_bandwidth_that_gets_leave_and_barely_delay_them() {
     let ((base_ms, ..), (p99_ms, wait_ms, busy_share)) = (run(false), run(true));
     println!("p99 {base_ms:.1} ms without moves and {p99_ms:.1} ms with them; busy {busy_share:.3}");
     assert!(busy_share >= 0.97 && p99_ms.max(wait_ms) <= 1.5 * base_ms);
+}
+
+fn open_remote_connection(scheduler: &mut Scheduler, host_index: u8) -> ConnectionId {
+    let host = [10, 0, 0, host_index].into();
+    scheduler.open_connection(Route { thread_index: 0, host, is_same_host: false, segment_bytes: 1448 })
+}
+
+fn queue_get(scheduler: &mut Scheduler, connection: ConnectionId, block_bytes: u64, now: Timestamp) {
+    let (max_wait, timeout) = (Duration::MAX, Duration::MAX);
+    let demand = Demand { tenant: Some("acme".into()), block_bytes, block_count: 1, max_wait, timeout };
+    assert_eq!(scheduler.admit(connection, &demand, now).block_count, 1);
+}
+
+#[test]
+fn only_a_small_get_is_sent_while_another_connection_holds_the_thread() {
+    let (mut scheduler, now) = (Scheduler::new(1, None), Timestamp::ZERO);
+    let has_grant = [BLOCK_BYTES, BLOCK_BYTES, 32 << 10].map(|block_bytes| {
+        let connection = open_remote_connection(&mut scheduler, 1);
+        queue_get(&mut scheduler, connection, block_bytes, now);
+        scheduler.take_grant(connection, now).is_some()
+    });
+    assert_eq!(has_grant, [true, false, true]);
+}
+
+#[test]
+fn reports_that_a_busy_thread_delays_do_not_show_a_saturated_link() {
+    let (mut scheduler, mut now) = (Scheduler::new(1, None), Timestamp::ZERO);
+    let connections = [1, 2, 3, 4].map(|host_index| open_remote_connection(&mut scheduler, host_index));
+    for (index, &connection) in connections.iter().cycle().take(100).enumerate() {
+        queue_get(&mut scheduler, connection, 32 << 10, now);
+        let sent_bytes = scheduler.take_grant(connection, now).unwrap().byte_count;
+        scheduler.finish_grant(connection, SendResult { sent_bytes, ..SendResult::default() }, now);
+        let in_flight = Delivery { unacknowledged_bytes: sent_bytes, is_blocked: false };
+        now += scheduler.report_delivery(connection, in_flight, now).unwrap();
+        now += Duration::from_millis(if index < 10 { 0 } else { 20 });
+        scheduler.report_delivery(connection, Delivery::default(), now);
+        assert_eq!(scheduler.collect_load(now).link_bytes_per_second, None, "after {index} gets");
+    }
 }

@@ -93,7 +93,11 @@ impl Connection {
     ) {
         let message = request.clone();
         let frame = kvfence_net::Frame { request_id, message, payload_bytes: 0 };
-        let response = match self.session.handle_request(frame, now).expect("clients follow the protocol") {
+        let response = match self
+            .session
+            .handle_request(frame, Duration::ZERO, now)
+            .expect("clients follow the protocol")
+        {
             Action::Respond(response) => response,
             Action::None | Action::Yield => return,
             action => panic!("no simulated client causes {action:?}"),

@@ -1,0 +1,76 @@
+//! Decides which requests an I/O thread rejects for lack of CPU time. See `journal/request-shedding.md`.
+//!
+//! The signal is a request's *queue delay*, from its arrival in the socket to its handling. It includes the wait for
+//! a core. A burst or a pause is waited out, because a miss costs more than a wait. Once the delay persists, the
+//! thread rejects whatever has waited longer than a short limit, which keeps every reply prompt.
+
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
+use parking_lot::Mutex;
+
+/// A request with a longer queue delay is late. A CFS quota with the usual period delays none by this much.
+const ONSET_DELAY: Duration = Duration::from_millis(100);
+/// Shedding starts when late requests keep coming for this long. The backlog of a pause clears sooner.
+const ONSET_DURATION: Duration = Duration::from_millis(50);
+/// It also needs this many. A thread that is late with fewer lacks a core, and gains nothing by rejecting them.
+const ONSET_REQUEST_COUNT: u32 = 16;
+/// A late request after this long without one begins a new series.
+const MAX_ONSET_GAP: Duration = Duration::from_millis(250);
+/// Shedding ends after this long without a queue delay above [`MAX_READ_DELAY`].
+const SHEDDING_TIMEOUT: Duration = Duration::from_secs(1);
+/// Half of the reply time at which clients take a node for degraded.
+const MAX_READ_DELAY: Duration = Duration::from_millis(20);
+/// Writes are rejected first.
+const MAX_WRITE_DELAY: Duration = Duration::from_millis(5);
+
+/// A request that begins new work. Requests that continue admitted work are never shed.
+#[derive(Clone, Copy)]
+pub(crate) enum RequestKind {
+    Read,
+    Write,
+}
+
+/// Late requests without a long gap, by the time of their handling.
+#[derive(Clone, Copy)]
+struct LateSeries {
+    first_at: Timestamp,
+    last_at: Timestamp,
+    request_count: u32,
+}
+
+#[derive(Default)]
+struct State {
+    late_series: Option<LateSeries>,
+    shedding_until: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct LoadShedder(Mutex<State>);
+
+impl LoadShedder {
+    /// Records a request's queue delay, and returns whether to reject it.
+    pub(crate) fn should_shed(&self, kind: RequestKind, queue_delay: Duration, now: Timestamp) -> bool {
+        let max_delay = match kind {
+            RequestKind::Read => MAX_READ_DELAY,
+            RequestKind::Write => MAX_WRITE_DELAY,
+        };
+        if queue_delay <= max_delay {
+            return false;
+        }
+        let mut state = self.0.lock();
+        let mut is_shedding = now < state.shedding_until;
+        if queue_delay > ONSET_DELAY {
+            state.late_series.take_if(|series| now > series.last_at + MAX_ONSET_GAP);
+            let series =
+                state.late_series.get_or_insert(LateSeries { first_at: now, last_at: now, request_count: 0 });
+            (series.last_at, series.request_count) = (now, series.request_count.saturating_add(1));
+            is_shedding |=
+                now >= series.first_at + ONSET_DURATION && series.request_count >= ONSET_REQUEST_COUNT;
+        }
+        if is_shedding && queue_delay > MAX_READ_DELAY {
+            state.shedding_until = now + SHEDDING_TIMEOUT;
+        }
+        is_shedding
+    }
+}
