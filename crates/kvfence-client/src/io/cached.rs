@@ -23,9 +23,10 @@ const SHORT_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SHORT_ROUND_COUNT: usize = 3;
 const MAX_RECHECK_COUNT: usize = 32_768;
 /// A round asks for this many blocks in each interval. Its requests and answers pass through all I/O threads, and
-/// glibc keeps for each thread the most memory that it ever used at once.
+/// glibc keeps for each thread the most memory that it ever used at once. The largest round still fits the short
+/// interval.
 const RECHECK_BURST_COUNT: usize = 512;
-const RECHECK_BURST_INTERVAL: Duration = Duration::from_millis(2);
+const RECHECK_BURST_INTERVAL: Duration = Duration::from_millis(12);
 
 /// The blocks of one call that one probe has found.
 pub(super) struct CachedRead {
@@ -96,10 +97,12 @@ impl CachedRead {
 /// Asks the owners about the cached blocks that are due, until the client is closed. It blocks its thread.
 pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, logger: Arc<Logger>) {
     let (mut has_reported_problem, mut has_more) = (false, false);
+    let mut round_start = tokio::time::Instant::now();
     for round_index in 0.. {
         let is_short = has_more || round_index < SHORT_ROUND_COUNT;
         let interval = if is_short { SHORT_RECHECK_INTERVAL } else { RECHECK_INTERVAL };
-        tokio::time::sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
+        tokio::time::sleep_until(round_start + interval.mul_f64(rand::random_range(0.5..1.5))).await;
+        round_start = tokio::time::Instant::now();
         if let Some(problem) = cache.get_status().problem.filter(|_| !has_reported_problem) {
             has_reported_problem = true;
             logger.log(move || {
