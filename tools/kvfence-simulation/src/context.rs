@@ -9,8 +9,8 @@ use kvfence_core::placement::RunLayout;
 use kvfence_node::store::StoreContext;
 
 use crate::checker::Checker;
-use crate::client::HostCache;
 use crate::fault::Defect;
+use crate::host_cache::HostCache;
 use crate::message::{Message, NodeMessage};
 use crate::network::{HostId, Link, Network};
 use crate::workload::{ClientGroup, Workload};

@@ -81,6 +81,12 @@ pub struct Setup {
     /// The duration of the scenario in simulated seconds
     #[arg(long, default_value_t = 12)]
     pub seconds: u64,
+    /// The simulated seconds after the scenario, in which its fault has ended unless it is a kill
+    #[arg(long, default_value_t = 0)]
+    pub recovery_seconds: u64,
+    /// A request delays its store by this time for each block that it missed, such as 12ms
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    pub compute_time_per_block: Duration,
     /// Seeds every random choice. Runs with equal seeds have equal requests
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -92,19 +98,29 @@ pub struct Setup {
 pub struct Figures {
     pub p99: Duration,
     pub max_latency: Duration,
+    /// The p99 of the time until all blocks of a request are restored or computed.
+    pub ready_p99: Duration,
+    pub compute_seconds: f64,
     pub prefix_hit_rate: f64,
     pub prefix_blocks_per_second: f64,
     pub write_success_rate: f64,
 }
 
 impl Figures {
-    fn compute(records: &[CallRecord], interval: Range<Duration>) -> Self {
+    fn compute(records: &[CallRecord], interval: Range<Duration>, compute_time_per_block: Duration) -> Self {
         let (stores, restores): (Vec<&CallRecord>, Vec<_>) = records
             .iter()
             .filter(|record| interval.contains(&record.started_at))
             .partition(|record| record.is_store);
         let mut latencies: Vec<_> = restores.iter().map(|record| record.latency).collect();
         latencies.sort_unstable();
+        let get_compute_time = |record: &&CallRecord| {
+            compute_time_per_block * (record.requested_blocks - record.successful_blocks) as u32
+        };
+        let mut ready_times: Vec<_> =
+            restores.iter().map(|record| record.latency + get_compute_time(record)).collect();
+        ready_times.sort_unstable();
+        let get_p99 = |times: &[Duration]| times.get(times.len() * 99 / 100).copied().unwrap_or_default();
         let count_successes = |records: &[&CallRecord]| {
             records.iter().map(|record| record.successful_blocks as f64).sum::<f64>()
         };
@@ -113,7 +129,9 @@ impl Figures {
                 / records.iter().map(|record| record.requested_blocks as f64).sum::<f64>()
         };
         Self {
-            p99: latencies.get(latencies.len() * 99 / 100).copied().unwrap_or_default(),
+            p99: get_p99(&latencies),
+            ready_p99: get_p99(&ready_times),
+            compute_seconds: restores.iter().map(get_compute_time).sum::<Duration>().as_secs_f64(),
             max_latency: latencies.last().copied().unwrap_or_default(),
             prefix_hit_rate: compute_rate(&restores),
             prefix_blocks_per_second: count_successes(&restores)
@@ -125,9 +143,15 @@ impl Figures {
 
 impl fmt::Display for Figures {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { p99, max_latency, prefix_hit_rate, prefix_blocks_per_second, write_success_rate } = self;
+        let Self { p99, max_latency, prefix_hit_rate, prefix_blocks_per_second, write_success_rate, .. } =
+            self;
         write!(formatter, "p99 {p99:.1?}, max {max_latency:.1?}, prefix hit rate {prefix_hit_rate:.3}, ")?;
-        write!(formatter, "{prefix_blocks_per_second:.0} blocks/s, writes {write_success_rate:.3}")
+        write!(formatter, "{prefix_blocks_per_second:.0} blocks/s, writes {write_success_rate:.3}")?;
+        if self.compute_seconds > 0.0 {
+            write!(formatter, ", ready_ms p99 {}", self.ready_p99.as_millis())?;
+            write!(formatter, ", compute_seconds {:.1}", self.compute_seconds)?;
+        }
+        Ok(())
     }
 }
 
@@ -140,6 +164,9 @@ pub struct Report {
     pub settled: Figures,
     /// Only for [`Scenario::TripleLoad`]: the 2 s that begin 2 s after its end.
     pub recovered: Option<Figures>,
+    /// From the scenario's start until the end of [`Setup::recovery_seconds`]. The recomputation is its
+    /// `compute_seconds` minus those of [`Scenario::NoFault`].
+    pub total: Figures,
     /// The control messages and health transitions during the scenario, by name.
     pub event_counts: BTreeMap<&'static str, u64>,
 }
@@ -165,8 +192,9 @@ impl Setup {
         let has_recovery = scenario == Scenario::TripleLoad;
         if has_recovery {
             world.set_load_factor(group, 1.0);
-            world.run_for(2 * SETTLING_TIME);
         }
+        let recovery_time = Duration::from_secs(self.recovery_seconds);
+        world.run_for(if has_recovery { recovery_time.max(2 * SETTLING_TIME) } else { recovery_time });
         (0..world.context.groups.len()).for_each(|index| world.set_load_factor(index, 0.0));
         world.run_for(2 * Workload::PEAK.timeout);
         assert!(
@@ -174,12 +202,15 @@ impl Setup {
             "{scenario:?} with {self:?}: {:?}",
             world.get_violations()
         );
-        let (compute, end) =
-            (|interval| Figures::compute(world.get_records(group), interval), start + duration);
+        let (compute, end) = (
+            |interval| Figures::compute(world.get_records(group), interval, self.compute_time_per_block),
+            start + duration,
+        );
         Report {
             onset: compute(start - Duration::from_millis(100)..start + SETTLING_TIME),
             settled: compute(start + SETTLING_TIME..end),
             recovered: has_recovery.then(|| compute(end + SETTLING_TIME..end + 2 * SETTLING_TIME)),
+            total: compute(start..end + recovery_time),
             event_counts,
         }
     }
@@ -194,12 +225,14 @@ impl Setup {
             prompt_count: self.scale_count(Workload::PEAK.prompt_count).min(Workload::PEAK.prompt_count),
             block_bytes: self.block_bytes.as_u64() as usize,
             call_interval: Workload::PEAK.call_interval.div_f64(self.load),
+            compute_time_per_block: self.compute_time_per_block,
             ..Workload::PEAK
         };
         // The memory holds the prompts twice, and a tail for every request.
         let load_seconds = if scenario == Scenario::TripleLoad { 3 * self.seconds + 4 } else { self.seconds };
         let request_count = self.scale_count(REFERENCE_CLIENT_COUNT) as f64
-            * (self.load * load_seconds as f64 + self.load.max(1.0) * WARMUP_TIME.as_secs_f64());
+            * (self.load * (load_seconds + self.recovery_seconds) as f64
+                + self.load.max(1.0) * WARMUP_TIME.as_secs_f64());
         let block_count = workload.prompt_count * 140 + request_count as usize * 11;
         let settings = Settings {
             client_count: 0,
@@ -250,6 +283,10 @@ impl Setup {
             Scenario::TripleLoad => world.set_load_factor(group, 3.0),
         }
         world.run_for(end.saturating_sub(world.get_time()));
+        if self.recovery_seconds > 0 {
+            world.inject_fault(Fault::SetLink(host, link));
+            (group + 1..world.context.groups.len()).for_each(|index| world.set_load_factor(index, 0.0));
+        }
     }
 
     /// Adds clients on hosts of their own, without host caches.

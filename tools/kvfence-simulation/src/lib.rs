@@ -9,6 +9,8 @@ mod client;
 mod context;
 mod experiment;
 mod fault;
+mod host_cache;
+mod ids;
 mod message;
 mod network;
 mod node;

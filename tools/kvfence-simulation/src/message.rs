@@ -1,5 +1,6 @@
 //! Everything that the event queue delivers to a process, and the frames of a connection.
 
+use kvfence_client::KeyChain;
 use kvfence_client::state::{CallId, ConnectionId};
 use kvfence_core::acceptance::LeaseEvidence;
 use kvfence_core::membership::store::{HistoryId, Transaction, TransactionResult};
@@ -8,7 +9,7 @@ use kvfence_core::message::{Commit, Request, ReservationId, Response};
 use kvfence_core::time::Timestamp;
 
 use crate::checker::Payload;
-use crate::network::{HostId, SocketId};
+use crate::ids::{HostId, SocketId};
 
 pub enum Message {
     /// `restart_count` is the store's when the sender connected.
@@ -55,6 +56,8 @@ pub enum NodeMessage {
 pub enum ClientMessage {
     /// The workload's next request arrives, unless its group's load has changed since it had this version.
     Arrival(u64),
+    /// A request has computed these blocks, and stores them.
+    Computed(KeyChain),
     Cancel(CallId),
     Deadline(CallId),
     Timeout,

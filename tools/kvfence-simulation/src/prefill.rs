@@ -6,8 +6,8 @@ use kvfence_core::message::{Batch, Purpose};
 use kvfence_core::placement::Placement;
 
 use crate::checker::{PAYLOAD_BYTES, generate_payload};
-use crate::client::CachedBlock;
 use crate::context::parse_address;
+use crate::host_cache::CachedBlock;
 use crate::world::World;
 
 impl World {

@@ -27,6 +27,8 @@ pub struct Workload {
     pub call_interval: Duration,
     /// The timeout of each call.
     pub timeout: Duration,
+    /// A request delays its store by this time for each block that it missed.
+    pub compute_time_per_block: Duration,
     /// The probability of each variation of a call: a lookup, a slice, `allow_holes` or a cancellation.
     pub variation_probability: f64,
 }
@@ -41,6 +43,7 @@ impl Workload {
         block_bytes: 1024,
         call_interval: Duration::from_millis(400),
         timeout: Duration::from_secs(1),
+        compute_time_per_block: Duration::ZERO,
         variation_probability: 0.0,
     };
 
@@ -53,6 +56,7 @@ impl Workload {
         block_bytes: 2 << 20,
         call_interval: Duration::from_micros(1_066_667),
         timeout: Duration::from_secs(1),
+        compute_time_per_block: Duration::ZERO,
         variation_probability: 0.0,
     };
 }

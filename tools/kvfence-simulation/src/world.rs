@@ -19,9 +19,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::checker::{Checker, Counters, Violation};
-use crate::client::{Client, HostCache};
+use crate::client::Client;
 use crate::context::{Context, Settings};
 use crate::fault::{Defect, Fault};
+use crate::host_cache::HostCache;
 use crate::message::{Message, NodeMessage};
 use crate::network::{HostId, Network, STORE_HOST};
 use crate::node::Node;

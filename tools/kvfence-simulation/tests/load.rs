@@ -17,6 +17,8 @@ const PEAK: Setup = Setup {
     client_gigabits: 100.0 / 8.0,
     block_bytes: ByteSize::kib(256),
     seconds: 5,
+    recovery_seconds: 0,
+    compute_time_per_block: Duration::ZERO,
     seed: 1,
 };
 const LOW_LOAD: Setup = Setup { load: 0.1, seconds: 30, ..PEAK };
@@ -82,4 +84,17 @@ fn overload_ends_prefixes_early_and_the_cluster_recovers() {
         "{report:?}"
     );
     assert!(recovered.prefix_hit_rate >= 0.98 * control.settled.prefix_hit_rate, "{report:?}\n{control:?}");
+}
+
+#[test]
+fn a_longer_compute_time_recomputes_more_blocks_after_a_kill() {
+    let [short_count, long_count] = [1, 100].map(|milliseconds| {
+        let compute_time_per_block = Duration::from_millis(milliseconds);
+        let setup = Setup { node_count: 4, recovery_seconds: 5, compute_time_per_block, ..PEAK };
+        let [control, killed] = [NoFault, Kill].map(|scenario| setup.run_scenario(scenario).total);
+        assert!(killed.ready_p99 > killed.p99, "{killed:?}");
+        ((killed.compute_seconds - control.compute_seconds) / compute_time_per_block.as_secs_f64()).round()
+    });
+    // Until a prompt is stored again, each request for it computes it too.
+    assert!(0.0 < short_count && short_count < long_count, "{short_count} and {long_count} blocks");
 }

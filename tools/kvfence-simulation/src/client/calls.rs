@@ -80,6 +80,10 @@ impl Client {
         self.schedule_arrival(context);
     }
 
+    pub(super) fn start_store(&mut self, keys: KeyChain, context: &mut Context) {
+        self.start_call(Operation::Store, keys, false, context);
+    }
+
     fn start_call(&mut self, operation: Operation, keys: KeyChain, allow_holes: bool, context: &mut Context) {
         let (now, workload) =
             (context.network.read_clock(self.host), context.groups[self.group_index].workload);
@@ -171,7 +175,11 @@ impl Client {
             successful_blocks: if is_store { stored_blocks } else { outcome.prefix_blocks },
         });
         if !is_store && outcome.prefix_blocks < keys.len() {
-            self.start_call(Operation::Store, keys.slice(outcome.prefix_blocks..), false, context);
+            let keys = keys.slice(outcome.prefix_blocks..);
+            match context.groups[self.group_index].workload.compute_time_per_block * keys.len() as u32 {
+                Duration::ZERO => self.start_store(keys, context),
+                compute_time => self.schedule(compute_time, ClientMessage::Computed(keys), context),
+            }
         }
     }
 }

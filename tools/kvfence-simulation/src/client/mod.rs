@@ -7,7 +7,6 @@ mod sockets;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use cache::{CachedBlock, HostCache};
 use calls::RunningCall;
 use kvfence_client::Reason;
 use kvfence_client::state::{Action, CallId, ConnectionId, Notice, Settings, State, TICK};
@@ -88,6 +87,7 @@ impl Client {
         match message {
             ClientMessage::Arrival(version) if version != context.groups[self.group_index].load_version => {}
             ClientMessage::Arrival(_) => self.start_request(context),
+            ClientMessage::Computed(keys) => self.start_store(keys, context),
             ClientMessage::Cancel(call) => self.state.handle_call_end(now, call, Reason::Cancelled),
             ClientMessage::Deadline(call) => self.state.handle_call_end(now, call, Reason::Deadline),
             ClientMessage::Timeout => {

@@ -11,10 +11,11 @@ use kvfence_core::message::{Commit, Purpose, Reply, Request, ReservationId, Resp
 use kvfence_core::time::Timestamp;
 use rand::Rng;
 
-use super::{CachedBlock, Client};
+use super::Client;
 use crate::checker::{Payload, generate_payload};
 use crate::context::Context;
 use crate::fault::Defect;
+use crate::host_cache::CachedBlock;
 use crate::message::{ClientMessage, Frame};
 use crate::network::{CHUNK_BYTES, HostId, SocketId};
 

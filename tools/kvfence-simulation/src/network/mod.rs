@@ -9,13 +9,12 @@ use std::time::Duration;
 use kvfence_core::time::Timestamp;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-pub use stream::{CHUNK_BYTES, Link, PACKET_BYTES, SocketId};
+pub use stream::{CHUNK_BYTES, Link, PACKET_BYTES};
 use stream::{Connection, StreamEvent};
 
+pub use crate::ids::{HostId, SocketId};
 use crate::message::Message;
 
-/// Identifies the store, a client host or the address of a node.
-pub type HostId = usize;
 /// The host of the membership store.
 pub const STORE_HOST: HostId = 0;
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use super::{Event, HostId, MAX_STALL, Network};
+use super::{Event, HostId, MAX_STALL, Network, SocketId};
 use crate::message::{ClientMessage, Frame, Message, NodeMessage};
 
 pub const PACKET_BYTES: u64 = 1448;
@@ -47,20 +47,6 @@ impl Link {
 
     fn compute_transfer_time(&self, byte_count: u64) -> Duration {
         Duration::from_nanos((byte_count as f64 * 1e9 / self.bytes_per_second) as u64)
-    }
-}
-
-/// One end of a connection: an even id at the client, and the next one at the node. No id is used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SocketId(usize);
-
-impl SocketId {
-    pub fn get_peer(self) -> Self {
-        Self(self.0 ^ 1)
-    }
-
-    fn split(self) -> (usize, usize) {
-        (self.0 / 2, self.0 % 2)
     }
 }
 
