@@ -131,3 +131,48 @@ Usable prefix after the loss of 1 node of 48, and the busiest node's reads over 
 With runs of 8, every shared length from 0 to 64 leaves 0.863 to 0.884 (seed 9301). Each split adds a node to a prefix, so the tree misses the goal
 of 0.85. Eight stays the default: it is the shortest length that meets the goal elsewhere, and 16 doubles the skew of long shared prefixes.
 On Mooncake's trace with 1.6 GiB, runs of 8 now reach 0.303, where they had 0.135 without splits and the fitted leading runs had 0.301.
+
+## Placement from one stored hash
+
+This section replaces the goal of 85% usable prefix, and the rule of [avoiding used nodes](#avoiding-used-nodes). A node that moves its blocks must compute
+their owners from what it stores, and that rule made an owner depend on the chain's earlier runs and on the ring. The measure is now
+[recomputation](recomputation.md) with failover, together with the highest load and p99.
+
+All figures are from a queueing model of the reference deployment and a model of membership changes, neither of which is committed. The first is optimistic, by up to 13% in load and
+22% in p99, and in a flash crowd it is only a ranking. Each cell is the **highest load / p99 at load 1 in ms**: means of 5 seeds, and of 20 for the flash crowd.
+
+| Workload | memcached | 8, avoiding used nodes | 4 | 6 | **8** | 16 |
+|---|---|---|---|---|---|---|
+| `tellwick` | 2.00 / 29 | 6.73 / 23 | 6.88 / 23 | 6.82 / 23 | 6.53 / 23 | 6.07 / 33 |
+| `engine-cache` | 4.91 / 23 | 6.82 / 23 | 6.97 / 23 | 6.76 / 23 | 6.73 / 23 | 6.04 / 32 |
+| `conversations` | 2.50 / 28 | 2.32 / 30 | 2.39 / 28 | 2.32 / 32 | 2.32 / 36 | 2.10 / 55 |
+| `flash-crowd` | 1.35 / 44 | 1.95 / 31 | 1.88 / 81 | 1.36 / 133 | 1.38 / 229 | 0.67 / 1,640 |
+| Mooncake's trace | 1.75 / 37 | 3.10 / 36 | 3.13 / 36 | 3.14 / 36 | 3.15 / 36 | 2.97 / 38 |
+| `empty-caches` | 1.95 / 29 | 1.91 / 32 | 2.04 / 28 | 1.85 / 33 | 1.77 / 40 | 1.30 / 137 |
+| Host cache off | 2.00 / 29 | 1.52 / 40 | 1.63 / 35 | 1.46 / 50 | 1.35 / 69 | 1.00 / 644 |
+
+Recomputation with failover, in GPU seconds; means of 3 seeds and of 4 to 8 lost nodes. Without failover, 0.2.0 has 506 for a crash and 661 for a pause.
+
+| Event | Goal | 8, avoiding used nodes | 4 | 6 | 7 | **8** | 16 |
+|---|---|---|---|---|---|---|---|
+| Crash, `tellwick` | 329 | 287 | 464 | 333 | 294 | 267 | 151 |
+| Pause of 20 s, `tellwick` | 496 | 469 | 759 | 544 | 482 | 438 | 248 |
+| Crash, `engine-cache` | | 271 | 438 | 322 | | 252 | 143 |
+| Crash, `conversations` | | 252 | 405 | 295 | | 235 | 132 |
+| Crash, the trace | | | 307 | 240 | | 193 | 115 |
+| Drain by the stored hash, `tellwick` | 30 | 59 | | | | 0 | |
+
+**What the rule gained.** The guess was that host caches had made it useless. That holds for the load on `tellwick` (3%), conversations and the trace (nothing). It is wrong for
+uncached hot prompts. Ten independent runs on 48 nodes share a node more often than not, and in a flash crowd that link is then overloaded: the highest load is 0.7 to 1.1 in 10 of 20 seeds, and
+1.76 or more in the others. The rule also lowered p99 on conversations by 15%, and without host caches by 42%. It cost 7% more recomputation for each crash, and 59 GPU seconds for each drain.
+
+**An alternative that was not built.** The first key could split the nodes into groups, and run `i` could choose within group `i`. That needs no ring to compute, but prompts with a
+common first block would share the groups, whose sizes are uneven.
+
+**The growth of deep runs** changes nothing on the trace at length 8: 3.15 against 3.13 in load, and 193 against 192 GPU seconds. It applies only from block 144 on. It stays,
+because it cuts the runs of a chain of 512 blocks by a third, and because removing it would move blocks.
+
+**Choice: runs of 8, each placed by its own hash.** No length meets all goals. Only 4 reaches 0.95 times memcached's load on every workload with default settings, but a crash then costs
+nearly what it did without failover. 8 has 0.93 on conversations and 0.91 with empty caches, and a worse p99 wherever hosts have not cached a prompt. 6 misses both sets of goals, and 16 cannot carry the
+peak in a flash crowd. A miss costs far more than a wait, so recomputation decides. Keeping the default also means that an upgrade moves only the runs that the rule had displaced, where another length
+would make most blocks miss once. `--run-length 4` remains for clusters without host caches or with flash crowds. `size` takes the run length as a flag, and no longer selects one.
