@@ -1,15 +1,16 @@
 //! Divides a directory's capacity among its files.
 //!
 //! While there is room, a file gets free slots ahead of its insertions. After that, memory moves from
-//! the least popular copies of other files to a file that had to refuse or replace more popular ones.
+//! the copies of lowest priority in other files to a file that had to refuse or replace higher ones.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::clock::read_time_ms;
+use crate::policy::Priority;
 use crate::table::{Slot, Table};
-use crate::victims::{CLAIMED, Priority};
+use crate::victims::CLAIMED;
 
 /// The bounds of the free slots that a file in use keeps ready.
 const MIN_RESERVE_BYTES: usize = 4 << 20;
@@ -25,7 +26,7 @@ pub(crate) struct Budget<'a> {
 }
 
 impl<'a> Budget<'a> {
-    /// Frees the least popular slots until the directory is within its limit.
+    /// Frees the slots of lowest priority until the directory is within its limit.
     pub(crate) fn trim(&mut self) {
         while self.allocated_bytes > self.limit_bytes
             && let Some((table, slot, _)) = self.find_victim(None, CLAIMED)

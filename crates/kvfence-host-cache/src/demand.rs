@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 
-use crate::victims::Priority;
+use crate::policy::Priority;
 
 const MAX_LOSS_COUNT: usize = 4096;
 
@@ -35,6 +35,11 @@ impl Demand {
             losses.insert(hash, lost_priority);
         }
         threshold == 0 || lost_priority > threshold
+    }
+
+    /// Whether the file could not grow in the last round of allocation.
+    pub(crate) fn is_full(&self) -> bool {
+        self.threshold.load(Relaxed) != 0
     }
 
     pub(crate) fn decay(&self) {

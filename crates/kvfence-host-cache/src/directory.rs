@@ -9,6 +9,7 @@ use std::thread::Thread;
 use kvfence_core::identity::Namespace;
 use parking_lot::{Mutex, RwLock};
 
+use crate::policy::Policy;
 use crate::settings::Settings;
 use crate::table::Table;
 
@@ -43,6 +44,7 @@ pub(crate) struct Directory {
     /// The files that clients need, each with the number of insertions that found it missing.
     pub(crate) requested_files: Mutex<HashMap<(String, Namespace), usize>>,
     pub(crate) status: Mutex<Status>,
+    pub(crate) policy: Mutex<Policy>,
     process_id: u32,
     pub(crate) maintenance_thread: OnceLock<Thread>,
 }
@@ -52,6 +54,7 @@ impl Directory {
         Self {
             status: Mutex::new(Status { capacity_bytes: settings.capacity_bytes, ..Status::default() }),
             settings,
+            policy: Mutex::default(),
             tables: RwLock::default(),
             requested_files: Mutex::default(),
             process_id: process::id(),

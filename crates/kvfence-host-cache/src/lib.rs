@@ -1,4 +1,4 @@
-//! Copies of popular blocks in shared memory, for the clients of one host.
+//! Copies of popular and recently used blocks in shared memory, for the clients of one host.
 //!
 //! This crate only stores. It never decides that a copy is a hit: the client asks the owning node on
 //! every use, and verifies the bytes against that node's checksum. No stopped process can block a
@@ -17,6 +17,7 @@ mod insertion;
 mod layout;
 mod maintenance;
 mod pages;
+mod policy;
 mod reader;
 mod record;
 mod settings;
@@ -28,7 +29,7 @@ mod victims;
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use clock::{convert_to_ms, read_time_ms};
+use clock::read_time_ms;
 use directory::Directory;
 pub use directory::Status;
 pub use file::{Cleared, clear};
@@ -42,7 +43,7 @@ use rand::seq::IteratorRandom;
 pub use reader::Reader;
 use record::{Label, Phase, Record};
 pub use settings::{MAX_CAPACITY_BYTES, Settings, Timing, resolve_directory};
-use table::{Slot, Table, compute_priority};
+use table::{Slot, Table};
 
 /// Identifies a block on one node.
 #[derive(Clone, Copy, Debug)]
@@ -122,12 +123,10 @@ impl HostCache {
         let (now_ms, mut is_present) = (read_time_ms(), false);
         for slot in table.find_copies(cache_key.to_label()) {
             let commit = commit.filter(|commit| commit.id.0 == slot.record.commit_id);
-            let record = commit.map(|commit| apply_answer(slot.record, commit, sent_at));
+            let record = commit.map(|commit| slot.record.apply_answer(commit, sent_at));
             match record.filter(|record| now_ms < record.deadline_ms) {
                 Some(record) if record.phase == Phase::Valid => {
-                    if record.time_ms >= slot.record.time_ms {
-                        table.update_slot(slot.index, record);
-                    }
+                    table.update_slot(slot.index, record);
                     table.record_use(now_ms);
                     is_present = true;
                 }
@@ -143,7 +142,7 @@ impl HostCache {
         self.confirm(cache_key, None, Timestamp::ZERO);
     }
 
-    /// Claims a slot for `cache_key`, if one is free or holds a less popular block, and no copy exists. `commit` is the
+    /// Claims a slot for `cache_key`, if one is free or holds a block of lower priority, and no copy exists. `commit` is the
     /// answer to a request that was sent at or after `sent_at`.
     ///
     /// Memory is allocated in the background, ahead of the attempts. So the first attempts in a
@@ -155,7 +154,7 @@ impl HostCache {
         sent_at: Timestamp,
     ) -> Option<Insertion> {
         let (label, now_ms) = (cache_key.to_label(), read_time_ms());
-        let record = apply_answer(Record::new(Phase::Valid, label, commit.id), commit, sent_at);
+        let record = Record::new(Phase::Valid, label, commit.id).apply_answer(commit, sent_at);
         if record.deadline_ms <= now_ms || !self.may_access(cache_key.namespace) {
             return None;
         }
@@ -170,14 +169,25 @@ impl HostCache {
             table.invalidate_slot(&slot);
         }
         table.record_use(now_ms);
-        let priority = compute_priority(record.popularity);
+        let slot_bytes = table.layout.slot_bytes;
+        let record = {
+            let mut policy = self.directory.policy.lock();
+            policy.record_miss(label.compute_hash(), slot_bytes);
+            Record { protected_until_ms: policy.compute_protection_end(now_ms), ..record }
+        };
+        let priority = table.get_priority(&record, now_ms);
         // Concurrent writers choose the same victim.
         let mut victims = (0..4).map_while(|_| table.find_victim(priority));
         let claim = victims.find_map(|(victim, victim_priority)| {
-            let lost_priority = if victim.record.phase == Phase::Valid { victim_priority } else { 0 };
-            Some((Insertion::begin(&self.directory, &table, &victim, record)?, lost_priority))
+            let evicted =
+                (victim.record.phase == Phase::Valid).then_some((victim.record.label, victim_priority));
+            Some((Insertion::begin(&self.directory, &table, &victim, record)?, evicted))
         });
-        let lost_priority = claim.as_ref().map_or(priority, |(_, lost_priority)| *lost_priority);
+        let dropped = claim.as_ref().map_or(Some((label, priority)), |(_, evicted)| *evicted);
+        if let Some((label, _)) = dropped.filter(|_| table.demand.is_full()) {
+            self.directory.policy.lock().record_drop(label.compute_hash(), slot_bytes);
+        }
+        let lost_priority = dropped.map_or(0, |(_, priority)| priority);
         if table.demand.record_attempt(label.compute_hash(), lost_priority) {
             self.directory.wake_maintenance();
         }
@@ -214,10 +224,4 @@ impl HostCache {
         let tables = clusters.get(&self.cluster_name).into_iter().flat_map(|tables| tables.values());
         tables.filter(|table| self.is_permitted(&table.header.namespace)).cloned().collect()
     }
-}
-
-/// Returns `record` with what the owner said. The age counts from the request, however late the answer was read.
-fn apply_answer(record: Record, commit: &Commit, sent_at: Timestamp) -> Record {
-    let deadline_ms = commit.remaining_age.map_or(u64::MAX, |age| convert_to_ms(sent_at + age));
-    Record { popularity: commit.popularity, time_ms: convert_to_ms(sent_at), deadline_ms, ..record }
 }

@@ -17,6 +17,7 @@ use crate::file;
 use crate::headroom::{GrowthLock, measure_file_system, measure_memory};
 use crate::layout::Counter;
 use crate::pages::free_file;
+use crate::policy::Margin;
 use crate::settings::Settings;
 use crate::table::Table;
 
@@ -104,6 +105,7 @@ impl Maintenance {
             // No failure may keep the attached files from being swept.
             let scan_result = self.scan_files(directory, true);
             self.sweep_files(directory);
+            self.update_policy(directory);
             scan_result?;
         }
         let Some(_guard) = self.growth_lock.acquire(&directory.settings.directory) else { return Ok(true) };
@@ -196,6 +198,17 @@ impl Maintenance {
         }
         let mut status = directory.status.lock();
         (status.is_attached, status.block_count, status.block_bytes) = (true, block_count, block_bytes);
+    }
+
+    fn update_policy(&self, directory: &Directory) {
+        let mut slots = Vec::new();
+        for table in &self.tables {
+            slots.extend(
+                table.victims.lock().list_priorities().map(|priority| (priority, table.layout.slot_bytes)),
+            );
+        }
+        let margin = Margin::compute(slots);
+        directory.policy.lock().update(margin, read_time_ms());
     }
 
     fn create_requested_files(&mut self, directory: &Directory) -> io::Result<()> {

@@ -3,7 +3,12 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use kvfence_core::message::Commit;
+use kvfence_core::time::Timestamp;
+
+use crate::clock::read_time_ms;
 use crate::directory::Directory;
+use crate::record::{Phase, Record};
 use crate::table::{Slot, Table};
 
 /// A piece is still in the CPU's cache when it is hashed and copied.
@@ -42,5 +47,30 @@ impl Reader {
                         && consume(piece)
                 })
             })
+    }
+
+    /// Records a use of the copy, for which the owner reported `commit` to a request that was sent at `sent_at`.
+    ///
+    /// It writes to the file, and so can wait for another write to it.
+    pub fn record_hit(self, commit: &Commit, sent_at: Timestamp) {
+        let Self { directory, table, slot } = self;
+        if directory.is_inherited() {
+            return;
+        }
+        let Some(Slot { index, record }) =
+            table.reread_slot(&slot).filter(|slot| slot.record.phase == Phase::Valid)
+        else {
+            return;
+        };
+        let now_ms = read_time_ms();
+        let protection_end = {
+            let mut policy = directory.policy.lock();
+            policy.record_hit(table.get_priority(&record, now_ms), table.layout.slot_bytes);
+            policy.compute_protection_end(now_ms)
+        };
+        // Another process may have protected the copy for longer.
+        let protected_until_ms = record.protected_until_ms.max(protection_end);
+        table.update_slot(index, Record { protected_until_ms, ..record.apply_answer(commit, sent_at) });
+        table.record_use(now_ms);
     }
 }

@@ -5,11 +5,14 @@
 //! therefore gives a damaged record, whose slot is erased, and never a record that describes other bytes.
 
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::CommitId;
+use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::{Epoch, Generation};
+use kvfence_core::time::Timestamp;
+
+use crate::clock::convert_to_ms;
 
 const LABEL_WORDS: usize = 8;
-const RECORD_WORDS: usize = LABEL_WORDS + 6;
+const RECORD_WORDS: usize = LABEL_WORDS + 7;
 pub(crate) const RECORD_BYTES: usize = RECORD_WORDS * 8;
 /// The start of the fields that change within one claim.
 pub(crate) const STATE_OFFSET: usize = (LABEL_WORDS + 2) * 8;
@@ -77,6 +80,8 @@ pub(crate) struct Record {
     pub(crate) time_ms: u64,
     /// When the sweep must erase the slot, unless it is free or unallocated.
     pub(crate) deadline_ms: u64,
+    /// Until when the copy outranks the unprotected ones, whatever their popularity.
+    pub(crate) protected_until_ms: u64,
 }
 
 impl Record {
@@ -85,10 +90,23 @@ impl Record {
         Self { label, commit_id: commit_id.0, claim_id: rand::random(), phase, ..Self::default() }
     }
 
+    /// Takes what the owner said, unless the record has the answer to a later request. The age counts from the request,
+    /// however late the answer was read.
+    pub(crate) fn apply_answer(self, commit: &Commit, sent_at: Timestamp) -> Self {
+        let time_ms = convert_to_ms(sent_at);
+        let deadline_ms = commit.remaining_age.map_or(u64::MAX, |age| convert_to_ms(sent_at + age));
+        if time_ms < self.time_ms {
+            self
+        } else {
+            Self { popularity: commit.popularity, time_ms, deadline_ms, ..self }
+        }
+    }
+
     pub(crate) fn encode(&self) -> [u8; RECORD_BYTES] {
         let mut words = [0; RECORD_WORDS];
         let state = u64::from(self.popularity) << 32 | self.phase as u64;
-        let fields = [self.commit_id, self.claim_id, state, self.time_ms, self.deadline_ms];
+        let fields =
+            [self.commit_id, self.claim_id, state, self.time_ms, self.deadline_ms, self.protected_until_ms];
         words.iter_mut().zip(self.label.0.iter().chain(&fields)).for_each(|(word, field)| *word = *field);
         words[RECORD_WORDS - 1] = hash_words(&words[..RECORD_WORDS - 1]);
         words.map(u64::to_le_bytes).as_flattened().try_into().expect("a record has whole words")
@@ -98,15 +116,21 @@ impl Record {
     pub(crate) fn decode(bytes: &[u8; RECORD_BYTES]) -> Self {
         let words: [u64; RECORD_WORDS] =
             std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
-        let [label @ .., commit_id, claim_id, state, time_ms, deadline_ms, checksum] = words;
+        let [label @ .., commit_id, claim_id, state, time_ms, deadline_ms, protected_until_ms, checksum] =
+            words;
         let damaged =
             Self { label: Label(label), commit_id, claim_id, phase: Phase::Stale, ..Self::default() };
         let phases =
             [Phase::Unallocated, Phase::Free, Phase::Writing, Phase::Valid, Phase::Changing, Phase::Stale];
         match phases.get(state as u32 as usize) {
-            Some(&phase) if checksum == hash_words(&words[..RECORD_WORDS - 1]) => {
-                Self { phase, popularity: (state >> 32) as u32, time_ms, deadline_ms, ..damaged }
-            }
+            Some(&phase) if checksum == hash_words(&words[..RECORD_WORDS - 1]) => Self {
+                phase,
+                popularity: (state >> 32) as u32,
+                time_ms,
+                deadline_ms,
+                protected_until_ms,
+                ..damaged
+            },
             _ => damaged,
         }
     }

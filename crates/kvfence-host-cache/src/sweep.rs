@@ -69,7 +69,7 @@ impl Table {
     pub(crate) fn demote_copies(&self, epochs: &[Epoch]) {
         let copies = self.read_copies().filter(|slot| epochs.contains(&slot.record.label.decode().0));
         for Slot { index, record } in copies.filter_map(|slot| self.reread_slot(&slot)) {
-            self.update_slot(index, Record { popularity: 0, ..record });
+            self.update_slot(index, Record { popularity: 0, protected_until_ms: 0, ..record });
         }
     }
 

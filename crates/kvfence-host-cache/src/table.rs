@@ -20,10 +20,11 @@ use crate::demand::Demand;
 use crate::file::{Header, check_size_limit, open_file, remove_file};
 use crate::layout::{Counter, Layout, get_record_offset};
 use crate::pages::{allocate_pages, collapse_huge_page, free_pages};
+use crate::policy::{Priority, compute_priority};
 use crate::record::{Label, Phase, RECORD_BYTES, Record, STATE_OFFSET};
 use crate::settings::Timing;
 use crate::shared_file::SharedFile;
-use crate::victims::{CLAIMED, Priority, UNALLOCATED, Victims};
+use crate::victims::{CLAIMED, UNALLOCATED, Victims};
 
 /// The records that a pass over all slots reads at once.
 const BATCH_RECORD_COUNT: usize = 256;
@@ -35,11 +36,6 @@ const USE_TIME_STEP_MS: u64 = 100;
 pub(crate) struct Slot {
     pub(crate) index: usize,
     pub(crate) record: Record,
-}
-
-/// Returns the priority of a copy. It exceeds that of a new free slot.
-pub(crate) fn compute_priority(popularity: u32) -> Priority {
-    Priority::from(popularity) + 1
 }
 
 pub(crate) struct Table {
@@ -141,7 +137,7 @@ impl Table {
                 Priority::from(record.popularity)
                     >> (now_ms.saturating_sub(record.time_ms) / half_life_ms).min(32)
             }
-            Phase::Valid => compute_priority(record.popularity),
+            Phase::Valid => compute_priority(record.popularity, record.protected_until_ms, now_ms),
             Phase::Writing | Phase::Changing => CLAIMED,
             Phase::Unallocated => UNALLOCATED,
         }

@@ -5,8 +5,7 @@
 
 use std::collections::BTreeSet;
 
-/// A newcomer can take a slot of lower priority than its own.
-pub(crate) type Priority = u64;
+use crate::policy::Priority;
 
 /// The priority of a slot that is being written, allocated or erased.
 pub(crate) const CLAIMED: Priority = Priority::MAX - 1;
@@ -36,6 +35,11 @@ impl Victims {
     /// Returns the lowest priority and its slot, if that priority is below `limit`.
     pub(crate) fn find_lowest(&self, limit: Priority) -> Option<(Priority, usize)> {
         self.order.first().copied().filter(|(priority, _)| *priority < limit)
+    }
+
+    /// Returns the priorities of the slots that can be replaced, in ascending order.
+    pub(crate) fn list_priorities(&self) -> impl Iterator<Item = Priority> {
+        self.order.iter().map(|(priority, _)| *priority)
     }
 
     /// Returns the number of slots that any block can take.

@@ -77,10 +77,8 @@ impl CachedRead {
                 state.handle_cached_block(now, call, index, block, &evidence);
             }
         });
-        // A confirmation is a write, which can wait for other writes to the file, so it comes after the result.
-        for (index, commit, _) in copies {
-            self.cache.confirm(self.get_cache_key(index), Some(&commit), evidence.sent_at);
-        }
+        // This can wait for other writes to the file, so it comes after the result.
+        copies.into_iter().for_each(|(_, commit, reader)| reader.record_hit(&commit, evidence.sent_at));
     }
 
     fn copy_block(&self, index: usize, commit: Commit, reader: &Reader) -> Option<ReceivedBlock> {

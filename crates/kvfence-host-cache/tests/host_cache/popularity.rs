@@ -16,7 +16,7 @@ const CLUSTER_REQUESTS_PER_SECOND: usize = 325;
 #[test]
 fn one_host_of_many_comes_close_to_the_hit_rate_of_the_hottest_blocks() {
     let directory = create_directory();
-    let cache = open_cache(&create_settings(directory.path(), SLOT_COUNT * (4096 + 128) + 8192));
+    let cache = open_cache(&create_settings(directory.path(), SLOT_COUNT * (4096 + 136) + 8192));
     fill_cache(&cache, &create_blocks("a", 1, SLOT_COUNT, 0));
     let mut blocks =
         create_blocks("a", 1, SLOT_COUNT + PROMPT_COUNT * PROMPT_BLOCKS, 0).split_off(SLOT_COUNT);
@@ -41,7 +41,7 @@ fn one_host_of_many_comes_close_to_the_hit_rate_of_the_hottest_blocks() {
                     blocks.iter_mut().enumerate().skip(prompt * PROMPT_BLOCKS).take(PROMPT_BLOCKS)
                 {
                     block.commit.popularity = use_counts[prompt] as u32;
-                    if !block.confirm(&cache) && block.try_insert(&cache) {
+                    if !block.record_hit(&cache) && block.try_insert(&cache) {
                         cached_indexes.insert(index);
                     }
                 }
@@ -62,4 +62,17 @@ fn one_host_of_many_comes_close_to_the_hit_rate_of_the_hottest_blocks() {
         [1, 2, 5].map(|minute| hit_rates[hit_rates.len() * minute / 30 - 1])
     );
     assert!(hit_rate > 0.98 * ideal_hit_rate, "the hit rate is {hit_rate}; the ideal is {ideal_hit_rate}");
+}
+
+#[test]
+fn blocks_that_return_to_this_host_displace_popular_copies_that_do_not() {
+    let directory = create_directory();
+    let cache = open_cache(&create_settings(directory.path(), 64 * (4096 + 136) + 8192));
+    let mut idle_blocks = create_blocks("a", 4096, 72, 1000);
+    let mut returning_blocks = idle_blocks.split_off(64);
+    returning_blocks.iter_mut().for_each(|block| block.commit.popularity = 1);
+    fill_cache(&cache, &idle_blocks);
+    assert!(!returning_blocks[0].try_insert(&cache));
+    fill_cache(&cache, &returning_blocks);
+    assert_eq!(idle_blocks.iter().filter(|block| block.confirm(&cache)).count(), 56);
 }

@@ -115,8 +115,13 @@ fn memory_follows_popularity_across_block_sizes() {
     let large_blocks = create_blocks("a", 3 * MIB, 4, 200);
     fill_cache(&cache, &large_blocks);
 
-    let cold_blocks = create_blocks("b", 64 << 10, 300, 150);
-    wait_until("the least popular blocks are replaced", || count_hits(&cache, &cold_blocks) >= 55);
+    // No block returns, so that popularity alone decides.
+    let (mut cold_blocks, mut indexes) = (Vec::new(), 0..);
+    wait_until("the least popular blocks are replaced", || {
+        let new_blocks = indexes.by_ref().take(300).map(|index| Block::new("b", 64 << 10, index, 150));
+        cold_blocks.extend(new_blocks.filter(|block| block.try_insert(&cache)));
+        cold_blocks.iter().filter(|block| block.confirm(&cache)).count() >= 55
+    });
     assert!(large_blocks.iter().all(|block| block.confirm(&cache)));
 
     fill_cache(&cache, &create_blocks("c", 8 << 10, 1900, 300));

@@ -59,6 +59,11 @@ impl Block {
         cache.confirm(self.get_cache_key(), Some(&self.commit), read_clock())
     }
 
+    pub fn record_hit(&self, cache: &HostCache) -> bool {
+        let reader = cache.find_copy(self.get_cache_key(), self.commit.id);
+        reader.map(|reader| reader.record_hit(&self.commit, read_clock())).is_some()
+    }
+
     pub fn begin_insert(&self, cache: &HostCache) -> Option<Insertion> {
         cache.begin_insert(self.get_cache_key(), &self.commit, read_clock())
     }
@@ -87,7 +92,7 @@ impl Block {
 
     /// Acts as a client does, and returns whether the block came from the cache.
     pub fn restore(&self, cache: &HostCache) -> bool {
-        if self.confirm(cache) {
+        if self.record_hit(cache) {
             if self.read(cache) == Some(self.generate_bytes()) {
                 return true;
             }

@@ -1,0 +1,148 @@
+//! Decides which copies a full cache keeps. It does no I/O and reads no clock.
+//!
+//! Copies rank by their popularity on all hosts, which is the best predictor when requests go to random hosts. When
+//! requests return to the same host, recent use there predicts better. So a use can also protect a copy for a while,
+//! and a protected copy outranks all others.
+//!
+//! The time adapts as in ARC. It grows with the requests for blocks that were just refused or evicted, and shrinks
+//! with the hits on the next victims. `journal/host-cache-policy.md` has the hit rates.
+
+use std::collections::{HashMap, VecDeque};
+
+/// A newcomer can take a slot of lower priority than its own.
+pub(crate) type Priority = u64;
+
+/// Exceeds the priority of every unprotected copy.
+const MIN_PROTECTED_PRIORITY: Priority = 1 << 33;
+/// The dropped blocks that are remembered, as a share of the cache's size.
+const DROPPED_SHARE: f64 = 0.25;
+/// The share of the next victims. It is larger, because it includes the copies whose protection has just ended. With
+/// equal shares, an open window would find no reason to close.
+const MARGIN_SHARE: f64 = 0.375;
+/// The change of the window for each byte of evidence.
+const LEARNING_RATE: f64 = 2.0;
+/// A smaller window is taken for noise. Any window costs a copy of every missed block.
+const MIN_WINDOW_SHARE: f64 = 0.125;
+const MAX_WINDOW_SHARE: f64 = 0.5;
+/// Bounds how long the copies of a nearly idle period can displace those of a busy one.
+const MAX_PROTECTION_MS: f64 = 300_000.0;
+/// About this many of the dropped blocks are sampled.
+const SAMPLE_COUNT: f64 = 1024.0;
+const MISS_RATE_HALF_LIFE_MS: f64 = 20_000.0;
+
+/// Returns the priority of a copy. It exceeds that of a new free slot.
+pub(crate) fn compute_priority(popularity: u32, protected_until_ms: u64, now_ms: u64) -> Priority {
+    if now_ms < protected_until_ms {
+        MIN_PROTECTED_PRIORITY + protected_until_ms.min(Priority::MAX / 2)
+    } else {
+        Priority::from(popularity) + 1
+    }
+}
+
+/// One process's estimate of how long a use should protect a copy.
+#[derive(Default)]
+pub(crate) struct Policy {
+    /// The memory of the cache at the last update.
+    cache_bytes: f64,
+    /// The highest priority of the next victims.
+    margin_priority: Priority,
+    /// A copy stays protected for as long as this share of the cache takes to be missed.
+    window_share: f64,
+    protection_ms: u64,
+    /// The hashes of the sampled blocks that were last dropped, each with the bytes that it stands for.
+    dropped_blocks: VecDeque<(u64, f64)>,
+    /// How often each hash is in `dropped_blocks`.
+    drop_counts: HashMap<u64, u32>,
+    dropped_bytes: f64,
+    /// Decaying sums, whose ratio is the miss rate.
+    missed_bytes: f64,
+    elapsed_ms: f64,
+    updated_at_ms: u64,
+}
+
+impl Policy {
+    /// Returns the end of the protection of a copy that is used at `now_ms`, or 0 for none.
+    pub(crate) fn compute_protection_end(&self, now_ms: u64) -> u64 {
+        if self.protection_ms == 0 { 0 } else { now_ms.saturating_add(self.protection_ms) }
+    }
+
+    /// Records a hit on a copy that had `priority`.
+    pub(crate) fn record_hit(&mut self, priority: Priority, byte_count: usize) {
+        if priority <= self.margin_priority {
+            self.resize_window(-(byte_count as f64));
+        }
+    }
+
+    /// Records a request for a block that has no copy.
+    pub(crate) fn record_miss(&mut self, hash: u64, byte_count: usize) {
+        self.missed_bytes += byte_count as f64;
+        if self.drop_counts.contains_key(&hash) {
+            self.resize_window((byte_count as u64 * self.compute_sample_interval(byte_count)) as f64);
+        }
+    }
+
+    /// Records that a block was refused or evicted for lack of room.
+    pub(crate) fn record_drop(&mut self, hash: u64, byte_count: usize) {
+        let interval = self.compute_sample_interval(byte_count);
+        if !(hash >> 16).is_multiple_of(interval) {
+            return;
+        }
+        let sample_bytes = (byte_count as u64 * interval) as f64;
+        self.dropped_blocks.push_back((hash, sample_bytes));
+        *self.drop_counts.entry(hash).or_default() += 1;
+        self.dropped_bytes += sample_bytes;
+        while self.dropped_bytes > self.cache_bytes * DROPPED_SHARE
+            && let Some((hash, sample_bytes)) = self.dropped_blocks.pop_front()
+        {
+            self.dropped_bytes -= sample_bytes;
+            let count = self.drop_counts.remove(&hash).map_or(0, |count| count - 1);
+            self.drop_counts.extend((count > 0).then_some((hash, count)));
+        }
+    }
+
+    fn compute_sample_interval(&self, byte_count: usize) -> u64 {
+        ((self.cache_bytes * DROPPED_SHARE / byte_count as f64 / SAMPLE_COUNT).ceil() as u64).max(1)
+    }
+
+    fn resize_window(&mut self, byte_count: f64) {
+        let change = LEARNING_RATE * byte_count / self.cache_bytes.max(1.0);
+        self.window_share = (self.window_share + change).clamp(0.0, MAX_WINDOW_SHARE);
+    }
+
+    /// Runs after each sweep.
+    pub(crate) fn update(&mut self, margin: Margin, now_ms: u64) {
+        (self.cache_bytes, self.margin_priority) = (margin.cache_bytes, margin.priority);
+        let interval_ms = now_ms.saturating_sub(std::mem::replace(&mut self.updated_at_ms, now_ms)) as f64;
+        let interval_ms = interval_ms.min(MISS_RATE_HALF_LIFE_MS);
+        self.elapsed_ms += interval_ms;
+        let window_bytes =
+            if self.window_share < MIN_WINDOW_SHARE { 0.0 } else { self.window_share * self.cache_bytes };
+        self.protection_ms =
+            (window_bytes * self.elapsed_ms / self.missed_bytes.max(1.0)).min(MAX_PROTECTION_MS) as u64;
+        let decay = (-interval_ms / MISS_RATE_HALF_LIFE_MS).exp2();
+        (self.missed_bytes, self.elapsed_ms) = (self.missed_bytes * decay, self.elapsed_ms * decay);
+    }
+}
+
+/// The next victims of a cache.
+pub(crate) struct Margin {
+    cache_bytes: f64,
+    priority: Priority,
+}
+
+impl Margin {
+    /// `slots` has the priority and the size of each slot that can be replaced.
+    pub(crate) fn compute(mut slots: Vec<(Priority, usize)>) -> Self {
+        let cache_bytes = slots.iter().map(|(_, byte_count)| *byte_count as f64).sum::<f64>();
+        slots.sort();
+        let mut remaining_bytes = cache_bytes * MARGIN_SHARE;
+        let last = slots.iter().find(|(_, byte_count)| {
+            remaining_bytes -= *byte_count as f64;
+            remaining_bytes <= 0.0
+        });
+        Self { cache_bytes, priority: last.map_or(0, |(priority, _)| *priority) }
+    }
+}
+
+#[cfg(test)]
+mod tests;

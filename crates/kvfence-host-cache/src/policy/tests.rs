@@ -1,0 +1,279 @@
+//! Hit rates of one host among many, on a virtual clock. `--nocapture` prints them.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use kvfence_core::popularity::Popularity;
+use kvfence_core::time::Timestamp;
+use rand::distr::weighted::WeightedIndex;
+use rand::prelude::*;
+
+use super::{Margin, Policy, compute_priority};
+use crate::victims::Victims;
+
+const SLOT_COUNT: usize = 8192;
+const BLOCK_BYTES: usize = 2 << 20;
+const HOST_COUNT: u32 = 100;
+const PROMPT_COUNT: usize = 2000;
+const PEAK_REQUESTS_PER_SECOND: u64 = 325;
+const RECHECK_INTERVAL_MS: u64 = 25_000;
+
+#[derive(Clone, Copy, Debug)]
+enum Traffic {
+    Zipf {
+        exponent: f64,
+    },
+    /// Each minute, half of the requests move to a new prompt.
+    FlashCrowd,
+    /// Each second, one of the 200 most popular prompts is replaced by a new one.
+    Shifting,
+    /// Each turn appends 1 to 16 blocks, and a conversation ends at 128.
+    Conversations,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Workload {
+    traffic: Traffic,
+    /// The share of the requests that go to the home host of their prompt.
+    sticky_share: f64,
+    /// The request rate over that of the peak.
+    load: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Variant {
+    Adaptive,
+    PopularityOnly,
+    RecencyOnly,
+}
+
+/// Consecutive blocks that are always requested together.
+#[derive(Default)]
+struct Segment {
+    block_count: u64,
+    popularity: Popularity,
+}
+
+#[derive(Clone, Copy)]
+struct CachedBlock {
+    /// The index of its segment, and its index there.
+    id: (usize, u64),
+    popularity: u32,
+    protected_until_ms: u64,
+    confirmed_at_ms: u64,
+}
+
+/// The real policy and victim order, with records in a vector instead of a file.
+struct Host {
+    variant: Variant,
+    policy: Policy,
+    victims: Victims,
+    slots: Vec<CachedBlock>,
+    indexes: HashMap<(usize, u64), usize>,
+    hit_count: u64,
+}
+
+fn hash_block((segment, index): (usize, u64)) -> u64 {
+    (segment as u64 * 128 + index).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+fn convert_to_timestamp(time_ms: u64) -> Timestamp {
+    Timestamp::from_origin(Duration::from_millis(time_ms))
+}
+
+impl CachedBlock {
+    fn compute_priority(&self, now_ms: u64) -> u64 {
+        compute_priority(self.popularity, self.protected_until_ms, now_ms)
+    }
+}
+
+impl Host {
+    fn new(variant: Variant) -> Self {
+        let (policy, victims, slots, indexes) = Default::default();
+        Self { variant, policy, victims, slots, indexes, hit_count: 0 }
+    }
+
+    fn restore_block(&mut self, id: (usize, u64), popularity: u32, now_ms: u64) {
+        let protected_until_ms = match self.variant {
+            Variant::Adaptive => self.policy.compute_protection_end(now_ms),
+            Variant::PopularityOnly => 0,
+            Variant::RecencyOnly => now_ms + (1 << 40),
+        };
+        let block = CachedBlock { id, popularity, protected_until_ms, confirmed_at_ms: now_ms };
+        let index = if let Some(&index) = self.indexes.get(&id) {
+            self.hit_count += 1;
+            self.policy.record_hit(self.slots[index].compute_priority(now_ms), BLOCK_BYTES);
+            index
+        } else if self.slots.len() < SLOT_COUNT {
+            self.policy.record_miss(hash_block(id), BLOCK_BYTES);
+            self.slots.push(block);
+            self.slots.len() - 1
+        } else {
+            self.policy.record_miss(hash_block(id), BLOCK_BYTES);
+            let Some((_, index)) = self.victims.find_lowest(block.compute_priority(now_ms)) else {
+                return self.policy.record_drop(hash_block(id), BLOCK_BYTES);
+            };
+            self.policy.record_drop(hash_block(self.slots[index].id), BLOCK_BYTES);
+            self.indexes.remove(&self.slots[index].id);
+            index
+        };
+        self.indexes.insert(id, index);
+        self.slots[index] = block;
+        self.victims.set_priority(index, block.compute_priority(now_ms));
+    }
+
+    fn sweep(&mut self, segments: &[Segment], now_ms: u64) {
+        for (index, block) in self.slots.iter_mut().enumerate() {
+            if now_ms >= block.confirmed_at_ms + RECHECK_INTERVAL_MS {
+                block.popularity =
+                    segments[block.id.0].popularity.compute_value(convert_to_timestamp(now_ms));
+                block.confirmed_at_ms = now_ms;
+            }
+            self.victims.set_priority(index, block.compute_priority(now_ms));
+        }
+        let slots = self.victims.list_priorities().map(|priority| (priority, BLOCK_BYTES));
+        self.policy.update(Margin::compute(slots.collect()), now_ms);
+    }
+}
+
+/// The traffic of all hosts, and one host's cache under each [`Variant`].
+struct Cluster {
+    random: StdRng,
+    now_ms: u64,
+    segments: Vec<Segment>,
+    /// By rank, the indexes of each prompt's segments.
+    prompts: Vec<Vec<usize>>,
+    hosts: [Host; 3],
+}
+
+impl Cluster {
+    fn new(seed: u64) -> Self {
+        let hosts = [Variant::Adaptive, Variant::PopularityOnly, Variant::RecencyOnly].map(Host::new);
+        let prompts = vec![Vec::new(); PROMPT_COUNT];
+        Self { random: StdRng::seed_from_u64(seed), now_ms: 1, segments: Vec::new(), prompts, hosts }
+    }
+
+    fn append_segment(&mut self, rank: usize, block_counts: Range<u64>) {
+        self.prompts[rank].push(self.segments.len());
+        self.segments
+            .push(Segment { block_count: self.random.random_range(block_counts), ..Segment::default() });
+    }
+
+    /// Restores the prompt of `rank` on some host, stores what is new, and returns the blocks that this host restored.
+    fn serve_request(&mut self, workload: Workload, rank: usize) -> u64 {
+        let is_sticky = self.random.random_bool(workload.sticky_share);
+        let is_local =
+            if is_sticky { rank as u32 % HOST_COUNT == 7 } else { self.random.random_ratio(1, HOST_COUNT) };
+        let (now, mut block_count) = (convert_to_timestamp(self.now_ms), 0);
+        for &index in &self.prompts[rank] {
+            let segment = &mut self.segments[index];
+            segment.popularity.record_use(now);
+            block_count += segment.block_count;
+            for host in self.hosts.iter_mut().filter(|_| is_local) {
+                let popularity = segment.popularity.compute_value(now);
+                (0..segment.block_count)
+                    .for_each(|block| host.restore_block((index, block), popularity, self.now_ms));
+            }
+        }
+        match workload.traffic {
+            Traffic::Conversations if block_count == 0 => self.append_segment(rank, 16..49),
+            Traffic::Conversations if block_count >= 128 => self.prompts[rank].clear(),
+            Traffic::Conversations => self.append_segment(rank, 1..17),
+            _ if block_count == 0 => self.append_segment(rank, 32..129),
+            _ => {}
+        }
+        if is_local { block_count } else { 0 }
+    }
+
+    /// Returns the hit rates of the adaptive policy, of popularity alone and of recency alone.
+    fn run_workload(&mut self, workload: Workload, seconds: u64) -> [f64; 3] {
+        let exponent = match workload.traffic {
+            Traffic::Zipf { exponent } => exponent,
+            Traffic::FlashCrowd | Traffic::Shifting => 1.0,
+            Traffic::Conversations => 0.0,
+        };
+        let ranks = WeightedIndex::new((1..=PROMPT_COUNT).map(|rank| (rank as f64).powf(-exponent))).unwrap();
+        let (request_count, mut block_count) = (PEAK_REQUESTS_PER_SECOND * workload.load, 0);
+        for second in 0..seconds {
+            match workload.traffic {
+                Traffic::FlashCrowd if second % 60 == 0 => self.prompts[PROMPT_COUNT - 1].clear(),
+                Traffic::Shifting => self.prompts[self.random.random_range(0..200)].clear(),
+                _ => {}
+            }
+            let start_ms = self.now_ms;
+            for request_index in 1..=request_count {
+                self.now_ms = start_ms + request_index * 1000 / request_count;
+                let is_crowd = matches!(workload.traffic, Traffic::FlashCrowd) && self.random.random();
+                let rank = if is_crowd { PROMPT_COUNT - 1 } else { ranks.sample(&mut self.random) };
+                block_count += self.serve_request(workload, rank);
+            }
+            self.hosts.iter_mut().for_each(|host| host.sweep(&self.segments, self.now_ms));
+        }
+        self.hosts.each_mut().map(|host| std::mem::take(&mut host.hit_count) as f64 / block_count as f64)
+    }
+}
+
+const ZIPF: Traffic = Traffic::Zipf { exponent: 1.0 };
+
+/// Runs `workloads` in turn, each with new prompts, for 5 minutes and then for 10 more. Returns the hit rates of the
+/// last 10 minutes, for each of three seeds.
+fn measure_hit_rates(workloads: &[Workload]) -> [[f64; 3]; 3] {
+    let hit_rates = [2, 3, 4].map(|seed| {
+        let mut cluster = Cluster::new(seed);
+        let run_workload = |&workload| {
+            cluster.prompts.iter_mut().for_each(Vec::clear);
+            cluster.run_workload(workload, 300);
+            cluster.run_workload(workload, 600)
+        };
+        Vec::from_iter(workloads.iter().map(run_workload))[workloads.len() - 1]
+    });
+    let means = [0, 1, 2].map(|index| hit_rates.iter().map(|rates| rates[index]).sum::<f64>() / 3.0);
+    println!("{workloads:?}: adaptive, popularity, recency {means:.3?}");
+    hit_rates
+}
+
+#[test]
+fn random_routing_loses_nothing_against_popularity_alone() {
+    let zipf = [0.6, 1.0, 1.3].map(|exponent| Traffic::Zipf { exponent });
+    for traffic in zipf.into_iter().chain([Traffic::FlashCrowd, Traffic::Shifting]) {
+        for load in [1, 8] {
+            for [adaptive, popularity, recency] in
+                measure_hit_rates(&[Workload { traffic, sticky_share: 0.0, load }])
+            {
+                assert!(
+                    adaptive >= popularity - 0.005 && adaptive > recency,
+                    "{traffic:?}, load {load}: {adaptive}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn sticky_routing_comes_close_to_recency_alone() {
+    for traffic in [Traffic::Conversations, ZIPF] {
+        for load in [1, 8] {
+            for [adaptive, popularity, recency] in
+                measure_hit_rates(&[Workload { traffic, sticky_share: 0.9, load }])
+            {
+                assert!(
+                    adaptive >= popularity - 0.005 && adaptive > 0.9 * recency,
+                    "{traffic:?}, load {load}: {adaptive}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn policy_follows_a_change_of_the_routing_in_both_directions() {
+    let sticky = Workload { traffic: Traffic::Conversations, sticky_share: 0.9, load: 8 };
+    let random = Workload { traffic: ZIPF, sticky_share: 0.0, load: 8 };
+    for [adaptive, popularity, _] in measure_hit_rates(&[sticky, random]) {
+        assert!(adaptive >= popularity - 0.005, "{adaptive} against {popularity}");
+    }
+    for [adaptive, popularity, recency] in measure_hit_rates(&[random, sticky]) {
+        assert!(adaptive > 2.0 * popularity && adaptive > 0.9 * recency, "{adaptive} against {recency}");
+    }
+}
