@@ -14,6 +14,9 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// A holder that has had the lock for this long is taken to be stopped.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// What a process without the lock leaves to the others, which may be allocating at the same moment.
+const UNLOCKED_RESERVE_BYTES: u64 = 256 << 20;
+
 /// The size that one resource allows for the cache.
 pub(crate) struct Allowance {
     pub(crate) limit_bytes: u64,
@@ -63,7 +66,7 @@ pub(crate) struct GrowthLock {
     holder: Option<(Option<SystemTime>, Instant)>,
 }
 
-/// Has the directory, unless it cannot be locked.
+/// Has the directory if it is locked.
 pub(crate) struct GrowthGuard(Option<File>);
 
 impl GrowthLock {
@@ -83,6 +86,13 @@ impl GrowthLock {
         }
         thread::sleep(LOCK_RETRY_INTERVAL);
         None
+    }
+}
+
+impl GrowthGuard {
+    /// Returns the size up to which this process may grow a cache that `file_system` has measured.
+    pub(crate) fn compute_growth_limit(&self, file_system: &Allowance) -> u64 {
+        file_system.limit_bytes.saturating_sub(if self.0.is_some() { 0 } else { UNLOCKED_RESERVE_BYTES })
     }
 }
 

@@ -14,7 +14,7 @@ use crate::budget::Budget;
 use crate::clock::{has_expired, read_time_ms};
 use crate::directory::{Directory, MAX_FILE_COUNT, TableMap};
 use crate::file;
-use crate::headroom::{GrowthLock, measure_file_system, measure_memory};
+use crate::headroom::{GrowthGuard, GrowthLock, measure_file_system, measure_memory};
 use crate::layout::Counter;
 use crate::pages::free_file;
 use crate::policy::Margin;
@@ -108,10 +108,10 @@ impl Maintenance {
             self.update_policy(directory);
             scan_result?;
         }
-        let Some(_guard) = self.growth_lock.acquire(&directory.settings.directory) else { return Ok(true) };
+        let Some(guard) = self.growth_lock.acquire(&directory.settings.directory) else { return Ok(true) };
         self.scan_files(directory, false)?;
         self.create_requested_files(directory)?;
-        self.allocate_memory(directory)
+        self.allocate_memory(directory, &guard)
     }
 
     /// Brings `tables` and `allocated_bytes` up to date with the directory, and removes damaged files.
@@ -245,7 +245,7 @@ impl Maintenance {
     }
 
     /// Returns whether a file gained memory.
-    fn allocate_memory(&mut self, directory: &Directory) -> io::Result<bool> {
+    fn allocate_memory(&mut self, directory: &Directory, guard: &GrowthGuard) -> io::Result<bool> {
         let (settings, now_ms) = (&directory.settings, read_time_ms());
         // The largest capacity among the attached clients applies.
         let capacities = self.tables.iter().filter_map(|table| {
@@ -262,8 +262,9 @@ impl Maintenance {
             limit_bytes: limit_bytes.min(file_system.limit_bytes),
         };
         budget.trim();
-        // Trimming would not help here: the pages may be charged to another container.
-        budget.limit_bytes = budget.limit_bytes.min(memory.limit_bytes);
+        // A shortage of memory only stops growth, because the pages may be charged to another container.
+        budget.limit_bytes =
+            budget.limit_bytes.min(memory.limit_bytes).min(guard.compute_growth_limit(&file_system));
         let headroom_bytes = budget.limit_bytes.saturating_sub(budget.allocated_bytes);
         let (mut has_allocated, mut is_short) = (false, headroom_bytes == 0);
         for table in self.tables.iter().filter(|table| table.is_used_locally.load(Relaxed)) {

@@ -69,11 +69,20 @@ fn clients_that_grow_at_once_leave_half_of_a_small_file_system_and_give_memory_b
 }
 
 #[test]
-fn cache_grows_while_a_stopped_process_has_the_directory_locked() {
-    let directory = create_directory();
-    let holder = fs::File::open(directory.path()).unwrap();
-    rustix::fs::flock(&holder, rustix::fs::FlockOperation::LockExclusive).unwrap();
-    fill_cache(&open_cache(&create_settings(directory.path(), 8 * MIB)), &create_blocks("a", MIB, 7, 1));
+fn cache_grows_while_a_stopped_process_has_the_directory_locked_only_on_a_large_file_system() {
+    let Some((directory, _)) = get_assignment() else {
+        return run_in_mount_namespace(
+            "mkdir 64m 1g && for size in *; do mount -t tmpfs -o size=$size tmpfs $size; done",
+        );
+    };
+    let [(_small_holder, small_cache), (_large_holder, large_cache)] = ["64m", "1g"].map(|name| {
+        let holder = fs::File::open(directory.join(name)).unwrap();
+        rustix::fs::flock(&holder, rustix::fs::FlockOperation::LockExclusive).unwrap();
+        (holder, open_cache(&create_settings(&directory.join(name), 8 * MIB)))
+    });
+    let blocks = create_blocks("a", MIB, 7, 1);
+    fill_cache(&large_cache, &blocks);
+    wait_for_problem(&small_cache, &blocks[0], "its file system has");
 }
 
 #[test]
