@@ -24,8 +24,9 @@ const LEARNING_RATE: f64 = 2.0;
 /// A smaller window is taken for noise. Any window costs a copy of every missed block.
 const MIN_WINDOW_SHARE: f64 = 0.125;
 const MAX_WINDOW_SHARE: f64 = 0.5;
-/// Bounds how long the copies of a nearly idle period can displace those of a busy one.
-const MAX_PROTECTION_MS: f64 = 300_000.0;
+/// Bounds how long the copies of a nearly idle period can displace those of a busy one. Over longer times,
+/// the decay of the popularity favours recent use by itself.
+const MAX_PROTECTION_MS: f64 = 30_000.0;
 /// About this many of the dropped blocks are sampled.
 const SAMPLE_COUNT: f64 = 1024.0;
 const MISS_RATE_HALF_LIFE_MS: f64 = 20_000.0;

@@ -115,7 +115,11 @@ fn memory_follows_popularity_across_block_sizes() {
     let large_blocks = create_blocks("a", 3 * MIB, 4, 200);
     fill_cache(&cache, &large_blocks);
 
-    // No block returns, so that popularity alone decides.
+    // A new client has seen no block return, and sees none, so that popularity alone decides.
+    drop(cache);
+    let mut settings = create_settings(directory.path(), 16 * MIB);
+    settings.timing.sweep_interval /= 2;
+    let cache = open_cache(&settings);
     let (mut cold_blocks, mut indexes) = (Vec::new(), 0..);
     wait_until("the least popular blocks are replaced", || {
         let new_blocks = indexes.by_ref().take(300).map(|index| Block::new("b", 64 << 10, index, 150));
