@@ -21,12 +21,11 @@ mod reservation_table;
 #[cfg(test)]
 mod tests;
 
-pub use block::CommittedBlock;
+pub use block::{BlockHandle, CommittedBlock};
 pub use block_store::BlockStore;
 pub use context::{StoreContext, StoreCounters};
 pub use index::Usage;
 pub use maintenance::MAINTENANCE_INTERVAL;
-pub use migration::BlockHandle;
 pub use policies::{Policies, TenantLimits};
 pub use put::{NotReserved, ReservedRun};
 pub use reservation::Reservation;

@@ -1,12 +1,13 @@
 //! The settings of a run, and what every simulated process can reach.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use kvfence_core::membership::Timing;
 use kvfence_core::placement::RunLayout;
-use kvfence_node::store::StoreContext;
+use kvfence_node::arena::Arena;
 
 use crate::checker::Checker;
 use crate::fault::Defect;
@@ -77,7 +78,8 @@ pub struct Context {
     pub settings: Settings,
     pub network: Network,
     pub checker: Checker,
-    pub store_context: StoreContext,
+    /// The block memory of all nodes.
+    pub arena: Arc<Arena>,
     pub node_hosts: Vec<HostId>,
     pub groups: Vec<ClientGroup>,
     pub host_caches: BTreeMap<HostId, HostCache>,

@@ -14,7 +14,6 @@ use kvfence_core::membership::store::{
 use kvfence_core::membership::{PeerReply, Statistics};
 use kvfence_core::ring::{Epoch, Generation, Ring};
 use kvfence_node::arena::Arena;
-use kvfence_node::store::{Policies, StoreContext};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -59,16 +58,13 @@ impl World {
         if settings.memory > SHARED_MEMORY {
             arena = Arena::new(settings.memory).expect("the machine has the memory of the settings");
         }
-        let mut policies = Policies::default();
-        policies.max_ages.default = settings.max_age;
-        let store_context = StoreContext::new(arena, policies, seed);
         let (network, checker) = (Network::new(seed), Checker::default());
         let mut world = Self {
             context: Context {
                 settings,
                 network,
                 checker,
-                store_context,
+                arena,
                 node_hosts: Vec::new(),
                 groups: Vec::new(),
                 host_caches: BTreeMap::new(),

@@ -21,7 +21,7 @@ use crate::store::{BlockHandle, BlockStore};
 pub(super) const MAX_BATCH_BLOCKS: usize = 128;
 /// A moved block stays readable for this long, for a reader that has missed it on its new owner.
 pub(super) const GRACE_PERIOD: Duration = Duration::from_secs(2);
-/// Within this time of a join, a commit for the new member is taken to come from an older ring.
+/// Within this time of a ring change, a commit on the previous owner is taken to come from an older ring.
 const RING_PROPAGATION_TIME: Duration = Duration::from_secs(5);
 /// Clients are taken to use an owner again once none has stored its blocks here for this long.
 pub(super) const SUBSTITUTE_IDLE_TIME: Duration = Duration::from_secs(20);
@@ -104,7 +104,8 @@ pub(super) struct Outgoing {
     destinations: Vec<Destination>,
     /// The moved blocks, each with the end of its grace period.
     removals: VecDeque<(Timestamp, BlockHandle)>,
-    /// The end of the grace period after the draining mark and after the last receipt.
+    /// When this node saw its weight of 0, and the end of the last grace period that the drain waits for.
+    marked_at: Timestamp,
     grace_end: Timestamp,
     last_offer_id: u64,
     running_announcement_count: usize,
@@ -119,6 +120,7 @@ impl Outgoing {
             placement: Placement::default(),
             destinations: Vec::new(),
             removals: VecDeque::new(),
+            marked_at: Timestamp::ZERO,
             grace_end: Timestamp::ZERO,
             last_offer_id: 0,
             running_announcement_count: 0,
@@ -178,7 +180,7 @@ impl Outgoing {
         let was_draining = self.is_draining();
         (self.ring, self.own_index, self.placement) = (plan.ring, plan.own_index, plan.placement);
         if self.is_draining() && !was_draining {
-            self.grace_end = now + GRACE_PERIOD;
+            (self.marked_at, self.grace_end) = (now, now + GRACE_PERIOD);
         }
     }
 
@@ -285,8 +287,11 @@ impl Outgoing {
                 continue;
             }
             self.counters.delivered_blocks.inc();
-            self.grace_end = now + GRACE_PERIOD;
-            self.removals.extend(entry.is_removable.then_some((self.grace_end, entry.handle)));
+            // A client that never stops storing here must not keep the drain running.
+            if entry.is_removable || now < self.marked_at + RING_PROPAGATION_TIME {
+                self.grace_end = now + GRACE_PERIOD;
+            }
+            self.removals.extend(entry.is_removable.then_some((now + GRACE_PERIOD, entry.handle)));
         }
     }
 

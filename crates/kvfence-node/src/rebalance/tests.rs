@@ -73,6 +73,17 @@ fn draining_node_moves_all_blocks_and_later_commits_and_keeps_its_copies() {
 }
 
 #[test]
+fn client_that_keeps_storing_on_a_draining_node_does_not_keep_it_in_the_ring() {
+    let mut cluster = Cluster::new(2);
+    cluster.start_drain(0);
+    for number in 0..10 {
+        cluster.put_block(0, number);
+        cluster.run_for(SECOND);
+    }
+    assert!(cluster.get_progress(0).is_drained && cluster.count_blocks(1) == 10);
+}
+
+#[test]
 fn blocks_of_a_receiver_that_starts_to_drain_go_to_the_remaining_member() {
     let mut cluster = Cluster::with_blocks(3);
     cluster.nodes[1].is_silent = true;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
 use kvfence_core::checksum::{BlockHasher, Checksum};
+use kvfence_core::eviction::BlockId;
 use kvfence_core::first_child::FirstChild;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
@@ -16,6 +17,16 @@ use kvfence_core::time::Timestamp;
 use super::age::AgeOrigin;
 use super::partition::Partition;
 use crate::arena::Allocation;
+
+/// Names one commit of one store. It does not pin the block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockHandle {
+    /// See [`BlockMetadata::placement_hash`](kvfence_core::block_metadata::BlockMetadata::placement_hash).
+    pub placement_hash: u64,
+    pub(super) id: BlockId,
+    /// The commit.
+    pub commit_id: CommitId,
+}
 
 /// A complete, verified block. Its memory stays in place and unchanged while an `Arc` pins it.
 pub struct CommittedBlock {

@@ -13,11 +13,10 @@ use kvfence_core::time::Timestamp;
 use parking_lot::{Mutex, RwLock};
 
 use super::age::AgeOrigin;
-use super::block::CommittedBlock;
+use super::block::{BlockHandle, CommittedBlock};
 use super::claims::{ClaimTable, KeyState};
 use super::context::StoreContext;
 use super::index::{Index, Usage};
-use super::migration::BlockHandle;
 
 /// The most blocks removed in one hold of the lock, so that gets do not wait for a large put or purge.
 pub(super) const MAX_REMOVALS_PER_LOCK: usize = 512;

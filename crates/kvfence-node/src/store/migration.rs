@@ -7,12 +7,12 @@ use kvfence_core::block_metadata::BlockMetadata;
 use kvfence_core::eviction::BlockId;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::{CommitId, Refusal};
+use kvfence_core::message::Refusal;
 use kvfence_core::time::Timestamp;
 use parking_lot::MutexGuard;
 
 use super::age::AgeOrigin;
-use super::block::CommittedBlock;
+use super::block::{BlockHandle, CommittedBlock};
 use super::block_store::{BlockStore, State};
 use super::put::NotReserved;
 use super::reservation::{BlockSource, Reservation};
@@ -20,16 +20,6 @@ use super::reservation::{BlockSource, Reservation};
 /// The most blocks listed in one hold of the lock.
 const MAX_LISTED_PER_LOCK: usize = 512;
 const MAX_RECENT_COMMIT_COUNT: usize = 1 << 14;
-
-/// Names one commit of one store. It does not pin the block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BlockHandle {
-    /// See [`BlockMetadata::placement_hash`].
-    pub placement_hash: u64,
-    id: BlockId,
-    /// The commit.
-    pub commit_id: CommitId,
-}
 
 impl State {
     pub(super) fn record_commit(&mut self, id: BlockId, block: &CommittedBlock) {

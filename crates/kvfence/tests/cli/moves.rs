@@ -3,10 +3,10 @@
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use kvfence_client::{Client, ClientConfig, KeyChain};
+use kvfence_client::{Client, ClientConfig, Identity, KeyChain};
 use kvfence_core::credential::{Claims, Rights, Secrets};
 use kvfence_core::message::moves::MoveRequest;
-use kvfence_core::message::{Rejection, Reply, Request, Response};
+use kvfence_core::message::{Batch, Rejection, Reply, Request, Response};
 use kvfence_local::{ClusterConfig, LocalCluster, fetch_metric, fetch_page};
 use kvfence_net::{ClientSecurity, connect};
 
@@ -97,6 +97,22 @@ fn joiner_is_ready_once_it_has_the_share_of_its_weight() {
     assert!(received_count > BLOCK_COUNT * 3 / 4, "{received_count}");
     assert_eq!(sum_metric(&cluster, r#"kvfence_get_blocks_total{result="hit"}"#), 0);
     assert_eq!(restore_chains(&connect_client(&cluster)), BLOCK_COUNT);
+}
+
+#[test]
+fn drain_moves_blocks_of_many_frames_beside_small_ones() {
+    let mut cluster = start_cluster(1);
+    let (client, block_bytes) = (connect_client(&cluster), (5 << 20) + 1);
+    let identity = Identity::builder("acme", "large", "layout").block_bytes(block_bytes).build().unwrap();
+    let keys = identity.derive_keys(&(0..8 * 256).collect::<Vec<_>>()).unwrap();
+    let content: Vec<_> = (0..keys.len() * block_bytes).map(|offset| (offset % 251) as u8).collect();
+    assert_eq!(client.store(&keys, &content, TIMEOUT).unwrap().prefix_blocks, keys.len());
+    store_chains(&client);
+    cluster.add_node().unwrap();
+    assert!(cluster.terminate_node(0).unwrap().success());
+    let (client, mut buffer) = (connect_client(&cluster), vec![0; content.len()]);
+    assert_eq!(client.restore(&keys, &mut buffer, TIMEOUT).unwrap().prefix_blocks, keys.len());
+    assert!(buffer == content && restore_chains(&client) == BLOCK_COUNT);
 }
 
 #[test]
@@ -204,13 +220,7 @@ async fn admin_token_authorizes_no_move() {
         };
         let epoch = ring.members[0].epoch;
         let namespace = derive_keys("acme", "v1").identity().namespace().clone();
-        let batch = kvfence_core::message::Batch {
-            epoch,
-            namespace,
-            keys: Vec::new(),
-            context_count: 0,
-            timeout: TIMEOUT,
-        };
+        let batch = Batch { epoch, namespace, keys: Vec::new(), context_count: 0, timeout: TIMEOUT };
         for request in [
             MoveRequest::Announce { sender: epoch, receiver: epoch, block_count: 0 },
             MoveRequest::List { sender: epoch, receiver: epoch, receipt: None },

@@ -19,7 +19,7 @@ use kvfence_core::message::Request;
 use kvfence_core::time::Timestamp;
 use kvfence_node::NodeState;
 use kvfence_node::rebalance::Drain;
-use kvfence_node::store::BlockStore;
+use kvfence_node::store::{BlockStore, Policies, StoreContext};
 use moves::RunningExchange;
 use rand::Rng;
 
@@ -62,13 +62,17 @@ impl Node {
         let config =
             Config { name: name.into(), address, weight: 1, run_layout: context.settings.run_layout, timing };
         context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Wake));
+        let mut policies = Policies::default();
+        policies.max_ages.default = context.settings.max_age;
+        // The context has the times of purges on this node's clock, so no other node may share it.
+        let store_context = StoreContext::new(context.arena.clone(), policies, host as u64);
         let process_id = context.network.allocate_id();
         context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::MoveTimer { process_id }));
         Self {
             host,
             process_id,
             machine: Machine::new(config, context.network.random.random()),
-            state: NodeState::new(context.store_context.clone(), THREAD_COUNT, None),
+            state: NodeState::new(store_context, THREAD_COUNT, None),
             connections: BTreeMap::new(),
             wake_queue: WakeQueue::default(),
             exchanges: BTreeMap::new(),

@@ -67,7 +67,8 @@ impl Node {
                 if let Request::Move(MoveRequest::Get(batch)) = &mut request {
                     context.checker.counters.move_get_count += 1;
                     running.batch = Some(batch.clone());
-                    batch.namespace.block_bytes = context.settings.workload.block_bytes;
+                    let block_sizes = context.groups.iter().map(|group| group.workload.block_bytes);
+                    batch.namespace.block_bytes = block_sizes.max().expect("the world has a group");
                 }
                 context.network.draw_pause_before_write(socket);
                 context.network.write_frame(socket, Frame::Request(1, request));

@@ -1,0 +1,103 @@
+# Drain and rebalance
+
+## Problem
+
+A planned stop cost as much as a crash. On SIGTERM a node refused requests for 6 s while it stayed in the ring, and its
+blocks were gone. A rolling restart of four nodes without writes ended at a prefix hit rate of 0. A joiner started empty,
+although its blocks were still on the previous owners.
+
+## Push or pull
+
+Only the pull was built. The comparison is from the design, not from measurements.
+
+| | The sender pushes | The receiver pulls |
+|---|---|---|
+| Sending | A second path through the scheduler, beside that of gets | An ordinary get, with its zero-copy send and its lease check for each block |
+| The sender's lease | Needs a reference time on the receiver's clock, so another round trip | The client's final check, unchanged |
+| Age | A message can wait in a socket for the length of a pause | Counted from the receiver's own request |
+| 47 senders after a join | Needs admission on the receiver | The receiver runs two pulls |
+| Readiness | Every member must report to the joiner | The joiner knows when each member has run out |
+
+A pull needs one extra message, the announcement, because only the sender knows about a drain's queue and late commits.
+
+## The protocol
+
+1. The receiver asks for an offer: up to 128 blocks with their metadata, and the sender's last purge.
+2. It reserves 8 of them (at least 256 KiB, at most 32 MiB). Its quota and eviction order may refuse one before any payload moves.
+3. It gets them. Each must pass the lease check of a hit, the receiver's own lease check, the purge check and the writer's checksum.
+4. Its next request carries a receipt. The sender removes the confirmed blocks 2 s later, unless it drains.
+
+`tests/move_model.rs` was written first. It has 972,082 states with purges and a restored store, and 264,384 with ages.
+Each of nine defects has a counterexample.
+
+**Purges.** The first idea was to refuse a block if the receiver has a higher purge sequence number with a matching scope.
+That accepts a sender that is *ahead*, which is wrong after a restore of the membership store: its purge 1 may be another
+purge 1. The receiver now accepts only a position that it has applied itself, nonce included, and otherwise asks again after
+100 ms. Requiring equal positions would be simpler, but frequent purges of other tenants would then starve a drain.
+
+## Which blocks move
+
+"Every block that the node holds but does not own" was the planned rule. It takes blocks from clients that avoid the owner
+and read them on the substitute. The rule is now:
+
+| Block | Moves | Local copy |
+|---|---|---|
+| Any block of a draining node | At once | Stays until the node leaves |
+| A block of a new member | At once | Removed after 2 s |
+| Committed during a drain, or within 5 s of its owner's join | At once | Left to eviction |
+| Committed on a substitute | Once no put for that owner has arrived for 20 s | Left to eviction |
+
+Moving a substitute's block when it is *no longer read* does not work: after a breaker closes, fallback reads keep a hot block
+in use for exactly as long as clients would find it there. Puts stop as soon as the breakers close, so they are the signal.
+Because the copy stays, a wrong guess costs bandwidth and no hit.
+
+Only a join or the node's own drain scans the store. The store lists its recent commits, and the rebalancer computes
+their owners on its own thread, so a stable ring costs the data path one `Vec` push for each commit.
+
+## Priority
+
+Moves have their own share in the scheduler, which gets a grant only if no other share can take one. They count in no
+client's forecast, in no demand figure and in no decision to shed writes. In the scheduler's model, with gets at 60% of
+the link and moves filling the rest, the gets' p99 rises from 36.5 to 42.5 ms.
+
+A first run showed 25 against 47 ms. The guess was that moves on idle threads fill the link's window while a client's
+connection holds its one grant. A rule against that changed nothing (47.6 ms). The two runs had drawn different gets from
+one random stream, and the p99 of 900 samples was a single burst. The rule was not kept.
+
+## Results
+
+Simulated (`tests/moves.rs`): 48 nodes at the peak, two restarts in 36 s, no host caches, nodes 40% full. The simulation's gets for
+moves have 128 blocks instead of 8, because its stored blocks are tiny.
+
+| | Undisturbed | Restarts |
+|---|---|---|
+| Missed blocks | 142,111 | 142,111 |
+| Restore p99 | 51.9 ms | 54.1 ms |
+| Successful writes | 100% | 100% |
+| From SIGTERM to the exit, and from the start to readiness | | 10.5 to 11.1 s, and 3.3 to 4.1 s |
+
+Real processes on loopback, one run each: 8 full nodes of 5,120 blocks of 4 KiB, `tellwick` at a sixth of the peak, all nodes
+restarted in turn. A drain here removes an eighth of the memory. No run had a wrong hit.
+
+| Clients | Hit rate undisturbed | With the restart | Successful writes |
+|---|---|---|---|
+| This release | 0.847 | 0.837 | 100% |
+| 0.2.0 | 0.851 | 0.818 | 97.9% |
+
+## What failed
+
+- **Clients of 0.2.0 do use a member of weight 0.** Their rule that a chain's runs avoid each other's nodes looks at a member's
+  draw and not at its weight. In a ring of 8 they kept storing on the draining node, each such block restarted the grace period,
+  and two drains took 37 and 51 s. Late commits now restart it only in the first 5 s. In a large ring another member nearly
+  always outranks the draining one.
+- **Every block of a drain was queued twice** if it was committed just before the ring change: once by the scan and once as a
+  recent commit. Recent commits are now taken before the scan.
+- **No random schedule detected a receiver that ignores the sender's lease,** in 5,000 seeds. A pause that outlasts the sender's
+  lease also ends the receiver's, whose own check then hides the defect. It takes a get in the last second of the sender's
+  lease and a short pause of the receiver, which is now a schedule of its own.
+
+## Limits
+
+- A node of 0.2.0 neither gives nor takes blocks. It closes the connection, and its share of a drain is lost.
+- A ring change within 5 s of a join offers the joiner's blocks again. That costs metadata only, but counts as delivered twice.
+- A block whose transfer takes longer than 4 s never moves.
