@@ -54,8 +54,9 @@ one run at a time for a second, and a call ends at its first rejection.
 | Final | Serial after a rejection | 160,000 | 70,900 | 209 ms |
 | Final | Serial after a rejection | 280,000 | 68,700 | 97 ms |
 
-The last two rows had six generator processes on other cores. With two processes that were short of CPU time, restores
-timed out in the clients, and goodput was 3,000 to 6,000. With 800 clients at 280,000, the hit rate was about 0.15, or
+The last two rows had six generator processes on other cores. Two processes got 76,800 blocks a second at 160,000 on a
+quieter machine. When they were short of CPU time, restores timed out in the clients, and goodput was 3,000 to 6,000.
+With 800 clients at 280,000, the hit rate was about 0.15, or
 42,000 blocks a second of wall time. It was 1.00 in the first second after the generators of the excess were stopped.
 When they exited instead, closing 19,200 connections, it took 2 to 3 s.
 
