@@ -179,7 +179,7 @@ impl<'a> Checker<'a> {
         if distance > result.max_distance {
             result.max_distance = distance;
             result.worst_answer = format!(
-                "after {} prompt tokens, {} answered {:?} and the reference {:?}, at a distance of {distance:.3}",
+                "after {} prompt tokens, {} answered {:?} and the reference {:?}; their log probabilities differ by {distance:.3}",
                 answer.prompt_token_count,
                 engine.name,
                 answer.tokens[..answer.tokens.len().min(ANSWER_TOKENS)].concat(),
@@ -257,7 +257,9 @@ impl<'a> Checker<'a> {
             // when a shorter prefix uses some of them. The lengths grow slowly enough for any page size.
             let lengths = std::iter::successors(Some(1_usize), |length| Some((length * 4).div_ceil(3)));
             let lengths = lengths.take_while(|&length| length < self.record_count);
-            prompts.extend(lengths.map(|length| document.take_prefix(length).format_prompt(length / 2)));
+            prompts.extend(
+                lengths.flat_map(|length| list_prompts(&document.take_prefix(length), length.min(3))),
+            );
             answers.extend(complete_sequentially(reader, &prompts[1..])?);
             self.compare_answers(reader, &prompts, &answers)?;
         }
