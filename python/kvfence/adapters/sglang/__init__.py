@@ -1,6 +1,6 @@
 """A `dynamic` storage back end for SGLang's HiCache."""
 
-from kvfence.adapters.sglang.disabled_storage import RELEASES
+from kvfence.adapters.sglang.releases import RELEASES
 
 # `storage` imports and changes SGLang's internals, which an untested release may lack.
 if RELEASES.describe_mismatch({}):

@@ -6,12 +6,11 @@ from typing import Any
 
 from sglang.srt.mem_cache import hicache_storage
 
-from kvfence.adapters.releases import Releases, find_untested_release
+from kvfence.adapters.releases import find_untested_release
+from kvfence.adapters.sglang.releases import RELEASES
 from kvfence.adapters.status import UNTESTED_RELEASE, ExportedStatus
 
 _logger = logging.getLogger(__name__)
-
-RELEASES = Releases("sglang", ["1.0.1"])
 
 
 class DisabledStorage(hicache_storage.HiCacheStorage):  # type: ignore[misc]

@@ -14,7 +14,7 @@ from sglang.srt.plugins import GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 from kvfence.adapters.allowlist import Refusals, list_plugins
 from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest
 from kvfence.adapters.processor import describe_processor
-from kvfence.adapters.sglang.disabled_storage import RELEASES
+from kvfence.adapters.sglang.releases import RELEASES
 
 # A server argument may differ from its default only if one of the next four values has it or its namespace.
 # These select kernels and number formats, and enter the identity.
