@@ -39,6 +39,8 @@ IDENTITY = "core/src/identity.rs"
 READ = "client/src/state/restore.rs"
 AGE = "node/src/store/age.rs"
 BLOCK = "node/src/store/block.rs"
+FETCH = "node/src/rebalance/fetch.rs"
+NODE_STATE = "node/src/node_state.rs"
 RESERVATION = "node/src/store/reservation.rs"
 
 PROTECTIONS: dict[str, list[Edit]] = {
@@ -140,14 +142,37 @@ PROTECTIONS: dict[str, list[Edit]] = {
     ],
     "purge": [
         Edit(
-            "node/src/node_state.rs",
-            "store.purge(tenant, model_version, now)",
+            "node/src/rebalance.rs",
+            "self.store.purge(&scope.tenant, scope.model_version.as_deref(), now)",
             "if $OFF { 0 } else { $OLD }",
         )
     ],
-    "put-before-purge": [
-        Edit("client/src/state/store.rs", "call_age >= age - age / 12")
+    "put-before-purge": [Edit("client/src/state/store.rs", "call_age >= age - age / 12")],
+    "purge-before-epoch": [Edit(NODE_STATE, "last_purge.sequence > 0")],
+    "purge-in-lost-log": [
+        Edit(NODE_STATE, "subtract_drift_margin(member_timeout)", "if $OFF { Duration::MAX } else { $OLD }")
     ],
+    "age-inquiry": [
+        skip_statement(
+            "node/src/age_inquirer.rs", "store.limit_remaining_age(namespace, key, remaining_age, sent_at);"
+        )
+    ],
+    "move-lease": [skip_statement(FETCH, "evidence.accept(ring, now).map_err(|_| Outcome::Failed)?;")],
+    "move-purge": [
+        Edit(
+            FETCH,
+            "rebalancer.purges.lock().is_purged_after(self.offer.last_purge, namespace)",
+            "$OLD.map(|is_purged| !$OFF && is_purged)",
+        )
+    ],
+    "move-age": [
+        Edit(
+            "node/src/store/migration.rs",
+            "AgeOrigin::new(metadata.age, exported_after)",
+            "if $OFF { AgeOrigin::new(Default::default(), now) } else { $OLD }",
+        )
+    ],
+    "move-authorization": [Edit("node/src/session/moves.rs", "self.claims.rights < Rights::Member")],
     "secret-revocation": [
         Edit(
             "net/src/revocation.rs",
@@ -266,6 +291,20 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
     ("history-id", Scenario("store-wipe", "I3", ("--etcd",))),
     ("purge", Scenario("purge", "Purge")),
     ("put-before-purge", Test("put_that_began_before_a_purge")),
+    ("purge", Scenario("failover", "Purge")),
+    ("put-before-purge", Scenario("purge-restart", "Purge")),
+    ("purge-before-epoch,purge-in-lost-log", Scenario("purge-restart", "Purge")),
+    ("purge-in-lost-log", Scenario("purge-restart", "Purge")),
+    ("age-inquiry", Scenario("duplicate-puts", "DuplicatePut")),
+    ("age-inquiry", Scenario("failover", "DuplicatePut")),
+    ("move-lease", Scenario("drain-faults", "I3")),
+    ("move-lease", Scenario("join-faults", "I3")),
+    ("move-purge", Scenario("drain-faults", "Purge")),
+    ("move-purge", Scenario("join-faults", "Purge")),
+    ("move-age", Scenario("drain-faults", "MaxAge")),
+    ("move-age", Scenario("join-faults", "MaxAge")),
+    ("node-checksum", Scenario("drain-faults", "I1")),
+    ("move-authorization", Test("no_client_token_authorizes")),
     ("secret-revocation", Scenario("credentials", "I7")),
     ("revalidation", Scenario("purge", "Purge")),
     ("revalidation", Scenario("memory-pressure", "Revalidation")),

@@ -123,6 +123,8 @@ impl EtcdCluster {
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL", "etcd"]).args(self.list_member_arguments(index));
         command.args(["--listen-client-urls", &client_url, "--advertise-client-urls", &client_url]);
+        // Tests kill processes, not the machine. A sync on a busy disk would be an outage that no test injected.
+        command.arg("--unsafe-no-fsync");
         command.arg(format!("--listen-peer-urls=http://{}", self.members[index].peer_address));
         if let Some(tls) = &self.tls {
             command.arg("--client-cert-auth").arg("--trusted-ca-file").arg(&tls.authority_file);

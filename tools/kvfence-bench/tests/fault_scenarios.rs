@@ -43,6 +43,7 @@ define_scenario_tests! {
     etcd_store_cutoff: "store-cutoff" "--etcd",
     etcd_store_outage: "store-outage" "--etcd",
     etcd_store_wipe: "store-wipe" "--etcd",
+    failover: "failover",
     host_cache: "host-cache",
     identity_change: "identity-change",
     join_faults: "join-faults",

@@ -8,8 +8,9 @@ use kvfence_bench::faults::raw_client::{create_batch, create_get, create_lookup,
 use kvfence_bench::faults::testbed::wait_until;
 use kvfence_client::{Reason, Status, admin};
 use kvfence_core::checksum::Checksum;
-use kvfence_core::credential::Claims;
+use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::message::{CommitOutcome, Refusal, Rejection, Reply, Request};
+use kvfence_core::moves::MoveRequest;
 
 use crate::fixture::{Blocks, Fixture, LONG_TIMEOUT};
 
@@ -165,5 +166,23 @@ fn put_that_began_before_a_purge_does_not_commit_after_it() {
         assert_eq!(outcome.prefix_blocks, 0, "{event:?}, after a purge of {:?}", started_at.elapsed());
         blocks.assert_absent(&client);
         blocks.store(&client);
+    }
+}
+
+#[test]
+fn no_client_token_authorizes_a_move() {
+    let fixture = Fixture::start(1, 8 << 20);
+    let (mut member, epoch) = fixture.connect_raw();
+    let claims = Claims { tenants: None, rights: Rights::Admin };
+    let mut admin = fixture.testbed.connect_through_proxy(0, claims).unwrap();
+    let keys = Model::new(1024).create_prompt(&[1; 8]).unwrap().keys;
+    for request in [
+        MoveRequest::Announce { sender: epoch, receiver: epoch, block_count: 1 },
+        MoveRequest::List { sender: epoch, receiver: epoch, receipt: None },
+        MoveRequest::Get(create_batch(epoch, &keys)),
+    ] {
+        let request = Request::Move(request);
+        assert_eq!(admin.call(&request).unwrap(), Reply::Rejected(Rejection::Denied));
+        assert_ne!(member.call(&request).unwrap(), Reply::Rejected(Rejection::Denied));
     }
 }

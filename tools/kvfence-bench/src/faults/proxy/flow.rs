@@ -1,8 +1,10 @@
 //! One direction of a proxied connection.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use kvfence_core::credential::Claims;
 use rand::Rng;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -31,12 +33,19 @@ pub enum Flow {
     Cut { mean_gap_bytes: usize },
 }
 
+/// What [`Faults`] select a connection by.
+pub(super) struct ConnectionInfo {
+    pub index: u64,
+    /// Set before the first byte is forwarded, if the proxy parses requests.
+    pub claims: OnceLock<Claims>,
+}
+
 /// Writes bytes under the current [`Flow`].
 pub(super) struct Output<'a> {
     writer: WriteHalf<'a>,
     shared: &'a Shared,
     faults: watch::Receiver<Faults>,
-    connection_index: u64,
+    pub connection: &'a ConnectionInfo,
     select_flow: fn(&Faults) -> Flow,
     flow: Flow,
     /// The bytes delivered since `flow` began.
@@ -47,14 +56,14 @@ impl<'a> Output<'a> {
     pub fn new(
         writer: WriteHalf<'a>,
         shared: &'a Shared,
-        connection_index: u64,
+        connection: &'a ConnectionInfo,
         select_flow: fn(&Faults) -> Flow,
     ) -> Self {
         Self {
             writer,
             shared,
             faults: shared.faults.subscribe(),
-            connection_index,
+            connection,
             select_flow,
             flow: Flow::Pass,
             flow_offset: 0,
@@ -67,7 +76,11 @@ impl<'a> Output<'a> {
             if self.faults.has_changed()? || self.flow_offset == 0 {
                 let faults = self.faults.borrow_and_update();
                 let is_selected =
-                    faults.connections.as_ref().is_none_or(|range| range.contains(&self.connection_index));
+                    faults.connections.as_ref().is_none_or(|range| range.contains(&self.connection.index))
+                        && faults
+                            .claims
+                            .as_ref()
+                            .is_none_or(|claims| self.connection.claims.get() == Some(claims));
                 self.flow = if is_selected { (self.select_flow)(&faults) } else { Flow::Pass };
                 self.flow_offset = 0;
             }

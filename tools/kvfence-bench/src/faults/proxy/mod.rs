@@ -5,10 +5,11 @@ mod moves;
 mod tap;
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
+use kvfence_core::credential::Claims;
 use kvfence_local::EtcdCluster;
 use kvfence_net::bind_listener;
 use tokio::net::{TcpListener, TcpStream};
@@ -17,7 +18,7 @@ use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 
 pub use self::flow::Flow;
-use self::flow::Output;
+use self::flow::{ConnectionInfo, Output};
 use self::moves::Pull;
 pub use self::tap::{PutTrap, TrapPoint};
 use super::history::HistoryWriter;
@@ -46,6 +47,8 @@ pub struct Faults {
     pub responses: Flow,
     /// Limits the flows to these connections, numbered by [`Event::AcceptedConnection`].
     pub connections: Option<Range<u64>>,
+    /// Limits the flows to the connections with these claims. Needs a proxy with a history.
+    pub claims: Option<Claims>,
     /// Needs a proxy with a history.
     pub put_trap: Option<PutTrap>,
     /// Holds back the last byte of the next block that another node reads. Needs a proxy with a history.
@@ -178,15 +181,16 @@ async fn accept_connections(mut listener: TcpListener, shared: Arc<Shared>) -> R
 }
 
 async fn forward_connection(mut client: TcpStream, shared: &Shared) -> Result<()> {
-    let index = shared.count_event(Event::AcceptedConnection);
+    let info =
+        ConnectionInfo { index: shared.count_event(Event::AcceptedConnection), claims: OnceLock::new() };
     let target = shared.target.subscribe().wait_for(|target| *target != Target::Pending).await?.clone();
     let Target::Address(address) = target else { return Ok(()) };
     let mut server = TcpStream::connect(address).await?;
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
     let ((client_reader, client_writer), (server_reader, server_writer)) = (client.split(), server.split());
-    let requests = Output::new(server_writer, shared, index, |faults| faults.requests);
-    let responses = Output::new(client_writer, shared, index, |faults| faults.responses);
+    let requests = Output::new(server_writer, shared, &info, |faults| faults.requests);
+    let responses = Output::new(client_writer, shared, &info, |faults| faults.responses);
     let pull = Pull::default();
     match &shared.history {
         Some(history) => tokio::try_join!(

@@ -6,6 +6,7 @@ use anyhow::Result;
 use kvfence_core::frame::{HEADER_BYTES, Header, seal_header};
 use kvfence_core::limits::MAX_RESPONSE_BYTES;
 use kvfence_core::message::{Request, ReservationId};
+use kvfence_net::Handshake;
 use tokio::io::AsyncReadExt;
 use tokio::net::tcp::ReadHalf;
 
@@ -66,7 +67,7 @@ pub(super) async fn forward_frames(
     history: &HistoryWriter,
     observe_request: impl Fn(&Request),
 ) -> Result<()> {
-    let mut puts = OpenPuts::new();
+    let (mut puts, mut is_first_frame) = (OpenPuts::new(), true);
     let mut faults = shared.faults.subscribe();
     let mut bytes = Vec::with_capacity(READ_BYTES);
     while let Ok(1..) = reader.read_buf(&mut bytes).await {
@@ -78,8 +79,14 @@ pub(super) async fn forward_frames(
             if payload.last_chunk::<16>().is_some_and(|tail| is_sentinel(tail)) {
                 history.append(&Record::LateBufferAccess { time: read_time(), is_write: false });
             }
+            let message = &bytes[frame_start + HEADER_BYTES..payload_start];
+            if std::mem::take(&mut is_first_frame)
+                && let Ok(Handshake::Hello { claims: Some(claims), .. }) = header.decode_message(message)
+            {
+                _ = output.connection.claims.set(claims);
+            }
             // Handshake messages do not decode as a part of a put.
-            let request = header.decode_message(&bytes[frame_start + HEADER_BYTES..payload_start]).ok();
+            let request = header.decode_message(message).ok();
             request.iter().for_each(&observe_request);
             let put = request.and_then(|request| follow_put(&mut puts, &request, payload));
             let current = faults.borrow().clone();

@@ -3,14 +3,16 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use kvfence_core::credential::{Claims, Rights};
 
 use super::millis;
 use super::tenants::purge_tenant;
 use crate::faults::auditor::AUDITOR_ID;
-use crate::faults::harness::{HITS, Harness, LoadSpec};
+use crate::faults::harness::{FAILED_READS, HITS, Harness, LoadSpec};
 use crate::faults::history::{Operation, Record, Span, Status, read_time, to_micros};
 use crate::faults::load::Workload;
 use crate::faults::load_only::{EXPIRING_TENANT, PURGED_TENANT};
+use crate::faults::proxy::{Faults, Flow};
 use crate::faults::testbed::TestbedConfig;
 
 const MAX_AGE: Duration = Duration::from_secs(3);
@@ -145,4 +147,54 @@ pub fn start_nodes_after_purges(harness: &mut Harness) -> Result<()> {
         (blocks.process_id, blocks.tenant) = (Some(AUDITOR_ID), Some(STREAMED_TENANT.into()));
     });
     harness.audit_copies(&tenants.workload)
+}
+
+/// Two processes are each cut off from another node and fail over, while a third uses all owners.
+pub fn disagree_about_owners(harness: &mut Harness) -> Result<()> {
+    harness.history.append(&Record::MinDuplicateCount(100));
+    let spec = start_tenants(harness)?;
+    let mut cut_off = Vec::new();
+    for index in 0..2 {
+        // The last tenant only tells the proxies whose connection it is.
+        let tenants = [EXPIRING_TENANT, PURGED_TENANT, &format!("client-{index}")].map(String::from).into();
+        let claims = Claims { tenants: Some(tenants), rights: Rights::ReadWrite };
+        let id = harness
+            .start_load(&format!("cut-off-{index}"), &LoadSpec { claims: claims.clone(), ..spec.clone() })?;
+        cut_off.push((id, claims));
+    }
+    harness.run_for(millis(1000));
+    for _ in 0..harness.select_form(2, 4) {
+        harness.add_note("cut off one process from node 0 and another from node 1");
+        let start = read_time();
+        for (links, (_, claims)) in harness.testbed.links.iter().zip(&cut_off) {
+            let claims = Some(claims.clone());
+            links.front.set_faults(Faults {
+                requests: Flow::Hold,
+                responses: Flow::Hold,
+                claims,
+                ..Faults::default()
+            });
+        }
+        audit_past_max_age(harness, &spec.workload)?;
+        // The purge finds the keys on their owners and on the substitutes, and puts in the cut-off connections.
+        purge_tenant(harness, PURGED_TENANT, None, |harness| audit_past_max_age(harness, &spec.workload))?;
+        harness.audit_copies(&spec.workload)?;
+        let span = Span::until_now(start);
+        for (index, &(id, _)) in cut_off.iter().enumerate() {
+            let (node, other_id) = (harness.testbed.get_node_name(index), cut_off[1 - index].0);
+            harness.expect_blocks(format!("hit rate without {node}"), span, HITS, |blocks| {
+                (blocks.process_id, blocks.min_share) = (Some(id), 0.5);
+            });
+            harness.expect_blocks(format!("failed reads of {node}"), span, FAILED_READS, |blocks| {
+                (blocks.process_id, blocks.node) = (Some(id), Some(node.clone()));
+            });
+            harness.expect_blocks(format!("another process's hits from {node}"), span, HITS, |blocks| {
+                (blocks.process_id, blocks.node) = (Some(other_id), Some(node));
+            });
+        }
+        harness.add_note("end the cutoffs, so that readers fall back to the substitutes");
+        harness.testbed.links.iter().for_each(|links| links.front.clear_faults());
+        audit_past_max_age(harness, &spec.workload)?;
+    }
+    Ok(())
 }

@@ -117,6 +117,12 @@ pub const SCENARIOS: &[Scenario] = &[
     )
     .configure_with(copies::set_max_age),
     Scenario::new(
+        "failover",
+        copies::disagree_about_owners,
+        "Clients that disagree about owners, with purges and a maximum age",
+    )
+    .configure_with(copies::set_max_age),
+    Scenario::new(
         "max-age",
         tenants::exceed_max_age,
         "Reads, duplicate puts and slow transfers past a maximum age",

@@ -1,6 +1,7 @@
 //! Faults and purges while a block is on its way between two nodes.
 
 use anyhow::Result;
+use kvfence_core::credential::Claims;
 
 use super::copies::{audit_past_max_age, start_tenants};
 use super::millis;
@@ -103,13 +104,27 @@ fn run_rounds(
     harness.expect_recovery("the interrupted moves").map(drop)
 }
 
+/// Flips bits in the blocks that a draining node sends to the others.
+fn corrupt_moves(harness: &mut Harness, workload: &Workload) -> Result<()> {
+    harness.add_note("drain node 0 through a link that flips bits");
+    let front = &harness.testbed.links[MOVING_NODE].front;
+    let (responses, claims) = (Flow::FlipBits { mean_gap_bytes: 64 << 10 }, Some(Claims::UNRESTRICTED));
+    front.set_faults(Faults { responses, claims, ..Faults::default() });
+    harness.testbed.terminate_node(MOVING_NODE)?;
+    let flip_count = harness.testbed.links[MOVING_NODE].front.get_event_count(Event::FlippedBit);
+    harness.require(flip_count > 0, format!("{flip_count} flipped bits in moves"));
+    release_moves(harness);
+    harness.audit_copies(workload)
+}
+
 pub fn interrupt_drains(harness: &mut Harness) -> Result<()> {
     run_rounds(harness, |harness, index, fault, workload| {
         harness.add_note("drain node 0");
         trap_moves(harness, &[MOVING_NODE], |harness| harness.testbed.begin_termination(MOVING_NODE))?;
         interrupt_moves(harness, index, fault, workload)?;
         harness.testbed.wait_for_exit(MOVING_NODE).map(drop)
-    })
+    })?;
+    corrupt_moves(harness, &harness.create_load_spec().workload)
 }
 
 pub fn interrupt_joins(harness: &mut Harness) -> Result<()> {

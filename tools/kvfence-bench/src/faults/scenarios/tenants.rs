@@ -112,12 +112,12 @@ pub fn purge_blocks(harness: &mut Harness) -> Result<()> {
     let model_version = model.fields.model_version.clone();
     spec.workload.models = vec![model, next_model];
     (spec.workload.prompt_count, spec.workload.prompts_per_second) = (60, 1);
-    harness.start_load("reader", &spec)?;
+    let reader = harness.start_load("reader", &spec)?;
     // This writer's prompts come into use after the purge, so the reader has not stored them by then.
     spec.workload.write_ahead = Some(harness.get_member_timeout() * 2);
     spec.workload.timeout = PURGE_TIMEOUT;
     let writer = harness.start_load("writer", &spec)?;
-    let warm_up = harness.run_for(millis(1500));
+    let warm_up = harness.run_for_requests(&[reader], (millis(1500), 275))?;
     harness.expect_both_sources("before the purges", warm_up, OTHER_TENANT);
     let set_faults = |harness: &Harness, faults: Faults| {
         harness.testbed.links.iter().for_each(|links| links.front.set_faults(faults.clone()));
