@@ -171,3 +171,50 @@ impl OpenPuts {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kvfence_core::lease::Lease;
+    use kvfence_core::ring::Epoch;
+
+    use super::*;
+    use crate::store::Policies;
+    use crate::test_support::{EPOCH, MIB, create_context, create_key, create_namespace};
+
+    #[test]
+    fn only_the_commit_of_a_tenant_with_a_maximum_age_waits_for_the_peers_and_inherits_their_answer() {
+        let (now, peer, key) = (Timestamp::ZERO, Epoch { revision: 2, ..EPOCH }, create_key(1));
+        let mut policies = Policies::default();
+        policies.max_ages.tenants.insert("acme".into(), Duration::from_secs(3600));
+        let node = NodeState::new(create_context(2 * MIB, policies), 1, None);
+        node.begin_epoch(EPOCH, Default::default(), Duration::ZERO, now);
+        node.set_lease(Some(Lease { epoch: EPOCH, expires_at: now + Duration::from_secs(1) }));
+        node.age_inquiries.set_peers([peer].into_iter());
+        let mut puts = OpenPuts::new(Waker::noop().clone());
+        let [limited, other] = ["acme", "other"].map(|tenant| create_namespace(tenant, 1));
+        let [limited_id, other_id] = [&limited, &other].map(|namespace| {
+            let (namespace, timeout) = (namespace.clone(), Duration::MAX);
+            let batch = Batch { epoch: EPOCH, namespace, keys: vec![key], context_count: 0, timeout };
+            let Ok(Reply::Reserved { outcomes, .. }) = puts.reserve(&node, &batch, (None, 0), false, now)
+            else {
+                panic!("expected a reservation")
+            };
+            let ReserveOutcome::Granted(id) = outcomes[0] else { panic!("{outcomes:?}") };
+            puts.receive_data(&node, id, &[1], now);
+            id
+        });
+        let mut commit = |id| puts.commit(&node, (7, id), Checksum::compute(&key, &[1]), now);
+        let committed =
+            Reply::Committed { grant: node.get_grant(now).unwrap(), outcome: CommitOutcome::Committed };
+        assert_eq!([commit(limited_id), commit(other_id)], [Ok(None), Ok(Some(committed.clone()))]);
+        assert!(matches!(commit(limited_id), Err(Rejection::Invalid(_))));
+
+        let (store, round) = (node.get_store().unwrap(), node.age_inquiries.begin_round(peer).unwrap());
+        assert_eq!(round.keys, [(limited.clone(), vec![key])].into());
+        store.limit_remaining_age(&limited, &key, Duration::from_secs(12), now);
+        assert!(puts.take_deferred_reply(&node, now).is_none() && store.get(&limited, &key, now).is_none());
+        node.age_inquiries.finish_round(peer, &round, true);
+        assert_eq!(puts.take_deferred_reply(&node, now), Some((7, committed)));
+        assert_eq!(store.get(&limited, &key, now).unwrap().1.remaining_age, Some(Duration::from_secs(11)));
+    }
+}

@@ -9,8 +9,8 @@ use kvfence_bench::faults::testbed::wait_until;
 use kvfence_client::{Reason, Status, admin};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::credential::{Claims, Rights};
+use kvfence_core::message::moves::MoveRequest;
 use kvfence_core::message::{CommitOutcome, Refusal, Rejection, Reply, Request};
-use kvfence_core::moves::MoveRequest;
 
 use crate::fixture::{Blocks, Fixture, LONG_TIMEOUT};
 
