@@ -7,7 +7,7 @@ releases the GIL, and regaining it from a busy thread takes the switch interval,
 large gaps: vLLM's staged path at 0.19 to 0.49, and transformers restores at 0.07 to 0.60. The other adapters were left as they were.
 
 All figures are from 32 AMD EPYC cores, 3 nodes on loopback, release builds, 8 PyTorch threads and no host cache. No GPU was available.
-[The docs](../docs/engines/README.md#speed) have the current table.
+[The docs](../docs/engines/performance.md#speed) have the current table.
 
 ## Staging
 

@@ -337,21 +337,21 @@ def test_blocks_are_placed_in_runs(model_directory, route):
 
 @tier_only
 def test_window_chunk_with_absent_pages_is_not_stored(cluster, tenant, model_directory, route):
-    """The window has 3 pages and a chunk 2, so the window of the first turn reaches into a further chunk."""
+    """The window has 3 pages and a chunk 2. After a local hit of 14 pages, page 10 is absent."""
     transfer = setup.create_transfer(cluster, tenant, route, host_buffer_bytes=256 << 10)
     config, stages = setup.create_config(model_directory, transfer), [["full", "window"]]
-    for token_count in range(200, 264, 16):
-        first_turn = create_prompt(token_count, token_count)
-        with Engine(config, stages, page_count=1024) as writer:
-            writer.run_prompt(first_turn)
-            # Other traffic replaces the rows of the host buffer.
-            for seed in range(4):
-                writer.run_prompt(create_prompt(seed, 500))
-            purge_tenant(cluster, tenant)
-            assert writer.run_prompt([*first_turn, *PROMPT[:40]]) > 0
-        for length in range(token_count - 64, token_count + 40, 16):
-            with Engine(config, stages) as reader:
-                reader.run_prompt([*first_turn, *PROMPT[:40]][:length])
+    with Engine(config, stages, page_count=1024) as writer:
+        writer.run_prompt(PROMPT[:225])
+        # Other traffic replaces the rows of the host buffer.
+        for seed in range(10, 18):
+            writer.run_prompt(create_prompt(seed, 500))
+        purge_tenant(cluster, tenant)
+        assert writer.run_prompt(PROMPT[:235]) == 224
+    # The window of this prompt has the pages 9 to 11. The first reader stores those that the cache lacks.
+    for _ in range(2):
+        with Engine(config, stages) as reader:
+            hit_tokens = reader.run_prompt(PROMPT[:193])
+    assert hit_tokens == 192
 
 
 @tier_only

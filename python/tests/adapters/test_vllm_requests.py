@@ -1,5 +1,6 @@
 """Which requests use the cache, under vLLM's real scheduler."""
 
+import functools
 import math
 from types import SimpleNamespace
 
@@ -161,6 +162,8 @@ def test_no_option_value_stops_the_engine_or_its_stores(config):
                 engine.run_prompt(PROMPT[:70], extra_args={"kv_transfer_params": options})
             for name in ("kv_transfer_params", "kv_cache_report_mode"):
                 engine.run_prompt(PROMPT[:70], extra_args={name: value})
+        nested = functools.reduce(lambda value, _: [value], range(5000), [])
+        engine.run_prompt(PROMPT[:70], extra_args={"name": nested})
         engine.run_prompt(OTHER_PROMPT)
     assert count_hit_tokens(config, OTHER_PROMPT) == ALL_TOKENS
 

@@ -3,6 +3,7 @@
 import os
 import sys
 import time
+from contextlib import closing
 from dataclasses import replace
 from unittest.mock import ANY, Mock, call
 
@@ -71,6 +72,21 @@ def test_load_writes_only_the_pages_between_the_skipped_ones_and_the_miss(tenant
     load = replace(transfer, page_ids=transfer.page_ids[3:], skipped_page_count=3)
     assert pages.start_load(keys, load, timeout).wait_for_statuses()[:21] == ["hit"] * 20 + ["miss"]
     assert torch.equal(view, expected)
+
+
+def test_layers_with_separate_storages_and_gaps_keep_their_bytes(client, tenant, memory):
+    """As in vLLM's extensible cache, each layer uses only the start of its range of addresses."""
+    ranges = torch.cat([memory.view(LAYER_COUNT, -1)] * 2, dim=1)
+    layers = [torch.from_dlpack(each[: len(each) // 2]).view(PAGE_COUNT, LAYER_BYTES) for each in ranges]
+    layout = PageLayout.from_tensors(layers, PAGE_COUNT, LAYER_BYTES)
+    pages = staging.StagedPages(client, staging.view_layer_span(layers, layout), layout, BLOCK_BYTES, 1)
+    with closing(pages):
+        transfers = create_transfers(tenant)
+        assert run_transfers(pages.start_store, transfers) == {"committed"}
+        ranges.zero_()
+        assert run_transfers(pages.start_load, transfers) == {"hit"}
+    assert torch.equal(torch.cat(layers).view(-1), memory)
+    assert not ranges[:, ranges.shape[1] // 2 :].any()
 
 
 def test_store_of_an_incomplete_block_is_refused(tenant, pages):

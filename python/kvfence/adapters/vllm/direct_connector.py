@@ -7,7 +7,6 @@ import logging
 from dataclasses import dataclass
 from typing import Any, Self
 
-import torch
 from vllm.distributed import get_tensor_model_parallel_rank
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorBase_V1,
@@ -33,7 +32,7 @@ from kvfence.adapters.vllm.pages import (
 )
 from kvfence.adapters.vllm.planner import Planner
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard, create_scheduler_guard
-from kvfence.adapters.vllm.staging import StagedPages
+from kvfence.adapters.vllm.staging import StagedPages, view_layer_span
 from kvfence.adapters.vllm.worker import StepResult, Worker
 from kvfence.adapters.vllm.worker_guard import WorkerGuard
 
@@ -60,17 +59,6 @@ class _ReportMetadata(KVConnectorWorkerMetadata):
     def aggregate(self, other: Self) -> Self:
         self.report.aggregate(other.report)
         return self
-
-
-def _view_layer_span(tensors: list[Any], layout: PageLayout) -> Any:
-    """Return a uint8 tensor from the first byte of the first layer to the last byte of the last.
-
-    In vLLM's extensible cache each layer has its own storage, within one range of addresses that is only
-    partly mapped. The result does not own its memory, and only the bytes of `layout` may be accessed.
-    """
-    first = min(tensors, key=lambda each: each.data_ptr())
-    storage = torch._C._construct_storage_from_data_pointer(first.data_ptr(), first.device, layout.span_bytes)
-    return torch.empty(0, dtype=torch.uint8, device=first.device).set_(storage)
 
 
 class KvfenceConnector(KVConnectorBase_V1):
@@ -193,7 +181,7 @@ class KvfenceConnector(KVConnectorBase_V1):
         layout = PageLayout.from_tensors(tensors, self._kv_cache_config.num_blocks, layer_bytes)
         self._worker_guard.install_hooks()
         self._identity = self._derive_identity(layout)
-        memory = _view_layer_span(tensors, layout)
+        memory = view_layer_span(tensors, layout)
         pages: Pages
         if memory.is_cpu and not self._options.force_staging:
             pages = DirectPages(self._client, memory.numpy(), layout)

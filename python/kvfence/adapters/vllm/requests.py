@@ -5,6 +5,7 @@ on scheduling or after the logits. test_vllm_requests.py lists the other fields 
 """
 
 import functools
+import uuid
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -113,7 +114,11 @@ def isolate_request(request: Any, reason: str) -> None:
         for name, value in (request.kv_transfer_params or {}).items()
         if not str(name).startswith(("remote_", "transfer_id"))
     }
-    request.cache_salt = _ISOLATION_PREFIX + compute_digest(ascii((request.cache_salt, reason, options)))
+    try:
+        description = ascii((request.cache_salt, reason, options))
+    except RecursionError:
+        description = uuid.uuid4().hex
+    request.cache_salt = _ISOLATION_PREFIX + compute_digest(description)
 
 
 def discard_malformed_options(request: Any) -> bool:

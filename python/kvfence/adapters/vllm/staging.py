@@ -38,6 +38,17 @@ class _StagedTransfer:
         return self.statuses
 
 
+def view_layer_span(tensors: list[Any], layout: PageLayout) -> Any:
+    """Return a uint8 tensor from the first byte of the first layer to the last byte of the last.
+
+    In vLLM's extensible cache each layer has its own storage, within one range of addresses that is only
+    partly mapped. The result does not own its memory, and only the bytes of `layout` may be accessed.
+    """
+    first = min(tensors, key=lambda each: each.data_ptr())
+    storage = torch._C._construct_storage_from_data_pointer(first.data_ptr(), first.device, layout.span_bytes)
+    return torch.empty(0, dtype=torch.uint8, device=first.device).set_(storage)
+
+
 def _needs_device_slot(pages: Any) -> bool:
     """Return whether the index kernels of the device of `pages` cannot access host memory."""
     return not pages.is_cpu
