@@ -1,4 +1,4 @@
-"""The tested releases of SGLang."""
+"""The releases of SGLang with which the back end has been tested."""
 
 from kvfence.adapters.releases import Releases
 
