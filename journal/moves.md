@@ -82,14 +82,15 @@ restarted in turn. A drain here removes an eighth of the memory. No run had a wr
 | Clients | Hit rate undisturbed | With the restart | Successful writes |
 |---|---|---|---|
 | This release | 0.847 | 0.837 | 100% |
-| 0.2.0 | 0.851 | 0.818 | 97.9% |
+| 0.2.0, whose load ended before the last restart | 0.851 | 0.781 | 94.6% |
 
 ## What failed
 
 - **Clients of 0.2.0 do use a member of weight 0.** Their rule that a chain's runs avoid each other's nodes looks at a member's
   draw and not at its weight. In a ring of 8 they kept storing on the draining node, each such block restarted the grace period,
-  and two drains took 37 and 51 s. Late commits now restart it only in the first 5 s. In a large ring another member nearly
-  always outranks the draining one.
+  and two drains took 37 and 51 s. Late commits now restart it only in the first 5 s, and a stop takes at most 12.4 s. Such
+  clients still lose those runs while the node waits out its lease. In a large ring another member should nearly always
+  outrank the draining one; that was not measured.
 - **Every block of a drain was queued twice** if it was committed just before the ring change: once by the scan and once as a
   recent commit. Recent commits are now taken before the scan.
 - **No random schedule detected a receiver that ignores the sender's lease,** in 5,000 seeds. A pause that outlasts the sender's
