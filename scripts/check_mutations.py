@@ -90,8 +90,8 @@ PROTECTIONS: dict[str, list[Edit]] = {
         ),
         Edit(
             "node/src/store/block_store.rs",
-            "compute_hash((key, namespace))",
-            "compute_hash((key, (!$OFF).then_some(namespace)))",
+            "create_hasher(namespace)",
+            "create_hasher((!$OFF).then_some(namespace))",
         ),
     ],
     "client-epoch": [Edit(ACCEPTANCE, "self.grant.epoch != self.expected_epoch")],

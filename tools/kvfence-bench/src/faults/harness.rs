@@ -204,6 +204,13 @@ impl Harness {
         Ok(())
     }
 
+    pub fn stop_loads(&mut self) -> Result<()> {
+        while let Some(&id) = self.loads.keys().next() {
+            self.stop_load(id)?;
+        }
+        Ok(())
+    }
+
     /// States that from now until [`Self::end_silence`], no answer of node `index` reaches a client.
     pub fn begin_silence(&mut self, index: usize) {
         self.silence_starts.entry(index).or_insert_with(read_time);
@@ -380,9 +387,7 @@ impl Harness {
 
     /// Stops the load and checks that every node still runs and has released its reservations.
     pub fn finish(mut self) -> Result<()> {
-        while let Some(&id) = self.loads.keys().next() {
-            self.stop_load(id)?;
-        }
+        self.stop_loads()?;
         for index in self.testbed.list_running_nodes() {
             let mut client = self.testbed.connect_directly(index)?;
             wait_until("no reservation is left", || Ok(client.fetch_status()?.memory.reserved_bytes == 0))?;

@@ -1,7 +1,6 @@
 //! Faults and purges while a block is on its way between two nodes.
 
 use anyhow::Result;
-use kvfence_core::credential::Claims;
 
 use super::copies::{audit_past_max_age, start_tenants};
 use super::millis;
@@ -79,24 +78,34 @@ fn interrupt_moves(harness: &mut Harness, index: usize, fault: Fault, workload: 
     Ok(())
 }
 
-/// Runs `round` for each fault, on node 0 and on the other side of its moves.
-fn run_rounds(
-    harness: &mut Harness,
-    round: fn(&mut Harness, usize, Fault, &Workload) -> Result<()>,
-) -> Result<()> {
+/// Starts the nodes that were killed or are leaving again.
+fn restore_ring(harness: &mut Harness) -> Result<()> {
+    let running = harness.testbed.list_running_nodes();
+    for index in (0..harness.testbed.links.len()).filter(|index| !running.contains(index)) {
+        harness.testbed.wait_for_exit(index)?;
+        harness.testbed.respawn_node(index)?;
+    }
+    harness.testbed.wait_for_full_ring()
+}
+
+/// Calls `start_moves` for each fault, which affects node 0 or the other side of its moves.
+fn run_rounds(harness: &mut Harness, start_moves: fn(&mut Harness) -> Result<()>) -> Result<()> {
     harness.history.append(&Record::MinMovedCount(500));
     harness.start_default_loads()?;
+    // Readers still find the trapped blocks on the sender, so no writer takes over their reservations.
+    start_moves(harness)?;
+    harness.add_note("delay a move beyond the sender's lease");
+    harness.run_for(harness.get_member_timeout());
+    release_moves(harness);
+    restore_ring(harness)?;
+
     let workload = start_tenants(harness)?.workload;
     for fault in [Fault::Fence, Fault::Pause, Fault::Kill] {
         for index in [MOVING_NODE, 1] {
             harness.run_for(millis(500));
-            round(harness, index, fault, &workload)?;
-            for index in 0..harness.testbed.links.len() {
-                if harness.testbed.cluster.nodes[index].process.get_exit_status()?.is_some() {
-                    harness.testbed.respawn_node(index)?;
-                }
-            }
-            harness.testbed.wait_for_full_ring()?;
+            start_moves(harness)?;
+            interrupt_moves(harness, index, fault, &workload)?;
+            restore_ring(harness)?;
             harness.audit_copies(&workload)?;
         }
     }
@@ -105,36 +114,33 @@ fn run_rounds(
 }
 
 /// Flips bits in the blocks that a draining node sends to the others.
-fn corrupt_moves(harness: &mut Harness, workload: &Workload) -> Result<()> {
+fn corrupt_moves(harness: &mut Harness) -> Result<()> {
+    // A client would report a damaged block, and its node would remove it before the audit.
+    harness.stop_loads()?;
     harness.add_note("drain node 0 through a link that flips bits");
-    let front = &harness.testbed.links[MOVING_NODE].front;
-    let (responses, claims) = (Flow::FlipBits { mean_gap_bytes: 64 << 10 }, Some(Claims::UNRESTRICTED));
-    front.set_faults(Faults { responses, claims, ..Faults::default() });
+    let flow = Flow::FlipBits { mean_gap_bytes: 64 << 10 };
+    harness.testbed.links[MOVING_NODE].front.set_flows(Flow::Pass, flow);
     harness.testbed.terminate_node(MOVING_NODE)?;
     let flip_count = harness.testbed.links[MOVING_NODE].front.get_event_count(Event::FlippedBit);
     harness.require(flip_count > 0, format!("{flip_count} flipped bits in moves"));
-    release_moves(harness);
-    harness.audit_copies(workload)
+    harness.audit_copies(&harness.create_load_spec().workload)
 }
 
 pub fn interrupt_drains(harness: &mut Harness) -> Result<()> {
-    run_rounds(harness, |harness, index, fault, workload| {
+    run_rounds(harness, |harness| {
         harness.add_note("drain node 0");
-        trap_moves(harness, &[MOVING_NODE], |harness| harness.testbed.begin_termination(MOVING_NODE))?;
-        interrupt_moves(harness, index, fault, workload)?;
-        harness.testbed.wait_for_exit(MOVING_NODE).map(drop)
+        trap_moves(harness, &[MOVING_NODE], |harness| harness.testbed.begin_termination(MOVING_NODE))
     })?;
-    corrupt_moves(harness, &harness.create_load_spec().workload)
+    corrupt_moves(harness)
 }
 
 pub fn interrupt_joins(harness: &mut Harness) -> Result<()> {
-    run_rounds(harness, |harness, index, fault, workload| {
+    run_rounds(harness, |harness| {
         harness.add_note("kill node 0, and start it again once the others have its keys");
         let epoch = harness.testbed.find_epoch(MOVING_NODE);
         harness.testbed.kill_node(MOVING_NODE)?;
         harness.testbed.wait_for_removal(epoch)?;
         harness.run_for(millis(1000));
-        trap_moves(harness, &[1], |harness| harness.testbed.respawn_node(MOVING_NODE))?;
-        interrupt_moves(harness, index, fault, workload)
+        trap_moves(harness, &[1], |harness| harness.testbed.respawn_node(MOVING_NODE))
     })
 }
