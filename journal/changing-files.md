@@ -25,3 +25,19 @@ which secrets its client proved, and ends when none is left. A client replaces i
 Any line of 16 bytes was a secret, so a comment was a guessable one. Ignoring `#` lines fixes one syntax. Accepting only base64 would
 fix all, but refuses every passphrase of 0.1.0. The parser refuses the lines that look like comments instead, and `literal:` keeps
 any old secret and its tokens. One case cannot be decided: an unmarked note beside a passphrase looks like a second passphrase.
+
+## Incomplete files
+
+Two polls were not enough. A writer that stalls or fails leaves its part for as long as it likes: an empty configuration file dropped all maximum ages,
+and the first 16 bytes of a secret were a secret. No content proves that a file is complete, because the end of any valid file can be missing.
+
+| Option | Verdict |
+|---|---|
+| Wait longer | A failed writer never finishes |
+| A read lease, which fails while a writer has the file open | Sees no failed writer, needs the file's owner, and sends signals |
+| An end marker, or `none` in place of a removed limit | Exact, but breaks every removal and every secret without a line end, also from Kubernetes |
+| **Trust a file that replaced the previous one; check a write in place against the previous value** | Renames and Kubernetes work as before |
+
+A write in place is refused if it removes a limit, raises the default maximum age, shortens a certificate chain, or ends in a number or a new secret
+without a line end. A token has no valid part. A secret file or an authority file that ends after a whole entry is accepted, because it is also how an
+entry is revoked. The first read at start has nothing to compare with. A file that is deleted and partly written again between two polls can pass as replaced.

@@ -174,8 +174,18 @@ Both runs shared 32 cores and a disk with a load average of about 50, and neithe
   and a node lost its lease with no fault injected. A stalled disk under etcd is the likely cause.
 - `purge`, pinned to two of those cores, had 12 of the 100 cached hits that it needs before the purges. Its reader made a fifth of its calls.
 
+Both were reproduced later, with the short forms:
+
+| Change | Before | After | Remedy |
+|---|---|---|---|
+| `purge` at a fifth of the request rate | 10 cached hits | 1,264 | The period waits for a number of requests, and not only for time |
+| `node-crash` at 40% of the request rate | Hit rate of 91.2% | 96.6% | The same |
+| `node-crash`, with every tenth `fdatasync` of etcd delayed by 1.5 s | 41.0%, and every node lost its lease | 97.9% | The tests' etcd does not sync |
+
+A lower request rate alone does not explain 84.2%, which was the first guess.
+
 ## Not covered
 
 - Frozen and drifting clocks, which only the simulation has.
 - A cutoff of one node's outgoing connections to its peers. The proxies cannot tell which node a connection comes from.
-- Commits on the wire under TLS.
+- Commits and moves on the wire under TLS.
