@@ -24,11 +24,11 @@ pub struct PolicyOptions {
     #[arg(value_parser = |text: &str| parse_tenant_limit(text, |size| size.parse::<ByteSize>().map_err(anyhow::Error::msg)))]
     pub tenant_quota: Vec<(String, ByteSize)>,
 
-    /// Time after its commit at which a block of a tenant without --tenant-max-age is erased [default: no limit]
+    /// Time after its put at which a block of a tenant without --tenant-max-age is erased [default: no limit]
     #[arg(long, env = "KVFENCE_DEFAULT_TENANT_MAX_AGE", value_name = "DURATION", value_parser = parse_max_age)]
     pub default_tenant_max_age: Option<Duration>,
 
-    /// Time after its commit at which one tenant's block is erased; repeat it or separate values with commas
+    /// Time after its put at which one tenant's block is erased; repeat it or separate values with commas
     #[arg(long, env = "KVFENCE_TENANT_MAX_AGE", value_name = "TENANT=DURATION", value_delimiter = ',')]
     #[arg(value_parser = |text: &str| parse_tenant_limit(text, parse_max_age))]
     pub tenant_max_age: Vec<(String, Duration)>,

@@ -24,7 +24,7 @@ impl<T: Copy> TenantLimits<T> {
 pub struct Policies {
     /// The most arena bytes that a tenant holds.
     pub quotas: TenantLimits<u64>,
-    /// The time after its commit at which a block is no longer readable.
+    /// The time after its put at which a block is no longer readable.
     pub max_ages: TenantLimits<Duration>,
 }
 
