@@ -100,8 +100,8 @@ fn silent_member_gets_one_ping_and_no_ticks_however_many_calls_meet_it() {
             match action {
                 Action::Connect { connection, .. } => state.handle_connected(now, connection),
                 Action::Watch { connection } => watched.push(connection),
-                Action::Send { connection, request: Request::Ping { payload_bytes }, .. } => {
-                    assert!(payload_bytes == 0 && pinged.insert(connection));
+                Action::Send { connection, request: Request::GetLinkRate, .. } => {
+                    assert!(pinged.insert(connection));
                 }
                 Action::Send { request, .. } => assert!(
                     matches!(request, Request::Probe { .. } | Request::ReportPrefixes { .. }),

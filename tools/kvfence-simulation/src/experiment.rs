@@ -13,10 +13,10 @@ use crate::network::Link;
 use crate::workload::{CallRecord, Workload};
 use crate::world::World;
 
-/// The time after a change that the figures leave out.
+/// The length of [`Report::onset`], and the time that a recovery from overload may take.
 const SETTLING_TIME: Duration = Duration::from_secs(2);
-/// Clients first run without requests, because a new client is slower to give up on a node.
-const IDLE_TIME: Duration = Duration::from_secs(30);
+/// Clients connect before their first request.
+const IDLE_TIME: Duration = Duration::from_secs(1);
 const WARMUP_TIME: Duration = Duration::from_secs(5);
 /// The reference deployment, which has the peak load.
 const REFERENCE_NODE_COUNT: usize = 48;
@@ -81,6 +81,9 @@ pub struct Setup {
     /// The duration of the scenario in simulated seconds
     #[arg(long, default_value_t = 12)]
     pub seconds: u64,
+    /// The first seconds of the scenario, which the settled figures leave out
+    #[arg(long, default_value_t = 2)]
+    pub settling_seconds: u64,
     /// The simulated seconds after the scenario, in which its fault has ended unless it is a kill
     #[arg(long, default_value_t = 0)]
     pub recovery_seconds: u64,
@@ -160,15 +163,17 @@ impl fmt::Display for Figures {
 pub struct Report {
     /// From just before the scenario's start, which includes the calls that it interrupts, until 2 s after it.
     pub onset: Figures,
-    /// From then until the scenario's end.
+    /// From [`Setup::settling_seconds`] until the scenario's end.
     pub settled: Figures,
     /// Only for [`Scenario::TripleLoad`]: the 2 s that begin 2 s after its end.
     pub recovered: Option<Figures>,
     /// From the scenario's start until the end of [`Setup::recovery_seconds`]. The recomputation is its
     /// `compute_seconds` minus those of [`Scenario::NoFault`].
     pub total: Figures,
-    /// The control messages and health transitions during the scenario, by name.
+    /// The control messages and changes of circuit breakers during the scenario, by name.
     pub event_counts: BTreeMap<&'static str, u64>,
+    /// The same after the scenario.
+    pub recovery_event_counts: BTreeMap<&'static str, u64>,
 }
 
 impl Report {
@@ -195,6 +200,7 @@ impl Setup {
         }
         let recovery_time = Duration::from_secs(self.recovery_seconds);
         world.run_for(if has_recovery { recovery_time.max(2 * SETTLING_TIME) } else { recovery_time });
+        let recovery_event_counts = world.take_event_counts();
         (0..world.context.groups.len()).for_each(|index| world.set_load_factor(index, 0.0));
         world.run_for(2 * Workload::PEAK.timeout);
         assert!(
@@ -208,10 +214,11 @@ impl Setup {
         );
         Report {
             onset: compute(start - Duration::from_millis(100)..start + SETTLING_TIME),
-            settled: compute(start + SETTLING_TIME..end),
+            settled: compute(start + Duration::from_secs(self.settling_seconds)..end),
             recovered: has_recovery.then(|| compute(end + SETTLING_TIME..end + 2 * SETTLING_TIME)),
             total: compute(start..end + recovery_time),
             event_counts,
+            recovery_event_counts,
         }
     }
 

@@ -37,7 +37,7 @@ fn print_reports(scenarios: &[Scenario], setup: &Setup) {
     let reference = (!setup.compute_time_per_block.is_zero()).then(|| setup.run_scenario(Scenario::NoFault));
     for &scenario in scenarios {
         let report = setup.run_scenario(scenario);
-        println!("{scenario:?}\n  first 2 s: {}\n  after 2 s: {}", report.onset, report.settled);
+        println!("{scenario:?}\n  first 2 s: {}\n  settled: {}", report.onset, report.settled);
         report.recovered.iter().for_each(|figures| println!("  recovered: {figures}"));
         if let Some(reference) = &reference {
             println!(

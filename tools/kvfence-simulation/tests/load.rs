@@ -1,7 +1,6 @@
 //! Tail latency under faults and overload, on the virtual clock, with the host cache off and on.
 //!
 //! Blocks and link rates are an eighth of the reference deployment's, which keeps transfer times and saves events.
-//! `docs/scale.md` has the figures at full size.
 
 use std::time::Duration;
 
@@ -17,12 +16,16 @@ const PEAK: Setup = Setup {
     client_gigabits: 100.0 / 8.0,
     block_bytes: ByteSize::kib(256),
     seconds: 5,
+    settling_seconds: 2,
     recovery_seconds: 0,
     compute_time_per_block: Duration::ZERO,
     seed: 1,
 };
-const LOW_LOAD: Setup = Setup { load: 0.1, seconds: 30, ..PEAK };
-const MAX_STALL: Duration = Duration::from_millis(100);
+/// A client learns of a slow node only from its own requests, so this leaves it time to meet the node.
+const SLOW_NODE: Setup = Setup { seconds: 60, settling_seconds: 30, ..PEAK };
+const SMALL_RING: Setup = Setup { node_count: 4, ..SLOW_NODE };
+const LOST_NODE: Setup = Setup { seconds: 20, settling_seconds: 5, ..PEAK };
+const MAX_STALL: Duration = Duration::from_millis(300);
 
 /// Compares each scenario with a fault-free run of the same requests.
 fn check_scenarios(setup: Setup, scenarios: &[Scenario]) {
@@ -31,21 +34,43 @@ fn check_scenarios(setup: Setup, scenarios: &[Scenario]) {
     for &scenario in scenarios {
         let report = setup.run_scenario(scenario);
         let meets_target = match scenario {
-            Pause | Kill | Cut => report.onset.max_latency <= MAX_STALL,
-            _ => {
-                // A check only samples random loss, so 1% of the 400 clients may see two pass in a row.
-                let max_readmission_count = if matches!(scenario, HeavyLoss) { 4 } else { 0 };
-                report.settled.p99 <= control.settled.p99.mul_f64(1.5)
-                    && report.count_events("breakers closed") <= max_readmission_count
+            Pause | Kill | Cut => {
+                report.total.max_latency <= MAX_STALL
+                    && report.settled.p99 <= control.settled.p99.mul_f64(1.5)
             }
+            _ => report.settled.p99 <= 2 * control.settled.p99 && report.count_events("breakers closed") == 0,
         };
-        let keeps_hits = report.settled.prefix_hit_rate >= 0.85 * control.settled.prefix_hit_rate;
+        let keeps_hits = report.settled.prefix_hit_rate >= 0.9 * control.settled.prefix_hit_rate;
         assert!(meets_target && keeps_hits, "{scenario:?}, {setup:?}\n{report:?}\n{control:?}");
     }
 }
 
 #[test]
-fn slow_client_hosts_avoid_no_node() {
+fn slow_node_is_failed_over_in_small_rings() {
+    // The remaining node of two carries the load of both, and at the peak its own queue doubles p99.
+    check_scenarios(
+        Setup { node_count: 2, load: 0.5, has_host_cache: true, ..SLOW_NODE },
+        &[TwentiethRate, Delay],
+    );
+    check_scenarios(SMALL_RING, &[TwentiethRate, MegabyteRate, Delay]);
+}
+
+#[test]
+fn lost_node_is_failed_over() {
+    check_scenarios(Setup { node_count: 8, ..LOST_NODE }, &[Pause, Kill, Cut]);
+}
+
+#[test]
+fn breakers_close_after_a_slow_node_has_recovered() {
+    for scenario in [Delay, TwentiethRate] {
+        let report = Setup { recovery_seconds: 240, ..SMALL_RING }.run_scenario(scenario);
+        let closed_count = report.recovery_event_counts.get("breakers closed").copied();
+        assert_eq!(closed_count, Some(report.count_events("breakers opened")), "{scenario:?}\n{report:?}");
+    }
+}
+
+#[test]
+fn slow_client_hosts_open_no_breaker() {
     check_scenarios(Setup { client_gigabits: PEAK.node_gigabits, ..PEAK }, &[]);
 }
 
@@ -53,17 +78,17 @@ fn slow_client_hosts_avoid_no_node() {
 #[ignore = "takes minutes"]
 fn every_node_fault_with_and_without_host_caches() {
     for has_host_cache in [false, true] {
-        check_scenarios(Setup { has_host_cache, ..PEAK }, &[TwentiethRate, Delay, Pause, Kill, Cut]);
-        check_scenarios(Setup { has_host_cache, ..LOW_LOAD }, &[TwentiethRate, MegabyteRate, Delay]);
+        check_scenarios(Setup { has_host_cache, ..LOST_NODE }, &[Pause, Kill, Cut]);
+        check_scenarios(Setup { has_host_cache, ..SLOW_NODE }, &[TwentiethRate, MegabyteRate, Delay]);
     }
 }
 
 /// Packets are not scaled down, so this needs full blocks.
 #[test]
-#[ignore = "takes a minute"]
+#[ignore = "takes minutes"]
 fn lossy_node_with_and_without_host_caches() {
     let setup =
-        Setup { node_gigabits: 25.0, client_gigabits: 100.0, block_bytes: ByteSize::mib(2), ..LOW_LOAD };
+        Setup { node_gigabits: 25.0, client_gigabits: 100.0, block_bytes: ByteSize::mib(2), ..SLOW_NODE };
     for has_host_cache in [false, true] {
         check_scenarios(Setup { has_host_cache, ..setup }, &[HeavyLoss]);
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::action::NodeId;
 
 /// About the number of nodes that one restore asks, so that the baseline follows a change at once.
-const NODE_COUNT: usize = 16;
+const WINDOW_LENGTH: usize = 16;
 
 /// The latest cost, such as a round trip, of each of the nodes that answered last.
 #[derive(Default)]
@@ -14,7 +14,7 @@ pub(super) struct Baseline(VecDeque<(NodeId, f64)>);
 impl Baseline {
     pub(super) fn record_cost(&mut self, node: NodeId, cost: f64) {
         self.remove_node(node);
-        self.0.truncate(NODE_COUNT - 1);
+        self.0.truncate(WINDOW_LENGTH - 1);
         self.0.push_front((node, cost));
     }
 
@@ -36,7 +36,7 @@ mod tests {
 
     #[test]
     fn slow_node_stands_out_unless_over_half_are_slow() {
-        for node_count in 2..=NODE_COUNT as u64 {
+        for node_count in 2..=WINDOW_LENGTH as u64 {
             for slow_count in 1..=node_count {
                 let mut baseline = Baseline::default();
                 for index in (0..3 * node_count).map(|index| index % node_count) {

@@ -25,6 +25,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(50);
 /// pings cannot show a fault that only payload meets.
 const MIN_HOLD_TIME: Duration = Duration::from_millis(100);
 const MAX_HOLD_TIME: Duration = Duration::from_secs(30);
+/// A slow link passes its pings while the other nodes, which have its load, are briefly backlogged.
+const SLOW_LINK_HOLD_TIME: Duration = Duration::from_secs(10);
 
 /// What a ping showed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,14 +130,18 @@ impl CircuitBreaker {
     /// Opens the breaker at once. The node is not pinged before `retry_at`.
     pub(super) fn handle_unreachable(&mut self, reason: Reason, retry_at: Timestamp, now: Timestamp) {
         self.open(Cause::Unreachable(reason), now);
+        // A very slow link also looks like silence.
+        self.asks_for_rate |= reason == Reason::NodeStalled;
         if matches!(self.ping, Ping::Unneeded | Ping::Due(_)) {
             self.ping = Ping::Due(retry_at);
         }
     }
 
-    /// Handles the loss of the ping's connection. The next one can be opened at `retry_at`.
-    pub(super) fn handle_lost_ping(&mut self, retry_at: Timestamp) {
+    /// Handles the loss of the ping's connection. The next one can be opened at `retry_at`. A node that does not
+    /// know the request for its rate closes the connection, so it then gets a plain ping.
+    pub(super) fn handle_lost_ping(&mut self, reason: Reason, retry_at: Timestamp) {
         self.contradicted_since = None;
+        self.asks_for_rate &= reason == Reason::NodeStalled;
         self.ping = if self.cause.is_some() { Ping::Due(retry_at) } else { Ping::Unneeded };
     }
 
@@ -153,6 +159,9 @@ impl CircuitBreaker {
                 (self.cause, self.contradicted_since, self.closed_at) = (None, None, Some(now));
             }
             Some(_) => self.cause = Some(Cause::Degraded(verdict)),
+        }
+        if self.cause == Some(Cause::Degraded(Verdict::SlowLink)) {
+            self.hold_time = self.hold_time.max(SLOW_LINK_HOLD_TIME);
         }
         let interval = match (self.cause, verdict) {
             (None, Verdict::Late) => Duration::ZERO,
@@ -231,7 +240,7 @@ mod tests {
         assert_eq!(breaker.poll_timeout(PING_TIMEOUT), Some(now + PING_TIMEOUT));
         assert_eq!(breaker.handle_timeout(now + PING_TIMEOUT), BreakerAction::Reconnect);
         assert_eq!(breaker.poll_timeout(PING_TIMEOUT), None);
-        breaker.handle_lost_ping(now + 2 * PING_TIMEOUT);
+        breaker.handle_lost_ping(Reason::NodeStalled, now + 2 * PING_TIMEOUT);
         assert_eq!(breaker.poll_timeout(PING_TIMEOUT), Some(now + 2 * PING_TIMEOUT));
     }
 

@@ -41,7 +41,7 @@ impl State {
                 match request.pending {
                     Pending::Ping if reason != Reason::EpochRemoved => {
                         let retry_at = state.pool.find_next_connect_time(node).unwrap_or(now);
-                        state.update_breaker(node, |breaker| breaker.handle_lost_ping(retry_at));
+                        state.update_breaker(node, |breaker| breaker.handle_lost_ping(reason, retry_at));
                     }
                     Pending::Ring { attempt_id } => {
                         state.discovery.handle_answer(attempt_id, Err((reason, None)), false, now)
