@@ -26,6 +26,8 @@ const FALLBACK_PERIOD: Duration = Duration::from_secs(60);
 const MAX_CANDIDATE_COUNT: usize = 4;
 /// A reply is late if it takes the stall timeout divided by this, 40 ms by default, longer than the baseline.
 const LATE_DIVISOR: u32 = 5;
+/// The round trips in which TCP opens its window for a get. That time says nothing about the link's rate.
+const SLOW_START_ROUND_TRIPS: u32 = 4;
 /// A link is slow if the baseline is this many times as fast. A get cannot be faster than its node's link, so a
 /// healthy link is at least as fast as the baseline, however busy it is.
 const SLOW_LINK_FACTOR: f64 = 2.0;
@@ -46,8 +48,9 @@ struct Node {
     joined_at: Option<Timestamp>,
     /// Its last weight other than 0.
     weight: Option<u32>,
-    /// The wait that it last announced.
+    /// The wait that it last announced, and the round trip of that reply.
     wait: Duration,
+    round_trip: Duration,
     cache_weight: CacheWeight,
 }
 
@@ -103,11 +106,6 @@ impl Router {
 
     pub(super) fn view(&self) -> &Arc<View> {
         &self.view
-    }
-
-    /// A request that takes longer than this prompts a ping.
-    pub(super) fn late_threshold(&self) -> Duration {
-        self.late_threshold
     }
 
     pub(super) fn install_ring(&mut self, ring: Arc<Ring>, now: Timestamp) -> RingChange {
@@ -216,11 +214,11 @@ impl Router {
         self.nodes[&id].cache_weight
     }
 
-    /// Records the wait that the node announced for a get.
-    pub(super) fn record_wait(&mut self, id: NodeId, wait: Duration, now: Timestamp) {
-        self.nodes.get_mut(&id).expect("an open connection has a node").wait = wait;
-        if wait > self.late_threshold {
-            self.request_ping(id, true, now);
+    /// Records that a get has taken, or is announced to wait, `duration`. A long one prompts a ping, which shows that
+    /// the node is running and how fast its link is.
+    pub(super) fn record_get_delay(&mut self, id: NodeId, duration: Duration, now: Timestamp) {
+        if let Some(excess) = duration.checked_sub(self.late_threshold) {
+            self.request_ping(id, excess > self.nodes[&id].round_trip * SLOW_START_ROUND_TRIPS, now);
         }
     }
 
@@ -238,8 +236,11 @@ impl Router {
         commits.iter_mut().flatten().for_each(|commit| *commit = node.cache_weight.scale_popularity(*commit));
     }
 
-    /// Records the round trip of a call's request that the node answers at once.
-    pub(super) fn record_round_trip(&mut self, id: NodeId, round_trip: Duration, now: Timestamp) {
+    /// Records the round trip of a probe or an admission, and the wait that it announced.
+    pub(super) fn record_reply(&mut self, id: NodeId, round_trip: Duration, wait: Duration, now: Timestamp) {
+        let node = self.nodes.get_mut(&id).expect("an open connection has a node");
+        (node.round_trip, node.wait) = (round_trip, wait);
+        self.record_get_delay(id, wait, now);
         self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64());
         if self.is_late(id, round_trip) {
             self.request_ping(id, false, now);
@@ -277,7 +278,7 @@ impl Router {
         }
     }
 
-    pub(super) fn request_ping(&mut self, id: NodeId, asks_for_rate: bool, now: Timestamp) {
+    fn request_ping(&mut self, id: NodeId, asks_for_rate: bool, now: Timestamp) {
         self.update_breaker(id, |breaker| breaker.request_ping(asks_for_rate, now));
     }
 

@@ -3,6 +3,8 @@
 //! The loss of a connection says nothing about its node: its requests move to another one. A breaker opens if no
 //! connection can be opened, or if the node stalls.
 
+use std::time::Duration;
+
 use kvfence_core::checksum::Checksum;
 use kvfence_core::message::{Request, ReservationId};
 use kvfence_core::time::Timestamp;
@@ -116,25 +118,23 @@ impl State {
         self.lose_blocks(blocks, reason, true);
     }
 
-    /// Ends the prefix at each get of the connection that a busy node has left waiting for too long. A get that is
-    /// merely slow prompts a ping, which shows that the node is running and how fast its link is.
+    /// Ends the prefix at each get of the connection that a busy node has left waiting for too long.
     fn review_gets(&mut self, id: ConnectionId) {
         let Some((node, table)) = self.pool.find_open(id) else { return };
-        let (mut is_slow, mut overdue_gets) = (false, Vec::new());
+        let (mut longest_age, mut overdue_gets) = (Duration::ZERO, Vec::new());
         for (request_id, request) in table.iter_requests() {
             if let Pending::Get(get) = &request.pending
                 && let Some(Call::Restore(restore)) = self.calls.get(&get.call)
             {
-                is_slow |=
-                    get.admission.is_some() && self.now > request.sent_at + self.router.late_threshold();
+                if get.admission.is_some() {
+                    longest_age = longest_age.max(self.now.duration_since(request.sent_at));
+                }
                 if restore.is_get_overdue(get, request.sent_at, self.now) {
                     overdue_gets.push((request_id, request.pending.list_blocks()));
                 }
             }
         }
-        if is_slow {
-            self.router.request_ping(node, true, self.now);
-        }
+        self.router.record_get_delay(node, longest_age, self.now);
         for (request_id, blocks) in overdue_gets {
             self.lose_blocks(blocks, Reason::Overloaded, false);
             self.pool.cancel_get(id, request_id);

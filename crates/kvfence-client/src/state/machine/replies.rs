@@ -95,8 +95,7 @@ impl State {
         }
         if let Reply::Probed { wait, .. } | Reply::Admitted { wait, .. } = reply {
             let round_trip = self.pool.record_round_trip(id, origin.sent_at, now);
-            self.router.record_round_trip(node, round_trip, now);
-            self.router.record_wait(node, wait, now);
+            self.router.record_reply(node, round_trip, wait, now);
         }
         if let Reply::Probed { demand_bytes, commits, .. } = &mut reply {
             self.router.record_demand(node, *demand_bytes, commits, now);
