@@ -96,6 +96,10 @@ restarted in turn. A drain here removes an eighth of the memory. No run had a wr
 - **No random schedule detected a receiver that ignores the sender's lease,** in 5,000 seeds. A pause that outlasts the sender's
   lease also ends the receiver's, whose own check then hides the defect. It takes a get in the last second of the sender's
   lease and a short pause of the receiver, which is now a schedule of its own.
+- **A cold start of 480 nodes opened a connection between every two of them,** because each joiner asked every member. A slow
+  proxy before 30 of the nodes ran out of its 20,000 descriptors: pulls timed out and were repeated every second. A joiner now asks
+  8 members, and the rest once one has a block for it, and the pause between attempts doubles. Members announce their blocks in
+  any case, so an unlucky sample only makes the joiner ready early.
 
 ## Limits
 

@@ -120,7 +120,7 @@ impl Exchange {
             }
             (State::Waiting(_), Reply::Pong { .. }) if !self.is_pull => Outcome::Complete,
             (&mut State::Waiting(listed_at), Reply::Offer(Some(offer))) if self.is_pull => {
-                self.rebalancer.incoming.lock().set_pending_count(self.peer.epoch, offer.pending_count);
+                self.rebalancer.incoming.lock().record_offer(self.peer.epoch, offer.pending_count);
                 if !offer.blocks.is_empty() {
                     self.state = State::Fetching(Fetch::new(self.peer.epoch, offer, listed_at));
                     return;

@@ -15,8 +15,13 @@ use super::outcome::Outcome;
 pub(crate) const MAX_RUNNING_PULLS: usize = 2;
 /// A new member counts as filled after this time, even if a member still has blocks for it.
 pub(super) const FILL_TIMEOUT: Duration = Duration::from_secs(60);
-/// The pause after a failed pull, which keeps a silent member from occupying a pull all the time.
+/// A new member asks this many members, and the others only once one has a block for it. A cold start would
+/// otherwise open a connection between every two nodes.
+pub(super) const SAMPLE_COUNT: usize = 8;
+/// The first pause after a failed pull, which keeps a silent member from occupying a pull all the time.
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
+/// A pause doubles this often while pulls get no offer.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
 
 /// A member that may have blocks for this node.
 struct Source {
@@ -25,6 +30,7 @@ struct Source {
     /// The receipt that the next pull sends first.
     receipt: Option<Receipt>,
     next_pull_at: Timestamp,
+    backoff_exponent: u32,
     is_running: bool,
     /// Whether the member has announced blocks since the running pull began.
     is_announced: bool,
@@ -39,10 +45,16 @@ impl Source {
             pending_count: 0,
             receipt: None,
             next_pull_at: Timestamp::ZERO,
+            backoff_exponent: 0,
             is_running: false,
             is_announced: false,
             is_initial,
         }
+    }
+
+    fn delay_pull(&mut self, first_delay: Duration, now: Timestamp) {
+        self.next_pull_at = now + first_delay * (1 << self.backoff_exponent);
+        self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);
     }
 }
 
@@ -51,6 +63,8 @@ pub(super) struct Incoming {
     ring: Arc<Ring>,
     /// The sources take turns in this order.
     sources: VecDeque<Source>,
+    /// The members at this node's join that are not in the sample.
+    unsampled: Vec<Member>,
     running_count: usize,
     /// `None` before the first ring.
     fill_deadline: Option<Timestamp>,
@@ -58,13 +72,21 @@ pub(super) struct Incoming {
 }
 
 impl Incoming {
-    /// A new member asks all others, so it learns when it has all its blocks. A draining one takes none.
+    /// A new member asks the others, so it learns when it has all its blocks. A draining one takes none.
     pub(super) fn follow_ring(&mut self, ring: &Arc<Ring>, own_index: usize, now: Timestamp) {
         if self.fill_deadline.is_none() {
             self.fill_deadline = Some(now + FILL_TIMEOUT);
             // Members that join together start with different sources.
             let others = ring.members[own_index + 1..].iter().chain(&ring.members[..own_index]);
-            self.sources.extend(others.map(|member| Source::new(member, true)));
+            // Members that join together often have adjacent names, so the sample spans the ring.
+            let step = (ring.members.len() - 1).div_ceil(SAMPLE_COUNT);
+            for (index, member) in others.enumerate() {
+                if index % step == 0 {
+                    self.sources.push_back(Source::new(member, true));
+                } else {
+                    self.unsampled.push(member.clone());
+                }
+            }
         }
         (self.ring, self.is_draining) = (ring.clone(), ring.members[own_index].weight == 0);
         self.sources.retain(|source| !self.is_draining && ring.contains_epoch(&source.member.epoch));
@@ -72,6 +94,7 @@ impl Incoming {
 
     /// An announcement from outside the ring is ignored. Its sender repeats it.
     pub(super) fn handle_announcement(&mut self, sender: Epoch, block_count: u64) {
+        self.extend_sample();
         let member = self.ring.members.iter().find(|member| member.epoch == sender);
         let Some(member) = member.filter(|_| !self.is_draining) else { return };
         let index = self.find_index(sender).unwrap_or_else(|| {
@@ -81,6 +104,15 @@ impl Incoming {
         let source = &mut self.sources[index];
         (source.pending_count, source.is_announced, source.next_pull_at) =
             (block_count, true, Timestamp::ZERO);
+    }
+
+    /// Adds the members outside the sample, unless the sample has already shown that there is nothing to wait for.
+    fn extend_sample(&mut self) {
+        let mut members = std::mem::take(&mut self.unsampled);
+        if !members.is_empty() && self.sources.iter().any(|source| source.is_initial) {
+            members.retain(|member| self.ring.contains_epoch(&member.epoch));
+            self.sources.extend(members.iter().map(|member| Source::new(member, true)));
+        }
     }
 
     fn find_index(&self, sender: Epoch) -> Option<usize> {
@@ -100,9 +132,13 @@ impl Incoming {
         pulls
     }
 
-    pub(super) fn set_pending_count(&mut self, sender: Epoch, block_count: u64) {
+    /// Records that `sender` has `block_count` blocks left, including those of its offer.
+    pub(super) fn record_offer(&mut self, sender: Epoch, block_count: u64) {
         if let Some(index) = self.find_index(sender) {
-            self.sources[index].pending_count = block_count;
+            (self.sources[index].pending_count, self.sources[index].backoff_exponent) = (block_count, 0);
+        }
+        if block_count > 0 {
+            self.extend_sample();
         }
     }
 
@@ -115,8 +151,8 @@ impl Incoming {
             Outcome::Complete if source.is_announced => source.is_initial = false,
             Outcome::Complete | Outcome::Unsupported => return,
             Outcome::Yielded(receipt) => source.receipt = Some(receipt),
-            Outcome::Postponed => source.next_pull_at = now + POLL_INTERVAL,
-            Outcome::Failed => source.next_pull_at = now + FAILURE_DELAY,
+            Outcome::Postponed => source.delay_pull(POLL_INTERVAL, now),
+            Outcome::Failed => source.delay_pull(FAILURE_DELAY, now),
         }
         source.is_running = false;
         self.sources.push_back(source);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cluster::{BLOCK_COUNT, Cluster};
 
-use super::incoming::{FILL_TIMEOUT, MAX_RUNNING_PULLS};
+use super::incoming::{FILL_TIMEOUT, MAX_RUNNING_PULLS, SAMPLE_COUNT};
 use super::outgoing::{GRACE_PERIOD, SUBSTITUTE_IDLE_TIME};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -41,6 +41,25 @@ fn joiner_runs_a_bounded_number_of_pulls() {
     let joiner = cluster.add_node();
     let exchanges = cluster.poll_node(joiner);
     assert_eq!((exchanges.len(), cluster.poll_node(joiner).len()), (MAX_RUNNING_PULLS, 0));
+}
+
+#[test]
+fn cold_start_takes_a_bounded_number_of_exchanges_for_each_node() {
+    let node_count = 30;
+    // An exchange is repeated if the other node has yet to see the ring.
+    assert!(Cluster::new(node_count).exchange_count <= 2 * SAMPLE_COUNT * node_count);
+}
+
+#[test]
+fn joiner_of_a_large_ring_waits_for_members_outside_its_sample() {
+    let mut cluster = Cluster::with_blocks(SAMPLE_COUNT + 2);
+    cluster.nodes[1].is_silent = true;
+    let joiner = cluster.add_node();
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_progress(joiner).is_filling);
+    cluster.nodes[1].is_silent = false;
+    cluster.run_for(5 * SECOND);
+    assert!(!cluster.get_progress(joiner).is_filling && cluster.count_owned_blocks() == BLOCK_COUNT);
 }
 
 #[test]
