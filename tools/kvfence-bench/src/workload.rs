@@ -61,6 +61,9 @@ pub struct WorkloadOptions {
     /// Selects the prompts, the arrivals and the tails [default: random]
     #[arg(long, value_name = "N", default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
+    /// Selects other arrivals and tails for the same prompts [default: the seed]
+    #[arg(long, value_name = "N")]
+    pub request_seed: Option<u64>,
     /// Timeout of each call [default: 1s, or the trace's deadline_ms]
     #[arg(long, value_parser = humantime::parse_duration)]
     pub deadline: Option<Duration>,
@@ -82,6 +85,7 @@ impl WorkloadOptions {
             zipf_exponent: self.zipf_exponent,
             shared_leading_blocks: self.shared_leading_blocks,
             deadline: self.deadline.unwrap_or(scaled.deadline),
+            request_seed: self.request_seed.unwrap_or(self.seed),
             ..scaled
         })
     }
