@@ -60,6 +60,7 @@ async fn serve_requests(
     thread_index: usize,
 ) -> Result<(), ConnectionError> {
     let (send_queue, local, peer) = (SendQueue::new(&stream), stream.local_addr()?, stream.peer_addr()?);
+    let ring_change_count = node.state.get_ring_change_count();
     // The handshake's state is large and short-lived, so it is not part of this future.
     let handshake = timeout(HANDSHAKE_TIMEOUT, Box::pin(access.accept(stream)));
     let (Connection { receiver, sender }, claims) =
@@ -69,7 +70,13 @@ async fn serve_requests(
     let _same_host_reader = is_same_host.then(|| node.state.metrics.same_host_readers.insert(local, peer));
     let route = Route { thread_index, host, is_same_host, segment_bytes: send_queue.get_segment_bytes() };
     let max_write_bytes = if is_same_host { MAX_SAME_HOST_WRITE_BYTES } else { MAX_WRITE_BYTES };
-    let config = SessionConfig { claims: claims.clone(), route, max_write_bytes, stored_block_bytes: None };
+    let config = SessionConfig {
+        claims: claims.clone(),
+        route,
+        max_write_bytes,
+        stored_block_bytes: None,
+        ring_change_count,
+    };
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let shared = Mutex::new(SharedState::new(NodeSession::new(node.state.clone(), config, waker)));
     let result = {

@@ -112,7 +112,8 @@ impl NodeState {
         self.registration.read().ring.clone()
     }
 
-    pub(crate) fn get_ring_change_count(&self) -> u64 {
+    /// Returns how often the ring has been replaced.
+    pub fn get_ring_change_count(&self) -> u64 {
         self.ring_change_count.load(Ordering::Acquire)
     }
 

@@ -50,6 +50,8 @@ pub struct SessionConfig {
     pub max_write_bytes: usize,
     /// For simulations: the size that every block has in the store. Transfers keep the size in the request.
     pub stored_block_bytes: Option<usize>,
+    /// [`NodeState::get_ring_change_count`] before the handshake. The session announces later changes.
+    pub ring_change_count: u64,
 }
 
 /// The reservations and transfers of one connection, and the handling of its requests.
@@ -67,7 +69,7 @@ pub struct NodeSession {
 impl NodeSession {
     /// `waker` is woken when the session may have a new write, a deferred response or a ring notice.
     pub fn new(node: Arc<NodeState>, config: SessionConfig, waker: Waker) -> Self {
-        let SessionConfig { claims, route, max_write_bytes, stored_block_bytes } = config;
+        let SessionConfig { claims, route, max_write_bytes, stored_block_bytes, ring_change_count } = config;
         let scheduled = node.scheduler.open_connection(route, waker.clone());
         Self {
             claims,
@@ -75,7 +77,7 @@ impl NodeSession {
             stored_block_bytes,
             puts: OpenPuts::new(waker),
             transfers: TransferQueue::new(scheduled, route.segment_bytes, max_write_bytes),
-            ring_change_count: node.get_ring_change_count(),
+            ring_change_count,
             node,
         }
     }

@@ -34,6 +34,8 @@ use crate::test_support::*;
 
 const SECRET: &str = "the first secret of the cluster";
 const CONNECTION_LIMIT: usize = 8;
+/// A test node then closes its connections, so that a test fails instead of waiting for a reply without end.
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const PING: Request = Request::Ping { payload_bytes: 0 };
 
 struct TestNode {
@@ -56,8 +58,8 @@ impl TestNode {
         let [address, admin_address] =
             [&listener, &admin_listener].map(|bound| bound.local_addr().unwrap().to_string());
         let workers = WorkerPool::new("test", 2).unwrap();
-        tokio::spawn(serve_clients(listener, node.clone(), workers, CONNECTION_LIMIT));
-        tokio::spawn(serve_admin(admin_listener, node.clone()));
+        tokio::spawn(timeout(TEST_TIMEOUT, serve_clients(listener, node.clone(), workers, CONNECTION_LIMIT)));
+        tokio::spawn(timeout(TEST_TIMEOUT, serve_admin(admin_listener, node.clone())));
         let started = Self { node, address, admin_address };
         started.node.begin_epoch(EPOCH, Default::default());
         started.grant_lease(EPOCH, Duration::from_secs(3600));
@@ -69,10 +71,7 @@ impl TestNode {
     }
 
     async fn try_connect(&self, claims: Claims) -> Result<TestClient, NetError> {
-        let token = Some(SECRET.parse::<Secrets>().unwrap().issue_token(claims));
-        kvfence_net::connect(&self.address, &ClientSecurity { token, ..ClientSecurity::default() })
-            .await
-            .map(TestClient)
+        TestClient::connect(&self.address, claims).await
     }
 
     async fn connect(&self) -> TestClient {
@@ -122,6 +121,11 @@ fn create_reserve(batch: Batch) -> Request {
 struct TestClient(Connection);
 
 impl TestClient {
+    async fn connect(address: &str, claims: Claims) -> Result<Self, NetError> {
+        let token = Some(SECRET.parse::<Secrets>().unwrap().issue_token(claims));
+        kvfence_net::connect(address, &ClientSecurity { token, ..ClientSecurity::default() }).await.map(Self)
+    }
+
     async fn send(&mut self, request: &Request, payload: &[u8]) -> u64 {
         let request_id = self.0.sender.allocate_request_id();
         self.0.sender.queue(request_id, request, payload.len());
@@ -448,7 +452,7 @@ async fn stalled_clients_release_their_memory_and_connections() {
 }
 
 #[tokio::test]
-async fn connections_are_bounded_and_hear_of_ring_changes() {
+async fn connections_are_bounded_and_notified_of_ring_changes() {
     let node = TestNode::start(2 * MIB).await;
     let mut clients = Vec::new();
     for _ in 0..CONNECTION_LIMIT {
@@ -465,6 +469,26 @@ async fn connections_are_bounded_and_hear_of_ring_changes() {
             (0, Response { ring_version, reply: Reply::RingChanged })
         );
     }
+}
+
+#[tokio::test]
+async fn a_ring_change_during_the_handshake_is_announced() {
+    let node = TestNode::start(2 * MIB).await;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_address = proxy.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        let (mut client_reader, mut client_writer) = proxy.accept().await.unwrap().0.into_split();
+        let (mut node_reader, mut node_writer) =
+            TcpStream::connect(&node.address).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut node_writer).await });
+        // The node's challenge has arrived, and the client cannot have answered it.
+        node_reader.peek(&mut [0]).await.unwrap();
+        let version = RingVersion { generation: EPOCH.generation, revision: 7 };
+        node.node.set_ring(Arc::new(Ring { version, ..Ring::default() }));
+        tokio::io::copy(&mut node_reader, &mut client_writer).await
+    });
+    let mut client = TestClient::connect(&proxy_address, Claims::UNRESTRICTED).await.unwrap();
+    assert_eq!(client.receive().await, Reply::RingChanged);
 }
 
 #[tokio::test]

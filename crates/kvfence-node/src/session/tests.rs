@@ -52,6 +52,7 @@ impl VirtualThread {
             route,
             max_write_bytes: MIB,
             stored_block_bytes: None,
+            ring_change_count: 0,
         };
         let session = NodeSession::new(node, config, Waker::noop().clone());
         Self { session, free_at: Timestamp::ZERO, next_arrival_at: Timestamp::ZERO }

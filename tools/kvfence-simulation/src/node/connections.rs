@@ -68,6 +68,7 @@ impl Connection {
             route: Route { thread_index, host, is_same_host: false, segment_bytes: PACKET_BYTES },
             max_write_bytes: CHUNK_BYTES as usize,
             stored_block_bytes: Some(PAYLOAD_BYTES),
+            ring_change_count: node.get_ring_change_count(),
         };
         let waker = Waker::from(Arc::new(SocketWaker(wake_queue.clone(), socket)));
         context.network.write_frame(socket, Frame::Hello);

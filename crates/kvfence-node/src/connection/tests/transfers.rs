@@ -113,16 +113,19 @@ async fn a_connection_with_a_full_queue_has_its_gets_refused() {
     client.put(&namespace, 1).await;
     let get_count = MAX_TRANSFER_MEMORY_BYTES / (MAX_REQUEST_BLOCKS * size_of_val(&create_key(0))) + 1;
     let Connection { mut receiver, mut sender } = client.0;
+    // The last gets wait long in the socket. Only probed gets are exempt from shedding by queue delay.
+    let batch = create_batch(&namespace, &[1; MAX_REQUEST_BLOCKS]);
+    let get = Request::Get { batch, max_wait: Duration::MAX, is_probed: true };
     for _ in 0..get_count {
-        sender.queue(1, &create_get(create_batch(&namespace, &[1; MAX_REQUEST_BLOCKS])), 0);
+        sender.queue(1, &get, 0);
     }
     let receive_admissions = async {
         let mut first_admissions = Vec::new();
         while first_admissions.len() < get_count {
-            if let Reply::Admitted { admissions, .. } =
-                receiver.receive::<Response>().await.unwrap().message.reply
-            {
-                first_admissions.push(admissions[0]);
+            match receiver.receive::<Response>().await.unwrap().message.reply {
+                Reply::Admitted { admissions, .. } => first_admissions.push(admissions[0]),
+                Reply::Rejected(rejection) => panic!("a get was rejected with {rejection:?}"),
+                _ => {}
             }
         }
         first_admissions
