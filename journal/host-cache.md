@@ -1,5 +1,8 @@
 # Host cache
 
+`host-cache-access.md` replaces the mapping, the signal handler and the claims of rechecks described here, and
+`host-cache-policy.md` extends the choice of victims.
+
 ## Problem
 
 Processes of one host must share gigabytes of blocks that outlast them, although any of them can be killed or stopped at

@@ -18,6 +18,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const UNLOCKED_RESERVE_BYTES: u64 = 256 << 20;
 
 /// The size that one resource allows for the cache.
+#[derive(Clone, Copy)]
 pub(crate) struct Allowance {
     pub(crate) limit_bytes: u64,
     resource: &'static str,

@@ -14,13 +14,15 @@ use crate::budget::Budget;
 use crate::clock::{has_expired, read_time_ms};
 use crate::directory::{Directory, MAX_FILE_COUNT, TableMap};
 use crate::file;
-use crate::headroom::{GrowthGuard, GrowthLock, measure_file_system, measure_memory};
+use crate::headroom::{Allowance, GrowthGuard, GrowthLock, measure_file_system, measure_memory};
 use crate::layout::Counter;
 use crate::pages::free_file;
 use crate::policy::Margin;
 use crate::settings::Settings;
 use crate::table::Table;
 
+/// Reading the kernel's figures costs more than a round, and the cache's own growth does not change the allowance.
+const MEMORY_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// A file that was unused for this long gets no grace period.
 const ABANDONED_FILE_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -58,6 +60,7 @@ fn run_maintenance(directory: &Weak<Directory>) {
     let mut maintenance = Maintenance {
         tables: Vec::new(),
         growth_lock: GrowthLock::default(),
+        memory: None,
         allocated_bytes: 0,
         start_time: Instant::now(),
         next_sweep_time: Instant::now(),
@@ -84,6 +87,8 @@ fn run_maintenance(directory: &Weak<Directory>) {
 struct Maintenance {
     tables: Vec<Arc<Table>>,
     growth_lock: GrowthLock,
+    /// The last allowance of the memory, and its time.
+    memory: Option<(Allowance, Instant)>,
     allocated_bytes: u64,
     start_time: Instant,
     next_sweep_time: Instant,
@@ -255,7 +260,9 @@ impl Maintenance {
         });
         let limit_bytes = capacities.fold(settings.capacity_bytes, u64::max);
         let file_system = measure_file_system(&settings.directory, self.allocated_bytes);
-        let memory = measure_memory(self.allocated_bytes);
+        self.memory.take_if(|(_, time)| time.elapsed() >= MEMORY_MEASUREMENT_INTERVAL);
+        let (memory, _) =
+            *self.memory.get_or_insert_with(|| (measure_memory(self.allocated_bytes), Instant::now()));
         let mut budget = Budget {
             tables: &self.tables,
             allocated_bytes: self.allocated_bytes,

@@ -132,3 +132,23 @@ fn set_lock(file: &File, offset: libc::off_t, lock_type: libc::c_int) -> io::Res
     let result = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &lock) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_process_that_opened_a_descriptor_closes_it() {
+        for (process_id, expects_open) in [(process::id(), false), (process::id() + 1, true)] {
+            let temporary_file = tempfile::NamedTempFile::new().unwrap();
+            let file = temporary_file.reopen().unwrap();
+            let link = format!("/proc/self/fd/{}", file.as_raw_fd());
+            DESCRIPTOR_COUNT.fetch_add(1, Relaxed);
+            drop(Descriptor { file: Some(file), process_id });
+            assert_eq!(
+                std::fs::read_link(link).is_ok_and(|path| path == temporary_file.path()),
+                expects_open
+            );
+        }
+    }
+}
