@@ -1,4 +1,7 @@
-# Scale
+# Scale of release 0.2.0
+
+These are the runs that release 0.2.0 (a434820) documented, with the commands of that commit. Circuit breakers have since replaced
+its advice and checks. [scale.md](scale.md) has the earlier runs and the analysis.
 
 Load on separate machines uses mostly 4 KiB blocks instead of 2 MiB, so the request rates are real and the byte rates are scaled down.
 The peak rate is 30,000 block lookups and 4,000 writes a second from 400 clients, with a prefix hit rate of at most 0.87.
@@ -57,7 +60,7 @@ kvfence lowers TCP's minimum retransmission timeout between hosts to 50 ms, whic
 200 ms, a lost packet can make a client give up on a healthy node for one request. On an older kernel, set `rto_min 50ms` on
 the route.
 
-The first two runs have no host caches, and use this command [on each client machine](benchmarks.md#several-machines):
+The first two runs have no host caches, and use this command on each client machine:
 
 ```sh
 kvfence-bench replay --workload tellwick --scale SCALE --block-bytes 4KiB --seed SEED --prefill --duration 60s --warmup 0% \
@@ -90,11 +93,11 @@ call was late. Ranges cover one-second intervals.
 
 None of 9.5 million hits was wrong, and no other node lost its lease. The hit rate falls without a fault because clients avoid the nodes of a few
 machines that are short of CPU time. In 180,064 requests, **14 stores were late**, by up to 204 ms after their deadline. The run is of commit `b37dca4`,
-whose clients have no separate thread for deadlines; [the journal](../journal/scale.md#protocol-2-at-ten-times-the-peak-rate) has the analysis.
+whose clients have no separate thread for deadlines; [the journal](scale.md#protocol-2-at-ten-times-the-peak-rate) has the analysis.
 
 ### Under faults
 
-An [independent recorder and checker](../journal/independent-check.md#third-check) ran 30 client processes with host caches against 16 nodes behind
+An [independent recorder and checker](independent-check.md#third-check) ran 30 client processes with host caches against 16 nodes behind
 400 Mbit/s links, for 21 minutes. Nodes, clients, links and etcd failed in overlapping ways, beside purges and a maximum age.
 
 | Calls | Hits compared | From host caches | Epochs removed | Purges | Wrong, stale, purged or expired hits | Largest overrun of a client that was not paused |
@@ -119,7 +122,7 @@ cargo run --release -p kvfence-simulation -- measure no-fault twentieth-rate --s
 ### One bad node
 
 Restore p99 in ms, from 2 s after the fault. The prefix hit rate is 0.86 without a fault, and at least 0.77 in every row. Bold
-values exceed 1.5 times the fault-free one; [the journal](../journal/node-health.md#what-remains) has the causes.
+values exceed 1.5 times the fault-free one; [the journal](node-health.md#what-remains) has the causes.
 
 | Scenario | Peak | Peak, host caches | A tenth of the peak | A tenth, host caches |
 |---|---|---|---|---|
