@@ -2,44 +2,91 @@
 
 One entry for each design decision: the problem, the options with their measurements, the wrong guesses and the
 choice. The figures are those of the day; current ones are in [docs/performance.md](../docs/performance.md).
+If a design has been replaced, the entry's first line says so, and names a commit that has its code.
+
+## Nodes and the data path
 
 | Entry | Question |
 |---|---|
-| [Baseline](baseline.md) | What did the first working version achieve? |
 | [Data path](data-path.md) | How do verified bytes get from a node to the caller at the lowest cost? |
 | [Arena](arena.md) | How do mixed block sizes share a hard memory limit, and how are they purged and erased? |
 | [Placement](placement.md) | Which node holds which blocks of a chain? |
 | [Eviction](eviction.md) | Which block does a full node drop? |
-| [Host cache](host-cache.md) | How do processes share hot blocks without locks, at the speed of a memory copy? |
-| [Failure detection](failure-detection.md) | How soon do clients stop waiting for a bad node? |
-| [Client state machine](client-state-machine.md) | Why does one state machine make all of a client's decisions? |
-| [Node health](node-health.md) | How does a client find a slow node by itself, without believing false advice? |
-| [Scale](scale.md) | What changes on separate machines, and at 480 nodes? |
 | [Link scheduling](link-scheduling.md) | In which order does a node send, and what does it refuse, when its link is full? |
-| [Load shedding](load-shedding.md) | When does a node refuse writes? |
-| [Overload](overload.md) | What happens to goodput at three times the sustainable load? |
+| [Request shedding](request-shedding.md) | What does a node reject when it lacks CPU time? |
+| [Node session](node-session.md) | Why do the node and the simulation share one session type? |
+| [Drain and rebalance](moves.md) | How do blocks move between nodes without escaping a purge or a lease? |
 | [Opening connections](connections.md) | How do connections get past BBR, slow name servers and limits? |
-| [Files that change](changing-files.md) | How do secrets, tokens and certificates rotate without a signal? |
 | [Long links](long-links.md) | Do the defaults fill a link with a round trip? |
-| [Shared fetches](shared-fetches.md) | Should concurrent restores of one block share a fetch? |
+| [Files that change](changing-files.md) | How do secrets, tokens and certificates rotate without a signal? |
 | [Operating costs](operating-costs.md) | What do quotas, scrapes and TLS cost? |
+| [TLS cost](tls-cost.md) | Where does the CPU time of TLS go? |
+
+## The client
+
+| Entry | Question |
+|---|---|
+| [Client state machine](client-state-machine.md) | Why does one state machine make all of a client's decisions? |
+| [Client deadlines](client-deadlines.md) | How does a call end in time when other threads of the client are preempted or panic? |
+| [Client memory](client-memory.md) | Why did a client's resident memory grow while its heap was flat? |
+| [Host cache](host-cache.md) | How do processes share hot blocks without locks, at the speed of a memory copy? |
+| [Host cache access](host-cache-access.md) | How is the host cache read without a mapping or a signal handler? |
+| [Host cache policy](host-cache-policy.md) | When does recent use count for more than popularity? |
+| [Shared fetches](shared-fetches.md) | Should concurrent restores of one block share a fetch? |
+| [Python bindings](python-bindings.md) | Who owns a buffer, and what do the adapters cost? |
+
+## Membership
+
+| Entry | Question |
+|---|---|
 | [Membership protocol](membership-protocol.md) | How are epochs issued and removed without etcd's leases? |
 | [Purge log](purge-log.md) | How does a purge leave other tenants alone, and how are its blocks counted? |
+| [Promises across nodes](promises-across-nodes.md) | How do purge and maximum age hold when a key is on several nodes? |
 | [Unreachable addresses](unreachable-addresses.md) | Who decides that a node with heartbeats cannot be reached? |
 | [Store outage](store-outage.md) | How do nodes keep serving while the membership store is down? |
 | [etcd restore](etcd-restore.md) | How does a node know that the store was not rolled back? |
 | [Outage default](outage-default.md) | Can the default serve through an etcd outage and stay strict? |
+
+## Engine adapters
+
+| Entry | Question |
+|---|---|
+| [Adapter identity](adapter-identity.md) | What must an adapter know about its engine to rule out a wrong hit? |
+| [Adapter review](adapter-review.md) | Which further ways to a wrong hit did the engines' source show? |
+| [Unknown requests and releases](request-allow-list.md) | Which requests and engine releases does an adapter accept? |
+| [Adapter speed](adapter-speed.md) | What does a busy Python thread cost each adapter, and how does staging avoid the GIL? |
+| [vLLM connector](vllm-connector.md) | How does the connector avoid storing or loading the wrong state? |
+| [vLLM routes](vllm-routes.md) | Why are there two vLLM connectors, and how are GPU pages staged? |
+| [Checking an engine](check-engine.md) | How can a user tell from the outside that an engine's hits are right? |
+
+## Checks and reviews
+
+| Entry | Question |
+|---|---|
 | [Fault testing](fault-testing.md) | How are the guarantees checked, and what did the checks find? |
 | [Independent check](independent-check.md) | Do the guarantees hold under a separately written recorder and checker? |
 | [Operator check](operator-check.md) | Can an operator install, diagnose and change a cluster from the docs alone? |
 | [Code review](code-review.md) | Does the code agree with the interfaces that it relies on? |
-| [Python bindings](python-bindings.md) | Who owns a buffer, and what do the adapters cost? |
-| [Adapter identity](adapter-identity.md) | What must an adapter know about its engine to rule out a wrong hit? |
-| [Adapter review](adapter-review.md) | Which further ways to a wrong hit did the engines' source show? |
-| [Adapter speed](adapter-speed.md) | What does a busy Python thread cost each adapter, and how does staging avoid the GIL? |
-| [vLLM connector](vllm-connector.md) | How does the connector avoid storing or loading the wrong state? |
-| [vLLM routes](vllm-routes.md) | Why are there two vLLM connectors, and how are GPU pages staged? |
+
+## Measurements
+
+| Entry | Question |
+|---|---|
+| [Baseline](baseline.md) | What did the first working version achieve? |
+| [Load generator](load-generator.md) | How are kvfence and other caches measured on equal terms? |
 | [Link benchmark](link-benchmark.md) | How do 48 nodes and 100 hosts on real TCP links fit on one machine? |
 | [Link results](link-results.md) | What limits the load once host caches serve most hits? |
+| [Recomputation](recomputation.md) | How is the cost of a fault measured, and what was it in 0.2.0? |
+| [Scale](scale.md) | What changes on separate machines, and at 480 nodes? |
 | [Release measurements](release-measurements.md) | Which targets does 0.2.0 meet, and where is it slower than 0.1.0? |
-| [Load generator](load-generator.md) | How are kvfence and other caches measured on equal terms? |
+| [Performance of 0.2.0](performance-0.2.0.md) | Which figures did release 0.2.0 document? |
+| [Scale of 0.2.0](scale-0.2.0.md) | How did release 0.2.0 behave on separate machines and in simulation? |
+
+## Replaced designs
+
+| Entry | Question |
+|---|---|
+| [Failure detection](failure-detection.md) | How soon do clients stop waiting for a bad node? |
+| [Node health](node-health.md) | How does a client find a slow node by itself, without believing false advice? |
+| [Load shedding](load-shedding.md) | When does a node refuse writes? |
+| [Overload](overload.md) | What happens to goodput at three times the sustainable load? |

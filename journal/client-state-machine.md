@@ -1,5 +1,7 @@
 # The client as one state machine
 
+> **Partly replaced:** circuit breakers replace its health states (437b149), and [the driver ends calls](client-deadlines.md) (8c1c536). Commit a434820 has this design.
+
 ## Problem
 
 The client of 0.1.0 had seven modules that imported each other around a shared router, about twelve heuristics and seventy

@@ -12,7 +12,7 @@ DRAM once and written once, and this machine reads at most 156 GB/s, so twice th
 `kvfence-bench compare --system kvfence`, 32 virtual EPYC cores, loopback, CUBIC, four nodes, 2 MiB blocks. Scaled
 down to a 3 GiB working set and steps of 0.7 to 1 s. **Each row is one run**, and runs differ by about 15%, so only
 large differences mean anything. Commit `8dc029e` has most of the options behind environment variables; `7863a1c`
-removes the losers. `docs/performance.md` has the repeated, full-size figures.
+removes the losers. [performance-0.2.0.md](performance-0.2.0.md) has the repeated, full-size figures.
 
 ## Reads, 16 clients with 32 connections each
 
@@ -109,8 +109,8 @@ core, three alternating runs; AVX-512 gave 10.6-15.1.
 
 Single runs could not resolve 5%. So the options became switches in a file that the nodes and the client map, and one
 `compare` process took them in random order, 250 ms each, for 10 to 12 rounds. A figure is the median of the rounds' ratios,
-with the quartiles in brackets where they matter. Scaled down to a 4 GiB working set; 32 virtual Zen 5 cores. The commit "Add
-the io_uring prototype and the data path switches" has the switches, the harness and the raw-TCP program.
+with the quartiles in brackets where they matter. Scaled down to a 4 GiB working set; 32 virtual Zen 5 cores. Commit bbc0e90
+has the switches, the harness and the raw-TCP program.
 
 ### What was kept
 
@@ -198,7 +198,7 @@ receiver to the sender on the same host. It was not tried between hosts.
 | 1.5 times memcached's writes | Both copy twice in the kernel, because the caller's memory may not be sent by reference. kvfence also hashes twice. |
 
 Splitting one block over connections was not built. It needs ranges in the protocol and a combined checksum. Its gain is at
-most the gap between 4 blocks of 32 MiB and 64 of 2 MiB in `docs/performance.md`, and shrinks as a prefix gets longer.
+most the gap between 4 blocks of 32 MiB and 64 of 2 MiB in [performance-0.2.0.md](performance-0.2.0.md), and shrinks as a prefix gets longer.
 
 ## Small blocks on 48 nodes
 

@@ -1,5 +1,7 @@
 # Failure detection
 
+> **Replaced** by [node-health.md](node-health.md), and then by circuit breakers. Commit 746fb54 added this design, and d1ccfc7 has its last release.
+
 ## Problem
 
 The ring needs 6 to 9 s to remove a paused node. At peak load a fifth of the restores touch it, about 70 a second, and

@@ -4,7 +4,7 @@
 
 A stale or uncommitted block of stand-in state holds correct bytes, so comparing bytes cannot fail on a broken commit
 or a broken lease. A cache that always misses passes it too. And on a loaded machine, a call can be late because its
-process had no core. [docs/guarantees.md](../docs/guarantees.md) describes the resulting checks.
+process had no core. [docs/testing.md](../docs/testing.md) describes the resulting checks.
 
 ## Choices
 

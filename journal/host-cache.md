@@ -1,7 +1,6 @@
 # Host cache
 
-`host-cache-access.md` replaces the mapping, the signal handler and the claims of rechecks described here, and
-`host-cache-policy.md` extends the choice of victims.
+> **Partly replaced:** [host-cache-access.md](host-cache-access.md) replaces the mapping, the signal handler and the claims of rechecks, and [host-cache-policy.md](host-cache-policy.md) extends the choice of victims. Commit a434820 has this design.
 
 ## Problem
 

@@ -4,7 +4,7 @@
 to show that on one machine, for 48 nodes and 400 clients at up to seven times the peak, in about a minute for each system.
 
 All figures are single runs with seed 1 and divisor 64, on a virtual machine with 32 cores (AMD EPYC) that ran nothing else.
-They validate the benchmark; [docs/performance.md](../docs/performance.md) has the results with several seeds.
+They validate the benchmark; [performance-0.2.0.md](performance-0.2.0.md) has the results with several seeds.
 
 ## Baseline
 

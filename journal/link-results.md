@@ -7,7 +7,7 @@ was 1.13 to 1.20 times as busy as the mean. A fluid model of the steady state gi
 placement of runs, so there were two gaps: the imbalance, and whatever lay between 6.4 and the measurement.
 
 The runs below are single runs of `kvfence-bench links` on 32 cores with seed 2103, the worst of three. Light tests ran beside
-some of them, so they show causes and no ratios. [docs/performance.md](../docs/performance.md) has the final figures.
+some of them, so they show causes and no ratios. [performance-0.2.0.md](performance-0.2.0.md) has the final figures.
 
 ## What each change gave
 

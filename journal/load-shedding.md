@@ -1,5 +1,7 @@
 # Shedding writes on an overloaded node
 
+> **Replaced** by [the backlog of link-scheduling.md](link-scheduling.md) and by [request-shedding.md](request-shedding.md). Commit d1ccfc7 has this design.
+
 ## Problem
 
 A node beyond its capacity should spend its time on reads, and a node below it must refuse nothing. It needs a

@@ -1,5 +1,7 @@
 # Node health
 
+> **Replaced** by circuit breakers with failover in commit 437b149. Commit a434820 has this design.
+
 ## Problem
 
 In 0.1.0 two monitor nodes judged the others from clients' reports ([failure-detection.md](failure-detection.md)). A node with too

@@ -1,5 +1,7 @@
 # Goodput at three times the sustainable load
 
+> **Replaced** by [link-scheduling.md](link-scheduling.md) and [client-state-machine.md](client-state-machine.md). Commit d1ccfc7 has the second round; variants A, C and D are a21f23a, d1b53ed and 794735b.
+
 ## Problem
 
 The goal is goodput (bytes in usable prefixes) above 90% of the maximum at three times the sustainable load.

@@ -1,5 +1,7 @@
 # Placement
 
+> **Partly replaced** by [the last section](#placement-from-one-stored-hash), which drops the rule of avoiding used nodes. Commit a434820 has that rule.
+
 ## Problem
 
 Long runs keep prefixes usable when a node is lost; short runs spread popular prompts. The goals on 48 nodes

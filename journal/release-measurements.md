@@ -1,7 +1,7 @@
 # Measurements for 0.2.0
 
 All runs were on otherwise idle virtual machines with 32 AMD EPYC cores. The headline, fault, overload and loopback figures of
-[docs/performance.md](../docs/performance.md) are from 10e670c, and the others from 615e2f3. No run was repeated or discarded. The plots
+[performance-0.2.0.md](performance-0.2.0.md) are from 10e670c, and the others from 615e2f3. No run was repeated or discarded. The plots
 combine the JSON output of several commands, so matplotlib drew them and not `--plot`.
 
 ## Targets

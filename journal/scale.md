@@ -1,6 +1,8 @@
 # Scale
 
-`docs/scale.md` has the current figures and describes the machines. All sections but the last are from protocol 1. Each row
+> **Partly replaced:** the verdicts (d1ccfc7) and the advice and checks (a434820) in these runs gave way to circuit breakers.
+
+[scale-0.2.0.md](scale-0.2.0.md) has the figures of that release and describes the machines. All sections but the last are from protocol 1. Each row
 is one run, with 64 KiB blocks, 48 one-core nodes and 400 clients on separate virtual machines unless it says otherwise.
 The machines differ in speed by up to a factor of 2, and the seed decides which of them hold the popular prompts, so only
 large differences count.

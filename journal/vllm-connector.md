@@ -1,5 +1,7 @@
 # The vLLM connector
 
+> **Partly replaced:** [vllm-routes.md](vllm-routes.md) replaces its staging (last in 9688fa4), and [request-allow-list.md](request-allow-list.md) its handling of streaming input, decode requests and untested releases (last in a434820).
+
 ## Problem
 
 The cache verifies that a hit has the bytes its writer committed. It cannot verify that the writer read finished
