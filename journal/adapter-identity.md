@@ -1,7 +1,5 @@
 # Adapter identity
 
-> **Partly replaced:** an untested engine release now [serves without the cache](request-allow-list.md). Commit a434820 refuses it.
-
 ## Problem
 
 The cache returned no wrong byte, but the adapters put wrong state under valid keys. Scripts reproduced each case on d1ccfc7.
