@@ -130,8 +130,6 @@ impl CircuitBreaker {
     /// Opens the breaker at once. The node is not pinged before `retry_at`.
     pub(super) fn handle_unreachable(&mut self, reason: Reason, retry_at: Timestamp, now: Timestamp) {
         self.open(Cause::Unreachable(reason), now);
-        // A very slow link also looks like silence.
-        self.asks_for_rate |= reason == Reason::NodeStalled;
         if matches!(self.ping, Ping::Unneeded | Ping::Due(_)) {
             self.ping = Ping::Due(retry_at);
         }
@@ -180,6 +178,8 @@ impl CircuitBreaker {
     }
 
     fn open(&mut self, cause: Cause, now: Timestamp) {
+        // A very slow link also looks late or silent, but only until the clients have left it.
+        self.asks_for_rate |= matches!(cause, Cause::Degraded(_) | Cause::Unreachable(Reason::NodeStalled));
         self.contradicted_since = None;
         if self.cause.replace(cause).is_none() {
             let is_repeated = self.closed_at.is_some_and(|time| now < time + MAX_HOLD_TIME);

@@ -175,7 +175,9 @@ impl Path {
 
     fn finish_interval(&mut self, interval: &Interval, now: Timestamp) {
         let sample = interval.delivered_bytes as f64 / interval.busy_time.as_secs_f64();
-        self.last_rate_sample = sample;
+        // A stalled connection's bytes arrive outside the busy time, so they would overstate a very slow path.
+        let min_rate = sample.min(interval.max_in_flight_bytes as f64 / self.latency.as_secs_f64());
+        self.last_rate_sample = min_rate;
         let target = self.compute_target_latency();
         let has_queue = self.latency > (self.get_base_latency() + target) / 2;
         let has_enough_hosts = (self.recent_hosts.get(self.min_host_count - 1))
@@ -183,7 +185,7 @@ impl Path {
         if !has_queue {
             self.recent_hosts.clear();
             self.queued_interval_count = 0;
-            self.bytes_per_second = self.bytes_per_second.map(|rate| rate.max(sample));
+            self.bytes_per_second = self.bytes_per_second.map(|rate| rate.max(min_rate));
         } else if has_enough_hosts {
             self.record_queue(sample, interval.max_in_flight_bytes, target, now);
         }
