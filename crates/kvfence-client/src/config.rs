@@ -23,8 +23,7 @@ pub struct ClientConfig {
     /// The most connections that one call uses for one node. By default a client has about one
     /// connection for each I/O thread, and at least one for each node.
     pub connections_per_node: Option<usize>,
-    /// The longest that a read waits for a node that sends nothing, before the client gives up on the node.
-    /// While the nodes have been answering quickly, the client gives up after about a third of it.
+    /// The longest that a read waits for a node that sends nothing, before the node's circuit breaker opens.
     pub stall_timeout: Duration,
     /// The size of the host cache; 0 turns it off. `None` selects `KVFENCE_HOST_CACHE`, or else a 32nd of the
     /// memory, at most 16 GiB.

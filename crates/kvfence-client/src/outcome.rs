@@ -94,7 +94,7 @@ define_named_enum! {
         Refused = "refused",
         /// The attempt ended without a commit, and its bytes never become readable.
         Aborted = "aborted",
-        /// The commit was sent but not acknowledged under a valid lease.
+        /// The block may have been committed, but no commit was acknowledged under a valid lease.
         Unknown = "unknown",
     }
 }

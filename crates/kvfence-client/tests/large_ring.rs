@@ -1,4 +1,4 @@
-//! The state machine's handshakes and pings in a ring of 480 members.
+//! The state machine's handshakes, pings and probes in a ring of 480 members.
 
 use std::collections::BTreeSet;
 use std::iter;
@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use kvfence_client::state::{Action, CallRequest, ConnectionId, Notice, RingOffer, Settings, State, TICK};
 use kvfence_client::{Identity, Member, Operation, Reason, Ring};
-use kvfence_core::message::Request;
+use kvfence_core::lease::LeaseGrant;
+use kvfence_core::message::{Batch, Rejection, Reply, Request, Response};
 use kvfence_core::ring::{Epoch, Generation};
 use kvfence_core::time::Timestamp;
 
@@ -114,4 +115,63 @@ fn silent_member_gets_one_ping_and_no_ticks_however_many_calls_meet_it() {
     }
     assert!(opened_count > 30, "only {opened_count} breakers opened");
     assert_eq!((pinged.len(), watched.len()), (opened_count, 0));
+}
+
+/// Opens each new connection, and returns the probes that were sent, with their connections and request ids.
+fn drain_probes(state: &mut State, now: Timestamp) -> Vec<(ConnectionId, u64, Batch)> {
+    let mut probes = Vec::new();
+    while let Some(action) = state.poll_action() {
+        match action {
+            Action::Connect { connection, .. } => state.handle_connected(now, connection),
+            Action::Send { connection, request_id, request: Request::Probe { batch, .. } } => {
+                probes.push((connection, request_id, batch));
+            }
+            _ => {}
+        }
+    }
+    probes
+}
+
+#[test]
+fn calls_ask_about_one_run_at_a_time_for_a_second_after_an_overload_rejection() {
+    let mut state = create_state_with_ring();
+    let ring_version = state.get_ring().version;
+    let id = state.handle_call(NOW, create_lookup(0));
+    let parallel_probes = drain_probes(&mut state, NOW);
+    let (connection, request_id, _) = parallel_probes[0];
+    let reply = Reply::Rejected(Rejection::Overloaded);
+    state.handle_response(NOW, connection, request_id, Response { ring_version, reply });
+    state.handle_call_end(NOW, id, Reason::Cancelled);
+    assert_eq!(parallel_probes.len(), 10);
+
+    let (now, lookup) = (NOW + Duration::from_millis(999), create_lookup(0));
+    let runs = state.get_ring().run_layout.split_chain(&lookup.keys);
+    let (id, mut started_runs) = (state.handle_call(now, lookup.clone()), Vec::new());
+    let find_run = |key| runs.iter().position(|run| lookup.keys.keys()[run.clone()].contains(&key)).unwrap();
+    while let [(connection, request_id, batch), others @ ..] = &drain_probes(&mut state, now)[..] {
+        assert!(others.is_empty(), "{} probes were sent at once", others.len() + 1);
+        started_runs.extend(batch.keys.iter().copied().map(find_run));
+        let reply = Reply::Probed {
+            grant: LeaseGrant { epoch: batch.epoch, remaining: Duration::from_secs(1) },
+            wait: Duration::ZERO,
+            demand_bytes: 0,
+            commits: vec![None; batch.keys.len()],
+        };
+        state.handle_response(now, *connection, *request_id, Response { ring_version, reply });
+    }
+    started_runs.dedup();
+    assert_eq!(started_runs, Vec::from_iter(0..runs.len()));
+    assert_eq!(state.find_block_result(id, 0), None, "the call has not ended");
+
+    let now = NOW + Duration::from_secs(1);
+    state.handle_call(now, lookup);
+    assert_eq!(drain_probes(&mut state, now).len(), parallel_probes.len());
+}
+
+#[test]
+fn closed_client_keeps_nothing_of_a_call() {
+    let mut state = create_state_with_ring();
+    state.handle_close(NOW);
+    state.handle_call(NOW, create_lookup(0));
+    assert!(state.is_drained());
 }

@@ -110,7 +110,10 @@ impl State {
 
     /// Whether no call is running, and no table has an entry or a byte count for one.
     pub fn is_drained(&self) -> bool {
-        self.calls.is_empty() && self.waiting_runs.is_empty() && self.pool.is_drained()
+        self.calls.is_empty()
+            && self.changed_calls.is_empty()
+            && self.waiting_runs.is_empty()
+            && self.pool.is_drained()
     }
 
     /// Handles the passing of time. It may be called at any time.
@@ -345,12 +348,19 @@ impl State {
     }
 
     fn finish_call(&mut self, id: CallId, reason: Reason) {
-        let Self { now, calls, router, pool, actions, .. } = self;
+        let Self { now, calls, changed_calls, router, pool, actions, .. } = self;
         let Some(call) = calls.remove(&id) else { return };
+        changed_calls.remove(&id);
         match &call {
             Call::Restore(restore) => {
                 let was_cut_short =
                     restore.finish(&mut Context { now: *now, call: id, router, pool, actions });
+                // A cancelled get no longer counts towards the stall timeout, so a ping replaces it.
+                if matches!(reason, Reason::Deadline | Reason::Cancelled) {
+                    for node in restore.list_unanswered_nodes() {
+                        router.update_breaker(node, |breaker| breaker.request_ping(false, *now));
+                    }
+                }
                 // Pacing adds round trips and so can cause a timeout itself. Only an unpaced restore renews it.
                 if was_cut_short && reason == Reason::Deadline {
                     self.paced_until = self.now + PACING_PERIOD;

@@ -24,7 +24,6 @@ mod baseline;
 mod blocks;
 mod breaker;
 mod call;
-
 mod context;
 mod discovery;
 mod machine;

@@ -12,7 +12,7 @@ use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::message::{Admission, Commit, Request};
 use kvfence_core::time::Timestamp;
 
-use super::action::{Action, ConnectionId};
+use super::action::{Action, ConnectionId, NodeId};
 use super::answers::check_answer;
 use super::blocks::{Blocks, Step};
 use super::context::Context;
@@ -129,6 +129,13 @@ impl Restore {
             .iter()
             .for_each(|&(_, connection, request_id)| context.pool.cancel_get(connection, request_id));
         self.blocks.fetching_count() > 0 && !self.options.is_paced
+    }
+
+    /// Returns the node of each get that stands in for a probe and has no reply yet.
+    pub(super) fn list_unanswered_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let indexes = self.gets.iter().map(|get| get.0);
+        let unanswered = indexes.filter(|&index| self.blocks.get_step(index) == Step::Asked);
+        unanswered.map(|index| self.blocks.get_node(self.blocks.get_member(index)))
     }
 
     /// Handles the loss of the request for block `index`, which is repeated if `may_retry` is set.

@@ -111,3 +111,18 @@ fn node_that_sheds_requests_is_not_failed_over() {
     }
     assert_eq!(count_reads(&other), 0);
 }
+
+#[test]
+fn breaker_opens_although_each_get_ends_before_the_stall_timeout() {
+    for is_cancelled in [false, true] {
+        let (healthy, silent) = (MockNode::start(serve_hits), MockNode::start(|_| Vec::new()));
+        let client = connect_to_ring(&[(&healthy, 1), (&silent, u32::MAX)]);
+        let timeout = if is_cancelled { LONG_TIMEOUT } else { STALL_TIMEOUT / 5 };
+        let pending = client.submit_restore(&create_keys(1), vec![0; BLOCK_BYTES], timeout).unwrap();
+        pending.call().wait_timeout(STALL_TIMEOUT / 5);
+        drop(pending);
+        let series = r#"kvfence_client_avoided_nodes_total{reason="node_stalled"}"#;
+        wait_until(|| client.get_metrics().get(series) == Some(&1));
+        assert_eq!(count_blocks_of(&restore_blocks(&client, 1), &healthy), 1);
+    }
+}
