@@ -5,7 +5,9 @@ use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_client::state::{Action, CallRequest, ConnectionId, Notice, RingOffer, Settings, State, TICK};
+use kvfence_client::state::{
+    Action, CallId, CallRequest, ConnectionId, Notice, RingOffer, Settings, State, TICK,
+};
 use kvfence_client::{Identity, Member, Operation, Reason, Ring};
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Batch, Rejection, Reply, Request, Response};
@@ -174,4 +176,31 @@ fn closed_client_keeps_nothing_of_a_call() {
     state.handle_close(NOW);
     state.handle_call(NOW, create_lookup(0));
     assert!(state.is_drained());
+}
+
+#[test]
+fn ended_store_leaves_the_queues_of_all_nodes_and_other_stores_stay() {
+    let mut state = create_state_with_ring();
+    let store = CallRequest { operation: Operation::Store, ..create_lookup(0) };
+    // The first store fills the upload windows, and the others wait.
+    let ids = [(); 3].map(|()| state.handle_call(NOW, store.clone()));
+    let mut list_reserves = |ended_ids: &[CallId], closed_connections: &[ConnectionId]| {
+        ended_ids.iter().for_each(|&id| state.handle_call_end(NOW, id, Reason::Cancelled));
+        closed_connections.iter().for_each(|&id| state.handle_closed(NOW, id, Reason::ConnectionFailed));
+        let mut connections = Vec::new();
+        while let Some(action) = state.poll_action() {
+            match action {
+                Action::Connect { connection, .. } => state.handle_connected(NOW, connection),
+                Action::Send { connection, request: Request::Reserve { .. }, .. } => {
+                    connections.push(connection)
+                }
+                _ => {}
+            }
+        }
+        (connections, state.is_drained())
+    };
+    let (first, _) = list_reserves(&[], &[]);
+    let (second, _) = list_reserves(&ids[..1], &first);
+    assert_eq!((first.len(), second.len()), (10, 10));
+    assert_eq!(list_reserves(&ids[1..], &second), (Vec::new(), true));
 }

@@ -56,7 +56,7 @@ pub struct State {
     /// The calls that need a decision before the event ends.
     changed_calls: BTreeSet<CallId>,
     /// The stores' runs that wait for room in an upload window of each node, oldest call first.
-    waiting_runs: BTreeSet<(NodeId, CallId, usize)>,
+    waiting_runs: BTreeMap<NodeId, BTreeSet<(CallId, usize)>>,
     /// Until then, restores start with a small window.
     paced_until: Timestamp,
     /// Until then, each call asks about one run at a time.
@@ -78,7 +78,7 @@ impl State {
             calls: BTreeMap::new(),
             last_call_id: 0,
             changed_calls: BTreeSet::new(),
-            waiting_runs: BTreeSet::new(),
+            waiting_runs: BTreeMap::new(),
             paced_until: Timestamp::ZERO,
             serial_until: Timestamp::ZERO,
             actions: VecDeque::new(),
@@ -317,7 +317,7 @@ impl State {
             *now < self.serial_until,
             &mut Context { now: *now, call: id, router, pool, actions },
             |node, run_index| {
-                waiting_runs.insert((node, id, run_index));
+                waiting_runs.entry(node).or_default().insert((id, run_index));
                 nodes.push(node);
             },
         );
@@ -329,17 +329,17 @@ impl State {
 
     /// Reserves the node's waiting runs as far as its upload windows have room, or routes them anew if it has failed.
     fn send_reserves(&mut self, node: NodeId) {
-        while let Some(&(_, id, run_index)) =
-            self.waiting_runs.range((node, CallId(0), 0)..).next().filter(|run| run.0 == node)
-        {
+        let Some(mut runs) = self.waiting_runs.remove(&node) else { return };
+        while let Some(&(id, run_index)) = runs.first() {
             let room = match self.router.find_failure(node) {
                 None => Some(find_upload_room(&mut self.pool, node, self.now)),
                 Some(_) => None,
             };
             if room == Some(None) {
+                self.waiting_runs.insert(node, runs);
                 return;
             }
-            self.waiting_runs.remove(&(node, id, run_index));
+            runs.pop_first();
             self.update_call(id, |call, context| match (call, room.flatten()) {
                 (Call::Store(store), Some(room)) => store.reserve_run(run_index, node, room, context),
                 (call, _) => call.blocks_mut().mark_run_changed(run_index),
@@ -366,7 +366,10 @@ impl State {
                     self.paced_until = self.now + PACING_PERIOD;
                 }
             }
-            Call::Store(_) => self.waiting_runs.retain(|run| run.1 != id),
+            Call::Store(_) => self.waiting_runs.retain(|_, runs| {
+                runs.extract_if((id, 0)..=(id, usize::MAX), |_| true).for_each(drop);
+                !runs.is_empty()
+            }),
         }
         let outcome = call.blocks().create_outcome(reason);
         if !matches!(reason, Reason::Cancelled | Reason::ClientClosed) {
