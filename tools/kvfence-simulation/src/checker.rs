@@ -28,6 +28,8 @@ pub enum Violation {
     CrossedEpoch,
     /// I3: a node committed a moved block after the removal of the sender's epoch or of its own.
     MovedAfterRemoval,
+    /// I3: a node committed a moved block after the end of the sender's lease.
+    MovedAfterLease,
     /// I3: two registrations had one epoch.
     EpochIssuedTwice,
     /// I3: a node's lease ran past the removal of its epoch.
@@ -133,6 +135,8 @@ struct EpochHistory {
     has_begun: bool,
     heartbeat_lease_end: Duration,
     promise_lease_end: Duration,
+    /// No grant of the epoch is valid from this time on.
+    latest_lease_end: Duration,
     is_removed: bool,
     /// The store was wiped or restored while it had the epoch.
     has_lost_store: bool,
@@ -223,7 +227,7 @@ impl Checker {
     }
 
     /// Records that `receiver` has committed `payload`, which it read from `sender`.
-    pub fn record_move(&mut self, sender: Epoch, receiver: Epoch, payload: &Payload) {
+    pub fn record_move(&mut self, sender: Epoch, receiver: Epoch, payload: &Payload, now: Duration) {
         self.counters.move_count += 1;
         let Some(attempt) = decode_attempt_id(payload).and_then(|id| self.attempts.get_mut(id)) else {
             return self.report_if(true, Violation::WrongBytes);
@@ -232,6 +236,8 @@ impl Checker {
         attempt.receivers.push(receiver);
         self.report_if(has_crossed_epoch, Violation::CrossedEpoch);
         self.report_if(self.is_fenced(sender) || self.is_fenced(receiver), Violation::MovedAfterRemoval);
+        let has_lease_ended = now >= self.epochs[&sender].latest_lease_end;
+        self.report_if(has_lease_ended && !self.has_frozen_clock, Violation::MovedAfterLease);
     }
 
     /// Whether no response under `epoch` may pass a final check any more.
@@ -256,6 +262,7 @@ impl Checker {
     pub fn record_lease(&mut self, epoch: Epoch, lease_end: Duration, is_promised: bool, now: Duration) {
         self.counters.promise_renewal_count += u64::from(is_promised);
         let history = self.epochs.entry(epoch).or_default();
+        history.latest_lease_end = history.latest_lease_end.max(lease_end);
         if is_promised {
             history.promise_lease_end = lease_end;
             history.has_outlived_store |= history.has_lost_store;

@@ -72,6 +72,7 @@ fn each_defect_is_detected() {
         (Defect::MoveAcrossPurge, Violation::PurgedHit),
         (Defect::ResetAgeInMove, Violation::ExpiredHit),
         (Defect::IgnoreSenderLease, Violation::MovedAfterRemoval),
+        (Defect::IgnoreSenderLease, Violation::MovedAfterLease),
         (Defect::SkipChecksumInMove, Violation::WrongBytes),
         (Defect::TreatDeclineAsPromise, Violation::LeaseAfterRemoval),
         (Defect::TreatSilenceAsExit, Violation::LeaseAfterRemoval),

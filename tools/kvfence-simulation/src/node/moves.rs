@@ -106,7 +106,7 @@ impl Node {
         payload.inspect(|payload| exchange.write_payload(payload, now));
         exchange.finish_frame(&self.state.get_ring(), self.state.get_lease(), now);
         if let Some((sender, receiver, payload)) = read_block().filter(|_| !was_present) {
-            context.checker.record_move(sender, receiver, &payload);
+            context.checker.record_move(sender, receiver, &payload, context.network.now);
         }
     }
 

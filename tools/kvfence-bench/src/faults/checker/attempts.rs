@@ -150,8 +150,8 @@ fn check_hits(
             let unexplained = if facts.are_commits_recorded {
                 report.moved_block_count += u64::from(positions.count_ones());
                 hits.select_positions(positions, |position, times| {
-                    let arrival = attempt.moves.find_arrival(position, (run.epoch, hits.epoch), facts);
-                    arrival.is_none_or(|time| time > times.earliest_end + skew)
+                    let mut arrivals = attempt.moves.list_arrivals(position, (run.epoch, hits.epoch), facts);
+                    arrivals.all(|(_, time)| time > times.earliest_end + skew)
                 })
             } else {
                 report.untraced_block_count += u64::from(positions.count_ones());
@@ -202,7 +202,11 @@ fn check_hits(
         rewritten |= positions;
         let stale = hits.select_positions(positions, |position, times| {
             let may_have_returned = if facts.are_commits_recorded {
-                attempt.moves.may_arrive_after(position, hits.epoch, rewrite.span.start, facts)
+                let put = store.iterate_runs().find(|(_, positions)| positions >> position & 1 == 1);
+                let epochs = (put.expect("the store committed the position").0.epoch, hits.epoch);
+                attempt.moves.list_arrivals(position, epochs, facts).any(|(read, time)| {
+                    read.lease_end + skew >= rewrite.span.start && time <= times.latest_end + skew
+                })
             } else {
                 // A block leaves its node and returns only after a ring change.
                 let period = store.span.start..times.latest_start + skew;

@@ -1,6 +1,6 @@
 //! The hits on one put attempt.
 
-use crate::faults::history::{Call, MAX_PROMPT_BLOCKS, Micros, Run, TextIndex};
+use crate::faults::history::{Call, MAX_PROMPT_BLOCKS, Micros, Run, Span, TextIndex};
 
 pub fn iterate_positions(positions: u64) -> impl Iterator<Item = usize> {
     let end = (u64::BITS - positions.leading_zeros()) as usize;
@@ -12,17 +12,20 @@ pub fn iterate_positions(positions: u64) -> impl Iterator<Item = usize> {
 pub struct HitTimes {
     pub earliest_end: Micros,
     pub latest_start: Micros,
+    pub latest_end: Micros,
     /// The latest of the lower bounds on the calls' final checks.
     pub latest_acceptance: Micros,
 }
 
 impl HitTimes {
-    const NONE: Self = Self { earliest_end: Micros::MAX, latest_start: 0, latest_acceptance: 0 };
+    const NONE: Self =
+        Self { earliest_end: Micros::MAX, latest_start: 0, latest_end: 0, latest_acceptance: 0 };
 
     fn merge(self, other: Self) -> Self {
         Self {
             earliest_end: self.earliest_end.min(other.earliest_end),
             latest_start: self.latest_start.max(other.latest_start),
+            latest_end: self.latest_end.max(other.latest_end),
             latest_acceptance: self.latest_acceptance.max(other.latest_acceptance),
         }
     }
@@ -52,8 +55,13 @@ impl Hits {
         self.positions |= positions;
         self.cached_positions |= if run.is_cached { positions } else { 0 };
         self.count += u64::from(run.block_count);
-        let (earliest_end, latest_start) = (restore.span.end, restore.span.start);
-        let times = HitTimes { earliest_end, latest_start, latest_acceptance: acceptance_time };
+        let Span { start, end } = restore.span;
+        let times = HitTimes {
+            earliest_end: end,
+            latest_start: start,
+            latest_end: end,
+            latest_acceptance: acceptance_time,
+        };
         iterate_positions(positions)
             .for_each(|position| self.times[position] = self.times[position].merge(times));
     }

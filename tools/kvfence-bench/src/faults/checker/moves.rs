@@ -28,28 +28,24 @@ impl Moves {
         })
     }
 
-    /// Returns the earliest time at which moves under live leases can have taken `position` from the first of
-    /// the epochs to the second.
-    pub fn find_arrival(
+    /// Returns the live moves of `position` into the second of the epochs whose source can have had the block from a
+    /// put under the first, each with the time of [`Self::list_live_moves`].
+    pub fn list_arrivals(
         &self,
         position: usize,
         (put_epoch, hit_epoch): (TextIndex, TextIndex),
         facts: &Facts,
-    ) -> Option<Micros> {
+    ) -> impl Iterator<Item = (&Move, Micros)> {
         let mut arrivals = HashMap::from([(put_epoch, 0)]);
-        for (read, check_time) in self.list_live_moves(position, facts) {
-            if arrivals.get(&read.source_epoch).is_some_and(|&time| time <= read.time + facts.max_clock_skew)
-            {
+        self.list_live_moves(position, facts).filter(move |&(read, check_time)| {
+            let has_source_block = arrivals
+                .get(&read.source_epoch)
+                .is_some_and(|&time| time <= read.time + facts.max_clock_skew);
+            if has_source_block {
                 let arrival = arrivals.entry(read.target_epoch).or_insert(check_time);
                 *arrival = check_time.min(*arrival);
             }
-        }
-        arrivals.get(&hit_epoch).copied()
-    }
-
-    /// Whether a move may have committed `position` under `epoch` after `time`.
-    pub fn may_arrive_after(&self, position: usize, epoch: TextIndex, time: Micros, facts: &Facts) -> bool {
-        let mut moves = self.list_live_moves(position, facts);
-        moves.any(|(read, _)| read.target_epoch == epoch && read.lease_end + facts.max_clock_skew >= time)
+            has_source_block && read.target_epoch == hit_epoch
+        })
     }
 }

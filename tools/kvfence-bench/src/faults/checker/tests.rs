@@ -380,6 +380,14 @@ fn hit_on_a_replaced_commit_violates_revalidation() {
             add_moves(history, (NEW_EPOCH, OLD_EPOCH), time);
         });
     }
+    // The move back follows the hit, or its source never had the block.
+    for (source_epoch, time) in [(NEW_EPOCH, 3 * SECOND), (THIRD_EPOCH, SECOND * 7 / 4)] {
+        assert_violations(&[Check::Revalidation], |history| {
+            add_rewrite(history, SECOND * 3 / 2, 4);
+            add_moves(history, (OLD_EPOCH, NEW_EPOCH), SECOND + 2000);
+            add_moves(history, (source_epoch, OLD_EPOCH), time);
+        });
+    }
     for start in [SECOND / 2, SECOND, 2 * SECOND - 1000] {
         assert_violations(&[], |history| add_rewrite(history, start, 4));
     }
