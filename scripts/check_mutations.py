@@ -51,7 +51,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
         Edit(
             RESERVATION,
             "impl Reservation {",
-            """$OLD pub(crate) fn commit_unasked(self) {
+            """$OLD pub(crate) fn commit_implicitly(self) {
                 if let Some(checksum) = self.hasher.as_ref().map(BlockHasher::finish) {
                     self.commit(checksum, kvfence_net::clock::read_clock());
                 }
@@ -62,7 +62,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "pub fn clear(&mut self) -> usize {",
             """$OLD if $OFF {
                 std::mem::take(&mut self.reservations).into_values()
-                    .for_each(|(entry, _)| entry.commit_unasked());
+                    .for_each(|(entry, _)| entry.commit_implicitly());
             }""",
         ),
     ],
@@ -336,7 +336,7 @@ def read_edited_sources() -> dict[str, bytes]:
 def build_copy(directory: Path) -> dict[str, str]:
     """Build the edited sources in `directory` and return the executables by target name."""
     sources = {directory / name: content for name, content in read_edited_sources().items()}
-    for path in set(directory.glob("crates/**/*.rs")) - set(sources):
+    for path in {*directory.glob("crates/**/*.rs"), *directory.glob("tools/**/*.rs")} - set(sources):
         path.unlink()
     for path, content in sources.items():
         if not path.exists() or path.read_bytes() != content:
@@ -371,7 +371,7 @@ def main(arguments: Sequence[str]) -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("protection", nargs="*", help="run only the mutations of these protections")
     parser.add_argument("--directory", type=Path, default=REPOSITORY / "target/mutations")
-    parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 4))
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4))
     parser.add_argument("--dry-run", action="store_true", help="only check that every edit still applies")
     options = parser.parse_args(arguments)
     if unknown := set(options.protection) - set(PROTECTIONS):
