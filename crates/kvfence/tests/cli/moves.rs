@@ -1,6 +1,5 @@
 //! Drains and rebalances.
 
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use kvfence_client::{Client, ClientConfig, Identity, KeyChain};
@@ -11,9 +10,9 @@ use kvfence_local::{ClusterConfig, LocalCluster, fetch_metric, fetch_page};
 use kvfence_net::{ClientSecurity, connect};
 
 use crate::support::{
-    BLOCK_BYTES, EXECUTABLE, PROMPT_BLOCKS, SHORT_MEMBER_TIMEOUT, TIMEOUT, create_client, create_command,
-    derive_keys, expect_success, fetch_members, start_cluster, start_cluster_with_flags, wait_until,
-    write_file,
+    BLOCK_BYTES, EXECUTABLE, PROMPT_BLOCKS, SHORT_MEMBER_TIMEOUT, TIMEOUT, create_certificate, create_client,
+    create_command, derive_keys, expect_success, fetch_members, start_cluster, start_cluster_with_flags,
+    wait_until, write_file,
 };
 
 const CHAIN_COUNT: usize = 8;
@@ -172,9 +171,7 @@ fn whole_cluster_stops_without_the_drain_timeout() {
 #[test]
 fn drain_uses_tls_and_the_cluster_secret() {
     let directory = tempfile::tempdir().unwrap();
-    let request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=cache.test \
-        -addext subjectAltName=DNS:cache.test -addext basicConstraints=CA:FALSE -keyout key.pem -out certificate.pem";
-    expect_success(Command::new("openssl").args(request.split_whitespace()).current_dir(&directory));
+    create_certificate(directory.path(), "certificate.pem", "key.pem", "DNS:cache.test");
     let [certificate, key] = ["certificate.pem", "key.pem"].map(|name| directory.path().join(name));
     let flags = format!(
         "--tls-certificate-file={0} --tls-key-file={1} --tls-authority-file={0} --tls-server-name=cache.test",

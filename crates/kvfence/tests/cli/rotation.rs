@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
 
 use kvfence_client::ClientConfig;
 use kvfence_core::credential::{Claims, Secrets, Token};
@@ -11,7 +10,7 @@ use kvfence_net::{ClientSecurity, ClientTls, Connection, TokenFile, connect};
 use tokio::runtime::Runtime;
 
 use crate::support::{
-    PROMPT_BLOCKS, TIMEOUT, create_client, create_command, derive_keys, expect_success, fetch_members,
+    PROMPT_BLOCKS, TIMEOUT, create_certificate, create_client, create_command, derive_keys, fetch_members,
     get_seeds, spawn_server, store_blocks, wait_until, write_file,
 };
 
@@ -76,11 +75,7 @@ fn certificates_and_authorities_follow_their_files() {
     let (directory, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
     let join = |name: &str| directory.path().join(name);
     for name in ["old", "new"] {
-        let request = format!(
-            "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={name} -keyout {name}.key \
-             -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE -out {name}.pem"
-        );
-        expect_success(Command::new("openssl").args(request.split_whitespace()).current_dir(&directory));
+        create_certificate(directory.path(), &format!("{name}.pem"), &format!("{name}.key"), "IP:127.0.0.1");
     }
     let copy = |source, destination| _ = fs::copy(join(source), join(destination)).unwrap();
     copy("old.pem", "node.pem");

@@ -1,12 +1,11 @@
 //! Tokens, purge, cluster names and TLS.
 
-use std::process::Command;
-
 use kvfence_client::{ClientConfig, Status};
 
 use crate::support::{
-    PROMPT_BLOCKS, SHORT_MEMBER_TIMEOUT, TIMEOUT, create_client, create_command, derive_keys, expect_error,
-    expect_json, expect_success, get_seeds, spawn_server, store_blocks, write_file,
+    PROMPT_BLOCKS, SHORT_MEMBER_TIMEOUT, TIMEOUT, create_certificate, create_client, create_command,
+    derive_keys, expect_error, expect_json, expect_success, get_seeds, spawn_server, store_blocks,
+    write_file,
 };
 
 const SECRET: &str = "a secret that only this test uses";
@@ -73,9 +72,7 @@ fn tokens_limit_tenants_and_rights_and_purge_removes_only_matching_blocks() {
 #[test]
 fn tls_and_cluster_name_reach_every_process() {
     let directory = tempfile::tempdir().unwrap();
-    let request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=cache.test \
-        -addext subjectAltName=DNS:cache.test -addext basicConstraints=CA:FALSE -keyout key.pem -out certificate.pem";
-    expect_success(Command::new("openssl").args(request.split_whitespace()).current_dir(&directory));
+    create_certificate(directory.path(), "certificate.pem", "key.pem", "DNS:cache.test");
     let client_flags =
         "--cluster-name blue --tls-authority-file certificate.pem --tls-server-name cache.test";
     let mut up = create_command(&format!(

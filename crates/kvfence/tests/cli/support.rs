@@ -123,3 +123,12 @@ pub fn run_under_load(seeds: Vec<String>, duration: Duration, action: impl FnOnc
         load.join().unwrap().build_report()
     })
 }
+
+/// Writes a self-signed certificate for `alternative_name`, and its key, to files in `directory`.
+pub fn create_certificate(directory: &Path, certificate_file: &str, key_file: &str, alternative_name: &str) {
+    let request = format!(
+        "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={certificate_file} -keyout {key_file} \
+         -addext subjectAltName={alternative_name} -addext basicConstraints=CA:FALSE -out {certificate_file}"
+    );
+    expect_success(Command::new("openssl").args(request.split_whitespace()).current_dir(directory));
+}
