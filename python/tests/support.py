@@ -57,7 +57,7 @@ def run_python(source: str, *arguments: str, **environment: str) -> subprocess.C
     return subprocess.run(command, capture_output=True, text=True, timeout=LONG_TIMEOUT, check=False)
 
 
-class Valve:
+class ByteLimiter:
     """Limits the bytes that pass in one direction, over all connections."""
 
     def __init__(self) -> None:
@@ -95,8 +95,8 @@ class ProxiedNode:
     """A one-node cluster that clients reach only through a proxy."""
 
     seeds: list[str]
-    requests: Valve
-    responses: Valve
+    requests: ByteLimiter
+    responses: ByteLimiter
 
     def create_client(self, **options: Any) -> kvfence.Client:
         """Return a client that waits for held bytes, and consumes them before a later call can end."""
@@ -126,7 +126,7 @@ def _start_process(*arguments: str) -> Iterator[str]:
 def start_proxied_node() -> Iterator[ProxiedNode]:
     with contextlib.ExitStack() as stack:
         listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
-        node = ProxiedNode([f"127.0.0.1:{listener.getsockname()[1]}"], Valve(), Valve())
+        node = ProxiedNode([f"127.0.0.1:{listener.getsockname()[1]}"], ByteLimiter(), ByteLimiter())
         coordinator_address = stack.enter_context(
             _start_process("coordinator", "--new-cluster", "--listen", "127.0.0.1:0")
         )
@@ -148,9 +148,9 @@ def start_proxied_node() -> Iterator[ProxiedNode]:
                 while True:
                     near = stack.enter_context(listener.accept()[0])
                     far = stack.enter_context(socket.create_connection(("127.0.0.1", node_port)))
-                    for valve, source, target in ((node.requests, near, far), (node.responses, far, near)):
+                    for limiter, source, target in ((node.requests, near, far), (node.responses, far, near)):
                         target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                        threading.Thread(target=valve.forward, args=(source, target), daemon=True).start()
+                        threading.Thread(target=limiter.forward, args=(source, target), daemon=True).start()
 
         threading.Thread(target=accept_connections, daemon=True).start()
         stack.callback(listener.shutdown, socket.SHUT_RDWR)

@@ -76,8 +76,8 @@ fn load_server_config(
     let chain = load_certificates(certificate_file)?;
     let chain_length = chain.len();
     if let Some(previous) = previous.filter(|previous| chain_length < previous.chain_length) {
-        let symptom = format!("its chain has {chain_length} certificates and had {}", previous.chain_length);
-        return Err(describe_error(certificate_file, describe_truncation(symptom)));
+        let evidence = format!("its chain has {chain_length} certificates and had {}", previous.chain_length);
+        return Err(describe_error(certificate_file, describe_truncation(evidence)));
     }
     let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_file)?);
     let key = key.map_err(|error| describe_error(key_file, error))?;

@@ -56,10 +56,10 @@ pub fn read_text_file(path: &Path) -> io::Result<String> {
     io::read_to_string(&read_file(path)?[..])
 }
 
-/// Returns the error for a file that was written in place and shows `symptom` of a missing end.
-pub fn describe_truncation(symptom: impl fmt::Display) -> io::Error {
+/// Returns the error for a file that was written in place and shows `evidence` of a missing end.
+pub fn describe_truncation(evidence: impl fmt::Display) -> io::Error {
     io::Error::other(format!(
-        "it was written in place and may be incomplete, because {symptom}; if it is complete, write it \
+        "it was written in place and may be incomplete, because {evidence}; if it is complete, write it \
          under another name and rename it"
     ))
 }

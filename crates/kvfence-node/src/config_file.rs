@@ -28,9 +28,9 @@ pub fn watch_config_file(
     let load = move |path: &Path, previous: Option<&Policies>| {
         let (policies, table) = (parse_config()?.policies.collect_policies()?, read_table(path)?);
         if let Some(previous) = previous
-            && let Some(symptom) = find_truncation(&read_text_file(path)?, previous, &policies)
+            && let Some(evidence) = find_truncation(&read_text_file(path)?, previous, &policies)
         {
-            bail!(describe_truncation(symptom));
+            bail!(describe_truncation(evidence));
         }
         let keys = list_restart_keys(&initial_table, &table);
         if !keys.is_empty() {

@@ -1,4 +1,4 @@
-//! Drives a node over loopback sockets. The tests take the place of the membership protocol.
+//! Drives a node over loopback sockets. The tests set its epoch and lease directly.
 
 mod overload;
 mod recovery;
@@ -367,8 +367,8 @@ async fn a_bad_frame_gets_a_named_error_and_the_node_loses_nothing() {
         frame
     }
     let (node, namespace) = (TestNode::start(2 * MIB).await, create_namespace("acme", 100));
-    let mut bystander = node.connect().await;
-    bystander.put(&namespace, 1).await;
+    let mut other_client = node.connect().await;
+    other_client.put(&namespace, 1).await;
     let (mut flipped, mut other_version) = (encode(1, &PING, 0), encode(1, &PING, 0));
     flipped[9] ^= 1;
     seal_header(&mut other_version, 99);
@@ -394,7 +394,7 @@ async fn a_bad_frame_gets_a_named_error_and_the_node_loses_nothing() {
     }
     let errors = node.node.state.metrics.collect_connection_errors();
     assert_eq!([errors["bad_frame"], errors["version_mismatch"], errors["protocol"]], [5, 1, 2]);
-    assert_eq!(bystander.look_up(create_batch(&namespace, &[1])).await, [true]);
+    assert_eq!(other_client.look_up(create_batch(&namespace, &[1])).await, [true]);
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 
 use super::fault::{Fault, FaultKind};
-use super::network::{Detour, LinkState, Machine, Network, set_links};
+use super::network::{ImpairedRoute, LinkState, Machine, Network, set_links};
 use super::options::LinksOptions;
 use super::parallel::map_in_parallel;
 use super::servers::{POLL_INTERVAL, Server, Servers};
@@ -179,8 +179,9 @@ impl Injector<'_> {
                 }
             }
             FaultKind::Impair(impairment) => {
-                let detours = machines.iter().map(|machine| Detour::impair_machine(machine, impairment));
-                let _detours = detours.collect::<Result<Vec<_>>>()?;
+                let routes =
+                    machines.iter().map(|machine| ImpairedRoute::impair_machine(machine, impairment));
+                let _routes = routes.collect::<Result<Vec<_>>>()?;
                 sleep_until(end);
             }
             FaultKind::CpuQuota(factor) => {

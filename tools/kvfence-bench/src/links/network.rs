@@ -66,16 +66,16 @@ pub struct Network {
     pub hosts: Vec<Arc<Machine>>,
     /// Each machine once, the nodes first.
     machines: Vec<Arc<Machine>>,
-    _round_trip_lines: Vec<Detour>,
+    _round_trip_lines: Vec<ImpairedRoute>,
 }
 
 /// Routing rules that send some of the router's packets through a delay line, until it is dropped.
-pub struct Detour {
+pub struct ImpairedRoute {
     rules: Vec<String>,
     _line: DelayLine,
 }
 
-impl Detour {
+impl ImpairedRoute {
     /// Each of `selectors` is the selector of an `ip rule`. The router tries tables with lower numbers first.
     fn create(table: usize, selectors: Vec<String>, impairment: Impairment) -> Result<Self> {
         let device = format!("line{table}");
@@ -114,7 +114,7 @@ impl Detour {
     }
 }
 
-impl Drop for Detour {
+impl Drop for ImpairedRoute {
     fn drop(&mut self) {
         let deletions: String = self.rules.iter().map(|rule| format!("rule delete {rule}\n")).collect();
         _ = run_batch(Command::new("ip"), &deletions);
@@ -258,7 +258,7 @@ impl Network {
         // Between two hosts, both directions are delayed.
         let delay = options.round_trip / if options.colocate { 2 } else { 1 };
         let groups = hosts.chunks(HOSTS_PER_DELAY_LINE).filter(|_| !delay.is_zero());
-        let lines = groups.map(|group| Detour::delay_hosts(group, Impairment::Delay(delay)));
+        let lines = groups.map(|group| ImpairedRoute::delay_hosts(group, Impairment::Delay(delay)));
         Ok(Self { _round_trip_lines: lines.collect::<Result<_>>()?, nodes, hosts, machines })
     }
 

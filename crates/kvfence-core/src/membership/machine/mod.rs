@@ -327,7 +327,7 @@ impl Machine {
         }
     }
 
-    /// Gives up the registration, which is final.
+    /// Abandons the registration, which is final.
     fn end_epoch(&mut self) {
         if self.registration.take().is_some() {
             self.is_leaving = self.is_stopping;

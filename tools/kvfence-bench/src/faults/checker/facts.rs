@@ -1,4 +1,4 @@
-//! The first pass: everything that calls are judged against.
+//! The first pass: everything that calls are checked against.
 
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;

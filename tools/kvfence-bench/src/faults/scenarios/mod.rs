@@ -57,7 +57,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario::new("node-crash", nodes::crash_nodes, "A quick restart; the loss of several nodes and of all")
         .configure_with(|config| config.node_count = 6),
     Scenario::new("join-leave", nodes::join_and_leave, "Added nodes and a graceful leave"),
-    Scenario::new("rolling-restart", nodes::restart_in_turn, "SIGTERM and restart of each node in turn"),
+    Scenario::new("rolling-restart", nodes::restart_sequentially, "SIGTERM and restart of each node in turn"),
     Scenario::new(
         "drain-faults",
         moves::interrupt_drains,

@@ -70,7 +70,7 @@ pub fn join_and_leave(harness: &mut Harness) -> Result<()> {
     harness.expect_recovery("two graceful leaves").map(drop)
 }
 
-pub fn restart_in_turn(harness: &mut Harness) -> Result<()> {
+pub fn restart_sequentially(harness: &mut Harness) -> Result<()> {
     harness.start_default_loads()?;
     let start = read_time();
     for index in 0..harness.testbed.links.len() {

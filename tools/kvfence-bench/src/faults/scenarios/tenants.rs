@@ -133,7 +133,7 @@ pub fn purge_blocks(harness: &mut Harness) -> Result<()> {
     let span = harness.run_for(harness.get_member_timeout() * 2);
     harness.expect_hit_rate("of another tenant", Span { start: warm_up.start, ..span }, HEALTHY_HIT_RATE);
 
-    // One node is paused for less than its lease, and the other cannot hear of the purge at all.
+    // One node is paused for less than its lease, and the other cannot receive the purge at all.
     harness.pause_node(0)?;
     harness.testbed.links[1].store.iter().for_each(|proxy| proxy.set_flows(Flow::Hold, Flow::Hold));
     purge_tenant(harness, OTHER_TENANT, None, |harness| {
