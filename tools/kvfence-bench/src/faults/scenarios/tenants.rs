@@ -40,7 +40,7 @@ pub fn exceed_credentials(harness: &mut Harness) -> Result<()> {
     harness.testbed.add_secret(&secret)?;
     spec.secrets = Some(secret.parse()?);
     let other = harness.start_load("other-tenant", &spec)?;
-    let span = harness.run_for(harness.select_form(millis(3000), millis(10_000)));
+    let span = harness.run_for_requests(&[other], (harness.select_form(millis(3000), millis(10_000)), 500))?;
     let denied = &[Status::Denied][..];
     let expectations = [
         ("hits with a read-only token", read_only, &*tenant, HITS),
@@ -66,8 +66,8 @@ pub fn exceed_credentials(harness: &mut Harness) -> Result<()> {
     // The copies in the host cache stay valid for a token of the remaining secret.
     spec.secrets = None;
     spec.workload.models.remove(0);
-    harness.start_load("new-token", &spec)?;
-    let span = harness.run_for(millis(1000));
+    let new_token = harness.start_load("new-token", &spec)?;
+    let span = harness.run_for_requests(&[new_token], (millis(1000), 175))?;
     harness.expect_blocks(
         "denied restores with a retired secret",
         span,
