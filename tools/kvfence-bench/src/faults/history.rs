@@ -261,6 +261,8 @@ pub enum Record {
         time: Micros,
         attempt: AttemptId,
         position: u8,
+        /// The epoch that the connection's latest `Reserve` named.
+        epoch: TextIndex,
     },
     Ring(RingObservation),
     /// No answer of `node` to a request sent during `span` reached a client during `span`.

@@ -8,11 +8,12 @@ use super::facts::Facts;
 use super::hits::{HitTimes, Hits};
 use super::moves::Moves;
 use super::report::{Check, Report};
+use super::sent_commits::SentCommits;
 use crate::faults::history::{AttemptId, Call, Micros, Move, Run, Span, Status, TextIndex, to_micros};
 
 /// A workload may use a prompt for at most this long after its first use.
 pub const MAX_PROMPT_LIFETIME: Duration = Duration::from_secs(60);
-/// An attempt is judged after this long without a record. The extra time covers paused clients.
+/// An attempt is checked after this long without a record. The extra time covers paused clients.
 const RETENTION: Micros = to_micros(MAX_PROMPT_LIFETIME) + 60_000_000;
 const EXPIRY_INTERVAL: Micros = 10_000_000;
 
@@ -25,8 +26,7 @@ struct Commits {
 #[derive(Default)]
 struct Attempt {
     last_record_time: Micros,
-    /// The positions whose commit a proxy saw.
-    sent_commits: u64,
+    sent_commits: SentCommits,
     store: Option<Call>,
     hits: Vec<Hits>,
     moves: Moves,
@@ -48,8 +48,8 @@ impl Attempts {
         attempt
     }
 
-    pub fn add_commit(&mut self, time: Micros, id: AttemptId, position: u8) {
-        self.get_attempt(id, time).sent_commits |= 1u64.unbounded_shl(position.into());
+    pub fn add_commit(&mut self, time: Micros, id: AttemptId, position: u8, epoch: TextIndex) {
+        self.get_attempt(id, time).sent_commits.add_commit(position, epoch);
     }
 
     pub fn add_store(&mut self, id: AttemptId, store: Call) {
@@ -83,14 +83,17 @@ impl Attempts {
         self.get_attempt(read.attempt, read.time).moves.add_move(read);
     }
 
-    /// Judges and forgets the attempts that no record after `now` can concern.
+    /// Checks and removes the attempts that no record after `now` can concern.
     pub fn expire_attempts(&mut self, now: Micros, facts: &Facts, report: &mut Report) {
         if now < self.next_expiry_time {
             return;
         }
         self.next_expiry_time = now.saturating_add(EXPIRY_INTERVAL);
-        let expired: Vec<_> =
+        let mut expired: Vec<_> =
             self.open.extract_if(|_, attempt| attempt.last_record_time + RETENTION < now).collect();
+        for (_, Attempt { store, sent_commits, .. }) in &mut expired {
+            store.iter_mut().for_each(|store| sent_commits.fill_missing_epochs(store, &facts.texts));
+        }
         let list_stores =
             || expired.iter().filter_map(|(_, attempt)| Some((attempt.store.as_ref()?, &attempt.hits)));
         list_stores().for_each(|(store, hits)| self.lifetimes.add_store(store, hits, facts));
@@ -123,7 +126,7 @@ fn check_hits(
         let source = if positions & hits.cached_positions != 0 { "cached " } else { "" };
         format!("block {position} of {id:x?} was a {source}hit under epoch {epoch}, but {problem}")
     };
-    let uncommitted = hits.positions & !attempt.sent_commits;
+    let uncommitted = hits.positions & !attempt.sent_commits.collect_positions();
     if facts.are_commits_recorded && uncommitted != 0 {
         report.add_violation(Check::I2, || describe(uncommitted, "its commit was never sent"));
     }

@@ -10,6 +10,7 @@ mod facts;
 mod hits;
 mod moves;
 mod report;
+mod sent_commits;
 #[cfg(test)]
 mod tests;
 mod trend;
@@ -42,8 +43,9 @@ pub fn check_history(paths: &[PathBuf], max_clock_skew: Duration) -> Result<Repo
     while let Some(Reverse((_, file_index))) = queue.pop() {
         match next_records[file_index].take() {
             Some(Record::Call(call)) => checker.check_call(&facts.processes[file_index], call)?,
-            Some(Record::CommitSent { time, attempt, position }) => {
-                checker.attempts.add_commit(time, attempt, position)
+            Some(Record::CommitSent { time, attempt, position, mut epoch }) => {
+                facts.processes[file_index].translate_texts([&mut epoch])?;
+                checker.attempts.add_commit(time, attempt, position, epoch)
             }
             Some(Record::Move(read)) => checker.add_move(&facts.processes[file_index], read)?,
             _ => {}

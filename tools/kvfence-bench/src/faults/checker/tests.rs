@@ -9,10 +9,11 @@ use crate::faults::history::{
 
 const SECOND: Micros = 1_000_000;
 const ATTEMPT: AttemptId = AttemptId { process_id: 1, sequence: 1 };
-const TEXTS: [&str; 5] = ["text", "node", "old-epoch", "new-epoch", "third-epoch"];
+const TEXTS: [&str; 6] = ["text", "node", "old-epoch", "new-epoch", "third-epoch", ""];
 const OLD_EPOCH: u32 = 2;
 const NEW_EPOCH: u32 = 3;
 const THIRD_EPOCH: u32 = 4;
+const NO_EPOCH: u32 = 5;
 
 /// A put at 1 s and a hit at 2 s. The ring replaces the epoch at 10 s.
 struct History {
@@ -71,7 +72,7 @@ fn check_variant(change: impl FnOnce(&mut History)) -> Report {
     TEXTS.iter().for_each(|text| _ = writer.intern_text(text));
     writer.append(&Record::CommitsAreRecorded);
     for position in history.committed_positions {
-        writer.append(&Record::CommitSent { time: SECOND, attempt: ATTEMPT, position });
+        writer.append(&Record::CommitSent { time: SECOND, attempt: ATTEMPT, position, epoch: OLD_EPOCH });
     }
     let calls = [history.store, history.restore].map(Record::Call);
     calls.iter().chain(&history.records).for_each(|record| writer.append(record));
@@ -114,6 +115,16 @@ fn process_that_starts_late_does_not_expire_earlier_attempts() {
         add_late_call(history);
         history.committed_positions = vec![3];
     });
+}
+
+#[test]
+fn unknown_put_without_an_epoch_has_the_epoch_of_its_recorded_commit() {
+    for (hit_epoch, expected) in [(OLD_EPOCH, &[][..]), (NEW_EPOCH, &[Check::I3])] {
+        assert_violations(expected, |history| {
+            (history.store.runs[0].status, history.store.runs[0].epoch) = (Status::Unknown, NO_EPOCH);
+            history.restore.runs[0].epoch = hit_epoch;
+        });
+    }
 }
 
 #[test]
@@ -201,6 +212,7 @@ fn hit_on_a_duplicate_put_after_the_age_of_a_readable_copy_is_a_violation() {
             time: put_start,
             attempt: second_attempt,
             position,
+            epoch: NEW_EPOCH,
         }));
         for mut call in [
             create_call(Operation::Store, put_start, Status::Committed),

@@ -68,6 +68,7 @@ pub(super) async fn forward_frames(
     observe_request: impl Fn(&Request),
 ) -> Result<()> {
     let (mut puts, mut is_first_frame) = (OpenPuts::new(), true);
+    let mut reserve_epoch = None;
     let mut faults = shared.faults.subscribe();
     let mut bytes = Vec::with_capacity(READ_BYTES);
     while let Ok(1..) = reader.read_buf(&mut bytes).await {
@@ -88,6 +89,9 @@ pub(super) async fn forward_frames(
             // Handshake messages do not decode as a part of a put.
             let request = header.decode_message(message).ok();
             request.iter().for_each(&observe_request);
+            if let Some(Request::Reserve { batch, .. }) = &request {
+                reserve_epoch = Some(batch.epoch);
+            }
             let put = request.and_then(|request| follow_put(&mut puts, &request, payload));
             let current = faults.borrow().clone();
             if let Some(version) = current.protocol_version {
@@ -106,8 +110,9 @@ pub(super) async fn forward_frames(
                 shared.count_event(Event::TrappedPut);
                 faults.wait_for(|faults| faults.put_trap != Some(trap)).await?;
             }
-            if let Some((TrapPoint::BeforeCommit, (attempt, position))) = put {
-                history.append(&Record::CommitSent { time: read_time(), attempt, position });
+            if let Some(((TrapPoint::BeforeCommit, (attempt, position)), epoch)) = put.zip(reserve_epoch) {
+                let epoch = history.intern_text(&epoch.to_string());
+                history.append(&Record::CommitSent { time: read_time(), attempt, position, epoch });
             }
             frame_start = frame_end;
         }

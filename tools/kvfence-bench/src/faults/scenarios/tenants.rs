@@ -40,7 +40,8 @@ pub fn exceed_credentials(harness: &mut Harness) -> Result<()> {
     harness.testbed.add_secret(&secret)?;
     spec.secrets = Some(secret.parse()?);
     let other = harness.start_load("other-tenant", &spec)?;
-    let span = harness.run_for_requests(&[other], (harness.select_form(millis(3000), millis(10_000)), 500))?;
+    let span =
+        harness.run_for_requests(&[other], (harness.select_form(millis(3000), millis(10_000)), 500))?;
     let denied = &[Status::Denied][..];
     let expectations = [
         ("hits with a read-only token", read_only, &*tenant, HITS),
