@@ -64,7 +64,8 @@ A move carries the age and not the remaining age, because a maximum age that is 
 
 The proxies read each move from the wire: the receiver's epoch, the sender's lease, and the attempt that the bytes name. A log line on the receiver
 was the first plan. It would have trusted the node under test, and a killed node loses its last lines. Under TLS and without proxies nothing is recorded. There
-a hit must only be in its put's generation, and the report counts such blocks.
+the ring observer reads each node's count of received moves four times a second. Until that count leaves zero, a hit must have its put's epoch.
+Afterwards it must only be in its put's generation, and the report counts such blocks.
 
 Clients rarely read the older of two copies, so their histories seldom prove that a put was a duplicate. An auditor therefore reads every node's copies. Two
 mutations were missed at first. Writers had taken over the reservations of the moves that were delayed beyond their lease, and readers had reported the

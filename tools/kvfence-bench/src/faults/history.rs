@@ -317,4 +317,9 @@ pub enum Record {
     /// Nodes reach each other except during a [`Record::Silence`], so duplicate puts are checked. At least this
     /// many blocks must be committed beside a readable copy.
     MinDuplicateCount(u64),
+    /// The node of `epoch` reported after `time` that it had received no moved block.
+    NoMoveReceived {
+        epoch: String,
+        time: Micros,
+    },
 }

@@ -8,7 +8,7 @@ use super::facts::Facts;
 use super::hits::{HitTimes, Hits};
 use super::moves::Moves;
 use super::report::{Check, Report};
-use super::sent_commits::SentCommits;
+use super::sent_commits::{SentCommits, is_epoch_missing};
 use crate::faults::history::{AttemptId, Call, Micros, Move, Run, Span, Status, TextIndex, to_micros};
 
 /// A workload may use a prompt for at most this long after its first use.
@@ -148,7 +148,7 @@ fn check_hits(
         if !matches!(run.status, Status::Committed | Status::Unknown) {
             let problem = format!("it was reported as {:?} ({})", run.status, facts.texts.get(run.reason));
             report.add_violation(Check::I2, || describe(positions, &problem));
-        } else if run.epoch != hits.epoch {
+        } else if run.epoch != hits.epoch && !is_epoch_missing(run, &facts.texts) {
             moved |= positions;
             let unexplained = if facts.are_commits_recorded {
                 report.moved_block_count += u64::from(positions.count_ones());
@@ -160,7 +160,10 @@ fn check_hits(
                 report.untraced_block_count += u64::from(positions.count_ones());
                 let find_generation = |epoch| facts.members.get(&epoch).map(|&(_, generation)| generation);
                 let generations = find_generation(run.epoch).zip(find_generation(hits.epoch));
-                if generations.is_some_and(|(put, hit)| put != hit) { positions } else { 0 }
+                hits.select_positions(positions, |_, times| {
+                    generations.is_some_and(|(put, hit)| put != hit)
+                        || !facts.may_have_received_move(hits.epoch, times.earliest_end)
+                })
             };
             if unexplained != 0 {
                 let epoch = facts.texts.get(run.epoch);
@@ -213,8 +216,9 @@ fn check_hits(
             } else {
                 // A block leaves its node and returns only after a ring change.
                 let period = store.span.start..times.latest_start + skew;
-                moved >> position & 1 == 1
-                    || facts.ring_times.iter().skip(1).any(|time| period.contains(time))
+                let has_ring_changed = facts.ring_times.iter().skip(1).any(|time| period.contains(time));
+                (moved >> position & 1 == 1 || has_ring_changed)
+                    && facts.may_have_received_move(hits.epoch, times.latest_end)
             };
             times.latest_start > rewrite.span.end + skew && !may_have_returned
         });

@@ -77,6 +77,8 @@ pub struct Facts {
     pub are_commits_recorded: bool,
     /// For each removed epoch, a time by which its removal had committed.
     pub removal_times: HashMap<TextIndex, Micros>,
+    /// For each epoch, the latest time by which it is known to have received no moved block.
+    pub no_move_times: HashMap<TextIndex, Micros>,
     /// The node and the generation of each epoch.
     pub members: HashMap<TextIndex, (TextIndex, TextIndex)>,
     /// When each ring was first observed.
@@ -116,6 +118,11 @@ impl Facts {
         Ok(facts)
     }
 
+    /// Whether a moved block can have reached `epoch` by `time`, for runs that do not record moves.
+    pub fn may_have_received_move(&self, epoch: TextIndex, time: Micros) -> bool {
+        self.no_move_times.get(&epoch).is_none_or(|&no_move_time| no_move_time < time + self.max_clock_skew)
+    }
+
     fn add_record(&mut self, process: &mut Process, record: Record, report: &mut Report) {
         match record {
             Record::Start { process_id, name } => (process.id, process.name) = (process_id, name),
@@ -127,6 +134,10 @@ impl Facts {
                 format!("{} saw at {time} that a buffer was {access} after its call", process.name)
             }),
             Record::CommitsAreRecorded => self.are_commits_recorded = true,
+            Record::NoMoveReceived { epoch, time } => {
+                let latest = self.no_move_times.entry(self.texts.intern(&epoch)).or_default();
+                *latest = time.max(*latest);
+            }
             Record::Silence { node, span } => self.silences.push((self.texts.intern(&node), span)),
             Record::Pause { node, span } => self.pauses.push((self.texts.intern(&node), span)),
             Record::Purge { span, tenant, model_version } => {

@@ -4,6 +4,11 @@ use super::facts::Texts;
 use super::hits::iterate_positions;
 use crate::faults::history::{Call, Run, Status, TextIndex};
 
+/// A client reports `unknown` blocks without an epoch if it ends a store while its I/O thread is preempted.
+pub fn is_epoch_missing(run: &Run, texts: &Texts) -> bool {
+    run.status == Status::Unknown && texts.get(run.epoch).is_empty()
+}
+
 /// Each epoch with the positions whose commit was sent to it.
 #[derive(Default)]
 pub struct SentCommits(Vec<(TextIndex, u64)>);
@@ -21,12 +26,11 @@ impl SentCommits {
         self.0.iter().fold(0, |all, (_, positions)| all | positions)
     }
 
-    /// Gives each `unknown` block of `store` that has no epoch the epoch of its commit. A client reports no epoch if
-    /// it ends a call while its I/O thread is preempted.
+    /// Gives each block of `store` whose epoch is missing the epoch of its commit.
     pub fn fill_missing_epochs(&self, store: &mut Call, texts: &Texts) {
         let mut runs = Vec::new();
         for (&run, positions) in store.iterate_runs() {
-            if run.status != Status::Unknown || !texts.get(run.epoch).is_empty() {
+            if !is_epoch_missing(&run, texts) {
                 runs.push(run);
                 continue;
             }

@@ -19,6 +19,7 @@ const NO_EPOCH: u32 = 5;
 struct History {
     store: Call,
     restore: Call,
+    are_commits_recorded: bool,
     committed_positions: Vec<u8>,
     records: Vec<Record>,
     /// The only call of a second process, and so the first record of its file that has a time.
@@ -62,6 +63,7 @@ fn check_variant(change: impl FnOnce(&mut History)) -> Report {
     let mut history = History {
         store: create_call(Operation::Store, SECOND, Status::Committed),
         restore: create_call(Operation::Restore, 2 * SECOND, Status::Hit),
+        are_commits_recorded: true,
         committed_positions: vec![3, 4],
         records: vec![create_ring(0, "a", 5, "old-epoch"), create_ring(10 * SECOND, "a", 6, "new-epoch")],
         other_call: None,
@@ -70,7 +72,9 @@ fn check_variant(change: impl FnOnce(&mut History)) -> Report {
     let directory = tempfile::tempdir().unwrap();
     let writer = HistoryWriter::create(directory.path(), "test", ATTEMPT.process_id).unwrap();
     TEXTS.iter().for_each(|text| _ = writer.intern_text(text));
-    writer.append(&Record::CommitsAreRecorded);
+    if history.are_commits_recorded {
+        writer.append(&Record::CommitsAreRecorded);
+    }
     for position in history.committed_positions {
         writer.append(&Record::CommitSent { time: SECOND, attempt: ATTEMPT, position, epoch: OLD_EPOCH });
     }
@@ -145,6 +149,20 @@ fn hit_on_an_uncommitted_attempt_violates_i2() {
 #[test]
 fn hit_across_epochs_violates_i3() {
     assert_violations(&[Check::I3], |history| history.restore.runs[0].epoch = NEW_EPOCH);
+}
+
+#[test]
+fn hit_across_epochs_without_recorded_moves_violates_i3_if_its_node_had_received_none() {
+    for (epoch, time, expected) in [
+        ("new-epoch", 3 * SECOND, &[Check::I3][..]),
+        ("new-epoch", SECOND, &[]),
+        ("old-epoch", 3 * SECOND, &[]),
+    ] {
+        assert_violations(expected, |history| {
+            (history.are_commits_recorded, history.restore.runs[0].epoch) = (false, NEW_EPOCH);
+            history.records.push(Record::NoMoveReceived { epoch: epoch.into(), time });
+        });
+    }
 }
 
 /// Records the moves of both blocks at `time`, under a lease that lasts another 100 ms.
