@@ -66,6 +66,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Fault testing](fault-testing.md) | How are the guarantees checked, and what did the checks find? |
 | [Independent check](independent-check.md) | Do the guarantees hold under a separately written recorder and checker? |
 | [Operator check](operator-check.md) | Can an operator install, diagnose and change a cluster from the docs alone? |
+| [Layout](layout.md) | Which simulators, testbeds and other tools are kept, and why? |
 | [Code review](code-review.md) | Does the code agree with the interfaces that it relies on? |
 
 ## Measurements
