@@ -68,6 +68,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Operator check](operator-check.md) | Can an operator install, diagnose and change a cluster from the docs alone? |
 | [Layout](layout.md) | Which simulators, testbeds and other tools are kept, and why? |
 | [Code review](code-review.md) | Does the code agree with the interfaces that it relies on? |
+| [Test review](test-review.md) | Is each test that changed after 0.2.0 as strict as before, and is the client's new state machine sound? |
 
 ## Measurements
 

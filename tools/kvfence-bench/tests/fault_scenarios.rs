@@ -90,6 +90,8 @@ fn histories_of_load_only_processes_are_checked_together() {
     let report = serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()["report"].take();
     assert!(output.status.success(), "{report}");
     assert_eq!((&report["removed_epoch_count"], &report["unattributed_hit_count"]), (&1.into(), &0.into()));
+    // No member joins or drains, so no block moves and each hit must have the epoch of its put.
+    assert_eq!(report["untraced_block_count"], 0, "{report}");
     for name in ["cached_hit_count", "purge_count", "rewritten_block_count"] {
         assert!(report[name].as_u64() > Some(0), "{name}: {report}");
     }

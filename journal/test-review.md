@@ -1,0 +1,82 @@
+# Review of the tests that changed after 0.2.0
+
+A fault test may be replaced only by one as strict. This is a model's review of every test that was changed, replaced or deleted between
+a434820 and 134a062. The model wrote none of those changes. It read the differences, and ran only what the text names.
+
+## The rule "a hit has its put's epoch"
+
+Its successor traces a hit to its put through recorded moves, each under a live lease. The review looked for histories that the old rule
+rejects and the new one wrongly accepts.
+
+### History checker (`tools/kvfence-bench/src/faults/checker`)
+
+| History | Result |
+|---|---|
+| No move, a chain with a gap or in the wrong order, a move after the hit, or a move of another block | Rejected |
+| A move after the sender's lease or removal, or to a receiver that is paused until then | Rejected |
+| A move that renews the age or passes a purge | Rejected; both count from the put |
+| A hit on a replaced commit, with a move back that follows the hit or whose source never had the block | **Was accepted.** Fixed, with both cases in `hit_on_a_replaced_commit_violates_revalidation` |
+| A hit on a replaced commit, with a move into that epoch whose lease ended after the replacing put began | Accepted. The proxies see the read, not the commit, so the move may have come second. |
+| **Under TLS or in a load-only run**, a hit under any epoch of its put's generation. Also a hit on a replaced commit after any ring change. | **Accepted, and less strict than before** |
+
+With recorded moves the rule is now as strict as the old one. Without them it is not: in a ring of two or more nodes some chain of moves is always
+possible. Such blocks are counted in `untraced_block_count`. The load-only test has no move, and now requires that count to be 0. That leaves
+the `tls` scenario and load-only runs on other machines, which would miss a node that keeps its blocks across epochs. Closing that gap needs
+proxies that terminate TLS, or a record from the nodes.
+
+### Simulation (`tools/kvfence-simulation/src/checker.rs`)
+
+A move is recorded by reading the receiver's store, so an unrecorded one still ends in `CrossedEpoch`, and both earlier defects for that violation are
+detected. The checker compared a move with the removal of both epochs, but **accepted one after the sender's lease** while the ring still had
+the sender. `MovedAfterLease` now rejects that. It passes 5,000 schedules and detects `IgnoreSenderLease`. Runs with a frozen clock are exempt from both,
+as I3 says.
+
+## Load tests of the simulation
+
+| Test | Verdict |
+|---|---|
+| Lossy node | The strictness lost in b7e39fb is restored: no breaker may close, where 4 readmissions were allowed. It passes, at the peak instead of a tenth of it. |
+| Limits for slow and lost nodes | Replaced with the targets: p99 within 2x from 30 s on (was 1.5x from 2 s on), and no restore over 300 ms (was 100 ms). Stricter: 90% of the hit rate (was 85%), p99 after a loss, and the closing of breakers. |
+| Their workloads | **Less coverage.** No test runs at a tenth of the peak any more, the lossy node's included. Only the ignored tests have faults in a ring of 48; the others have 2 to 8 nodes. |
+| `every_node_fault_with_and_without_host_caches` | The limit of no closed breaker is unchanged. **It failed at f49032c**: 2 breakers closed at 1 MB/s without host caches. |
+| False advice | Deleted with advice |
+
+## Other tests
+
+| Test | Verdict |
+|---|---|
+| Recovery periods of the fault scenarios, and four periods of `purge`, `credentials` and `host-cache` | The same floors, but **less strict in time**: a period lasts up to ten times as long if the loads make fewer requests. A fault that only slows the clients down can pass. I4 still bounds each call. |
+| `index_memory` | **5% looser**: 420 bytes a block instead of 400, as documented. It measures 400 to 401. |
+| The tests' etcd does not sync | As strict. No test cuts its power. |
+| Random schedules, `join-leave`, mutations | Stricter. Every earlier fault kind, defect and mutation remains. |
+| `rolling_restart_under_load_causes_only_misses` | Stricter: a hit rate of 0.8 instead of 0.3. The load is longer because stops are. |
+| Client: two tests of advice, and the limit of an eighth of the ring | Their design is replaced. The successor bounds control traffic more tightly, at one ping for each silent node. |
+| Client: queue of a silent node; release of the caller's memory | As strict. They wait for what is now asynchronous. |
+| Golden vector of weighted placement | Follows the new placement. Keys, checksums and frames are unchanged. |
+| Node: advice, and its log line | Deleted or inverted with the feature |
+| Node: `stalled_clients_release_their_memory_and_connections` | As strict. The refused late commit still proves the expiry, and `recovery.rs` checks the counter. |
+| Node: `a_connection_with_a_full_queue_has_its_gets_refused` | As strict. Probed gets keep shedding from hiding the limit. |
+| Rewritten secret and configuration files | Follow the new rule for incomplete files, and add two refusals |
+| Eviction: the order of groups | Deleted with the group queues. `store/tests/migration.rs` has the order by age, as one example instead of a property test. |
+| Alert selectors in `monitoring.rs` | As strict. Only the new rules for engines are left out. |
+| Host cache: SIGBUS handler, claims of rechecks | Their designs are replaced. The successors add truncation during a write, and unanswered rechecks. |
+| Host cache: `memory_follows_popularity_across_block_sizes` | The same assertions, on a workload without returning blocks. A new test covers those. |
+| Host cache: resuming reader and writer | As strict. The reader must now stop after exactly one piece. |
+| Host cache: the victim tree; a copy from a changing source | Deleted with their code. The ordered set that replaces the tree has only the cache's own tests. |
+| Adapters: untested releases | The refusal is now a setting, and both values are tested |
+| Adapters: a replaced LoRA adapter | Stricter: it required a wrong local read, and now allows none |
+| Adapters: mock requests with `prompt_embeds` or `resumable` | Moved to real vLLM requests, so they need vLLM installed |
+| A trace's first arrival | Follows the new rule. Another test checks the offsets. |
+
+## The client's state machine
+
+The same review read the rewritten state machine and its driver against I1 to I7 and against a434820. It found no path to a wrong hit, a second
+writer of a block, a commit after `aborted` or a panic. It found:
+
+| Fault | Change |
+|---|---|
+| A restore without probes that ended before the stall timeout never opened a silent node's breaker, because its cancelled get was no longer timed | Such a restore prompts one ping |
+| The end of each store scanned the waiting runs of all calls. Ending 8,000 stores took 3.5 s on a loaded machine. | The runs are indexed by node: 24 ms. A test covers the result, not the time. |
+| A closed client kept the id of each later call | Removed with the call |
+| Pings are 50 ms apart whatever the stall timeout, so at 30 ms a running node that holds a get counts as stalled. 50 ms and more passed. | None. The default is 200 ms. |
+| After an overload rejection, a store scans all later blocks for each rejected one | None. By reading, it matters only for chains of about 100,000 blocks. |
