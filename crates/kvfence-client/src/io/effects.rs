@@ -22,6 +22,8 @@ use crate::runtime::Runtime;
 use crate::state::{Action, ConnectionId, Notice, Settings};
 use crate::sync::Mutex;
 
+/// All clients of a host hear of a removal together, and each then scans the host cache. A random delay spreads that.
+const MAX_DEMOTION_DELAY: Duration = Duration::from_secs(4);
 /// Longer timeouts are cut to this, so that deadline arithmetic cannot overflow.
 pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -159,6 +161,7 @@ impl Resources {
                     let epochs = previous_ring.members.iter().map(|member| member.epoch);
                     let removed_epochs: Vec<_> = epochs.filter(|epoch| !ring.contains_epoch(epoch)).collect();
                     if !removed_epochs.is_empty() {
+                        tokio::time::sleep(MAX_DEMOTION_DELAY.mul_f64(rand::random())).await;
                         cache.demote_copies(&removed_epochs);
                     }
                 });
