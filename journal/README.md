@@ -27,6 +27,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | Entry | Question |
 |---|---|
 | [Client state machine](client-state-machine.md) | Why does one state machine make all of a client's decisions? |
+| [Circuit breakers](circuit-breaker.md) | When does a client stop using a node, and where do its blocks go then? |
 | [Client deadlines](client-deadlines.md) | How does a call end in time when other threads of the client are preempted or panic? |
 | [Client memory](client-memory.md) | Why did a client's resident memory grow while its heap was flat? |
 | [Host cache](host-cache.md) | How do processes share hot blocks without locks, at the speed of a memory copy? |
@@ -54,6 +55,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Adapter identity](adapter-identity.md) | What must an adapter know about its engine to rule out a wrong hit? |
 | [Adapter review](adapter-review.md) | Which further ways to a wrong hit did the engines' source show? |
 | [Unknown requests and releases](request-allow-list.md) | Which requests and engine releases does an adapter accept? |
+| [Review of request fields](request-field-review.md) | Can a request cause a wrong hit or a crash despite the lists of safe fields? |
 | [Adapter speed](adapter-speed.md) | What does a busy Python thread cost each adapter, and how does staging avoid the GIL? |
 | [vLLM connector](vllm-connector.md) | How does the connector avoid storing or loading the wrong state? |
 | [vLLM routes](vllm-routes.md) | Why are there two vLLM connectors, and how are GPU pages staged? |

@@ -1,6 +1,6 @@
 # The client as one state machine
 
-> **Partly replaced:** circuit breakers replace its health states (437b149), and [the driver ends calls](client-deadlines.md) (8c1c536). Commit a434820 has this design.
+> **Partly replaced:** [circuit breakers](circuit-breaker.md) replace its health states (437b149), and [the driver ends calls](client-deadlines.md) (8c1c536). Commit a434820 has this design.
 
 ## Problem
 

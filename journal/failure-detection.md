@@ -1,6 +1,6 @@
 # Failure detection
 
-> **Replaced** by [node-health.md](node-health.md), and then by circuit breakers. Commit 746fb54 added this design, and d1ccfc7 has its last release.
+> **Replaced** by [node-health.md](node-health.md), and then by [circuit breakers](circuit-breaker.md). Commit 746fb54 added this design, and d1ccfc7 has its last release.
 
 ## Problem
 

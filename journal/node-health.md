@@ -1,6 +1,6 @@
 # Node health
 
-> **Replaced** by circuit breakers with failover in commit 437b149. Commit a434820 has this design.
+> **Replaced** by [circuit breakers](circuit-breaker.md) with failover in commit 437b149. Commit a434820 has this design.
 
 ## Problem
 

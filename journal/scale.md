@@ -1,6 +1,6 @@
 # Scale
 
-> **Partly replaced:** the verdicts (d1ccfc7) and the advice and checks (a434820) in these runs gave way to circuit breakers.
+> **Partly replaced:** the verdicts (d1ccfc7) and the advice and checks (a434820) in these runs gave way to [circuit breakers](circuit-breaker.md).
 
 [scale-0.2.0.md](scale-0.2.0.md) has the figures of that release and describes the machines. All sections but the last are from protocol 1. Each row
 is one run, with 64 KiB blocks, 48 one-core nodes and 400 clients on separate virtual machines unless it says otherwise.
