@@ -4,6 +4,7 @@ import functools
 import hashlib
 import inspect
 import json
+from collections.abc import Iterator
 from typing import Any
 
 REQUEST_RULES_VERSION = "2"
@@ -41,13 +42,19 @@ def find_caller_variable(name: str, class_name: str) -> Any:
 
     Engines do not pass a plugin all objects that determine the state, but create it where they have them.
     """
+    return next(iterate_caller_variables(name, class_name), None)
+
+
+def iterate_caller_variables(name: str, class_name: str) -> Iterator[Any]:
+    """Yield each caller's local variable `name` that is a `class_name`, from the nearest caller outwards."""
     frame = inspect.currentframe()
+    # A generator's frame has a caller only while it runs.
+    frame = frame.f_back if frame else None
     while frame is not None:
         value = frame.f_locals.get(name)
         if any(each.__name__ == class_name for each in type(value).__mro__):
-            return value
+            yield value
         frame = frame.f_back
-    return None
 
 
 def view_bytes(tensor: Any) -> Any:

@@ -12,7 +12,8 @@ pytest.importorskip("sglang")
 
 import msgspec
 import torch
-from sglang.srt.managers.io_struct import TokenizedGenerateReqInput
+from sglang.srt.managers.embed_types import PositionalEmbeds
+from sglang.srt.managers.io_struct import SessionParams, TokenizedGenerateReqInput
 from sglang.srt.managers.req import Req
 from sglang.srt.mem_cache.base_prefix_cache import CacheRequestHandle, InsertParams, MatchPrefixParams
 from sglang.srt.mem_cache.radix_cache import RadixKey
@@ -20,6 +21,7 @@ from sglang.srt.sampling.sampling_params import SamplingParams
 from sglang_driver import (
     PAGE_COUNT,
     PAGE_TOKENS,
+    configure_server,
     provide_server,  # noqa: F401
     read_pages,
     start_controller,
@@ -45,11 +47,11 @@ DEFAULT_ONLY_FIELDS = {
 }
 
 
-def create_request(parameters=None, message_fields=None, **arguments):
+def create_request(parameters=None, message_fields=None, tokens=TOKENS, **arguments):
     """The scheduler creates a request while it has the message in `recv_req`."""
     required = [each.name for each in msgspec.structs.fields(TokenizedGenerateReqInput) if each.required]
     recv_req = TokenizedGenerateReqInput(**dict.fromkeys(required) | (message_fields or {}))
-    return Req(recv_req.rid, "", TOKENS, SamplingParams(**parameters or {}), **arguments)
+    return Req(recv_req.rid, "", tokens, SamplingParams(**parameters or {}), **arguments)
 
 
 def list_storage_calls(server, **fields):
@@ -84,7 +86,6 @@ def test_ordinary_request_loads_and_stores(server):
 @pytest.mark.parametrize(
     ("reason", "fields"),
     [
-        ("input_embeds", {"input_embeds": [[0.0]]}),
         ("token_type_ids", {"token_type_ids": [1]}),
         ("bidir_prefix_len", {"bidir_prefix_len": 4}),
         ("decision_layout", {"decision_layout": [1], "lora_id": "0" * 32}),
@@ -99,6 +100,38 @@ def test_unsafe_request_neither_loads_nor_stores_nor_shares_local_pages(server, 
     count_before = get_metric("sglang", reason, BYPASSES_METRIC)
     assert list_storage_calls(server, **fields) == (False, False, False)
     assert get_metric("sglang", reason, BYPASSES_METRIC) == count_before + 1
+
+
+@pytest.mark.parametrize(
+    ("reason", "fields"),
+    [
+        ("input_embeds", {"input_embeds": [[0.0]]}),
+        (
+            "positional_embed_overrides",
+            {"positional_embed_overrides": PositionalEmbeds(torch.zeros(1, 4), [0])},
+        ),
+        ("input_ids", {"tokens": array("q", [-1]) * PAGE_TOKENS}),
+        ("input_ids", {"tokens": TOKENS + array("q", [1 << 32])}),
+    ],
+)
+def test_request_that_could_affect_others_is_rejected(server, reason, fields):
+    """The scheduler still adds an aborted request to a batch, and inserts its tokens into the tree."""
+    with configure_server(server):
+        request = create_request(**fields)
+        assert create_request().to_finish is None
+    assert request.to_finish.status_code == 400
+    assert reason in request.to_finish.message
+    assert (request.input_embeds, request.positional_embed_overrides) == (None, None)
+    assert list(request.origin_input_ids) == list(request.origin_input_ids_unpadded) == [0]
+
+
+def test_fork_shares_the_local_pages_of_its_session(server):
+    message_fields = {"session_params": SessionParams(id="session")}
+    with configure_server(server):
+        turn = create_request(message_fields=message_fields, session=mock.Mock())
+        fork = create_request(message_fields=message_fields)
+        salted_fork = create_request(message_fields=message_fields, cache_salt="salt")
+    assert turn.extra_key == fork.extra_key != salted_fork.extra_key
 
 
 def test_untested_release_serves_without_the_cache(server, monkeypatch, caplog):

@@ -19,12 +19,19 @@ from vllm.lora.lora_model import LoRAModel
 from vllm.lora.lora_weights import LoRALayerWeights
 from vllm.lora.model_manager import LoRAModelManager
 from vllm.lora.request import LoRARequest
-from vllm.multimodal.inputs import MultiModalFeatureSpec, MultiModalKwargsItem, PlaceholderRange
+from vllm.multimodal.inputs import (
+    MultiModalBatchedField,
+    MultiModalFeatureSpec,
+    MultiModalFieldElem,
+    MultiModalFlatField,
+    MultiModalKwargsItem,
+    PlaceholderRange,
+)
 from vllm.v1.worker.gpu_worker import Worker
 
 import kvfence
 from kvfence.adapters.status import DISABLED_METRIC
-from kvfence.adapters.vllm import worker_guard
+from kvfence.adapters.vllm import acceptance, worker_guard
 from kvfence.adapters.vllm.rows import RowClient, RowFormat
 from kvfence.testing import LocalCluster
 
@@ -200,11 +207,12 @@ def test_evicted_adapter_loads_nothing_because_its_files_may_have_changed(config
         assert run_with_adapter(engine, 1, 0.5) == 0
 
 
-def create_image(value, identifier, shape=(3, 8, 8)):
+def create_image(value, identifier, shape=(3, 8, 8), field=None):
     """A `value` of `None` stands for an item whose content did not reach the scheduler."""
     data = None
     if value is not None:
-        data = MultiModalKwargsItem({"pixels": SimpleNamespace(data=torch.full(shape, value))})
+        element = MultiModalFieldElem(torch.full(shape, value), field or MultiModalBatchedField())
+        data = MultiModalKwargsItem({"pixels": element})
     feature = MultiModalFeatureSpec(data, "image", identifier, PlaceholderRange(0, 20))
     return {"mm_features": [feature], "content": value}
 
@@ -232,6 +240,10 @@ def test_image_hits_by_content_whatever_its_identifier(config):
         assert engine.run_prompt(PROMPT, **image) == ALL_TOKENS
         assert engine.run_prompt(PROMPT, **create_image(2.0, "reused")) == ALL_TOKENS
         assert engine.run_prompt(PROMPT, **create_image(3.0, "reused")) == 0
+        # The field selects how the tensor reaches the encoder. `slices` is its position in the request.
+        for dimension, first_row, expected_tokens in ((0, 0, 0), (1, 0, 0), (1, 3, ALL_TOKENS)):
+            field = MultiModalFlatField(slices=[slice(first_row, first_row + 3)], dim=dimension)
+            assert engine.run_prompt(PROMPT, **create_image(1.0, "reused", field=field)) == expected_tokens
         assert engine.run_prompt(PROMPT, **create_image(None, image["mm_features"][0].identifier)) == 0
     for _ in range(2):
         with start_engine() as engine:
@@ -244,7 +256,7 @@ def test_image_hits_by_content_whatever_its_identifier(config):
 @pytest.mark.parametrize("is_first", [True, False])
 @pytest.mark.parametrize("load_policy", [None, "range_aware"])
 def test_state_from_another_connector_is_never_stored(
-    cluster, tenant, model_directory, route, config, is_first, load_policy
+    cluster, tenant, model_directory, route, config, is_first, load_policy, monkeypatch
 ):
     from vllm.distributed.kv_transfer.kv_connector.v1.decode_bench_connector import DecodeBenchConnector
 
@@ -257,6 +269,10 @@ def test_state_from_another_connector_is_never_stored(
     transfer["kv_connector_extra_config"] = {"connectors": children if is_first else children[::-1]}
     transfer["kv_connector_extra_config"]["load_policy"] = load_policy
     multi_config = setup.create_config(model_directory, transfer)
+    with pytest.raises(ValueError, match="another connector in MultiConnector is 'DecodeBenchConnector'"):
+        Engine(multi_config)
+    # From here on, it stands for an accepted connector that also loads for ordinary requests.
+    monkeypatch.setattr(acceptance, "_PREFILL_DECODE_CONNECTORS", ["DecodeBenchConnector"])
     with mock.patch.object(DecodeBenchConnector, "get_num_new_matched_tokens", return_value=(0, False)):
         assert count_hit_tokens(multi_config) == 0
         assert count_hit_tokens(multi_config) == ALL_TOKENS
@@ -272,7 +288,9 @@ def test_state_from_another_connector_is_never_stored(
     # A request that asks for a prefill engine's state is isolated, so the others still store.
     prompt = create_prompt(3, len(PROMPT))
     with Engine(multi_config) as engine:
-        engine.add_request(prompt, 40, extra_args={"kv_transfer_params": {"do_remote_prefill": True}})
+        options = {"do_remote_prefill": True, "mrope_position_delta": -1}
+        run = engine.add_request(prompt, 40, extra_args={"kv_transfer_params": options})
+        assert run.request.sampling_params.extra_args == {"kv_transfer_params": options}
         engine.run_until_idle()
         assert engine.wrong_reads
         engine.wrong_reads.clear()

@@ -39,6 +39,8 @@ def test_engine_serves_without_the_cache(create_config, monkeypatch, caplog, rou
         with Engine(config) as engine:
             assert engine.get_metric(DISABLED_METRIC, "untested_release") == 1
             assert engine.run_prompt(PROMPT, extra_args={"kv_transfer_params": "text"}) == 0
+            run = engine.add_request([5, 6], extra_args={"kv_transfer_params": {"mrope_position_delta": 1}})
+            assert run.request.sampling_params.extra_args == {"kv_transfer_params": {}}
     (record,) = {each for each in caplog.records if each.name == "vllm.kvfence"}
     assert record.levelname == "ERROR"
     assert "set verified_engine_version to '9.0.1'" in record.message

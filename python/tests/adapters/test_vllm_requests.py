@@ -14,7 +14,16 @@ import torch
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
 from vllm.entrypoints.openai.completion.protocol import CompletionRequest
 from vllm.lora.request import LoRARequest
-from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
+from vllm.multimodal.inputs import (
+    BaseMultiModalField,
+    MultiModalBatchedField,
+    MultiModalFeatureSpec,
+    MultiModalFieldElem,
+    MultiModalFlatField,
+    MultiModalKwargsItem,
+    MultiModalSharedField,
+    PlaceholderRange,
+)
 from vllm.renderers import online_renderer
 from vllm.sampling_params import SamplingParams
 from vllm.v1.engine import EngineCoreRequest
@@ -43,7 +52,6 @@ DEFAULT_ONLY_FIELDS = {
     "SamplingParams": {"routed_experts_prompt_start", "trace_decode_token_ids"},
     "LoRARequest": {"load_inplace"},
     "MultiModalFeatureSpec": {"encoder_input_is_fallback", "is_metadata_only", "shm_encoder_input_source"},
-    "PlaceholderRange": set(),
 }
 # These fields of the front end's message only route it, or configure its grammar.
 MESSAGE_ONLY_FIELDS = {"data_parallel_rank", "current_wave", "external_req_id", "reasoning_ended"}
@@ -74,9 +82,13 @@ def test_every_request_field_of_this_release_has_been_reviewed():
     position = PlaceholderRange(0, 1)
     parts = [create_request(), SamplingParams(), LoRARequest("name", 1, "path"), position]
     parts.append(MultiModalFeatureSpec(None, "image", "name", position))
-    for part in parts:
+    fields = [MultiModalBatchedField(), MultiModalFlatField(slices=[]), MultiModalSharedField(batch_size=1)]
+    assert set(map(type, fields)) == set(BaseMultiModalField.__subclasses__())
+    for part in (*parts, *fields, MultiModalFieldElem(None, fields[0])):
         name = type(part).__name__
-        assert set(read_fields(part)) - SAFE_FIELDS[name] - DEFAULT_ONLY_FIELDS[name] == set(), name
+        assert set(read_fields(part)) - SAFE_FIELDS[name] - DEFAULT_ONLY_FIELDS.get(name, set()) == set(), (
+            name
+        )
     assert set(EngineCoreRequest.__struct_fields__) - set(vars(parts[0])) == MESSAGE_ONLY_FIELDS
 
 
@@ -91,6 +103,11 @@ def test_field_of_a_later_release_bypasses_only_when_it_is_used(monkeypatch):
 
 def test_subclass_bypasses():
     assert find_bypass_reason(create_request(type("Other", (SamplingParams,), {})())) == "unknown_type"
+    element = MultiModalFieldElem(torch.ones(1), type("Other", (MultiModalBatchedField,), {})())
+    feature = MultiModalFeatureSpec(
+        MultiModalKwargsItem({"pixels": element}), "image", "", PlaceholderRange(0, 1)
+    )
+    assert find_bypass_reason(create_request(mm_features=[feature])) == "unknown_type"
 
 
 @pytest.mark.parametrize(
@@ -145,6 +162,25 @@ def test_request_with_other_options_has_other_local_pages(config):
         for delta in (1, 2):
             options = create_options(kv_transfer_params={"mrope_position_delta": delta})
             assert engine.run_prompt(PROMPT, content=delta, **options) == 0
+
+
+def test_position_delta_does_not_reach_the_worker(config):
+    with Engine(config) as engine:
+        options = create_options(kv_transfer_params={"mrope_position_delta": 1 << 31, "name": 1})
+        request = engine.add_request(PROMPT, **options).request
+        assert request.sampling_params.extra_args == {"kv_transfer_params": {"name": 1}}
+        engine.run_until_idle()
+
+
+def test_token_limits_bound_stores_and_loads(config):
+    count_hit_tokens(config, **create_options(kv_transfer_params={"max_offload_tokens": 0}))
+    options = create_options(kv_transfer_params={"max_offload_tokens": 3 * BLOCK_TOKENS})
+    assert count_hit_tokens(config, **options) == 0
+    assert count_hit_tokens(config) == 3 * BLOCK_TOKENS
+    for limit in (0, 2 * BLOCK_TOKENS):
+        assert (
+            count_hit_tokens(config, **create_options(kv_transfer_params={"max_load_tokens": limit})) == limit
+        )
 
 
 def test_no_option_value_stops_the_engine_or_its_stores(config):

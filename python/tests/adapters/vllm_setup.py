@@ -17,6 +17,7 @@ os.environ.setdefault("VLLM_LOGGING_LEVEL", "ERROR")
 pytest.importorskip("vllm")
 
 import torch
+import transformers
 from models import create_model
 from vllm.config import KVTransferConfig, VllmConfig, set_current_vllm_config
 from vllm.distributed import init_distributed_environment, initialize_model_parallel, parallel_state
@@ -56,6 +57,26 @@ if HAS_OFFLOADING:
 
 def save_model(directory, seed=1, model_type="llama", **fields):
     create_model(model_type, seed, **{"head_dim": 32} | fields).bfloat16().save_pretrained(directory)
+    return Path(directory)
+
+
+def save_media_model(directory):
+    """A vision-language model with a processor."""
+    import tokenizers
+
+    vocabulary = tokenizers.models.WordLevel({"<unk>": 0, "<image>": 1}, "<unk>")
+    tokenizer = transformers.PreTrainedTokenizerFast(tokenizer_object=tokenizers.Tokenizer(vocabulary))
+    tokenizer.add_special_tokens({"additional_special_tokens": ["<image>"]})
+    sizes = {"hidden_size": 64, "intermediate_size": 64, "num_hidden_layers": 2, "num_attention_heads": 2}
+    config = transformers.LlavaConfig(
+        vision_config=transformers.CLIPVisionConfig(**sizes, image_size=64, patch_size=8),
+        text_config=transformers.LlamaConfig(**sizes, head_dim=32, vocab_size=128),
+        image_token_index=1,
+    )
+    transformers.LlavaForConditionalGeneration(config).bfloat16().save_pretrained(directory)
+    images = transformers.CLIPImageProcessor(size={"shortest_edge": 64}, crop_size=64)
+    processor = transformers.LlavaProcessor(images, tokenizer, 8, "default", num_additional_image_tokens=1)
+    processor.save_pretrained(directory)
     return Path(directory)
 
 

@@ -33,6 +33,7 @@ from kvfence.adapters.vllm.metrics import CLIENTS_KEY, ClientSampler, export_cli
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.scheduler_guard import create_scheduler_guard
 from kvfence.adapters.vllm.worker_guard import WorkerGuard
+from kvfence.adapters.vllm.zeroing import request_page_zeroing
 
 _USE_VLLM_ADAPTER = "use kvfence's vLLM connectors instead of LMCache"
 _COVERAGE = Coverage(
@@ -89,6 +90,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         own_values = {name: values[name] for name in _OWN_SETTINGS if name in values}
         self._options = Options.parse(own_values | {"tenant": "unused"})
         check_configuration(vllm_config, kv_cache_config, self._options, _COVERAGE)
+        request_page_zeroing(vllm_config, kv_cache_config)
         super().__init__(vllm_config, role, kv_cache_config)
         # The forward passes that the scheduler has planned, or that the worker has completed without a gap.
         self._forward_count = 0

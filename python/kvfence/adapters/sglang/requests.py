@@ -4,16 +4,19 @@ A field is *safe* if the page key covers it, or if it acts only on scheduling or
 test_sglang_requests.py lists the other fields of the tested release.
 
 A request that bypasses the cache gets a marked `extra_key`. SGLang's tree keeps each key's pages separate,
-and neither prefetches nor backs up those of a marked key.
+and neither prefetches nor backs up those of a marked key. A request that could affect others in spite of
+that is rejected.
 """
 
 import functools
 import inspect
 import re
+from array import array
 from collections.abc import Callable, Mapping
 from typing import Any
 
 import msgspec
+import numpy as np
 from sglang.srt.managers.io_struct import TokenizedGenerateReqInput
 from sglang.srt.managers.req import Req
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
@@ -58,6 +61,10 @@ _CUSTOM_PARAMETERS: Mapping[str, Callable[[Any], bool]] = dict.fromkeys(
     ),
     lambda _: True,
 )
+# With one of these in a batch, some models embed all its tokens differently. A NaN also stays in freed pages.
+_EMBEDDING_FIELDS = ("input_embeds", "positional_embed_overrides")
+# With a back end attached, SGLang's tree hashes tokens as `u32`, and panics on any other value.
+_MAX_TOKEN_ID = (1 << 32) - 1
 _SIGNATURE = inspect.signature(Req.__init__)
 _ARGUMENT_DEFAULTS = {name: each.default for name, each in _SIGNATURE.parameters.items()}
 _SAMPLING_DEFAULTS = read_fields(SamplingParams())
@@ -79,13 +86,21 @@ def install_request_guard() -> None:
     def initialize_request(*arguments: Any, **keywords: Any) -> None:
         fields = dict(_SIGNATURE.bind(*arguments, **keywords).arguments)
         request, extra_key = fields.pop("self"), fields.get("extra_key")
-        if reason := _find_bypass_reason(request, fields):
+        rejection = _find_rejection(fields)
+        if rejection:
+            # SGLang runs a forward pass for an aborted request too.
+            fields |= dict.fromkeys((*_EMBEDDING_FIELDS, "origin_input_ids_unpadded"))
+            fields["origin_input_ids"] = array("q", [0])
+        if reason := rejection or _find_bypass_reason(request, fields):
             status.record_bypass(reason)
-            digest = compute_digest(ascii((extra_key, fields.get("cache_salt"), reason)))
+            # The turns and forks of a session have different reasons, and must share their pages.
+            digest = compute_digest(ascii((extra_key, fields.get("cache_salt"))))
             fields |= {"extra_key": f"{_BYPASS_MARKER}{digest}|", "cache_salt": None}
         elif fields.get("lora_id") is None and _AMBIGUOUS_END_PATTERN.search(extra_key or ""):
             fields["extra_key"] += "|"
         initialize(request, **fields)
+        if rejection:
+            request.set_finish_with_abort(f"a server with kvfence does not accept this value of {rejection}")
 
     @functools.wraps(prefetch)
     def prefetch_if_cacheable(*arguments: Any, **keywords: Any) -> Any:
@@ -106,6 +121,15 @@ def install_request_guard() -> None:
 def _is_marked(extra_key: str | None) -> bool:
     # SGLang adds text on both sides of a request's key.
     return _BYPASS_MARKER in (extra_key or "")
+
+
+def _find_rejection(arguments: Mapping[str, Any]) -> str | None:
+    """Return the name of a field that could change the state of other requests, or stop the scheduler."""
+    for name in _EMBEDDING_FIELDS:
+        if arguments.get(name) is not None:
+            return name
+    token_ids = np.asarray(arguments["origin_input_ids"] or [0])
+    return "input_ids" if token_ids.min() < 0 or token_ids.max() > _MAX_TOKEN_ID else None
 
 
 def _find_bypass_reason(request: Any, arguments: Mapping[str, Any]) -> str | None:

@@ -13,7 +13,9 @@ from typing import Any
 from kvfence.adapters.allowlist import ROPE_TYPES, Refusals
 from kvfence.adapters.releases import Releases
 from kvfence.adapters.vllm import groups
+from kvfence.adapters.vllm.front_end import is_front_end_restricted
 from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.siblings import list_siblings
 
 _Restrictions = Mapping[str, tuple[Collection[object], str]]
 
@@ -21,6 +23,12 @@ _UNSET: Collection[object] = (None, False, "", {})
 _UNTESTED = "unset it: the connector has not been tested with it"
 _CHANGES_WEIGHTS = "unset it: it changes the weights while the engine runs"
 _NOT_CAUSAL = "use causal attention: otherwise a block depends on later tokens"
+_ACCEPTS_TENSORS = "unset it: a caller's embeddings can change the state of other requests"
+# These load only for a request whose `kv_transfer_params` name a source, which makes it bypass the cache.
+_PREFILL_DECODE_CONNECTORS = (
+    *("NixlConnector", "NixlPullConnector", "NixlPushConnector"),
+    *("MooncakeConnector", "MooncakePullConnector", "MoRIIOConnector"),
+)
 _WORKER_CLASSES = ("vllm.v1.worker.cpu_worker.CPUWorker", "vllm.v1.worker.gpu_worker.Worker")
 # These read the files that `compute_files_digest` hashes.
 _LOAD_FORMATS = ("auto", "hf", "safetensors", "fastsafetensors", "runai_streamer", "pt", "mistral")
@@ -47,6 +55,8 @@ _RESTRICTIONS: _Restrictions = {
     "model_config.checkpoint_prepare_on_startup": (_UNSET, _UNTESTED),
     "model_config.model_class_overrides": (_UNSET, _UNTESTED),
     "model_config.model_weights": (_UNSET, "copy the model to a directory, so that kvfence can hash it"),
+    "model_config.enable_prompt_embeds": (_UNSET, _ACCEPTS_TENSORS),
+    "model_config.multimodal_config.enable_mm_embeds": (_UNSET, _ACCEPTS_TENSORS),
     "model_config.multimodal_config.mm_encoder_only": (_UNSET, _UNTESTED),
     "model_config.multimodal_config.mm_encoder_fp8_scale_path": (_UNSET, _UNTESTED),
     "model_config.multimodal_config.video_pruning_rate": (_UNSET, _UNTESTED),
@@ -116,6 +126,18 @@ def check_configuration(config: Any, kv_cache_config: Any, options: Options, cov
     refusals = Refusals("vLLM")
     for path, (accepted, remedy) in {**_RESTRICTIONS, **coverage.restrictions}.items():
         refusals.require_one_of(path, get_setting(config, path), accepted, remedy)
+    for sibling in list_siblings(config):
+        refusals.require_one_of(
+            "another connector in MultiConnector",
+            sibling.get("kv_connector_module_path") or sibling.get("kv_connector"),
+            _PREFILL_DECODE_CONNECTORS,
+            "remove it: kvfence cannot verify the state that another cache loads",
+        )
+    refusals.refuse_if(
+        config.model_config.supports_multimodal_inputs and not is_front_end_restricted(config),
+        "the model accepts media, and kvfence cannot keep this front end from passing a caller's tensors",
+        "unset grpc, VLLM_USE_RUST_FRONTEND and disable_hybrid_kv_cache_manager, or set language_model_only",
+    )
     refusals.require_model(
         config.model_config.hf_text_config.to_dict(),
         rope_types=_list_rope_types(config.model_config),

@@ -47,11 +47,18 @@ def name_media_by_content(request: Any) -> None:
     digests = []
     for feature in request.mm_features:
         inputs = {name: element.data for name, element in (feature.data or {}).items()}
+        # These select how vLLM combines the tensors into the encoder's input.
+        layouts = {
+            name: (type(element.field).__name__, getattr(element.field, "dim", None))
+            for name, element in (feature.data or {}).items()
+        }
         position = feature.mm_position
         # A request may carry only an item's sizes, which vLLM 0.33 does not mark.
         if _count_elements(list(inputs.values())) <= max(position.length, _MAX_METADATA_ELEMENTS):
             raise TypeError("the item has no content")
-        digests.append(hash_content([feature.modality, inputs, position.length, position.is_embed, adapter]))
+        digests.append(
+            hash_content([feature.modality, inputs, layouts, position.length, position.is_embed, adapter])
+        )
     for feature, digest in zip(request.mm_features, digests, strict=True):
         feature.identifier = f"content:{digest.hex()}"
 

@@ -32,9 +32,11 @@ from kvfence.adapters.vllm.pages import (
 )
 from kvfence.adapters.vllm.planner import Planner
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard, create_scheduler_guard
+from kvfence.adapters.vllm.siblings import has_consumer_sibling
 from kvfence.adapters.vllm.staging import StagedPages, view_layer_span
 from kvfence.adapters.vllm.worker import StepResult, Worker
 from kvfence.adapters.vllm.worker_guard import WorkerGuard
+from kvfence.adapters.vllm.zeroing import request_page_zeroing
 
 _logger = logging.getLogger("vllm.kvfence")
 
@@ -74,6 +76,8 @@ class KvfenceConnector(KVConnectorBase_V1):
             self._kv_transfer_config.kv_connector_extra_config, "force_staging", "staging_bytes"
         )
         check_configuration(vllm_config, kv_cache_config, self._options, DIRECT_COVERAGE)
+        request_page_zeroing(vllm_config, kv_cache_config)
+        self._is_decode_engine = has_consumer_sibling(vllm_config)
         self._client = self._options.settings.create_client()
         (self._group,) = list_groups(kv_cache_config)
         self._sampler = ClientSampler(self._client, "scheduler")
@@ -113,7 +117,7 @@ class KvfenceConnector(KVConnectorBase_V1):
                 "kvfence received another connector's handshake: MultiConnector needs vLLM 0.36 for that"
             )
         self._scheduler_guard = create_scheduler_guard(
-            self._vllm_config, self._kv_cache_manager, self._options
+            self._vllm_config, self._kv_cache_manager, self._options, is_decode_engine=self._is_decode_engine
         )
         self._sampler = ClientSampler(self._client, "scheduler", self._scheduler_guard.status)
         self._planner = Planner(

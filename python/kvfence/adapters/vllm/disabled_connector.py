@@ -11,7 +11,8 @@ from vllm.distributed.kv_transfer.kv_connector.v1 import base
 
 from kvfence.adapters.status import UNTESTED_RELEASE, AdapterStatus
 from kvfence.adapters.vllm.gauges import export_samples
-from kvfence.adapters.vllm.requests import discard_malformed_options
+from kvfence.adapters.vllm.requests import discard_malformed_options, discard_position_delta
+from kvfence.adapters.vllm.siblings import has_consumer_sibling
 
 
 class _EmptyMetadata(base.KVConnectorMetadata):
@@ -26,6 +27,7 @@ class DisabledConnector(base.KVConnectorBase_V1, base.SupportsHMA):
 
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
+        self._is_decode_engine = has_consumer_sibling(vllm_config)
 
     @classmethod
     def build_prom_metrics(
@@ -40,6 +42,8 @@ class DisabledConnector(base.KVConnectorBase_V1, base.SupportsHMA):
 
     def on_new_request(self, request: Any) -> None:
         discard_malformed_options(request)
+        if not self._is_decode_engine:
+            discard_position_delta(request)
 
     def get_num_new_matched_tokens(self, *arguments: Any, **keywords: Any) -> tuple[int, bool]:
         return 0, False

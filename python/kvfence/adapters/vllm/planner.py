@@ -124,7 +124,10 @@ class Planner:
         if not self._guard.may_load() or not self._guard.is_cacheable(request):
             return 0
         # The last token is always computed, and must not be written into a loaded page.
-        block_limit = (request.num_tokens - 1) // self._block_tokens
+        block_limit = (
+            min(request.num_tokens - 1, local_tokens + _get_token_limit(request, "max_load_tokens"))
+            // self._block_tokens
+        )
         if block_limit * self._block_tokens <= local_tokens:
             return 0
         if not admission.poll_lookups():
@@ -202,6 +205,7 @@ class Planner:
         end_block = min(
             len(request.block_hashes) // self._pages_per_block,
             admission.count_confirmed_tokens() // self._block_tokens,
+            _get_token_limit(request, "max_offload_tokens") // self._block_tokens,
             first_block
             + (self._options.max_background_bytes - self._pending_store_bytes) // self._block_bytes,
         )
@@ -220,6 +224,12 @@ class Planner:
         self._plan.stores[store_id] = Transfer(
             self._list_hashes(request, end_block), first_block, page_ids, adapter=admission.adapter
         )
+
+
+def _get_token_limit(request: Any, name: str) -> int:
+    """Return the limit `name` in `kv_transfer_params`. In a cacheable request it is a count or `None`."""
+    limit = (getattr(request, "kv_transfer_params", None) or {}).get(name)
+    return int(request.num_tokens if limit is None else limit)
 
 
 def _skips_loads(request: Any) -> bool:

@@ -41,6 +41,11 @@ SAFE_FIELDS = {
     "LoRARequest": {"lora_name", "lora_int_id", "lora_path", "base_model_name", "is_3d_lora_weight"},
     "MultiModalFeatureSpec": {"data", "modality", "identifier", "mm_position", "mm_hash", "skip_mm_cache"},
     "PlaceholderRange": {"offset", "length", "is_embed"},
+    "MultiModalFieldElem": {"data", "field", "skip_mm_cache"},
+    # The digest of an item covers the class and `dim`. The others say how vLLM extracted it from a batch.
+    "MultiModalBatchedField": {"keep_on_cpu"},
+    "MultiModalFlatField": {"keep_on_cpu", "dim", "slices"},
+    "MultiModalSharedField": {"keep_on_cpu", "batch_size"},
 }
 # By class name: the arguments of an instance whose other fields have their defaults.
 _DEFAULT_ARGUMENTS: Mapping[str, Callable[[], tuple[object, ...]]] = {
@@ -49,6 +54,12 @@ _DEFAULT_ARGUMENTS: Mapping[str, Callable[[], tuple[object, ...]]] = {
     "LoRARequest": lambda: ("name", 1, "path"),
     "MultiModalFeatureSpec": lambda: (None, "", "", None),
     "PlaceholderRange": lambda: (0, 1),
+    "MultiModalFieldElem": lambda: (None, None),
+}
+_MEDIA_FIELD_KEYWORDS: Mapping[str, Mapping[str, object]] = {
+    "MultiModalBatchedField": {},
+    "MultiModalFlatField": {"slices": []},
+    "MultiModalSharedField": {"batch_size": 1},
 }
 
 
@@ -85,6 +96,11 @@ def find_bypass_reason(request: Any) -> str | None:
         parts.append(("LoRARequest", request.lora_request))
     for feature in request.mm_features:
         parts += [("MultiModalFeatureSpec", feature), ("PlaceholderRange", feature.mm_position)]
+        for element in (feature.data or {}).values():
+            field_class_name = type(element.field).__name__
+            if field_class_name not in _MEDIA_FIELD_KEYWORDS:
+                return "unknown_type"
+            parts += [("MultiModalFieldElem", element), (field_class_name, element.field)]
     for class_name, part in parts:
         if type(part).__name__ != class_name or not type(part).__module__.startswith("vllm."):
             return "unknown_type"
@@ -132,6 +148,20 @@ def discard_malformed_options(request: Any) -> bool:
     return True
 
 
+def discard_position_delta(request: Any) -> None:
+    """Remove `mrope_position_delta`, which vLLM 0.36 applies unchecked with each connector that loads.
+
+    A large value raises in the worker, or indexes past the RoPE table.
+    """
+    options = getattr(request, "kv_transfer_params", None)
+    if options and "mrope_position_delta" in options:
+        options = {name: value for name, value in options.items() if name != "mrope_position_delta"}
+        request.kv_transfer_params = options
+        request.sampling_params.extra_args = request.sampling_params.extra_args | {
+            "kv_transfer_params": options
+        }
+
+
 def _import_sampling_parameters() -> Any:
     from vllm.sampling_params import SamplingParams
 
@@ -140,4 +170,6 @@ def _import_sampling_parameters() -> Any:
 
 @functools.cache
 def _get_defaults(part_class: type) -> Mapping[str, Any]:
+    if part_class.__name__ in _MEDIA_FIELD_KEYWORDS:
+        return read_fields(part_class(**_MEDIA_FIELD_KEYWORDS[part_class.__name__]))
     return read_fields(part_class(*_DEFAULT_ARGUMENTS[part_class.__name__]()))

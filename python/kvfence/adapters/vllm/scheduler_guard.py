@@ -11,7 +11,12 @@ from kvfence.adapters.status import WEIGHTS_CHANGED, AdapterStatus
 from kvfence.adapters.vllm.content import escape_media_names, name_media_by_content
 from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
 from kvfence.adapters.vllm.options import Options
-from kvfence.adapters.vllm.requests import discard_malformed_options, find_bypass_reason, isolate_request
+from kvfence.adapters.vllm.requests import (
+    discard_malformed_options,
+    discard_position_delta,
+    find_bypass_reason,
+    isolate_request,
+)
 
 # vLLM configures handlers only for loggers below its own.
 _logger = logging.getLogger("vllm.kvfence")
@@ -20,7 +25,11 @@ _MAX_ADAPTER_COUNT = 1 << 16
 
 
 class SchedulerGuard:
-    """Both connectors consult one. `can_hash_media` states that requests carry their processed media."""
+    """Both connectors consult one.
+
+    `can_hash_media` states that requests carry their processed media, and `is_decode_engine` that another
+    connector loads a prefill engine's state.
+    """
 
     def __init__(
         self,
@@ -30,6 +39,7 @@ class SchedulerGuard:
         may_load: bool = True,
         may_store: bool = True,
         can_hash_media: bool = True,
+        is_decode_engine: bool = False,
         adapter_name: str = "vllm",
     ) -> None:
         self.status = AdapterStatus(adapter_name)
@@ -38,6 +48,7 @@ class SchedulerGuard:
         self._may_load = may_load
         self._may_store = may_store
         self._can_hash_media = can_hash_media
+        self._is_decode_engine = is_decode_engine
         self._adapters = _AdapterTable()
         self._bypassing_request_ids: set[str] = set()
         # By request id: the first token that this step's forward pass is to write, and the request's pages.
@@ -67,6 +78,8 @@ class SchedulerGuard:
             self._bypassing_request_ids.add(request.request_id)
             isolate_request(request, bypass_reason)
             escape_media_names(request)
+            if not self._is_decode_engine:
+                discard_position_delta(request)
         if bypass_reason or request.mm_features:
             request.block_hashes.clear()
             request.update_block_hashes()
@@ -184,7 +197,12 @@ class SchedulerGuard:
 
 
 def create_scheduler_guard(
-    config: Any, cache_manager: Any, options: Options, adapter_name: str = "vllm"
+    config: Any,
+    cache_manager: Any,
+    options: Options,
+    adapter_name: str = "vllm",
+    *,
+    is_decode_engine: bool = False,
 ) -> SchedulerGuard:
     """Return the guard of the engine with the `VllmConfig` `config`."""
     media_config = config.model_config.multimodal_config
@@ -195,6 +213,7 @@ def create_scheduler_guard(
         may_store=config.kv_transfer_config.is_kv_producer,
         # With the shared-memory cache, a request carries only the addresses of its media.
         can_hash_media=media_config is not None and media_config.mm_processor_cache_type == "lru",
+        is_decode_engine=is_decode_engine,
         adapter_name=adapter_name,
     )
 

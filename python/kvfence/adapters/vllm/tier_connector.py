@@ -37,8 +37,10 @@ from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import choose_pages_per_block
 from kvfence.adapters.vllm.rows import RowClient, RowFormat
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard, create_scheduler_guard
+from kvfence.adapters.vllm.siblings import has_consumer_sibling
 from kvfence.adapters.vllm.window_chunks import install_chunk_filter
 from kvfence.adapters.vllm.worker_guard import WorkerGuard
+from kvfence.adapters.vllm.zeroing import request_page_zeroing
 
 _logger = logging.getLogger("vllm.kvfence")
 
@@ -92,6 +94,8 @@ class KvfenceOffloadingConnector(OffloadingConnector):
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         self._options = _parse_options(vllm_config)
         check_configuration(vllm_config, kv_cache_config, self._options, OFFLOADING_COVERAGE)
+        request_page_zeroing(vllm_config, kv_cache_config)
+        self._is_decode_engine = has_consumer_sibling(vllm_config)
         self._pages_per_chunk = _choose_pages_per_chunk(vllm_config, kv_cache_config, self._options)
         self._buffer_files = BufferFiles(Path(SHM_PATH), vllm_config.kv_transfer_config.engine_id)
         super().__init__(_translate_config(vllm_config, self._pages_per_chunk), role, kv_cache_config)
@@ -154,7 +158,9 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         )
         _logger.info("kvfence is a tier of the host buffer, with %r", identity)
         self._client = self._options.settings.create_client()
-        self._scheduler_guard = create_scheduler_guard(config, self._kv_cache_manager, self._options)
+        self._scheduler_guard = create_scheduler_guard(
+            config, self._kv_cache_manager, self._options, is_decode_engine=self._is_decode_engine
+        )
         self._sampler = ClientSampler(self._client, "scheduler", self._scheduler_guard.status)
         rows = RowClient(self._client, identity, row_format, self._tier.buffer)
         self._tier.connect(rows, self._scheduler_guard, self._options)

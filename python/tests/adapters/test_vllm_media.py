@@ -1,0 +1,122 @@
+"""A caller's tensors must not reach an engine with kvfence, and its media must not affect other requests."""
+
+import pickle
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import vllm_setup as setup
+from vllm_setup import BLOCK_TOKENS, DIRECT, PAGE_TOKENS, ROUTES
+from vllm_simulation import Engine, create_prompt
+
+# isort: split
+from vllm.entrypoints.scale_out.token_in_token_out import serving
+
+PROMPT = create_prompt(1, 2 * BLOCK_TOKENS + 1)
+
+
+@pytest.fixture(scope="module")
+def model_directory(tmp_path_factory):
+    return setup.save_media_model(tmp_path_factory.mktemp("model"))
+
+
+@pytest.fixture
+def create_config(cluster, tenant, model_directory, monkeypatch):
+    # With vLLM 0.33, the connector changes this for the whole process.
+    config_class = setup.interface.KVCacheConfig
+    monkeypatch.setattr(config_class, "needs_kv_cache_zeroing", config_class.needs_kv_cache_zeroing)
+    return lambda route=DIRECT, **arguments: setup.create_config(
+        model_directory, setup.create_transfer(cluster, tenant, route), skip_tokenizer_init=False, **arguments
+    )
+
+
+def get_embedding_settings(config):
+    media = config.model_config.multimodal_config
+    return media.enable_mm_embeds, media.allow_missing_mm_embeddings
+
+
+def run_in_new_process(code, value):
+    """Return `result`. The process has not imported kvfence when it unpickles `value`."""
+    header = "import pickle, sys, vllm_setup as setup; value = pickle.load(sys.stdin.buffer)"
+    footer = "print(); print(result)"
+    process = subprocess.run(
+        [sys.executable, "-c", f"import sys; sys.path[:0] = {sys.path!r}; {header}; {code}; {footer}"],
+        input=pickle.dumps(value),
+        stdout=subprocess.PIPE,
+        cwd=Path(__file__).parent,
+        check=True,
+    )
+    return process.stdout.decode().splitlines()[-1]
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_connector_does_not_enable_media_embeddings(create_config, route):
+    for _ in range(2):
+        assert get_embedding_settings(create_config(route)) == (False, False)
+
+
+def test_other_connector_keeps_the_settings_of_a_decode_engine(create_config):
+    create_config()
+    assert get_embedding_settings(create_config({"kv_connector": "DecodeBenchConnector"})) == (True, True)
+
+
+@pytest.mark.parametrize("is_enabled", [False, True])
+def test_first_configuration_of_a_process_has_the_operators_setting(model_directory, is_enabled):
+    code = (
+        "config = setup.create_config(value, setup.DIRECT | {'kv_role': 'kv_both'}, "
+        f"skip_tokenizer_init=False, enable_mm_embeds={is_enabled}); "
+        "media = config.model_config.multimodal_config; "
+        "result = media.enable_mm_embeds, media.allow_missing_mm_embeddings"
+    )
+    assert run_in_new_process(code, model_directory) == str((is_enabled, False))
+
+
+def test_engine_process_does_not_enable_media_embeddings(create_config):
+    code = (
+        "value._resolve_mm_embedding_inputs(); result = value.model_config.multimodal_config.enable_mm_embeds"
+    )
+    assert run_in_new_process(code, create_config()) == "False"
+
+
+@pytest.mark.parametrize("name", ["enable_mm_embeds", "enable_prompt_embeds"])
+def test_embedding_inputs_are_refused(create_config, name):
+    with pytest.raises(ValueError, match=f"{name} is True"):
+        Engine(create_config(**{name: True}))
+
+
+def test_preprocessed_features_are_rejected(create_config):
+    create_config()
+    with pytest.raises(ValueError, match="accepts no preprocessed"):
+        serving.mm_kwargs_from_features(None)
+
+
+def test_front_end_without_the_hooks_is_refused(create_config, monkeypatch):
+    def serve_grpc():
+        return create_config()
+
+    configs = [serve_grpc(), create_config()]
+    del configs[1].model_config._kvfence_marker
+    with monkeypatch.context() as context:
+        context.setenv("VLLM_USE_RUST_FRONTEND", "1")
+        context.setenv("VLLM_RUST_FRONTEND_PATH", sys.executable)
+        configs.append(create_config())
+    for config in configs:
+        with pytest.raises(ValueError, match="cannot keep this front end"):
+            Engine(config)
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_reused_page_holds_no_state_of_its_previous_request(create_config, route):
+    config = create_config(route)
+    for expected_tokens in (0, 2 * BLOCK_TOKENS):
+        with Engine(config) as engine:
+            ((_, _, words),) = engine._layers
+            words[:] = -1  # NaN in bfloat16.
+            run = engine.add_request(PROMPT, 3)
+            while not run.request.num_output_tokens:
+                engine.run_step()
+            (page_ids,) = engine.scheduler.kv_cache_manager.get_block_ids(run.request.request_id)
+            assert not words[page_ids[-1], len(PROMPT) % PAGE_TOKENS :].any()
+            engine.run_until_idle()
+            assert (run.hit_tokens, engine.wrong_reads) == (expected_tokens, [])
