@@ -157,10 +157,7 @@ fn check_hits(
                     arrivals.all(|(_, time)| time > times.earliest_end + skew)
                 })
             } else {
-                // A put that its client ended without the state machine has no epoch to compare.
-                if !facts.texts.get(run.epoch).is_empty() {
-                    report.untraced_block_count += u64::from(positions.count_ones());
-                }
+                report.untraced_block_count += u64::from(positions.count_ones());
                 let find_generation = |epoch| facts.members.get(&epoch).map(|&(_, generation)| generation);
                 let generations = find_generation(run.epoch).zip(find_generation(hits.epoch));
                 hits.select_positions(positions, |_, times| {
