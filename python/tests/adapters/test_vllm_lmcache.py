@@ -203,6 +203,7 @@ def test_lora_request_neither_loads_nor_stores(model_directory, port, tenant):
     [
         ("kv_transfer_params", {"lmcache.max_offload_tokens": "64"}, ""),
         ("kv_transfer_params", {"lmcache.tag.user": {"name": 1}}, ""),
+        ("kv_transfer_params", {"max_offload_tokens": 0}, ""),
         ("cache_salt", None, "@"),
     ],
 )

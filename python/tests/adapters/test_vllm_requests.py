@@ -172,6 +172,17 @@ def test_position_delta_does_not_reach_the_worker(config):
         engine.run_until_idle()
 
 
+def test_position_delta_of_a_streaming_update_does_not_reach_the_worker(config):
+    with Engine(config) as engine:
+        request = engine.add_request(PROMPT, resumable=True).request
+        while request.status != RequestStatus.WAITING_FOR_STREAMING_REQ:
+            engine.run_step()
+        parameters = SamplingParams(**create_options(kv_transfer_params={"mrope_position_delta": 1 << 31}))
+        engine.scheduler.add_request(Request(request.request_id, [5, 6], parameters, None, resumable=True))
+        (scheduled,) = engine.scheduler.schedule().scheduled_new_reqs
+        assert scheduled.sampling_params.extra_args == {"kv_transfer_params": {}}
+
+
 def test_token_limits_bound_stores_and_loads(config):
     count_hit_tokens(config, **create_options(kv_transfer_params={"max_offload_tokens": 0}))
     options = create_options(kv_transfer_params={"max_offload_tokens": 3 * BLOCK_TOKENS})

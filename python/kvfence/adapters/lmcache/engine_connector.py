@@ -238,6 +238,10 @@ def _find_bypass_reason(request: Any) -> str | None:
     for name in ("lora_request", "mm_features", "skip_reading_prefix_cache"):
         if getattr(request, name, None):
             return name
+    # LMCache ignores vLLM's token limits, and a bypass satisfies both.
+    options = request.kv_transfer_params if isinstance(request.kv_transfer_params, dict) else {}
+    if any(options.get(name) is not None for name in ("max_load_tokens", "max_offload_tokens")):
+        return "kv_transfer_params"
     return None if _SALT_PATTERN.fullmatch(str(request.cache_salt)) else "cache_salt"
 
 

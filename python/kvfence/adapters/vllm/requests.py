@@ -153,13 +153,12 @@ def discard_position_delta(request: Any) -> None:
 
     A large value raises in the worker, or indexes past the RoPE table.
     """
-    options = getattr(request, "kv_transfer_params", None)
-    if options and "mrope_position_delta" in options:
+    arguments = getattr(request.sampling_params, "extra_args", None) or {}
+    options = arguments.get("kv_transfer_params")
+    if isinstance(options, dict) and "mrope_position_delta" in options:
         options = {name: value for name, value in options.items() if name != "mrope_position_delta"}
         request.kv_transfer_params = options
-        request.sampling_params.extra_args = request.sampling_params.extra_args | {
-            "kv_transfer_params": options
-        }
+        request.sampling_params.extra_args = arguments | {"kv_transfer_params": options}
 
 
 def _import_sampling_parameters() -> Any:

@@ -78,11 +78,14 @@ class SchedulerGuard:
             self._bypassing_request_ids.add(request.request_id)
             isolate_request(request, bypass_reason)
             escape_media_names(request)
-            if not self._is_decode_engine:
-                discard_position_delta(request)
+            self._discard_position_delta(request)
         if bypass_reason or request.mm_features:
             request.block_hashes.clear()
             request.update_block_hashes()
+
+    def _discard_position_delta(self, request: Any) -> None:
+        if not self._is_decode_engine:
+            discard_position_delta(request)
 
     def _check_request(self, request: Any, bypass_reason: str | None) -> str | None:
         try:
@@ -172,6 +175,9 @@ class SchedulerGuard:
             )
 
     def _record_allocation(self, request: Any, *arguments: Any, **keywords: Any) -> Any:
+        if getattr(request, "resumable", False):
+            # Streaming input replaces the sampling parameters without passing a connector's hook.
+            self._discard_position_delta(request)
         new_pages = self._allocate_slots(request, *arguments, **keywords)
         if new_pages is not None:
             if token_count := keywords.get("num_external_computed_tokens"):
