@@ -56,6 +56,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Adapter review](adapter-review.md) | Which further ways to a wrong hit did the engines' source show? |
 | [Unknown requests and releases](request-allow-list.md) | Which requests and engine releases does an adapter accept? |
 | [Review of request fields](request-field-review.md) | Can a request cause a wrong hit or a crash despite the lists of safe fields? |
+| [Tensors from a caller](caller-tensors.md) | What does an adapter do with a request that a bypass cannot contain? |
 | [Adapter speed](adapter-speed.md) | What does a busy Python thread cost each adapter, and how does staging avoid the GIL? |
 | [vLLM connector](vllm-connector.md) | How does the connector avoid storing or loading the wrong state? |
 | [vLLM routes](vllm-routes.md) | Why are there two vLLM connectors, and how are GPU pages staged? |

@@ -47,15 +47,17 @@ input for it (1, 2). A bypassing request shares batches and pages with ordinary 
 
 | | Engine | Fault | Evidence | State |
 |---|---|---|---|---|
-| 1 | vLLM | Crash. A connector that loads turns on `enable_mm_embeds`, which vLLM reserves for trusted callers. | Real 0.36, both connectors: one chat request with `image_embeds` of the wrong width ends the engine. Without a connector it gets HTTP 400. 0.33 sets the option too. | Open |
-| 2 | vLLM 0.36 | Crash. The GPU worker still reads `mrope_position_delta` from a bypassing request, and only if a connector loads. | 2^31 raises `OverflowError` in `RopeState`, with mock buffers | Open |
-| 3 | SGLang | Wrong hit. One request with `positional_embed_overrides` makes its whole batch pass embeddings, for which `granitemoehybrid` omits `embedding_multiplier`. | The runner's and the model's code, with stub layers: an ordinary request's input differs by a factor of 12, and its key is unmarked | Open |
-| 4a | vLLM | Wrong hit, with `--enable-scale-out`. The media digest omits each element's `field`, which the caller chooses. The test for new fields omits its class. | Three fields give three encoder inputs and one digest | Open |
-| 4b | vLLM | Wrong hit, with `--enable-scale-out`. A step's media are concatenated and split by their grids, so an item of the wrong length shifts another request's. 0.36 validates only images. | vLLM's batching and Qwen3-VL's split: 2 of 4 rows came from another item | Open |
-| 5 | SGLang | Crash. A negative token id panics in the tree's page hash, with any storage back end. | Real tree: a panic when attached, none when detached. No forward pass ran. | Open |
-| 6 | SGLang | Lost local hits. The marked key depends on the reason, which differs between a session and its fork. | Real `Req`: different keys | Open |
-| 7 | vLLM | The direct connector accepts `max_offload_tokens` and ignores it. | Real scheduler: 256 tokens stored with a limit of 0; the tier stored none | Open |
-| 8 | vLLM | Wrong hit. A bypassing request with NaN embeddings leaves NaN in its freed pages. An ordinary request whose chunk ends inside such a page computes NaN state and stores it. | Two real 0.36 servers: the second hit and got NaN logits, and with another salt a log probability of -9.79. With finite embeddings all results were equal. | Open |
+| 1 | vLLM | Crash. A connector that loads turns on `enable_mm_embeds`, which vLLM reserves for trusted callers. | Real 0.36, both connectors: one chat request with `image_embeds` of the wrong width ends the engine. Without a connector it gets HTTP 400. 0.33 sets the option too. | Fixed: the option stays off |
+| 2 | vLLM 0.36 | Crash. The GPU worker still reads `mrope_position_delta` from a bypassing request, and only if a connector loads. | 2^31 raises `OverflowError` in `RopeState`, with mock buffers | Fixed: the entry is removed |
+| 3 | SGLang | Wrong hit. One request with `positional_embed_overrides` makes its whole batch pass embeddings, for which `granitemoehybrid` omits `embedding_multiplier`. | The runner's and the model's code, with stub layers: an ordinary request's input differs by a factor of 12, and its key is unmarked | Fixed: the request is rejected |
+| 4a | vLLM | Wrong hit, with `--enable-scale-out`. The media digest omits each element's `field`, which the caller chooses. The test for new fields omits its class. | Three fields give three encoder inputs and one digest | Fixed: the digest covers it |
+| 4b | vLLM | Wrong hit, with `--enable-scale-out`. A step's media are concatenated and split by their grids, so an item of the wrong length shifts another request's. 0.36 validates only images. | vLLM's batching and Qwen3-VL's split: 2 of 4 rows came from another item | Fixed: `features` are rejected |
+| 5 | SGLang | Crash. A negative token id panics in the tree's page hash, with any storage back end. | Real tree: a panic when attached, none when detached. No forward pass ran. | Fixed: the request is rejected |
+| 6 | SGLang | Lost local hits. The marked key depends on the reason, which differs between a session and its fork. | Real `Req`: different keys | Fixed |
+| 7 | vLLM | The direct connector accepts `max_offload_tokens` and ignores it. | Real scheduler: 256 tokens stored with a limit of 0; the tier stored none | Fixed |
+| 8 | vLLM | Wrong hit. A bypassing request with NaN embeddings leaves NaN in its freed pages. An ordinary request whose chunk ends inside such a page computes NaN state and stores it. | Two real 0.36 servers: the second hit and got NaN logits, and with another salt a log probability of -9.79. With finite embeddings all results were equal. | Fixed: embeddings are refused, and pages are zeroed |
+
+[A separate entry](caller-tensors.md) describes the fixes.
 
 ## Wrong guesses
 

@@ -1,8 +1,8 @@
 """Makes vLLM zero each page that it allocates, in an engine whose callers can produce NaN state.
 
 Attention kernels multiply the unwritten slots of a page by 0, so a NaN from the page's previous request
-spreads to the next one, which would store it. Media can hold any number, as audio samples or through
-`mm_processor_kwargs`. By default, vLLM zeroes pages only for Mamba layers and mixed precisions.
+spreads to the next one, which would store it. Media can hold any number, for example as audio samples.
+By default, vLLM zeroes pages only for Mamba layers and mixed precisions.
 """
 
 from typing import Any
