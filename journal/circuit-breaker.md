@@ -50,6 +50,7 @@ without a count of open breakers, which in a ring of 480 would have let 240 open
 | Breakers closed at 1 MB/s (simulated, 48 nodes) | Such a link looks silent, and plain pings passed | A breaker that opens for silence asks for the rate | 472 closed, p99 217 ms | 10, 25 ms (with host caches) |
 | The same | Stalled connections' bytes count outside the busy time, which overstated single samples | A sample is at most the bytes in flight over the latency | 10 | 4 |
 | The same | Breakers that opened for late pings did not ask for the rate | They do | 4 | 0 |
+| Two clients opened the breaker of a *healthy* node (the same without host caches) | It was copying its substitute blocks to the slow node. After a brief queue, intervals with that one receiver set its link's rate and window. | An interval measures the link only if it served two hosts | 2 closed, p99 87 ms | 0, 78 ms |
 
 A node behind a long delay also has a low estimate, so its breakers close by trials too, within minutes and not seconds. That costs no hit,
 because the substitute has the blocks.

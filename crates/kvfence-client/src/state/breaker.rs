@@ -19,8 +19,6 @@ use crate::outcome::Reason;
 
 /// A node that answers must fail all pings for this long. An open breaker pings at least this often.
 const SUSTAINED_TIME: Duration = Duration::from_secs(1);
-/// The pause after a ping, unless that was late and so has paused by itself.
-const PING_INTERVAL: Duration = Duration::from_millis(50);
 /// The hold time is multiplied by 4, up to the maximum, whenever a breaker opens again within the maximum. Empty
 /// pings cannot show a fault that only payload meets.
 const MIN_HOLD_TIME: Duration = Duration::from_millis(100);
@@ -143,8 +141,15 @@ impl CircuitBreaker {
         self.ping = if self.cause.is_some() { Ping::Due(retry_at) } else { Ping::Unneeded };
     }
 
-    /// Handles the reply to the ping. The breaker closes only if `may_close` is set.
-    pub(super) fn handle_pong(&mut self, verdict: Verdict, may_close: bool, now: Timestamp) {
+    /// Handles the reply to the ping. The breaker closes only if `may_close` is set. While it is closed, the next ping
+    /// waits for `ping_interval`, unless this one was late and so has waited by itself.
+    pub(super) fn handle_pong(
+        &mut self,
+        verdict: Verdict,
+        may_close: bool,
+        ping_interval: Duration,
+        now: Timestamp,
+    ) {
         let has_passed = verdict == Verdict::Passed;
         let since = self.contradicted_since.unwrap_or(now);
         self.contradicted_since = (has_passed == self.cause.is_some()).then_some(since);
@@ -165,7 +170,7 @@ impl CircuitBreaker {
             (None, Verdict::Late) => Duration::ZERO,
             // The first reply after a pause is late, and says nothing about the next.
             (Some(_), Verdict::Late) if was_unreachable => Duration::ZERO,
-            (None, _) => PING_INTERVAL,
+            (None, _) => ping_interval,
             (Some(_), Verdict::Passed) => self.hold_time.min(SUSTAINED_TIME),
             (Some(_), _) => SUSTAINED_TIME,
         };
@@ -200,7 +205,7 @@ mod tests {
     fn answer_ping(breaker: &mut CircuitBreaker, verdict: Verdict, may_close: bool) -> Timestamp {
         let sent_at = breaker.poll_timeout(PING_TIMEOUT).expect("a ping is due");
         assert!(matches!(breaker.handle_timeout(sent_at), BreakerAction::SendPing { .. }));
-        breaker.handle_pong(verdict, may_close, sent_at + ROUND_TRIP);
+        breaker.handle_pong(verdict, may_close, Duration::from_millis(50), sent_at + ROUND_TRIP);
         sent_at + ROUND_TRIP
     }
 

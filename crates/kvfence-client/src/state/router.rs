@@ -386,7 +386,9 @@ mod tests {
         assert_routes(&router, START, &[WITHOUT_FIRST]);
         let now = START + Duration::from_secs(1);
         for time in [START, now] {
-            router.update_breaker(id, |breaker| breaker.handle_pong(Verdict::Passed, true, time));
+            router.update_breaker(id, |breaker| {
+                breaker.handle_pong(Verdict::Passed, true, Duration::ZERO, time)
+            });
         }
         assert_routes(&router, now, &[ALL, WITHOUT_FIRST]);
         assert_routes(&router, now + FALLBACK_PERIOD, &[ALL]);
@@ -400,7 +402,9 @@ mod tests {
             router.update_breaker(id, |breaker| breaker.handle_unreachable(Reason::TlsFailed, START, START));
             let route = router.find_route(router.view(), 1, false, START);
             assert_eq!((route.candidates, route.skipped_owner), (vec![], Some((0, Reason::TlsFailed))));
-            router.update_breaker(id, |breaker| breaker.handle_pong(Verdict::Late, true, START));
+            router.update_breaker(id, |breaker| {
+                breaker.handle_pong(Verdict::Late, true, Duration::ZERO, START)
+            });
             let route = router.find_route(router.view(), 1, false, START);
             assert_eq!((route.candidates, route.skipped_owner), (vec![0], None));
         }

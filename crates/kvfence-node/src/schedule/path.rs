@@ -182,11 +182,14 @@ impl Path {
         let has_queue = self.latency > (self.get_base_latency() + target) / 2;
         let has_enough_hosts = (self.recent_hosts.get(self.min_host_count - 1))
             .is_some_and(|&(_, delivered_at)| now < delivered_at + interval.busy_time + 2 * self.latency);
+        // An interval with a single host shows that host's rate, whatever queue the others met just before.
+        let is_shared = (self.recent_hosts.get(1))
+            .is_none_or(|&(_, delivered_at)| now <= delivered_at + interval.busy_time);
         if !has_queue {
             self.recent_hosts.clear();
             self.queued_interval_count = 0;
             self.bytes_per_second = self.bytes_per_second.map(|rate| rate.max(min_rate));
-        } else if has_enough_hosts {
+        } else if has_enough_hosts && is_shared {
             self.record_queue(sample, interval.max_in_flight_bytes, target, now);
         }
         if let Some(window_bytes) = &mut self.window_bytes

@@ -216,7 +216,9 @@ impl State {
         let round_trip = self.pool.record_round_trip(connection, sent_at, now);
         let verdict = self.router.judge_ping(node, round_trip, bytes_per_second);
         let may_close = !self.discovery.is_behind();
-        self.update_breaker(node, |breaker| breaker.handle_pong(verdict, may_close, now));
+        // Pings must keep a node with a long queue from looking silent.
+        let ping_interval = self.settings.stall_timeout / 4;
+        self.update_breaker(node, |breaker| breaker.handle_pong(verdict, may_close, ping_interval, now));
         // A node whose clock stood still may not know of its removal, so another one is asked during the hold time.
         let holding = Some(Cause::Degraded(Verdict::Passed));
         if previous_cause != holding
