@@ -47,8 +47,12 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(transaction) = decode_message::<Transaction>(&header, bytes) {
         MemoryStore::default().execute(&transaction);
     }
-    if let Some(Request::Get { batch, .. } | Request::Probe { batch, .. } | Request::Reserve { batch, .. }) =
-        decode_message(&header, bytes)
+    if let Some(
+        Request::Get { batch, .. }
+        | Request::Probe { batch, .. }
+        | Request::Reserve { batch, .. }
+        | Request::ReserveUnsplit { batch, .. },
+    ) = decode_message(&header, bytes)
     {
         _ = batch.namespace.validate();
     }

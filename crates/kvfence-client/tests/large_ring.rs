@@ -10,7 +10,7 @@ use kvfence_client::state::{
 };
 use kvfence_client::{Identity, Member, Operation, Reason, Ring};
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Batch, Rejection, Reply, Request, Response};
+use kvfence_core::message::{Batch, Rejection, Reply, Request, ReservationId, ReserveOutcome, Response};
 use kvfence_core::ring::{Epoch, Generation};
 use kvfence_core::time::Timestamp;
 
@@ -18,10 +18,14 @@ const MEMBER_COUNT: u64 = 480;
 const NOW: Timestamp = Timestamp::ZERO;
 
 fn create_state_with_ring() -> State {
+    create_state_with_connections(None)
+}
+
+fn create_state_with_connections(connections_per_node: Option<usize>) -> State {
     let settings = Settings {
         seed_count: 1,
         thread_count: 1,
-        connections_per_node: None,
+        connections_per_node,
         stall_timeout: Duration::from_millis(200),
         has_host_cache: false,
         credential_version: 0,
@@ -203,4 +207,48 @@ fn ended_store_leaves_the_queues_of_all_nodes_and_other_stores_stay() {
     let (second, _) = list_reserves(&ids[..1], &first);
     assert_eq!((first.len(), second.len()), (10, 10));
     assert_eq!(list_reserves(&ids[1..], &second), (Vec::new(), true));
+}
+
+/// Stores one run of 2 MiB blocks, and answers its first reserve with `outcome`. Returns the reserves that follow
+/// without another reply: whether each is unsplit, and its context count.
+fn list_reserves_after(outcome: ReserveOutcome) -> Vec<(bool, u32)> {
+    let mut state = create_state_with_connections(Some(4));
+    let identity = Identity::builder("acme", "m", "l").block_bytes(2 << 20).build().unwrap();
+    let keys = identity.derive_keys(&Vec::from_iter(0..4 * 256)).unwrap();
+    let (first_key, ring_version) = (keys.keys()[0], state.get_ring().version);
+    state.handle_call(NOW, CallRequest { operation: Operation::Store, keys, ..create_lookup(0) });
+    let (mut reserves, mut outcome) = (Vec::new(), Some(outcome));
+    while let Some(action) = state.poll_action() {
+        match action {
+            Action::Connect { connection, .. } => state.handle_connected(NOW, connection),
+            Action::Send { connection, request_id, request } => {
+                let is_unsplit = matches!(request, Request::ReserveUnsplit { .. });
+                let (Request::Reserve { batch, .. } | Request::ReserveUnsplit { batch, .. }) = request else {
+                    continue;
+                };
+                assert_eq!(batch.keys[0], first_key, "the node takes the placement hash from keys[0]");
+                let Some(outcome) = outcome.take() else {
+                    reserves.push((is_unsplit, batch.context_count));
+                    continue;
+                };
+                let reply = Reply::Reserved {
+                    grant: LeaseGrant { epoch: batch.epoch, remaining: Duration::from_secs(1) },
+                    accepted_count: batch.keys.len() as u32,
+                    outcomes: vec![outcome; batch.keys.len()],
+                    time_since_purge: None,
+                };
+                state.handle_response(NOW, connection, request_id, Response { ring_version, reply });
+            }
+            _ => {}
+        }
+    }
+    reserves
+}
+
+#[test]
+fn blocks_behind_a_granted_block_are_reserved_at_once_and_others_after_each_reply() {
+    let granted = ReserveOutcome::Granted(ReservationId(1));
+    assert_eq!(list_reserves_after(granted), [(true, 1), (true, 2), (true, 3)]);
+    assert_eq!(list_reserves_after(ReserveOutcome::AlreadyPresent), [(false, 1)]);
+    assert_eq!(list_reserves_after(ReserveOutcome::InProgress), [(false, 1)]);
 }

@@ -148,6 +148,9 @@ pub enum Request {
     Move(MoveRequest),
     /// A ping that is answered by [`Reply::LinkRate`], also by a fenced node.
     GetLinkRate,
+    /// A [`Request::Reserve`] whose keys all belong on this node, because they follow a block that it has just
+    /// granted to this client. It may overtake the reserves for the blocks in between.
+    ReserveUnsplit { batch: Batch, first_position: Option<u32>, store_id: u64 },
 }
 
 /// A message from a node.

@@ -35,6 +35,7 @@ use transfer_queue::TransferQueue;
 use crate::load_shedder::RequestKind;
 use crate::node_state::NodeState;
 use crate::schedule::{Delivery, Route};
+use crate::store::RunOptions;
 
 /// About this many nodes announce a ring change to each client. If all did, one change would cost a
 /// packet on every connection of the cluster. Every response carries the ring version as well.
@@ -149,12 +150,15 @@ impl NodeSession {
                     reads::admit_get(node, &mut self.transfers, get, now).map(Some)
                 })
             }
-            Request::Reserve { mut batch, first_position, store_id } => {
-                self.check_batch(&mut batch, Rights::ReadWrite, queue_delay).and_then(|_| {
-                    let should_shed = self.transfers.should_shed_writes(now);
-                    self.puts.reserve(node, &batch, (first_position, store_id), should_shed, now).map(Some)
-                })
+            Request::Reserve { batch, first_position, store_id } => {
+                self.reserve_blocks(batch, RunOptions::new(first_position, store_id), queue_delay, now)
             }
+            Request::ReserveUnsplit { batch, first_position, store_id } => self.reserve_blocks(
+                batch,
+                RunOptions { first_position, store_id, may_split: false },
+                queue_delay,
+                now,
+            ),
             Request::Commit { reservation, checksum } => {
                 self.puts.commit(node, (request_id, reservation), checksum, now)
             }
@@ -177,12 +181,24 @@ impl NodeSession {
         Ok(reply.map_or(Action::None, |reply| Action::Respond(self.node.create_response(reply))))
     }
 
+    fn reserve_blocks(
+        &mut self,
+        mut batch: Batch,
+        options: RunOptions,
+        queue_delay: Duration,
+        now: Timestamp,
+    ) -> Result<Option<Reply>, Rejection> {
+        self.check_batch(&mut batch, Rights::ReadWrite, queue_delay)?;
+        let should_shed = self.transfers.should_shed_writes(now);
+        self.puts.reserve(&self.node, &batch, options, should_shed, now).map(Some)
+    }
+
     /// Whether `request` begins new work for which the thread has no CPU time.
     fn should_shed(&self, request: &Request, queue_delay: Duration, now: Timestamp) -> bool {
         let kind = match request {
             Request::Probe { purpose: Purpose::Restore | Purpose::Lookup, .. }
             | Request::Get { is_probed: false, .. } => RequestKind::Read,
-            Request::Reserve { .. } => RequestKind::Write,
+            Request::Reserve { .. } | Request::ReserveUnsplit { .. } => RequestKind::Write,
             _ => return false,
         };
         self.node.load_shedders[self.thread_index].should_shed(kind, queue_delay, now)

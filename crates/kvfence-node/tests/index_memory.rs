@@ -12,7 +12,7 @@ use kvfence_core::ring::{Epoch, Generation};
 use kvfence_core::time::Timestamp;
 use kvfence_net::machine_memory::read_resident_bytes;
 use kvfence_node::arena::{Arena, GRANULE_BYTES};
-use kvfence_node::store::{BlockStore, Policies, StoreContext};
+use kvfence_node::store::{BlockStore, Policies, RunOptions, StoreContext};
 
 const MEMORY: ByteSize = ByteSize::mib(128);
 const DOCUMENTED_BYTES_PER_BLOCK: u64 = 420;
@@ -32,7 +32,7 @@ fn the_index_keeps_its_documented_size_after_many_evictions() {
             let keys = (0..8).map(|_| BlockKey(rand::random())).collect();
             let batch =
                 Batch { epoch, namespace: namespace.clone(), keys, context_count: 0, timeout: Duration::MAX };
-            let run = store.reserve_run(&batch, Some(0), store_id, Timestamp::ZERO, || true);
+            let run = store.reserve_run(&batch, RunOptions::new(Some(0), store_id), Timestamp::ZERO, || true);
             for (key, result) in batch.keys.iter().zip(run.results) {
                 let mut reservation = result.unwrap();
                 reservation.write(&[1; 8]);

@@ -92,7 +92,10 @@ impl Frame {
         let variable_bytes = match self {
             Self::Request(
                 _,
-                Request::Probe { batch, .. } | Request::Get { batch, .. } | Request::Reserve { batch, .. },
+                Request::Probe { batch, .. }
+                | Request::Get { batch, .. }
+                | Request::Reserve { batch, .. }
+                | Request::ReserveUnsplit { batch, .. },
             ) => 32 * batch.keys.len(),
             Self::Response(_, Response { reply: Reply::Probed { commits, .. }, .. }, _) => 24 * commits.len(),
             Self::Response(_, Response { reply: Reply::Ring { ring, .. }, .. }, _) => 64 * ring.members.len(),

@@ -4,6 +4,7 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::message::{Batch, Purpose};
 use kvfence_core::placement::Placement;
+use kvfence_node::store::RunOptions;
 
 use crate::checker::{PAYLOAD_BYTES, generate_payload};
 use crate::context::parse_address;
@@ -26,8 +27,12 @@ impl World {
                 let (epoch, keys) = (grant.epoch, chain.keys()[run.positions.clone()].to_vec());
                 let batch =
                     Batch { epoch, namespace: namespace.clone(), keys, context_count: 0, timeout: now };
-                let reserved =
-                    blocks.reserve_run(&batch, Some(run.positions.start as u32), 0, clock, || true);
+                let reserved = blocks.reserve_run(
+                    &batch,
+                    RunOptions::new(Some(run.positions.start as u32), 0),
+                    clock,
+                    || true,
+                );
                 for (reservation, key) in reserved.results.into_iter().zip(batch.keys) {
                     let mut reservation = reservation.expect("the key is new and the arena has room");
                     let attempt_id = context.checker.record_attempt(&namespace, key, epoch, now);

@@ -1,7 +1,8 @@
 //! Stores: reserve, upload, commit.
 //!
 //! A run is reserved piece by piece, each when a connection's upload window has room. The node says where the run
-//! splits, and the rest of it then goes to the member that this key selects.
+//! splits, and the rest of it then goes to the member that this key selects. A new block has no other child, so
+//! the pieces behind one are reserved on all of the node's connections without waiting for each other.
 
 use std::time::Duration;
 
@@ -79,17 +80,36 @@ impl Store {
         &mut self.blocks
     }
 
+    /// Whether block `index` gets a [`Request::ReserveUnsplit`]: its node has several connections, and has granted
+    /// the last earlier block of the run that is not waiting for a reply.
+    fn is_unsplit(&self, run_index: usize, index: usize, pool: &ConnectionPool) -> bool {
+        let (blocks, anchor) = (&self.blocks, self.destinations[run_index].anchor);
+        pool.get_connection_limit() > 1
+            && (anchor..index).rfind(|&earlier| blocks.get_step(earlier) != Step::Asked).is_some_and(
+                |earlier| {
+                    blocks.get_step(earlier) == Step::Uploading
+                        && blocks.get_member(earlier) == blocks.get_member(index)
+                },
+            )
+    }
+
     /// Returns the run's next blocks to reserve. There are none while an unanswered reserve may split the run.
-    fn list_unreserved_blocks(&self, run_index: usize) -> impl Iterator<Item = usize> {
-        let is_waiting = self.blocks.list_blocks_in(run_index, Step::Asked).next().is_some();
+    fn list_unreserved_blocks(
+        &self,
+        run_index: usize,
+        pool: &ConnectionPool,
+    ) -> impl Iterator<Item = usize> + use<'_> {
         let unlocated = self.blocks.list_blocks_in(run_index, Step::Unlocated);
-        unlocated.filter(move |&index| index >= self.blocks.context_count() && !is_waiting)
+        let mut indexes = unlocated.filter(|&index| index >= self.blocks.context_count()).peekable();
+        let is_waiting = self.blocks.list_blocks_in(run_index, Step::Asked).next().is_some()
+            && !indexes.peek().is_some_and(|&first| self.is_unsplit(run_index, first, pool));
+        indexes.take_while(move |_| !is_waiting)
     }
 
     /// Passes each changed run with unreserved blocks to `queue_run`, with the node that is next for it.
     pub(super) fn advance(&mut self, context: &Context, mut queue_run: impl FnMut(NodeId, usize)) {
         while let Some(run_index) = self.blocks.pop_changed_run() {
-            let indexes: Vec<_> = self.list_unreserved_blocks(run_index).collect();
+            let indexes: Vec<_> = self.list_unreserved_blocks(run_index, context.pool).collect();
             if indexes.is_empty() {
                 continue;
             }
@@ -135,7 +155,11 @@ impl Store {
     ) {
         let Destination { anchor, member } = self.destinations[run_index];
         let member = member.filter(|&member| self.blocks.get_node(member) == node);
-        let Some((member, first)) = member.zip(self.list_unreserved_blocks(run_index).next()) else { return };
+        let Some((member, first)) = member.zip(self.list_unreserved_blocks(run_index, context.pool).next())
+        else {
+            return;
+        };
+        let is_unsplit = self.is_unsplit(run_index, first, context.pool);
         let blocks = &mut self.blocks;
         let charge = blocks.block_bytes().max(MIN_BLOCK_CHARGE);
         let end = blocks.runs()[run_index].end.min(first + (room_bytes / charge).max(1));
@@ -150,7 +174,12 @@ impl Store {
         indexes.iter().for_each(|&index| blocks.set_step(index, Step::Asked));
         let store_id = blocks.request().keys.to_parts().0.last().map_or(0, BlockKey::to_short_hash);
         let pending = Pending::Reserve(Reserve { call: context.call, indexes, context_count, charge });
-        let request = Request::Reserve { batch, first_position, store_id };
+        let request = if is_unsplit {
+            blocks.mark_run_changed(run_index);
+            Request::ReserveUnsplit { batch, first_position, store_id }
+        } else {
+            Request::Reserve { batch, first_position, store_id }
+        };
         context.pool.send_request(connection, request, pending, context.now);
     }
 

@@ -10,7 +10,7 @@ use kvfence_core::time::Timestamp;
 
 use crate::age_inquiries::LogPosition;
 use crate::node_state::NodeState;
-use crate::store::{NotReserved, ReservationTable};
+use crate::store::{NotReserved, ReservationTable, RunOptions};
 
 /// How often a connection with open reservations looks for expired ones.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,7 +42,7 @@ impl OpenPuts {
         &mut self,
         node: &NodeState,
         batch: &Batch,
-        (first_position, store_id): (Option<u32>, u64),
+        options: RunOptions,
         should_shed: bool,
         now: Timestamp,
     ) -> Result<Reply, Rejection> {
@@ -54,7 +54,7 @@ impl OpenPuts {
             self.next_expiry_at = now + EXPIRY_INTERVAL;
         }
         let mut granted_count = 0;
-        let run = store.reserve_run(batch, first_position, store_id, now, || {
+        let run = store.reserve_run(batch, options, now, || {
             granted_count += 1;
             !should_shed && self.reservations.has_room(granted_count - 1, batch.namespace.block_bytes)
         });
@@ -195,7 +195,8 @@ mod tests {
         let [limited_id, other_id] = [&limited, &other].map(|namespace| {
             let (namespace, timeout) = (namespace.clone(), Duration::MAX);
             let batch = Batch { epoch: EPOCH, namespace, keys: vec![key], context_count: 0, timeout };
-            let Ok(Reply::Reserved { outcomes, .. }) = puts.reserve(&node, &batch, (None, 0), false, now)
+            let Ok(Reply::Reserved { outcomes, .. }) =
+                puts.reserve(&node, &batch, RunOptions::new(None, 0), false, now)
             else {
                 panic!("expected a reservation")
             };

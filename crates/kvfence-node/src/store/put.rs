@@ -28,6 +28,24 @@ pub enum NotReserved {
     Refused(Refusal),
 }
 
+/// What a reserve request says about its keys.
+#[derive(Clone, Copy, Debug)]
+pub struct RunOptions {
+    /// The position of the first key in its chain, if that is known.
+    pub first_position: Option<u32>,
+    /// The same for all slices of one chain.
+    pub store_id: u64,
+    /// Without it, all keys belong on this node.
+    pub may_split: bool,
+}
+
+impl RunOptions {
+    /// Returns the options of a run that may split.
+    pub fn new(first_position: Option<u32>, store_id: u64) -> Self {
+        Self { first_position, store_id, may_split: true }
+    }
+}
+
 /// The result of [`BlockStore::reserve_run`].
 #[derive(Default)]
 pub struct ReservedRun {
@@ -44,8 +62,7 @@ impl BlockStore {
     pub fn reserve_run(
         self: &Arc<Self>,
         batch: &Batch,
-        first_position: Option<u32>,
-        store_id: u64,
+        RunOptions { first_position, store_id, may_split }: RunOptions,
         now: Timestamp,
         mut may_reserve: impl FnMut() -> bool,
     ) -> ReservedRun {
@@ -59,7 +76,7 @@ impl BlockStore {
             let is_present = state.find_block(&name, now).is_some();
             if let Some(parent) = parent.as_ref().filter(|_| refusal.is_none()) {
                 let is_held = is_present || state.claims.get_key_state(name.id).is_some();
-                if !state.try_accept(parent, LaterKey { key, is_held, is_context }, now) {
+                if !state.try_accept(parent, LaterKey { key, is_held, is_context }, now) && may_split {
                     break;
                 }
             }

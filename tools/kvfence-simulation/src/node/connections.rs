@@ -123,7 +123,10 @@ impl Connection {
     fn record_put(&self, request: &Request, reply: &Reply, context: &mut Context) {
         let (checker, now) = (&mut context.checker, context.network.now);
         match (request, reply) {
-            (Request::Reserve { batch, .. }, Reply::Reserved { grant, outcomes, .. }) => {
+            (
+                Request::Reserve { batch, .. } | Request::ReserveUnsplit { batch, .. },
+                Reply::Reserved { grant, outcomes, .. },
+            ) => {
                 for (outcome, &key) in outcomes.iter().zip(&batch.keys[batch.context_count as usize..]) {
                     if let ReserveOutcome::Granted(id) = outcome {
                         let attempt_id = checker.record_attempt(&batch.namespace, key, grant.epoch, now);

@@ -16,7 +16,7 @@ use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use crate::rebalance::{Exchange, MoveCounters, POLL_INTERVAL, Progress, Rebalancer};
-use crate::store::{BlockStore, Policies};
+use crate::store::{BlockStore, Policies, RunOptions};
 use crate::test_support::{EPOCH, MIB, create_context, create_key, create_namespace, generate_content};
 
 /// More than one offer for each pair of nodes.
@@ -113,7 +113,12 @@ impl Cluster {
             context_count: 0,
             timeout: LEASE_DURATION,
         };
-        let run = self.nodes[index].store.reserve_run(&batch, Some(0), numbers.start, self.now, || true);
+        let run = self.nodes[index].store.reserve_run(
+            &batch,
+            RunOptions::new(Some(0), numbers.start),
+            self.now,
+            || true,
+        );
         for (number, result) in numbers.zip(run.results) {
             let (mut reservation, bytes) = (result.unwrap(), generate_content(number, BLOCK_BYTES));
             reservation.write(&bytes);

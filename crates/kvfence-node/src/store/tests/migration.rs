@@ -34,7 +34,7 @@ fn a_block_keeps_its_placement_hash_position_first_child_and_history_through_a_m
     let ([source, target], namespace) = ([2 * MIB; 2].map(create_store), create_namespace("acme", 100));
     for (numbers, context_count) in [(1..3, 0), (1..5, 2), (10..12, 0)] {
         let batch = create_batch(&namespace, numbers.clone(), context_count);
-        let run = source.reserve_run(&batch, Some(8), 1, START, || true);
+        let run = source.reserve_run(&batch, RunOptions::new(Some(8), 1), START, || true);
         for (number, result) in numbers.skip(context_count as usize).zip(run.results) {
             write_and_commit(result.unwrap(), &namespace, number);
         }
@@ -57,7 +57,10 @@ fn a_block_keeps_its_placement_hash_position_first_child_and_history_through_a_m
     assert_eq!(export_all(&target, &target.list_blocks(|_| true)), exported);
     assert!((1..5).all(|number| read_block(&target, &namespace, number)));
     let other_child = create_batch(&namespace, [1, 99].into_iter(), 0);
-    assert_eq!(target.reserve_run(&other_child, Some(8), 2, START, || true).accepted_count, 1);
+    assert_eq!(
+        target.reserve_run(&other_child, RunOptions::new(Some(8), 2), START, || true).accepted_count,
+        1
+    );
 }
 
 #[test]

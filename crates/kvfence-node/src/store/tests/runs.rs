@@ -8,7 +8,7 @@ const OVERLOADED: NotReserved = NotReserved::Refused(Refusal::Overloaded);
 
 fn reserve_run(store: &Arc<BlockStore>, numbers: &[u64], context_count: u32) -> ReservedRun {
     let batch = create_batch(&create_namespace("acme", 100), numbers.iter().copied(), context_count);
-    store.reserve_run(&batch, Some(0), 0, START, || true)
+    store.reserve_run(&batch, RunOptions::new(Some(0), 0), START, || true)
 }
 
 /// Commits the accepted keys, and returns their number with the context keys.
@@ -36,6 +36,23 @@ fn a_run_splits_at_the_second_child_of_a_reserved_or_committed_parent() {
     // This node is also the owner of the second child.
     assert_eq!(put_run(&store, &[13, 14], 0), 2);
     assert_eq!(put_run(&store, &[1, 2, 13, 14, 15], 0), 5);
+}
+
+#[test]
+fn unsplit_reserves_succeed_in_any_order_and_keep_the_placement_hash_of_the_run() {
+    let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 100));
+    assert_eq!(put_run(&store, &[1], 0), 1);
+    assert_eq!(reserve_run(&store, &[1, 2, 3, 4], 3).accepted_count, 1);
+    for number in [4, 2, 3] {
+        let batch = create_batch(&namespace, 1..number + 1, number as u32 - 1);
+        let options = RunOptions { may_split: false, ..RunOptions::new(Some(0), 0) };
+        let mut run = store.reserve_run(&batch, options, START, || true);
+        assert_eq!((run.accepted_count, run.results.len()), (number as u32, 1));
+        write_and_commit(run.results.remove(0).unwrap(), &namespace, number);
+    }
+    assert_eq!(store.list_blocks(|hash| hash == create_key(1).to_short_hash()).len(), 4);
+    assert_eq!(put_run(&store, &[1, 2, 3, 4], 0), 4);
+    assert_eq!(put_run(&store, &[1, 2, 13], 0), 2);
 }
 
 #[test]
@@ -70,7 +87,7 @@ fn the_keys_after_a_refusal_are_accepted_and_refused_unless_present() {
     put_run(&store, &[4, 15], 0);
     let mut permissions = [true, false].into_iter();
     let batch = create_batch(&namespace, 1..=5, 0);
-    let run = store.reserve_run(&batch, None, 0, START, || permissions.next().unwrap());
+    let run = store.reserve_run(&batch, RunOptions::new(None, 0), START, || permissions.next().unwrap());
     let errors: Vec<_> = run.results.into_iter().map(Result::err).collect();
     let expected =
         [None, Some(OVERLOADED), Some(OVERLOADED), Some(NotReserved::AlreadyPresent), Some(OVERLOADED)];

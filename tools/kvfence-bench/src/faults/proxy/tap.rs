@@ -89,7 +89,7 @@ pub(super) async fn forward_frames(
             // Handshake messages do not decode as a part of a put.
             let request = header.decode_message(message).ok();
             request.iter().for_each(&observe_request);
-            if let Some(Request::Reserve { batch, .. }) = &request {
+            if let Some(Request::Reserve { batch, .. } | Request::ReserveUnsplit { batch, .. }) = &request {
                 reserve_epoch = Some(batch.epoch);
             }
             let put = request.and_then(|request| follow_put(&mut puts, &request, payload));
