@@ -3,9 +3,9 @@
 //! While there is room, a file gets free slots ahead of its insertions. After that, memory moves from
 //! the copies of lowest priority in other files to a file that had to refuse or replace higher ones.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::{io, mem};
 
 use crate::clock::read_time_ms;
 use crate::policy::Priority;
@@ -37,7 +37,7 @@ impl<'a> Budget<'a> {
     /// Serves the demand of `table`. Returns whether it gained memory.
     pub(crate) fn serve_demand(&mut self, table: &Table) -> io::Result<bool> {
         let slot_bytes = table.layout.slot_bytes;
-        let mut losses: Vec<_> = table.demand.losses.lock().drain().collect();
+        let mut losses: Vec<_> = mem::take(&mut *table.demand.losses.lock()).into_iter().collect();
         if table.victims.lock().find_unallocated(0) >= table.layout.slot_count {
             table.demand.threshold.store(CLAIMED, Relaxed);
             return Ok(false);

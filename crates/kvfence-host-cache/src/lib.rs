@@ -39,7 +39,6 @@ use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
-use rand::seq::IteratorRandom;
 pub use reader::Reader;
 use record::{Label, Phase, Record};
 pub use settings::{MAX_CAPACITY_BYTES, Settings, Timing, resolve_directory};
@@ -194,21 +193,16 @@ impl HostCache {
         claim?.0.link()
     }
 
-    /// Returns the copies that this client should ask their owners about, and then [`confirm`](Self::confirm). If
-    /// more than `limit` are due, it returns a random sample.
+    /// Returns the copies that this client should ask their owners about, and then [`confirm`](Self::confirm). The
+    /// iterator reads the files as it advances, with a buffer of fixed size.
     ///
     /// A copy stays due for all clients until one has confirmed it, because any client may fail to get an answer.
     /// Copies of epochs outside the ring are left to other clients, and to the confirmation timeout.
-    pub fn list_rechecks(
+    pub fn list_rechecks<F: Fn(&Epoch) -> bool + Clone>(
         &self,
-        is_in_ring: impl Fn(&Epoch) -> bool,
-        limit: usize,
-    ) -> Vec<(Namespace, Epoch, BlockKey)> {
-        let tables = self.list_tables();
-        let copies =
-            tables.iter().flat_map(|table| table.list_rechecks(&is_in_ring).map(move |copy| (table, copy)));
-        let sample = copies.choose_multiple(&mut rand::rng(), limit).into_iter();
-        sample.map(|(table, (epoch, key))| (table.header.namespace.clone(), epoch, key)).collect()
+        is_in_ring: F,
+    ) -> impl Iterator<Item = (Namespace, Epoch, BlockKey)> + use<F> {
+        self.list_tables().into_iter().flat_map(move |table| table.list_rechecks(is_in_ring.clone()))
     }
 
     /// Lets any new block replace the copies of `epochs`, which have left the ring.

@@ -110,7 +110,6 @@ impl Maintenance {
             // No failure may keep the attached files from being swept.
             let scan_result = self.scan_files(directory, true);
             self.sweep_files(directory);
-            self.update_policy(directory);
             scan_result?;
         }
         let Some(guard) = self.growth_lock.acquire(&directory.settings.directory) else { return Ok(true) };
@@ -179,9 +178,9 @@ impl Maintenance {
         let is_in_grace_period = self.start_time.elapsed() < settings.timing.grace_period;
         let unused_timeout =
             if is_in_grace_period { ABANDONED_FILE_TIMEOUT } else { settings.timing.unused_file_timeout };
-        let (mut block_count, mut block_bytes) = (0, 0);
+        let (mut block_count, mut block_bytes, mut margin) = (0, 0, Margin::default());
         for table in &self.tables {
-            let count = table.sweep(is_in_grace_period);
+            let count = table.sweep(is_in_grace_period, &mut margin);
             table.demand.decay();
             let is_too_small =
                 table.header.capacity_bytes < settings.capacity_bytes && table.is_used_locally.load(Relaxed);
@@ -201,19 +200,9 @@ impl Maintenance {
             block_count += count;
             block_bytes += count * table.header.namespace.block_bytes as u64;
         }
+        directory.policy.lock().update(margin, read_time_ms());
         let mut status = directory.status.lock();
         (status.is_attached, status.block_count, status.block_bytes) = (true, block_count, block_bytes);
-    }
-
-    fn update_policy(&self, directory: &Directory) {
-        let mut slots = Vec::new();
-        for table in &self.tables {
-            slots.extend(
-                table.victims.lock().list_priorities().map(|priority| (priority, table.layout.slot_bytes)),
-            );
-        }
-        let margin = Margin::compute(slots);
-        directory.policy.lock().update(margin, read_time_ms());
     }
 
     fn create_requested_files(&mut self, directory: &Directory) -> io::Result<()> {

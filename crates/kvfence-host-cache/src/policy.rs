@@ -29,6 +29,8 @@ const MAX_WINDOW_SHARE: f64 = 0.5;
 const MAX_PROTECTION_MS: f64 = 30_000.0;
 /// About this many of the dropped blocks are sampled.
 const SAMPLE_COUNT: f64 = 1024.0;
+/// The most priorities that a [`Margin`] samples. It keeps at least half as many.
+const MAX_MARGIN_SAMPLE_COUNT: usize = 2048;
 const MISS_RATE_HALF_LIFE_MS: f64 = 20_000.0;
 
 /// Returns the priority of a copy. It exceeds that of a new free slot.
@@ -112,7 +114,7 @@ impl Policy {
 
     /// Runs after each sweep.
     pub(crate) fn update(&mut self, margin: Margin, now_ms: u64) {
-        (self.cache_bytes, self.margin_priority) = (margin.cache_bytes, margin.priority);
+        (self.cache_bytes, self.margin_priority) = (margin.cache_bytes as f64, margin.compute_priority());
         let interval_ms = now_ms.saturating_sub(std::mem::replace(&mut self.updated_at_ms, now_ms)) as f64;
         let interval_ms = interval_ms.min(MISS_RATE_HALF_LIFE_MS);
         self.elapsed_ms += interval_ms;
@@ -125,23 +127,36 @@ impl Policy {
     }
 }
 
-/// The next victims of a cache.
+/// Estimates the priority of a cache's next victims from a sample of bounded size.
+#[derive(Default)]
 pub(crate) struct Margin {
-    cache_bytes: f64,
-    priority: Priority,
+    cache_bytes: usize,
+    /// The priority at each multiple of `1 << interval_bits` bytes.
+    samples: Vec<Priority>,
+    interval_bits: u32,
 }
 
 impl Margin {
-    /// `slots` has the priority and the size of each slot that can be replaced.
-    pub(crate) fn compute(mut slots: Vec<(Priority, usize)>) -> Self {
-        let cache_bytes = slots.iter().map(|(_, byte_count)| *byte_count as f64).sum::<f64>();
-        slots.sort();
-        let mut remaining_bytes = cache_bytes * MARGIN_SHARE;
-        let last = slots.iter().find(|(_, byte_count)| {
-            remaining_bytes -= *byte_count as f64;
-            remaining_bytes <= 0.0
-        });
-        Self { cache_bytes, priority: last.map_or(0, |(priority, _)| *priority) }
+    /// Adds a slot that can be replaced.
+    pub(crate) fn add_slot(&mut self, priority: Priority, byte_count: usize) {
+        self.cache_bytes += byte_count;
+        while self.samples.len() << self.interval_bits < self.cache_bytes {
+            self.samples.push(priority);
+            if self.samples.len() == MAX_MARGIN_SAMPLE_COUNT {
+                let mut is_kept = true;
+                self.samples.retain(|_| {
+                    is_kept = !is_kept;
+                    !is_kept
+                });
+                self.interval_bits += 1;
+            }
+        }
+    }
+
+    /// Returns the highest priority of the next victims.
+    fn compute_priority(mut self) -> Priority {
+        let rank = (self.samples.len() as f64 * MARGIN_SHARE).ceil() as usize;
+        rank.checked_sub(1).map_or(0, |index| *self.samples.select_nth_unstable(index).1)
     }
 }
 

@@ -1,7 +1,9 @@
 //! The periodic passes over a file's slots: erasure, repair and rechecks.
 
 use std::fs::File;
+use std::sync::Arc;
 
+use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::ring::Epoch;
 use rustix::fs::{SeekFrom, seek};
@@ -10,13 +12,16 @@ use crate::clock::{has_expired, is_in_future, read_time_ms};
 use crate::file::get_allocated_bytes;
 use crate::layout::Counter;
 use crate::pages::find_data;
+use crate::policy::Margin;
 use crate::record::{Phase, Record};
 use crate::table::{Slot, Table};
+use crate::victims::{CLAIMED, GROUP_SLOT_COUNT};
 
 impl Table {
-    /// Erases stale and expired bytes, reclaims abandoned claims, and updates the victims. Returns the number of copies.
-    pub(crate) fn sweep(&self, is_in_grace_period: bool) -> u64 {
-        let (now_ms, mut copy_count) = (read_time_ms(), 0);
+    /// Erases stale and expired bytes, reclaims abandoned claims, and updates the victims and `margin`. Returns
+    /// the number of copies.
+    pub(crate) fn sweep(self: &Arc<Self>, is_in_grace_period: bool, margin: &mut Margin) -> u64 {
+        let (now_ms, mut copy_count, mut group_bound) = (read_time_ms(), 0, CLAIMED);
         self.write_counter(Counter::SweepTime, now_ms);
         for slot in self.read_slots() {
             let record = &slot.record;
@@ -30,11 +35,19 @@ impl Table {
                         && has_expired(record.time_ms, self.timing.confirmation_timeout, now_ms)
                 }
             };
-            if must_erase {
-                self.release_slot(&slot);
-            } else {
-                self.update_victims(&slot, now_ms);
+            if !must_erase {
+                let priority = self.update_victims(&slot, now_ms);
+                if priority < CLAIMED {
+                    margin.add_slot(priority, self.layout.slot_bytes);
+                }
+                group_bound = group_bound.min(priority);
                 copy_count += u64::from(record.phase == Phase::Valid);
+            } else if !self.release_slot(&slot) {
+                // The slot may be free now.
+                group_bound = 0;
+            }
+            if (slot.index + 1).is_multiple_of(GROUP_SLOT_COUNT) {
+                self.victims.lock().set_bound(slot.index, std::mem::replace(&mut group_bound, CLAIMED));
             }
         }
         _ = self.file.access(|file| Ok(self.erase_unrecorded_data(file)));
@@ -61,12 +74,12 @@ impl Table {
         }
     }
 
-    fn read_copies(&self) -> impl Iterator<Item = Slot> {
+    fn read_copies(self: &Arc<Self>) -> impl Iterator<Item = Slot> + use<> {
         self.read_slots().filter(|slot| slot.record.phase == Phase::Valid)
     }
 
     /// Gives the copies of `epochs` the lowest priority, until an owner confirms them.
-    pub(crate) fn demote_copies(&self, epochs: &[Epoch]) {
+    pub(crate) fn demote_copies(self: &Arc<Self>, epochs: &[Epoch]) {
         let copies = self.read_copies().filter(|slot| epochs.contains(&slot.record.label.decode().0));
         for Slot { index, record } in copies.filter_map(|slot| self.reread_slot(&slot)) {
             self.update_slot(index, Record { popularity: 0, protected_until_ms: 0, ..record });
@@ -75,13 +88,13 @@ impl Table {
 
     /// Returns the copies that are due for a recheck. Gives up those that the answer's lookup would not find.
     pub(crate) fn list_rechecks(
-        &self,
+        self: Arc<Self>,
         is_in_ring: impl Fn(&Epoch) -> bool,
-    ) -> impl Iterator<Item = (Epoch, BlockKey)> {
-        let now_ms = read_time_ms();
+    ) -> impl Iterator<Item = (Namespace, Epoch, BlockKey)> {
         self.read_copies().filter_map(move |slot| {
             let (epoch, key) = slot.record.label.decode();
-            if !has_expired(slot.record.time_ms, self.timing.recheck_interval, now_ms) || !is_in_ring(&epoch)
+            if !has_expired(slot.record.time_ms, self.timing.recheck_interval, read_time_ms())
+                || !is_in_ring(&epoch)
             {
                 return None;
             }
@@ -89,7 +102,7 @@ impl Table {
             if !is_linked {
                 self.invalidate_slot(&slot);
             }
-            is_linked.then_some((epoch, key))
+            is_linked.then(|| (self.header.namespace.clone(), epoch, key))
         })
     }
 }

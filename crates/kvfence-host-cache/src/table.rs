@@ -7,6 +7,7 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
@@ -24,7 +25,7 @@ use crate::policy::{Priority, compute_priority};
 use crate::record::{Label, Phase, RECORD_BYTES, Record, STATE_OFFSET};
 use crate::settings::Timing;
 use crate::shared_file::SharedFile;
-use crate::victims::{CLAIMED, UNALLOCATED, Victims};
+use crate::victims::{CLAIMED, GROUP_SLOT_COUNT, UNALLOCATED, Victims};
 
 /// The records that a pass over all slots reads at once.
 const BATCH_RECORD_COUNT: usize = 256;
@@ -113,11 +114,11 @@ impl Table {
     }
 
     /// Returns the slots that were ever allocated. Their records may be somewhat older than the iteration's step.
-    pub(crate) fn read_slots(&self) -> impl Iterator<Item = Slot> {
-        let slot_limit = self.read_slot_limit();
+    pub(crate) fn read_slots(self: &Arc<Self>) -> impl Iterator<Item = Slot> + use<> {
+        let (table, slot_limit) = (self.clone(), self.read_slot_limit());
         let batches = (0..slot_limit).step_by(BATCH_RECORD_COUNT).map_while(move |start| {
             let mut records = vec![[0; RECORD_BYTES]; BATCH_RECORD_COUNT.min(slot_limit - start)];
-            self.file.read_bytes(get_record_offset(start), records.as_flattened_mut()).then_some(records)
+            table.file.read_bytes(get_record_offset(start), records.as_flattened_mut()).then_some(records)
         });
         batches.flatten().enumerate().map(|(index, bytes)| Slot { index, record: Record::decode(&bytes) })
     }
@@ -152,21 +153,30 @@ impl Table {
 
     /// Returns the slot of lowest priority and that priority, if it is below `limit`.
     pub(crate) fn find_victim(&self, limit: Priority) -> Option<(Slot, Priority)> {
-        // Each repetition corrects one estimate. The limit keeps the time short after many changes by others.
+        let mut buffer = [[0; RECORD_BYTES]; GROUP_SLOT_COUNT];
+        // Each repetition corrects one group. The limit keeps the time short after many changes by others.
         for _ in 0..256 {
-            let (estimate, index) = self.victims.lock().find_lowest(limit)?;
-            let slot = self.read_slot(index)?;
-            let priority = self.update_victims(&slot, read_time_ms());
-            if priority <= estimate {
-                return Some((slot, priority));
+            // The lock covers the read, so that older records do not overwrite another thread's update.
+            let mut victims = self.victims.lock();
+            let (bound, start) = victims.find_lowest_group(limit)?;
+            let records = &mut buffer[..GROUP_SLOT_COUNT.min(self.layout.slot_count - start)];
+            self.file.read_bytes(get_record_offset(start), records.as_flattened_mut()).then_some(())?;
+            let (now_ms, decode_record) =
+                (read_time_ms(), |index: usize| Record::decode(&records[index - start]));
+            let (priority, index) =
+                victims.update_group(start, |index| self.get_priority(&decode_record(index), now_ms));
+            if priority <= bound {
+                return Some((Slot { index, record: decode_record(index) }, priority));
             }
         }
         None
     }
 
     fn write_record(&self, slot: &Slot, start: usize) -> bool {
+        let is_written =
+            self.file.write_bytes(get_record_offset(slot.index) + start, &slot.record.encode()[start..]);
         self.update_victims(slot, read_time_ms());
-        self.file.write_bytes(get_record_offset(slot.index) + start, &slot.record.encode()[start..])
+        is_written
     }
 
     /// Replaces the record of `slot` by that of a new claim, unless it has changed or another process is doing so.

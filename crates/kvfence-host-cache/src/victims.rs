@@ -1,7 +1,8 @@
-//! One process's estimate of a file's slots by priority.
+//! One process's estimate of where a file's slots of lowest priority are.
 //!
-//! Each sweep and each access to a record corrects it. A claim checks the record, so an outdated estimate only
-//! delays an admission or chooses a worse victim.
+//! It keeps three bits for each slot, and one lower bound of the priorities for each group of slots. A search reads the
+//! records of the group with the lowest bound. Each sweep and each access to a record corrects the estimate. A claim
+//! checks the record, so an outdated estimate only delays an admission or chooses a worse victim.
 
 use std::collections::BTreeSet;
 
@@ -11,44 +12,94 @@ use crate::policy::Priority;
 pub(crate) const CLAIMED: Priority = Priority::MAX - 1;
 /// The priority of a slot without memory.
 pub(crate) const UNALLOCATED: Priority = Priority::MAX;
+/// The consecutive slots that share a bound.
+pub(crate) const GROUP_SLOT_COUNT: usize = u64::BITS as usize;
+
+/// Each mask has one bit for each slot.
+#[derive(Clone, Copy)]
+struct Group {
+    /// No replaceable slot has a lower priority.
+    bound: Priority,
+    allocated_mask: u64,
+    replaceable_mask: u64,
+    /// The slots that any block can take.
+    free_mask: u64,
+}
+
+const UNALLOCATED_GROUP: Group =
+    Group { bound: CLAIMED, allocated_mask: 0, replaceable_mask: 0, free_mask: 0 };
 
 #[derive(Default)]
 pub(crate) struct Victims {
-    /// By slot index. Later slots are unallocated.
-    priorities: Vec<Priority>,
-    /// The slots that can be replaced.
+    /// Later slots are unallocated.
+    groups: Vec<Group>,
+    /// The bounds below [`CLAIMED`], each with the index of its group.
     order: BTreeSet<(Priority, usize)>,
 }
 
+fn get_bit(index: usize) -> u64 {
+    1 << (index % GROUP_SLOT_COUNT)
+}
+
 impl Victims {
+    fn get_group(&self, index: usize) -> Group {
+        self.groups.get(index / GROUP_SLOT_COUNT).copied().unwrap_or(UNALLOCATED_GROUP)
+    }
+
     pub(crate) fn set_priority(&mut self, index: usize, priority: Priority) {
-        if index >= self.priorities.len() {
-            self.priorities.resize(index + 1, UNALLOCATED);
+        let group_index = index / GROUP_SLOT_COUNT;
+        if group_index >= self.groups.len() {
+            self.groups.resize(group_index + 1, UNALLOCATED_GROUP);
         }
-        let previous = std::mem::replace(&mut self.priorities[index], priority);
-        if previous != priority {
-            self.order.remove(&(previous, index));
-            self.order.extend((priority < CLAIMED).then_some((priority, index)));
+        let (group, bit) = (&mut self.groups[group_index], get_bit(index));
+        let set_bit = |mask: &mut u64, is_set: bool| *mask = if is_set { *mask | bit } else { *mask & !bit };
+        set_bit(&mut group.allocated_mask, priority != UNALLOCATED);
+        set_bit(&mut group.replaceable_mask, priority < CLAIMED);
+        set_bit(&mut group.free_mask, priority == 0);
+        if priority < group.bound {
+            self.set_bound(index, priority);
         }
     }
 
-    /// Returns the lowest priority and its slot, if that priority is below `limit`.
-    pub(crate) fn find_lowest(&self, limit: Priority) -> Option<(Priority, usize)> {
-        self.order.first().copied().filter(|(priority, _)| *priority < limit)
+    /// Sets the bound of the group of slot `index`.
+    pub(crate) fn set_bound(&mut self, index: usize, bound: Priority) {
+        let (group_index, bound) = (index / GROUP_SLOT_COUNT, bound.min(CLAIMED));
+        if let Some(group) = self.groups.get_mut(group_index).filter(|group| group.bound != bound) {
+            self.order.remove(&(std::mem::replace(&mut group.bound, bound), group_index));
+            self.order.extend((bound < CLAIMED).then_some((bound, group_index)));
+        }
     }
 
-    /// Returns the priorities of the slots that can be replaced, in ascending order.
-    pub(crate) fn list_priorities(&self) -> impl Iterator<Item = Priority> {
-        self.order.iter().map(|(priority, _)| *priority)
+    /// Returns the lowest bound and the first slot of its group, if that bound is below `limit`.
+    pub(crate) fn find_lowest_group(&self, limit: Priority) -> Option<(Priority, usize)> {
+        let &(bound, group_index) = self.order.first().filter(|(bound, _)| *bound < limit)?;
+        Some((bound, group_index * GROUP_SLOT_COUNT))
+    }
+
+    /// Corrects the replaceable slots and the bound of the group that begins at slot `start`. Returns the lowest
+    /// priority in the group and its slot.
+    pub(crate) fn update_group(
+        &mut self,
+        start: usize,
+        get_priority: impl Fn(usize) -> Priority,
+    ) -> (Priority, usize) {
+        let (mask, mut lowest) = (self.get_group(start).replaceable_mask, (CLAIMED, start));
+        for index in (start..start + GROUP_SLOT_COUNT).filter(|index| mask & get_bit(*index) != 0) {
+            let priority = get_priority(index);
+            self.set_priority(index, priority);
+            lowest = lowest.min((priority, index));
+        }
+        self.set_bound(start, lowest.0);
+        lowest
     }
 
     /// Returns the number of slots that any block can take.
     pub(crate) fn count_free_slots(&self) -> usize {
-        self.order.range(..(1, 0)).count()
+        self.order.range(..(1, 0)).map(|(_, index)| self.groups[*index].free_mask.count_ones() as usize).sum()
     }
 
     pub(crate) fn has_memory(&self, index: usize) -> bool {
-        self.priorities.get(index).is_some_and(|priority| *priority != UNALLOCATED)
+        self.get_group(index).allocated_mask & get_bit(index) != 0
     }
 
     /// Returns the first unallocated slot from `start` on, which may lie behind the file's end.

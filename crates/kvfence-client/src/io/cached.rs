@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
+use kvfence_core::identity::Namespace;
+use kvfence_core::keys::BlockKey;
 use kvfence_core::message::Commit;
+use kvfence_core::ring::Epoch;
 use kvfence_host_cache::{CacheKey, HostCache, Reader};
 use kvfence_net::WorkerPool;
 
@@ -18,13 +21,13 @@ use crate::state::CallId;
 const TASK_BYTES: usize = 2 << 20;
 /// The mean time between two rounds of rechecks. A round costs a request to every node.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// The time before the first rounds, which keep a restarted engine's blocks, and after a round that hit its limit.
+/// The time before the first rounds, which keep a restarted engine's blocks.
 const SHORT_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SHORT_ROUND_COUNT: usize = 3;
-const MAX_RECHECK_COUNT: usize = 32_768;
+/// A round groups this many blocks at a time by node, which bounds its memory.
+const RECHECK_BATCH_COUNT: usize = 2048;
 /// A round asks for this many blocks in each interval. Its requests and answers pass through all I/O threads, and
-/// glibc keeps for each thread the most memory that it ever used at once. The largest round still fits the short
-/// interval.
+/// glibc keeps for each thread the most memory that it ever used at once.
 const RECHECK_BURST_COUNT: usize = 512;
 const RECHECK_BURST_INTERVAL: Duration = Duration::from_millis(12);
 
@@ -94,10 +97,10 @@ impl CachedRead {
 
 /// Asks the owners about the cached blocks that are due, until the client is closed. It blocks its thread.
 pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, logger: Arc<Logger>) {
-    let (mut has_reported_problem, mut has_more) = (false, false);
+    let mut has_reported_problem = false;
     let mut round_start = tokio::time::Instant::now();
     for round_index in 0.. {
-        let is_short = has_more || round_index < SHORT_ROUND_COUNT;
+        let is_short = round_index < SHORT_ROUND_COUNT;
         let interval = if is_short { SHORT_RECHECK_INTERVAL } else { RECHECK_INTERVAL };
         tokio::time::sleep_until(round_start + interval.mul_f64(rand::random_range(0.5..1.5))).await;
         round_start = tokio::time::Instant::now();
@@ -108,12 +111,23 @@ pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, lo
             });
         }
         let ring = sink.get_ring();
-        let blocks = cache.list_rechecks(|epoch| ring.contains_epoch(epoch), MAX_RECHECK_COUNT);
+        send_rechecks(&sink, cache.list_rechecks(move |epoch| ring.contains_epoch(epoch))).await;
+    }
+}
+
+async fn send_rechecks(
+    sink: &impl EventSink,
+    mut blocks: impl Iterator<Item = (Namespace, Epoch, BlockKey)>,
+) {
+    let mut burst_count = 0;
+    loop {
         let mut groups = HashMap::<_, Vec<_>>::new();
-        blocks.iter().for_each(|(namespace, epoch, key)| {
-            groups.entry((namespace.clone(), *epoch)).or_default().push(*key)
-        });
-        let mut burst_count = 0;
+        for (namespace, epoch, key) in blocks.by_ref().take(RECHECK_BATCH_COUNT) {
+            groups.entry((namespace, epoch)).or_default().push(key);
+        }
+        if groups.is_empty() {
+            return;
+        }
         for ((namespace, epoch), keys) in groups {
             for keys in keys.chunks(RECHECK_BURST_COUNT) {
                 burst_count += keys.len();
@@ -125,6 +139,5 @@ pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, lo
                 sink.post(move |state, now| state.handle_recheck(now, &namespace, epoch, &keys));
             }
         }
-        has_more = blocks.len() == MAX_RECHECK_COUNT;
     }
 }

@@ -94,6 +94,17 @@ impl Host {
         Self { variant, policy, victims, slots, indexes, hit_count: 0 }
     }
 
+    fn find_victim(&mut self, limit: u64, now_ms: u64) -> Option<usize> {
+        loop {
+            let (bound, start) = self.victims.find_lowest_group(limit)?;
+            let (priority, index) =
+                self.victims.update_group(start, |index| self.slots[index].compute_priority(now_ms));
+            if priority <= bound {
+                return Some(index);
+            }
+        }
+    }
+
     fn restore_block(&mut self, id: (usize, u64), popularity: u32, now_ms: u64) {
         let protected_until_ms = match self.variant {
             Variant::Adaptive => self.policy.compute_protection_end(now_ms),
@@ -111,7 +122,7 @@ impl Host {
             self.slots.len() - 1
         } else {
             self.policy.record_miss(hash_block(id), BLOCK_BYTES);
-            let Some((_, index)) = self.victims.find_lowest(block.compute_priority(now_ms)) else {
+            let Some(index) = self.find_victim(block.compute_priority(now_ms), now_ms) else {
                 return self.policy.record_drop(hash_block(id), BLOCK_BYTES);
             };
             self.policy.record_drop(hash_block(self.slots[index].id), BLOCK_BYTES);
@@ -124,6 +135,7 @@ impl Host {
     }
 
     fn sweep(&mut self, segments: &[Segment], now_ms: u64) {
+        let mut margin = Margin::default();
         for (index, block) in self.slots.iter_mut().enumerate() {
             if now_ms >= block.confirmed_at_ms + RECHECK_INTERVAL_MS {
                 block.popularity =
@@ -131,9 +143,9 @@ impl Host {
                 block.confirmed_at_ms = now_ms;
             }
             self.victims.set_priority(index, block.compute_priority(now_ms));
+            margin.add_slot(block.compute_priority(now_ms), BLOCK_BYTES);
         }
-        let slots = self.victims.list_priorities().map(|priority| (priority, BLOCK_BYTES));
-        self.policy.update(Margin::compute(slots.collect()), now_ms);
+        self.policy.update(margin, now_ms);
     }
 }
 

@@ -24,24 +24,24 @@ fn copy_is_due_for_every_client_that_can_recheck_it_until_one_has_an_answer() {
     let second = open_cache(&settings);
     fill_cache(&second, &blocks);
     fill_cache(&first, &blocks);
-    assert_eq!(first.list_rechecks(|_| true, 100), []);
+    assert_eq!(first.list_rechecks(|_| true).count(), 0);
     sleep(settings.timing.recheck_interval);
 
-    assert_eq!(first.list_rechecks(|_| false, 100), []);
+    assert_eq!(first.list_rechecks(|_| false).count(), 0);
     assert_eq!(
-        HostCache::open(settings.clone(), "cluster", Some(&["b".into()])).list_rechecks(|_| true, 100),
-        []
+        HostCache::open(settings.clone(), "cluster", Some(&["b".into()])).list_rechecks(|_| true).count(),
+        0
     );
-    assert_eq!(HostCache::open(settings, "other", None).list_rechecks(|_| true, 100), []);
+    assert_eq!(HostCache::open(settings, "other", None).list_rechecks(|_| true).count(), 0);
     let expected: HashSet<_> =
         blocks.iter().map(|block| (block.namespace.clone(), EPOCH, block.key)).collect();
-    // The first client gets no answers, and a limit starves no copy.
-    let samples =
-        (0..100).map(|_| first.list_rechecks(|_| true, 20)).inspect(|sample| assert_eq!(sample.len(), 20));
-    assert_eq!(samples.flatten().collect::<HashSet<_>>(), expected);
-    assert_eq!(HashSet::from_iter(second.list_rechecks(|epoch| *epoch == EPOCH, 100)), expected);
+    // The first client gets no answers.
+    for _ in 0..2 {
+        assert_eq!(HashSet::from_iter(first.list_rechecks(|_| true)), expected);
+    }
+    assert_eq!(HashSet::from_iter(second.list_rechecks(|epoch| *epoch == EPOCH)), expected);
     assert!(blocks.iter().all(|block| block.confirm(&second)));
-    assert_eq!(first.list_rechecks(|_| true, 100), []);
+    assert_eq!(first.list_rechecks(|_| true).count(), 0);
 }
 
 #[test]
@@ -58,7 +58,10 @@ fn answer_that_is_read_late_extends_neither_the_age_nor_the_confirmation() {
     assert!(!cache.confirm(blocks[0].get_cache_key(), Some(&aged_commit(&blocks[0])), sent_at));
     assert!(cache.begin_insert(blocks[2].get_cache_key(), &aged_commit(&blocks[2]), sent_at).is_none());
     assert!(cache.confirm(blocks[1].get_cache_key(), Some(&blocks[1].commit), sent_at));
-    assert_eq!(cache.list_rechecks(|_| true, 100), [(blocks[1].namespace.clone(), EPOCH, blocks[1].key)]);
+    assert_eq!(
+        cache.list_rechecks(|_| true).collect::<Vec<_>>(),
+        [(blocks[1].namespace.clone(), EPOCH, blocks[1].key)]
+    );
     wait_until("the bytes are erased", || !contains_bytes(directory.path(), &blocks[0]));
 }
 
@@ -122,7 +125,7 @@ fn restarted_client_keeps_what_it_confirms_and_erases_the_rest_and_then_the_file
 
     let cache = open_cache(&settings);
     wait_until("the cache is attached", || cache.get_status().is_attached);
-    assert_eq!((cache.get_status().block_count, cache.list_rechecks(|_| true, 10).len()), (2, 2));
+    assert_eq!((cache.get_status().block_count, cache.list_rechecks(|_| true).count()), (2, 2));
     wait_until("the unconfirmed copy is erased", || {
         assert!(blocks[0].confirm(&cache));
         !contains_bytes(directory.path(), &blocks[1])
