@@ -25,6 +25,9 @@ const MIN_HOLD_TIME: Duration = Duration::from_millis(100);
 const MAX_HOLD_TIME: Duration = Duration::from_secs(30);
 /// A slow link passes its pings while the other nodes, which have its load, are briefly backlogged.
 const SLOW_LINK_HOLD_TIME: Duration = Duration::from_secs(10);
+/// The ping timeout doubles this often. When thousands of clients connect to a node at once, a fixed timeout would
+/// end each handshake while it is still queued, and the repeated ones would keep the queue full.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 
 /// What a ping showed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +83,8 @@ pub(super) struct CircuitBreaker {
     /// Whether the next ping asks for the link's rate.
     asks_for_rate: bool,
     next_ping_at: Timestamp,
+    /// The consecutive pings that timed out.
+    timeout_count: u32,
     /// Since when all pings have spoken for a change of state.
     contradicted_since: Option<Timestamp>,
     hold_time: Duration,
@@ -101,7 +106,9 @@ impl CircuitBreaker {
     pub(super) fn poll_timeout(&self, ping_timeout: Duration) -> Option<Timestamp> {
         match (self.ping, self.cause) {
             (Ping::Due(time), _) => Some(time),
-            (Ping::Sent(time), Some(Cause::Unreachable(_))) => Some(time + ping_timeout),
+            (Ping::Sent(time), Some(Cause::Unreachable(_))) => {
+                Some(time + ping_timeout * (1 << self.timeout_count.min(MAX_TIMEOUT_DOUBLINGS)))
+            }
             _ => None,
         }
     }
@@ -112,7 +119,7 @@ impl CircuitBreaker {
             self.ping = Ping::Sent(now);
             BreakerAction::SendPing { asks_for_rate: self.asks_for_rate }
         } else {
-            self.ping = Ping::TimedOut;
+            (self.ping, self.timeout_count) = (Ping::TimedOut, self.timeout_count.saturating_add(1));
             BreakerAction::Reconnect
         }
     }
@@ -174,7 +181,7 @@ impl CircuitBreaker {
             (Some(_), Verdict::Passed) => self.hold_time.min(SUSTAINED_TIME),
             (Some(_), _) => SUSTAINED_TIME,
         };
-        self.next_ping_at = now + interval;
+        (self.next_ping_at, self.timeout_count) = (now + interval, 0);
         if has_passed && self.cause.is_none() {
             (self.ping, self.asks_for_rate) = (Ping::Unneeded, false);
         } else {
@@ -247,6 +254,21 @@ mod tests {
         assert_eq!(breaker.poll_timeout(PING_TIMEOUT), None);
         breaker.handle_lost_ping(Reason::NodeStalled, now + 2 * PING_TIMEOUT);
         assert_eq!(breaker.poll_timeout(PING_TIMEOUT), Some(now + 2 * PING_TIMEOUT));
+    }
+
+    #[test]
+    fn ping_timeout_doubles_until_the_node_answers() {
+        let (mut breaker, now) = (CircuitBreaker::default(), Timestamp::ZERO);
+        for factors in [&[1, 2, 4, 8, 8][..], &[1, 2]] {
+            breaker.handle_unreachable(Reason::NodeStalled, now, now);
+            for &factor in factors {
+                breaker.handle_timeout(now);
+                assert_eq!(breaker.poll_timeout(PING_TIMEOUT), Some(now + factor * PING_TIMEOUT));
+                assert_eq!(breaker.handle_timeout(now + factor * PING_TIMEOUT), BreakerAction::Reconnect);
+                breaker.handle_lost_ping(Reason::NodeStalled, now);
+            }
+            answer_ping(&mut breaker, Verdict::Passed, true);
+        }
     }
 
     #[test]
