@@ -367,6 +367,20 @@ def is_violation_found(executables: dict[str, str], protections: str, check: Sce
     return "test result: FAILED" in result.stdout
 
 
+def count_failures(
+    executables: dict[str, str], runs: Sequence[tuple[str, Scenario | Test]], job_count: int
+) -> int:
+    """Print the result of each of `runs`, and count the missed mutations and the failed controls."""
+    failure_count = 0
+    with ThreadPoolExecutor(job_count) as executor:
+        results = executor.map(lambda run: is_violation_found(executables, *run), runs)
+        for (protections, check), is_found in zip(runs, results, strict=True):
+            labels = ("MISSED", "caught") if protections else ("passed", "FAILED")
+            print(f"{labels[is_found]}  {protections or '(control)':34} {check}", flush=True)
+            failure_count += is_found != bool(protections)
+    return failure_count
+
+
 def main(arguments: Sequence[str]) -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("protection", nargs="*", help="run only the mutations of these protections")
@@ -386,13 +400,10 @@ def main(arguments: Sequence[str]) -> int:
     # A check proves nothing unless it passes with every protection enabled.
     controls = [("", check) for check in dict.fromkeys(check for _, check in mutations)]
     runs = [*mutations, *controls]
-    failure_count = 0
-    with ThreadPoolExecutor(options.jobs) as executor:
-        results = executor.map(lambda run: is_violation_found(executables, *run), runs)
-        for (protections, check), is_found in zip(runs, results, strict=True):
-            verdicts = ("MISSED", "caught") if protections else ("passed", "FAILED")
-            print(f"{verdicts[is_found]}  {protections or '(control)':34} {check}", flush=True)
-            failure_count += is_found != bool(protections)
+    # I4 excuses the time that a process has no core, so other jobs can hide a late call.
+    timed_runs = [run for run in runs if isinstance(run[1], Scenario) and run[1].invariant == "I4"]
+    failure_count = count_failures(executables, [run for run in runs if run not in timed_runs], options.jobs)
+    failure_count += count_failures(executables, timed_runs, job_count=1)
     return int(failure_count > 0)
 
 
