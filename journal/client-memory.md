@@ -46,3 +46,41 @@ the last two pairs of rows differ by little more than single runs do.
 | `mallopt`, `malloc_trim`, `MALLOC_ARENA_MAX` | They act on the whole host process. |
 | An allocator of our own | A Rust library cannot choose one, so it would help only Python. |
 | One callback thread and no more | A callback that blocks would stop all others. |
+
+## Memory that followed the host cache's size
+
+The fourth check's rule on the heap (10% and 0.5 MiB) failed in 3 of 4 local runs, only on hosts with the default host cache.
+That workload has blocks of 1 KiB, so its caches have tens of thousands of slots. The runs above had missed it. Four structures in each process were the cause.
+
+| Structure | Size before | Now |
+|---|---|---|
+| The order of victims | A priority and a tree entry for each slot | Three bits for each slot, and one lower bound for 64 slots. A search reads the records of the group with the lowest bound. |
+| The policy's margin | A sorted vector of all slots, in each sweep | At most 2,048 samples at equal distances in bytes |
+| A round of rechecks | A random sample of up to 32,768 blocks, in three collections | An iterator over all due copies, grouped by node 2,048 at a time |
+| A file's refused blocks | A map that kept its largest capacity | Freed in each round of allocation |
+
+`tests/heap.rs` of the host cache measures the peak heap of attaching to a full cache, sweeping it and listing its rechecks, with a counting allocator.
+
+| Version | About 3,600 copies | About 59,000 copies | For each further copy |
+|---|---|---|---|
+| Before | 2,783 kB | 8,177 kB | 98 bytes |
+| Before, without the sample of rechecks | 316 kB | 4,391 kB | 74 bytes |
+| Now | 91 kB | 146 kB | 1 byte |
+
+The check's local run has 300 s, 6 nodes and 3 client hosts. Each row is one run with seed 7, on a shared machine. The second had a client with the
+development profile, and other changes lie between the two builds. Sizes are in MiB.
+
+| Version | Largest heap growth | Largest resident growth | Resident memory at the end, default cache | Rule on growth |
+|---|---|---|---|---|
+| Before | 1.76 | 3.32 | 11.3 to 14.2 | Violated by 10 clients |
+| Now | 0.32 | 1.26 | 3.7 to 5.2 | Held |
+
+The heap still rose by about 0.3 MiB from the second quarter to the last, also in clients without a host cache. That cause is not known.
+
+One byte for each slot remains, so about 1 MiB for a file with the most slots, 2^20. A round with more than 2,048 due copies now asks a node once for each batch.
+These options would have removed the last byte. Neither was measured.
+
+| Option | Why not |
+|---|---|
+| A fixed number of the lowest slots, refilled by each sweep | It limits the replacements between two sweeps, and the free slots that a file keeps ready. |
+| A fixed number of groups | A search in a large file would read thousands of records on an I/O thread. |

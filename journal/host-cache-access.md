@@ -43,6 +43,7 @@ The result is 1.16-1.33 copies at 2 MiB and 1.25-1.28 at 8 MiB. At 32 KiB it is 
 A record instead has a random claim id and a checksum. Only a claim writes all of it. Any other change writes the second half, whose checksum covers the
 first, so a late change gives a damaged record, and the sweep erases the slot. That also replaced the second copy of the expiry time. Claims take a lock on one byte, only to make
 races rare. Its offset includes the time, so it ends by itself. The tree of victims in the file became an ordered set in each process, which the sweep refreshes.
+That set now has [one entry for 64 slots](client-memory.md#memory-that-followed-the-host-caches-size).
 
 A file stays open only if the process uses it, up to a sixteenth of `RLIMIT_NOFILE`. A forked child neither uses nor closes these descriptors.
 
