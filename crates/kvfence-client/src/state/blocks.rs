@@ -256,10 +256,14 @@ impl Blocks {
         self.set_step(index, Step::Settled(status, reason));
     }
 
+    pub(super) fn has_retry_left(&self, index: usize) -> bool {
+        self.blocks[index].retry_count < MAX_RETRY_COUNT
+    }
+
     /// Returns a block whose request was lost to the step before it, or fails it if that is not safe. Returns
     /// whether the block must be located again.
     pub(super) fn retry(&mut self, index: usize, reason: Reason) -> bool {
-        let may_retry = self.blocks[index].retry_count < MAX_RETRY_COUNT;
+        let may_retry = self.has_retry_left(index);
         match self.get_step(index) {
             Step::Asked if may_retry => self.set_step(index, Step::Unlocated),
             Step::Fetching if may_retry => self.set_step(index, Step::Located),

@@ -140,7 +140,7 @@ impl Restore {
 
     /// Handles the loss of the request for block `index`, which is repeated if `may_retry` is set.
     pub(super) fn handle_lost_block(&mut self, index: usize, reason: Reason, may_retry: bool) {
-        if !may_retry {
+        if !may_retry || !self.blocks.has_retry_left(index) {
             self.fail_block(index, reason);
         } else if self.blocks.retry(index, reason) {
             self.restart_search(index);

@@ -91,6 +91,14 @@ fn draining_member_serves_what_the_owner_lacks_and_its_failure_is_a_miss() {
 }
 
 #[test]
+fn draining_member_that_keeps_closing_its_connection_is_a_miss() {
+    let (owner, exiting) = (MockNode::start(serve_misses), MockNode::start(|_| vec![Reply::RingChanged]));
+    let outcome = restore_blocks(&connect_to_ring(&[(&exiting, 0), (&owner, 1)]), 1);
+    assert_eq!(list_results(&outcome), [(Status::Miss, Reason::NotFound)]);
+    assert!(count_reads(&exiting) > 1);
+}
+
+#[test]
 fn miss_in_a_stable_ring_asks_only_the_owner() {
     let nodes = [MockNode::start(serve_misses), MockNode::start(serve_misses)];
     let outcome = restore_blocks(&connect_to_ring(&[(&nodes[0], 1), (&nodes[1], 1)]), 1);
