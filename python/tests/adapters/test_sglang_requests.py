@@ -125,6 +125,16 @@ def test_request_that_could_affect_others_is_rejected(server, reason, fields):
     assert list(request.origin_input_ids) == list(request.origin_input_ids_unpadded) == [0]
 
 
+@pytest.mark.parametrize("name", ["token_indices_to_pool", "decision_layout", "token_type_ids"])
+def test_rejected_request_keeps_no_field_that_indexes_its_prompt(server, name):
+    """SGLang has validated them against the caller's prompt, and the forward pass has only one token."""
+    session = mock.Mock()
+    with configure_server(server):
+        request = create_request(tokens=TOKENS + array("q", [-1]), session=session, **{name: [5]})
+    assert request.to_finish.status_code == 400
+    assert (getattr(request, name), request.session) == (None, session)
+
+
 def test_fork_shares_the_local_pages_of_its_session(server):
     message_fields = {"session_params": SessionParams(id="session")}
     with configure_server(server):

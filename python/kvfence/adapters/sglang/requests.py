@@ -88,9 +88,10 @@ def install_request_guard() -> None:
         request, extra_key = fields.pop("self"), fields.get("extra_key")
         rejection = _find_rejection(fields)
         if rejection:
-            # SGLang runs a forward pass for an aborted request too.
-            fields |= dict.fromkeys((*_EMBEDDING_FIELDS, "origin_input_ids_unpadded"))
-            fields["origin_input_ids"] = array("q", [0])
+            # SGLang runs a forward pass for an aborted request too. It has one token, so a field with
+            # prompt positions, such as `token_indices_to_pool`, would index past its end.
+            fields = {name: fields[name] for name in fields.keys() & {*SAFE_REQUEST_FIELDS, "session"}}
+            fields |= {"origin_input_ids": array("q", [0]), "origin_input_ids_unpadded": None}
         if reason := rejection or _find_bypass_reason(request, fields):
             status.record_bypass(reason)
             # The turns and forks of a session have different reasons, and must share their pages.
