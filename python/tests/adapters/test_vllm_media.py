@@ -4,6 +4,7 @@ import pickle
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import vllm_setup as setup
@@ -120,3 +121,31 @@ def test_reused_page_holds_no_state_of_its_previous_request(create_config, route
             assert not words[page_ids[-1], len(PROMPT) % PAGE_TOKENS :].any()
             engine.run_until_idle()
             assert (run.hit_tokens, engine.wrong_reads) == (expected_tokens, [])
+
+
+@pytest.mark.parametrize("route", ROUTES)
+def test_pending_store_does_not_copy_a_page_that_the_cpu_runner_has_zeroed(create_config, route, monkeypatch):
+    module = pytest.importorskip("vllm.v1.worker.cpu.standalone_model_runner")
+
+    def zero_pages(runner, plan):
+        runner.words[plan.new_block_ids_to_zero or []] = 0
+
+    class CpuEngine(Engine):
+        def _execute_plan(self, plan):
+            """This runner calls `update_requests` before any hook of the connector."""
+            plan.kv_connector_metadata = pickle.loads(pickle.dumps(plan.kv_connector_metadata))
+            connector = SimpleNamespace(kv_connector=self.workers[0])
+            runner = SimpleNamespace(kv_connector=connector, words=self._layers[0][2])
+            module.StandaloneCPUModelRunner.update_requests(runner, plan)
+            return super()._execute_plan(plan)
+
+    monkeypatch.setattr(module.StandaloneCPUModelRunner, "update_requests", zero_pages)
+    config, token_count = create_config(route), 17 * BLOCK_TOKENS
+    prompts = [create_prompt(seed, token_count + 1) for seed in range(3)]
+    # The pool has room for one request, so each takes the pages of the one before.
+    with CpuEngine(config, page_count=token_count // PAGE_TOKENS + 4) as writer:
+        for prompt in prompts:
+            writer.add_request(prompt)
+        writer.run_until_idle()
+    with Engine(config) as reader:
+        assert [reader.run_prompt(prompt) for prompt in prompts] == [token_count] * len(prompts)

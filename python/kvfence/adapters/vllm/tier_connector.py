@@ -40,7 +40,7 @@ from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard, create_schedul
 from kvfence.adapters.vllm.siblings import has_consumer_sibling
 from kvfence.adapters.vllm.window_chunks import install_chunk_filter
 from kvfence.adapters.vllm.worker_guard import WorkerGuard
-from kvfence.adapters.vllm.zeroing import request_page_zeroing
+from kvfence.adapters.vllm.zeroing import flush_stores_before_zeroing, request_page_zeroing
 
 _logger = logging.getLogger("vllm.kvfence")
 
@@ -223,6 +223,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         """vLLM calls this on all ranks at once, after its configuration is final."""
         if self._handshake is None:
             self._worker_guard.install_hooks()
+            flush_stores_before_zeroing()
             self._handshake = _Handshake(
                 describe_worker(self._vllm_config, self._kv_cache_config, self._kv_caches)
             )
