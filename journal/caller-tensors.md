@@ -51,6 +51,17 @@ Two real vLLM 0.36 servers ran a random Qwen3-VL on the CPU. The first got NaN e
 A wrong guess: `mm_processor_kwargs` such as a `rescale_factor` of NaN would give NaN state. vLLM 0.36 rejects these options by default, and
 with `--trust-request-mm-kwargs` this model's outputs stayed finite. Audio with NaN samples was not tried.
 
+## Faults in the fixes
+
+A second model's review checked the fixes against the engines' source. It repeated the last row above with the same result, and found two faults.
+
+| Fault | Evidence | Change |
+|---|---|---|
+| vLLM 0.36's standalone CPU runner zeroes a reused page before `handle_preemptions`, so the tier's pending store copied zeros. By reading, Mamba models had this before. | Two real servers with a pool of 6 pages: 5 of 6 hits had other log probabilities, and none with the change | The tier calls that hook first. Refusing the runner would have ended the tier's tests on real engines. |
+| A request that the SGLang adapter rejects kept `token_indices_to_pool`, which indexes past its prompt of one token | The real `Req`, and the source of the logits processor | It keeps only the safe fields and its session |
+
+The GPU runner of 0.36 has the right order. One GPU runner of 0.33 does not, but the tier needs 0.36, and the other connectors pin the pages of a store.
+
 ## Not covered
 
 Pages are not zeroed for text-only models or in SGLang, where only a model that overflows by itself produces NaN. A quantization with one

@@ -80,3 +80,22 @@ writer of a block, a commit after `aborted` or a panic. It found:
 | A closed client kept the id of each later call | Removed with the call |
 | Pings are 50 ms apart whatever the stall timeout, so at 30 ms a running node that holds a get counts as stalled. 50 ms and more passed. | None. The default is 200 ms. |
 | After an overload rejection, a store scans all later blocks for each rejected one | None. By reading, it matters only for chains of about 100,000 blocks. |
+
+## Later changes
+
+A second model reviewed the changes after 495c21d, and the adapters' changed tests in 9a651ed. It wrote none of them.
+
+| Test | Verdict |
+|---|---|
+| Callers of `reserve_run` and `handle_pong` | As strict. Only the arguments changed, to the former values. |
+| The fault proxy, the simulation's history and the fuzz target | As strict. Each treats `ReserveUnsplit` like `Reserve`. The new request has no golden frame. |
+| Host cache: a limit on rechecks starves no copy | Deleted with the limit. The successor requires all due copies in each round. The client's batches of 2,048 have no test. |
+| Host cache: the policy's hit rates | The same limits. The test has its own copy of the loop that searches for a victim. |
+| Deadline mutations | As strict. The same runs and controls, now one at a time. |
+| SGLang: `input_embeds` moved from the bypass test to the rejection test | Stricter: the embeddings must be gone |
+| vLLM: `test_state_from_another_connector_is_never_stored` | Stricter. It keeps its assertions and adds the refusal. |
+| SGLang: the rejection test, in place of a reproduction of the batch's embeddings | As strict for that fault, because only `Req`'s constructor sets these fields. **It missed a crash** of [the rejected request itself](caller-tensors.md#faults-in-the-fixes). |
+| vLLM: the rejection of `features`, in place of a reproduction of shifted media | **Narrower:** it calls the replaced function, not the endpoint. By reading, the endpoint of both releases passes all `features` to it. |
+| vLLM: zeroed pages | **It missed a wrong hit**, because the simulation calls the hooks in the GPU runner's order. A new test has the CPU runner's. |
+
+The changes to the link's rate estimate and to the ping interval in 74f2942 came without a test of their own.
