@@ -20,6 +20,8 @@ use tokio::sync::watch;
 const RETENTION: Duration = Duration::from_secs(30);
 /// It keeps at most this many such keys.
 const MAX_RETAINED_KEY_COUNT: usize = 1 << 16;
+/// The most keys that a responsive peer may have left. It exceeds the retained keys, with which a new peer starts.
+pub(crate) const MAX_UNANSWERED_KEY_COUNT: u64 = 2 * MAX_RETAINED_KEY_COUNT as u64;
 /// The most keys of one [`Round`].
 const MAX_ROUND_KEY_COUNT: usize = 4096;
 
@@ -96,6 +98,13 @@ impl AgeInquiries {
         let new_peer = Peer { cursor: log.start, is_responsive: true };
         log.peers = epochs.map(|epoch| (epoch, log.peers.get(&epoch).copied().unwrap_or(new_peer))).collect();
         log.wake_sessions();
+    }
+
+    /// Whether the caller must add no keys. A writer that aborts its puts does not wait for the answers, so only
+    /// this bounds the log.
+    pub(crate) fn is_full(&self) -> bool {
+        let log = self.log.lock();
+        log.get_end().0 - log.find_answered().max(log.start).0 >= MAX_UNANSWERED_KEY_COUNT
     }
 
     /// Adds reserved keys, and returns the position that their commits wait for.

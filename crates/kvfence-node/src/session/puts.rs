@@ -53,6 +53,8 @@ impl OpenPuts {
         if self.reservations.is_empty() {
             self.next_expiry_at = now + EXPIRY_INTERVAL;
         }
+        let has_max_age = node.store_context.get_max_age(&batch.namespace.tenant).is_some();
+        let should_shed = should_shed || (has_max_age && node.age_inquiries.is_full());
         let mut granted_count = 0;
         let run = store.reserve_run(batch, options, now, || {
             granted_count += 1;
@@ -60,9 +62,8 @@ impl OpenPuts {
         });
         let results = batch.keys[batch.context_count as usize..].iter().zip(&run.results);
         let mut keys = results.filter(|(_, result)| result.is_ok()).map(|(key, _)| *key).peekable();
-        let inquiry = (keys.peek().is_some()
-            && node.store_context.get_max_age(&batch.namespace.tenant).is_some())
-        .then(|| node.age_inquiries.add_keys(&batch.namespace, keys, now));
+        let inquiry = (has_max_age && keys.peek().is_some())
+            .then(|| node.age_inquiries.add_keys(&batch.namespace, keys, now));
         let outcomes = run.results.into_iter().map(|result| match result {
             Ok(mut reservation) => {
                 reservation.age_inquiry = inquiry;
@@ -174,22 +175,31 @@ impl OpenPuts {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use kvfence_core::lease::Lease;
     use kvfence_core::ring::Epoch;
 
     use super::*;
+    use crate::age_inquiries::MAX_UNANSWERED_KEY_COUNT;
     use crate::store::Policies;
     use crate::test_support::{EPOCH, MIB, create_context, create_key, create_namespace};
 
-    #[test]
-    fn only_the_commit_of_a_tenant_with_a_maximum_age_waits_for_the_peers_and_inherits_their_answer() {
-        let (now, peer, key) = (Timestamp::ZERO, Epoch { revision: 2, ..EPOCH }, create_key(1));
+    /// Only the tenant `acme` has a maximum age.
+    fn create_node(peer: Epoch, now: Timestamp) -> Arc<NodeState> {
         let mut policies = Policies::default();
         policies.max_ages.tenants.insert("acme".into(), Duration::from_secs(3600));
         let node = NodeState::new(create_context(2 * MIB, policies), 1, None);
         node.begin_epoch(EPOCH, Default::default(), Duration::ZERO, now);
         node.set_lease(Some(Lease { epoch: EPOCH, expires_at: now + Duration::from_secs(1) }));
         node.age_inquiries.set_peers([peer].into_iter());
+        node
+    }
+
+    #[test]
+    fn only_the_commit_of_a_tenant_with_a_maximum_age_waits_for_the_peers_and_inherits_their_answer() {
+        let (now, peer, key) = (Timestamp::ZERO, Epoch { revision: 2, ..EPOCH }, create_key(1));
+        let node = create_node(peer, now);
         let mut puts = OpenPuts::new(Waker::noop().clone());
         let [limited, other] = ["acme", "other"].map(|tenant| create_namespace(tenant, 1));
         let [limited_id, other_id] = [&limited, &other].map(|namespace| {
@@ -217,5 +227,27 @@ mod tests {
         node.age_inquiries.finish_round(peer, &round, true);
         assert_eq!(puts.take_deferred_reply(&node, now), Some((7, committed)));
         assert_eq!(store.get(&limited, &key, now).unwrap().1.remaining_age, Some(Duration::from_secs(11)));
+    }
+
+    #[test]
+    fn a_tenant_with_a_maximum_age_is_refused_while_a_responsive_peer_is_far_behind() {
+        let (now, peer) = (Timestamp::ZERO, Epoch { revision: 2, ..EPOCH });
+        let (node, mut puts) = (create_node(peer, now), OpenPuts::new(Waker::noop().clone()));
+        let mut reserve_and_abort = |tenant| {
+            let (namespace, timeout) = (create_namespace(tenant, 1), Duration::MAX);
+            let batch =
+                Batch { epoch: EPOCH, namespace, keys: vec![create_key(1)], context_count: 0, timeout };
+            let reply = puts.reserve(&node, &batch, RunOptions::new(None, 0), false, now);
+            puts.abort_all(&node);
+            let Ok(Reply::Reserved { mut outcomes, .. }) = reply else { panic!("{reply:?}") };
+            outcomes.remove(0)
+        };
+        for _ in 0..MAX_UNANSWERED_KEY_COUNT {
+            assert!(matches!(reserve_and_abort("acme"), ReserveOutcome::Granted(_)));
+        }
+        assert_eq!(reserve_and_abort("acme"), ReserveOutcome::Refused(Refusal::Overloaded));
+        assert!(matches!(reserve_and_abort("other"), ReserveOutcome::Granted(_)));
+        node.age_inquiries.finish_round(peer, &node.age_inquiries.begin_round(peer).unwrap(), true);
+        assert!(matches!(reserve_and_abort("acme"), ReserveOutcome::Granted(_)));
     }
 }
