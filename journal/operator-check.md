@@ -72,3 +72,36 @@ tenant in another case or Unicode form is another tenant, as documented.
 - Packet loss at one node and a quota that is too small from the start have metrics but no alert.
 - `KvfenceNodeUnreachableForClients` needs about 10 minutes to fire. The node stays in the ring until the operator acts. In round 3, with
   one such node of four and packet loss at another, under half of the blocks were hits.
+
+## A model's check of the tutorial
+
+A model that had not written the manual followed it with only the README, `docs/` and `deploy/`, and read no source during the check. It ran
+`pip install .` on a clone of `013d2df` in a new virtual environment. All processes ran on loopback in one network namespace.
+
+| Task | Result |
+|---|---|
+| The tutorial: three etcd members, three nodes with a secret, a token, two vLLM 0.36.0 servers and Prometheus | Succeeded. The second server loaded the promised 4 blocks, and `check-engine` passed with a third server. |
+| An untested release: the same vLLM code, reporting 0.36.1 | Succeeded. It answered without the cache. With `verified_engine_version`, `check-engine` passed, and the restarted server hit. A 0.36.0 server missed those blocks. |
+| Finding the disabled adapter with the shipped Prometheus files | Succeeded. Only `KvfenceAdapterDisabled` fired, with the instance and the reason. The runbook's link led to the remedy, and the alert cleared. The model had caused the fault, so the diagnosis was not blind. |
+
+The nodes ran the unit's command by hand as an unprivileged user, with 1 GiB and ports of their own. The rehearsal's cluster was
+started and checked, but the engines did not use it. vLLM was an existing CPU build with a local copy of the model and its own flags for CPUs, so
+`pip install '.[vllm]'` did not run. Neither did systemd, Kubernetes, Grafana or a GPU. The 0.36.1 server had no changed internals.
+
+No step blocked the model, and no command of the manual failed. It found these faults in the manual:
+
+| Finding | Fix |
+|---|---|
+| The tutorial wrote `secret` into the checkout, where git did not ignore it, and then said to put a checkout on each engine. | It says where the secret may go, and git ignores it. |
+| The upgrade test stored under production's model version, so its blocks could not be purged alone. | The test sets its own `model_version`. A server with one missed the others' blocks, and a purge removed only its 4. |
+| Two pages had the upgrade steps and linked to each other. Neither said to restart the engines, or how to confirm the result or roll back. | One procedure. A 0.36.0 server with the setting for 0.36.1 used the cache. |
+| The tutorial did not link to the runbook where it shows the alerts, or say that its Prometheus notifies nobody. | It does both. |
+| The recording rule for the prefix hit rate stayed empty, because of its threshold of 10 blocks a second. | `docs/metrics.md` states the threshold. |
+| The first line of `check-engine`, the terms *distance* and *generation*, and the errors of an early `kvfence status` were not explained. | They are. |
+
+It found these in the product at that commit, and documented them:
+
+- An idle vLLM server lacked its last restore in `kvfence_client_blocks_total` for over 30 s, until the next request.
+- `check-engine` calls the first server `engine 1`, which the tutorial calls `engine-0`.
+- A healthy vLLM server exports no kvfence series before its first request. No alert covers an engine that was started without the connector.
+- An alert has no annotation that leads to the runbook.
