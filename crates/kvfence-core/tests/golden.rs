@@ -63,7 +63,16 @@ fn values_match_the_golden_vectors() {
             }),
         ),
         ("get", format_frame(&Request::Get { batch: batch.clone(), max_wait: wait, is_probed: true })),
-        ("reserve", format_frame(&Request::Reserve { batch, first_position: Some(1), store_id: 7 })),
+        (
+            "reserve",
+            format_frame(&Request::Reserve { batch: batch.clone(), first_position: Some(1), store_id: 7 }),
+        ),
+        (
+            "reserve unsplit",
+            format_frame(&Request::ReserveUnsplit { batch, first_position: Some(1), store_id: 7 }),
+        ),
+        ("get link rate", format_frame(&Request::GetLinkRate)),
+        ("link rate", format_reply(Reply::LinkRate { bytes_per_second: Some(1 << 33) })),
         ("commit", format_frame(&Request::Commit { reservation: ReservationId(300), checksum })),
         ("block", format_reply(Reply::Block { index: 2, grant, key, commit })),
         ("ring", format_reply(Reply::Ring { ring: create_ring(&[1]).into(), grant: None })),
