@@ -188,4 +188,5 @@ A lower request rate alone does not explain 84.2%, which was the first guess.
 
 - Frozen and drifting clocks, which only the simulation has.
 - A cutoff of one node's outgoing connections to its peers. The proxies cannot tell which node a connection comes from.
-- Commits and moves on the wire under TLS.
+- Commits on the wire under TLS.
+- Bit flips in the TLS records between nodes. The proxies flip the plain text of those connections.

@@ -63,9 +63,14 @@ A move carries the age and not the remaining age, because a maximum age that is 
 ## Checks
 
 The proxies read each move from the wire: the receiver's epoch, the sender's lease, and the attempt that the bytes name. A log line on the receiver
-was the first plan. It would have trusted the node under test, and a killed node loses its last lines. Under TLS and without proxies nothing is recorded. There
+was the first plan. It would have trusted the node under test, and a killed node loses its last lines. Without proxies nothing is recorded. There
 the ring observer reads each node's count of received moves four times a second. Until that count leaves zero, a hit must have its put's epoch.
 Afterwards it must only be in its put's generation, and the report counts such blocks.
+
+Under TLS the proxies at first recorded nothing either, which left about 1,100 blocks untraced in the short `tls` scenario. Terminating every connection
+would also record commits, but then no flipped bit would reach a TLS record. So the proxies terminate only the connections between nodes, which they
+recognize by the server name in the ClientHello: the testbed sets `--tls-server-name` on the nodes alone. Faults on those connections apply to the plain text.
+The short scenario then traced 1,292 blocks and the full one 3,273, with none untraced. With the records of moves dropped, the short one violated I3 171 times.
 
 Clients rarely read the older of two copies, so their histories seldom prove that a put was a duplicate. An auditor therefore reads every node's copies. Two
 mutations were missed at first. Writers had taken over the reservations of the moves that were delayed beyond their lease, and readers had reported the

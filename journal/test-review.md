@@ -17,12 +17,12 @@ rejects and the new one wrongly accepts.
 | A move that renews the age or passes a purge | Rejected; both count from the put |
 | A hit on a replaced commit, with a move back that follows the hit or whose source never had the block | **Was accepted.** Fixed, with both cases in `hit_on_a_replaced_commit_violates_revalidation` |
 | A hit on a replaced commit, with a move into that epoch whose lease ended after the replacing put began | Accepted. The proxies see the read, not the commit, so the move may have come second. |
-| **Under TLS or in a load-only run**, once the hit's node reports any received move: a hit under any epoch of its put's generation. Also a hit on a replaced commit after any ring change. | **Accepted, and less strict than before** |
+| **In a load-only run**, once the hit's node reports any received move: a hit under any epoch of its put's generation. Also a hit on a replaced commit after any ring change. | **Accepted, and less strict than before** |
 
 With recorded moves the rule is now as strict as the old one. Without them it is as strict only until a node's own counter
 shows a move; from then on some chain is always possible. Such blocks are counted in `untraced_block_count`. The load-only test has no move, and now requires that count to be 0. That leaves
-the `tls` scenario and load-only runs on other machines, which would miss a node that keeps its blocks across epochs and also receives a move. Closing that gap needs
-proxies that terminate TLS, or a record of each move from the nodes.
+load-only runs on other machines, which would miss a node that keeps its blocks across epochs and also receives a move. Closing that gap needs
+a record of each move from the nodes. The `tls` scenario had the same gap until the proxies terminated TLS between nodes. Every scenario's test now requires a count of 0.
 
 ### Simulation (`tools/kvfence-simulation/src/checker.rs`)
 

@@ -15,6 +15,7 @@ fn run_scenario(name: &str, flags: &[&str]) {
     let output = create_command().args(["--short", "--scenario", name]).args(flags).output().unwrap();
     let (report, log) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success() && report.contains("): passed"), "{report}{log}");
+    assert!(report.contains(" traced, 0 not traceable"), "{report}");
 }
 
 macro_rules! define_scenario_tests {

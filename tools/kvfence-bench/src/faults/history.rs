@@ -255,7 +255,7 @@ pub enum Record {
         time: Micros,
         is_write: bool,
     },
-    /// Every commit and every move of the run passes a proxy that records it.
+    /// Every commit of the run passes a proxy that records it.
     CommitsAreRecorded,
     CommitSent {
         time: Micros,
@@ -322,4 +322,6 @@ pub enum Record {
         epoch: String,
         time: Micros,
     },
+    /// Every move of the run passes a proxy that records it.
+    MovesAreRecorded,
 }

@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 
 use super::history::HistoryWriter;
 use super::observer::Observer;
-use super::proxy::{Proxy, Target};
+use super::proxy::{PEER_SERVER_NAME, PeerTls, Proxy, Recording, Target};
 use super::raw_client::RawClient;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -45,7 +45,7 @@ pub struct TestbedConfig {
     pub memory_bytes: u64,
     pub member_timeout: Duration,
     pub uses_etcd: bool,
-    /// With TLS the proxies cannot record commits.
+    /// With TLS the proxies record moves, but no commits.
     pub uses_tls: bool,
     pub node_arguments: Vec<String>,
     /// The size of the load's host cache. The default load keeps about 3,000 blocks in use.
@@ -85,6 +85,7 @@ pub struct Testbed {
     pub secrets: Secrets,
     /// The certificate that clients trust, with TLS.
     pub authority_file: Option<PathBuf>,
+    peer_tls: Option<PeerTls>,
     secret_file: PathBuf,
     client_config: ClientConfig,
     history: HistoryWriter,
@@ -114,8 +115,9 @@ impl Testbed {
         let mut client_config = ClientConfig::new([""; 0]);
         client_config.token = Some(secrets.issue_token(Claims::UNRESTRICTED));
         let authority_file = config.uses_tls.then(|| directory.join("certificate.pem"));
+        let mut peer_tls = None;
         if let Some(certificate_file) = &authority_file {
-            enable_tls(&mut cluster_config, certificate_file)?;
+            peer_tls = Some(enable_tls(&mut cluster_config, certificate_file)?);
             client_config.tls = Some(ClientTls::load(certificate_file, None)?);
         }
         let mut testbed = Self {
@@ -125,6 +127,7 @@ impl Testbed {
             observer: Observer::new(client_config.to_security(), history.clone()),
             secrets,
             authority_file,
+            peer_tls,
             secret_file,
             client_config,
             history,
@@ -198,8 +201,8 @@ impl Testbed {
         let (scheme, store_addresses) = store_url.split_once("://").context("the store URL has no scheme")?;
         let mut specs = Vec::new();
         for index in indexes.clone() {
-            let history = (!self.config.uses_tls).then(|| self.history.clone());
-            let front = Proxy::start(self.runtime(), Target::Pending, history)?;
+            let recording = Recording { history: self.history.clone(), peer_tls: self.peer_tls.clone() };
+            let front = Proxy::start(self.runtime(), Target::Pending, Some(recording))?;
             let start_proxy =
                 |address: &str| Proxy::start(self.runtime(), Target::Address(address.into()), None);
             let store: Vec<_> = store_addresses.split(',').map(start_proxy).collect::<Result<_>>()?;
@@ -331,9 +334,12 @@ impl Testbed {
     }
 }
 
-/// Writes a self-signed certificate and its key, and makes all processes use them.
-fn enable_tls(config: &mut ClusterConfig, certificate_file: &Path) -> Result<()> {
-    let certified = rcgen::generate_simple_self_signed([EtcdCluster::get_host().to_string()])?;
+/// Writes a self-signed certificate and its key, and makes all processes use them. Returns the proxies' settings.
+fn enable_tls(config: &mut ClusterConfig, certificate_file: &Path) -> Result<PeerTls> {
+    let certified = rcgen::generate_simple_self_signed([
+        EtcdCluster::get_host().to_string(),
+        PEER_SERVER_NAME.to_owned(),
+    ])?;
     let key_file = certificate_file.with_file_name("key.pem");
     fs::write(certificate_file, certified.cert.pem())?;
     fs::write(&key_file, certified.signing_key.serialize_pem())?;
@@ -342,5 +348,6 @@ fn enable_tls(config: &mut ClusterConfig, certificate_file: &Path) -> Result<()>
     config.coordinator_arguments.extend(flags.clone());
     config.node_arguments.extend(flags);
     config.node_arguments.push(format!("--tls-authority-file={certificate_file}"));
-    Ok(())
+    config.node_arguments.push(format!("--tls-server-name={PEER_SERVER_NAME}"));
+    PeerTls::new(&certified)
 }

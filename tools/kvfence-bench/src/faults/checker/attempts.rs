@@ -150,7 +150,7 @@ fn check_hits(
             report.add_violation(Check::I2, || describe(positions, &problem));
         } else if run.epoch != hits.epoch && !is_epoch_missing(run, &facts.texts) {
             moved |= positions;
-            let unexplained = if facts.are_commits_recorded {
+            let unexplained = if facts.are_moves_recorded {
                 report.moved_block_count += u64::from(positions.count_ones());
                 hits.select_positions(positions, |position, times| {
                     let mut arrivals = attempt.moves.list_arrivals(position, (run.epoch, hits.epoch), facts);
@@ -207,7 +207,7 @@ fn check_hits(
         let positions = rewrite.positions & committed;
         rewritten |= positions;
         let stale = hits.select_positions(positions, |position, times| {
-            let may_have_returned = if facts.are_commits_recorded {
+            let may_have_returned = if facts.are_moves_recorded {
                 let put = store.iterate_runs().find(|(_, positions)| positions >> position & 1 == 1);
                 let epochs = (put.expect("the store committed the position").0.epoch, hits.epoch);
                 attempt.moves.list_arrivals(position, epochs, facts).any(|(read, time)| {

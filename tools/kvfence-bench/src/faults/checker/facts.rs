@@ -75,6 +75,7 @@ pub struct Facts {
     pub texts: Texts,
     pub processes: Vec<Process>,
     pub are_commits_recorded: bool,
+    pub are_moves_recorded: bool,
     /// For each removed epoch, a time by which its removal had committed.
     pub removal_times: HashMap<TextIndex, Micros>,
     /// For each epoch, the latest time by which it is known to have received no moved block.
@@ -134,6 +135,7 @@ impl Facts {
                 format!("{} saw at {time} that a buffer was {access} after its call", process.name)
             }),
             Record::CommitsAreRecorded => self.are_commits_recorded = true,
+            Record::MovesAreRecorded => self.are_moves_recorded = true,
             Record::NoMoveReceived { epoch, time } => {
                 let latest = self.no_move_times.entry(self.texts.intern(&epoch)).or_default();
                 *latest = time.max(*latest);

@@ -20,6 +20,7 @@ struct History {
     store: Call,
     restore: Call,
     are_commits_recorded: bool,
+    are_moves_recorded: bool,
     committed_positions: Vec<u8>,
     records: Vec<Record>,
     /// The only call of a second process, and so the first record of its file that has a time.
@@ -64,6 +65,7 @@ fn check_variant(change: impl FnOnce(&mut History)) -> Report {
         store: create_call(Operation::Store, SECOND, Status::Committed),
         restore: create_call(Operation::Restore, 2 * SECOND, Status::Hit),
         are_commits_recorded: true,
+        are_moves_recorded: true,
         committed_positions: vec![3, 4],
         records: vec![create_ring(0, "a", 5, "old-epoch"), create_ring(10 * SECOND, "a", 6, "new-epoch")],
         other_call: None,
@@ -72,6 +74,9 @@ fn check_variant(change: impl FnOnce(&mut History)) -> Report {
     let directory = tempfile::tempdir().unwrap();
     let writer = HistoryWriter::create(directory.path(), "test", ATTEMPT.process_id).unwrap();
     TEXTS.iter().for_each(|text| _ = writer.intern_text(text));
+    if history.are_moves_recorded {
+        writer.append(&Record::MovesAreRecorded);
+    }
     if history.are_commits_recorded {
         writer.append(&Record::CommitsAreRecorded);
     }
@@ -159,8 +164,22 @@ fn hit_across_epochs_without_recorded_moves_violates_i3_if_its_node_had_received
         ("old-epoch", 3 * SECOND, &[]),
     ] {
         assert_violations(expected, |history| {
-            (history.are_commits_recorded, history.restore.runs[0].epoch) = (false, NEW_EPOCH);
+            (history.are_commits_recorded, history.are_moves_recorded) = (false, false);
+            history.restore.runs[0].epoch = NEW_EPOCH;
             history.records.push(Record::NoMoveReceived { epoch: epoch.into(), time });
+        });
+    }
+}
+
+#[test]
+fn hit_across_epochs_needs_a_recorded_move_even_if_commits_are_not_recorded() {
+    for (has_moves, expected) in [(true, &[][..]), (false, &[Check::I3])] {
+        assert_violations(expected, |history| {
+            (history.are_commits_recorded, history.committed_positions) = (false, Vec::new());
+            history.restore.runs[0].epoch = NEW_EPOCH;
+            if has_moves {
+                add_moves(history, (OLD_EPOCH, NEW_EPOCH), SECOND * 3 / 2);
+            }
         });
     }
 }

@@ -6,13 +6,27 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use kvfence_core::credential::Claims;
 use rand::Rng;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::watch;
 
 use super::{Event, Faults, Shared};
 
 pub(super) const READ_BYTES: usize = 64 << 10;
+
+pub(super) type Reader = Box<dyn AsyncRead + Send + Unpin>;
+type Writer = Box<dyn AsyncWrite + Send + Unpin>;
+
+/// The proxy's connection to a client or to a server.
+pub(super) struct Stream {
+    pub reader: Reader,
+    pub writer: Writer,
+}
+
+impl<R: AsyncRead + Send + Unpin + 'static, W: AsyncWrite + Send + Unpin + 'static> From<(R, W)> for Stream {
+    fn from((reader, writer): (R, W)) -> Self {
+        Self { reader: Box::new(reader), writer: Box::new(writer) }
+    }
+}
 
 /// What happens to the bytes of one direction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,7 +56,7 @@ pub(super) struct ConnectionInfo {
 
 /// Writes bytes under the current [`Flow`].
 pub(super) struct Output<'a> {
-    writer: WriteHalf<'a>,
+    writer: Writer,
     shared: &'a Shared,
     faults: watch::Receiver<Faults>,
     pub connection: &'a ConnectionInfo,
@@ -54,7 +68,7 @@ pub(super) struct Output<'a> {
 
 impl<'a> Output<'a> {
     pub fn new(
-        writer: WriteHalf<'a>,
+        writer: Writer,
         shared: &'a Shared,
         connection: &'a ConnectionInfo,
         select_flow: fn(&Faults) -> Flow,
@@ -116,7 +130,7 @@ impl<'a> Output<'a> {
                 Flow::FlipByte { offset } => flipped_offset = offset.checked_sub(self.flow_offset),
                 Flow::Cut { mean_gap_bytes } => {
                     if let Some(offset) = draw_offset(mean_gap_bytes) {
-                        _ = self.writer.write_all(&bytes[..offset]).await;
+                        _ = self.send_bytes(&bytes[..offset]).await;
                         self.shared.count_event(Event::CutConnection);
                         bail!("the connection was cut");
                     }
@@ -126,11 +140,16 @@ impl<'a> Output<'a> {
                 bytes[offset] ^= 1 << rand::rng().random_range(0..8);
                 self.shared.count_event(Event::FlippedBit);
             }
-            _ = self.writer.write_all(&bytes[..length]).await;
+            _ = self.send_bytes(&bytes[..length]).await;
             self.flow_offset += length;
             bytes = &mut bytes[length..];
         }
         Ok(())
+    }
+
+    async fn send_bytes(&mut self, bytes: &[u8]) -> std::io::Result<()> {
+        self.writer.write_all(bytes).await?;
+        self.writer.flush().await
     }
 
     pub async fn close(mut self) -> Result<()> {
@@ -140,7 +159,7 @@ impl<'a> Output<'a> {
     }
 }
 
-pub(super) async fn forward_bytes(mut reader: ReadHalf<'_>, mut output: Output<'_>) -> Result<()> {
+pub(super) async fn forward_bytes(mut reader: Reader, mut output: Output<'_>) -> Result<()> {
     let mut bytes = Vec::with_capacity(READ_BYTES);
     while let Ok(1..) = reader.read_buf(&mut bytes).await {
         output.write(&mut bytes).await?;

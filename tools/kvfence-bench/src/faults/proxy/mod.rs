@@ -2,6 +2,7 @@
 
 mod flow;
 mod moves;
+mod peer_tls;
 mod tap;
 
 use std::ops::Range;
@@ -20,6 +21,7 @@ use tokio::task::{AbortHandle, JoinSet};
 pub use self::flow::Flow;
 use self::flow::{ConnectionInfo, Output};
 use self::moves::Pull;
+pub use self::peer_tls::{PEER_SERVER_NAME, PeerTls};
 pub use self::tap::{PutTrap, TrapPoint};
 use super::history::HistoryWriter;
 
@@ -47,13 +49,13 @@ pub struct Faults {
     pub responses: Flow,
     /// Limits the flows to these connections, numbered by [`Event::AcceptedConnection`].
     pub connections: Option<Range<u64>>,
-    /// Limits the flows to the connections with these claims. Needs a proxy with a history.
+    /// Limits the flows to the connections with these claims. Needs a proxy with a [`Recording`].
     pub claims: Option<Claims>,
-    /// Needs a proxy with a history.
+    /// Needs a proxy with a [`Recording`].
     pub put_trap: Option<PutTrap>,
-    /// Holds back the last byte of the next block that another node reads. Needs a proxy with a history.
+    /// Holds back the last byte of the next block that another node reads. Needs a proxy with a [`Recording`].
     pub traps_moves: bool,
-    /// Replaces the protocol version in requests. Needs a proxy with a history.
+    /// Replaces the protocol version in requests. Needs a proxy with a [`Recording`].
     pub protocol_version: Option<u32>,
 }
 
@@ -72,13 +74,20 @@ pub enum Event {
     TrappedMove,
 }
 
+/// Makes a proxy parse kvfence frames.
+pub struct Recording {
+    pub history: HistoryWriter,
+    /// Set if connections use TLS. Only those between nodes are then parsed, and their flows apply to plain text.
+    pub peer_tls: Option<PeerTls>,
+}
+
 struct Shared {
     target: watch::Sender<Target>,
     faults: watch::Sender<Faults>,
     /// A change closes all open connections.
     reset: watch::Sender<()>,
     event_counts: [AtomicU64; 7],
-    history: Option<HistoryWriter>,
+    recording: Option<Recording>,
 }
 
 impl Shared {
@@ -96,8 +105,8 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    /// Listens on a free port. With a `history`, requests are parsed as plain-text kvfence frames.
-    pub fn start(runtime: &Handle, target: Target, history: Option<HistoryWriter>) -> Result<Self> {
+    /// Listens on a free port.
+    pub fn start(runtime: &Handle, target: Target, recording: Option<Recording>) -> Result<Self> {
         let listener = bind_listener(&get_free_address(), &Default::default())?;
         let address = listener.local_addr()?.to_string();
         let shared = Arc::new(Shared {
@@ -105,7 +114,7 @@ impl Proxy {
             faults: watch::Sender::default(),
             reset: watch::Sender::default(),
             event_counts: Default::default(),
-            history,
+            recording,
         });
         let _guard = runtime.enter();
         let accepting = accept_connections(TcpListener::from_std(listener)?, shared.clone());
@@ -180,27 +189,32 @@ async fn accept_connections(mut listener: TcpListener, shared: Arc<Shared>) -> R
     }
 }
 
-async fn forward_connection(mut client: TcpStream, shared: &Shared) -> Result<()> {
+async fn forward_connection(client: TcpStream, shared: &Shared) -> Result<()> {
     let info =
         ConnectionInfo { index: shared.count_event(Event::AcceptedConnection), claims: OnceLock::new() };
     let target = shared.target.subscribe().wait_for(|target| *target != Target::Pending).await?.clone();
     let Target::Address(address) = target else { return Ok(()) };
-    let mut server = TcpStream::connect(address).await?;
+    let server = TcpStream::connect(address).await?;
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
-    let ((client_reader, client_writer), (server_reader, server_writer)) = (client.split(), server.split());
-    let requests = Output::new(server_writer, shared, &info, |faults| faults.requests);
-    let responses = Output::new(client_writer, shared, &info, |faults| faults.responses);
+    let (client, server) = (client.into_split().into(), server.into_split().into());
+    let (client, server, is_plain_text) =
+        match shared.recording.as_ref().and_then(|recording| recording.peer_tls.as_ref()) {
+            Some(peer_tls) => peer_tls.terminate_if_peer(client, server).await?,
+            None => (client, server, true),
+        };
+    let requests = Output::new(server.writer, shared, &info, |faults| faults.requests);
+    let responses = Output::new(client.writer, shared, &info, |faults| faults.responses);
     let pull = Pull::default();
-    match &shared.history {
-        Some(history) => tokio::try_join!(
-            tap::forward_frames(client_reader, requests, shared, history, |request| pull
+    match shared.recording.as_ref().filter(|_| is_plain_text) {
+        Some(Recording { history, .. }) => tokio::try_join!(
+            tap::forward_frames(client.reader, requests, shared, history, |request| pull
                 .follow_request(request)),
-            pull.forward_responses(server_reader, responses, shared, history)
+            pull.forward_responses(server.reader, responses, shared, history)
         ),
         None => tokio::try_join!(
-            flow::forward_bytes(client_reader, requests),
-            flow::forward_bytes(server_reader, responses)
+            flow::forward_bytes(client.reader, requests),
+            flow::forward_bytes(server.reader, responses)
         ),
     }?;
     Ok(())

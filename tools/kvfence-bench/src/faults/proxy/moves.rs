@@ -9,9 +9,8 @@ use kvfence_core::message::{Reply, Request, Response};
 use kvfence_core::ring::Epoch;
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
-use tokio::net::tcp::ReadHalf;
 
-use super::flow::{Output, READ_BYTES};
+use super::flow::{Output, READ_BYTES, Reader};
 use super::tap::find_frame;
 use super::{Event, Shared};
 use crate::faults::content::parse_header;
@@ -49,7 +48,7 @@ impl Pull {
     /// The first request for an offer follows the handshake, so the responses are then at the start of a frame.
     pub async fn forward_responses(
         &self,
-        mut reader: ReadHalf<'_>,
+        mut reader: Reader,
         mut output: Output<'_>,
         shared: &Shared,
         history: &HistoryWriter,

@@ -8,9 +8,8 @@ use kvfence_core::limits::MAX_RESPONSE_BYTES;
 use kvfence_core::message::{Request, ReservationId};
 use kvfence_net::Handshake;
 use tokio::io::AsyncReadExt;
-use tokio::net::tcp::ReadHalf;
 
-use super::flow::{Output, READ_BYTES};
+use super::flow::{Output, READ_BYTES, Reader};
 use super::{Event, Shared};
 use crate::faults::content::{is_sentinel, parse_header};
 use crate::faults::history::{AttemptId, HistoryWriter, Record, read_time};
@@ -61,7 +60,7 @@ pub(super) fn find_frame(bytes: &[u8]) -> Result<Option<Header>> {
 
 /// `observe_request` sees each request before it is forwarded.
 pub(super) async fn forward_frames(
-    mut reader: ReadHalf<'_>,
+    mut reader: Reader,
     mut output: Output<'_>,
     shared: &Shared,
     history: &HistoryWriter,
