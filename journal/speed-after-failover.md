@@ -101,7 +101,51 @@ Host caches served 60 to 62% of the new build's hits there, and 34% on `engine-c
 - **Without host caches, the loss is large.** At load 1 of seed 8101, the busiest link is 88% busy instead of 67%, with the same mean. So the cause is
   placement: [runs no longer avoid each other's nodes](placement.md#placement-from-one-stored-hash). That entry predicted 1.35 / 69, and accepted it.
 - **One step above the highest load, conversations lose more hits.** In both seeds, a step with the CPUs 83 to 85% busy and the busiest link under 90% had a hit rate of 0.68
-  and 0.61, where 0.2.0 kept 0.84 or more. The next step had recovered. The guess is [request shedding](request-shedding.md), because all processes share the cores. It was not isolated.
+  and 0.61, where 0.2.0 kept 0.84 or more. The next step had recovered. See [below](#conversations-above-the-highest-load).
 - One seed says little about a flash crowd, whose p99 depends on where the new prompt's runs fall.
 
 Not measured: a warm-up of 900 s, `memcached-lru`, the other workloads, a round trip of 2 ms, and memcached on loopback. A restore with a host cache still takes two round trips.
+
+## Conversations above the highest load
+
+The first guess was [request shedding](request-shedding.md). That was wrong: the hits are lost to refusals for a predicted wait over 250 ms.
+Why they exceed those of 0.2.0 was not isolated, and no code was changed.
+
+```sh
+kvfence-bench links --workload conversations --systems kvfence --warmup 120s --seed 8101 --no-search --loads 1,2.6,2.6,2.8
+```
+
+`9091d53` had temporary instrumentation, which logged each shed request, each opened breaker and the reason of each restore's first miss.
+The runs were on one machine, in the order of the rows. A step has about 4,000 restores. Each cell has the steps at 2.6, 2.6 and 2.8.
+
+| Build | Hit rate | Mean link use | CPU use | Restores cut by `overloaded` | Shed requests | Opened breakers |
+|---|---|---|---|---|---|---|
+| `9091d53` | 0.83, 0.79, **0.53** | 0.94, 0.92, **0.81** | 0.78, 0.82, 0.83 | 205, 486, 2,023 | 0 | 0, 5, 1 |
+| The same, shedding off | 0.85, 0.83, 0.73 | 0.95, 0.95, 0.92 | 0.83, 0.83, 0.88 | 75, 221, 849 | 0 | 0, 1, 5 |
+| `a434820` | 0.84, 0.84, 0.82 | 0.95, 0.96, 0.98 | 0.76, 0.77, 0.78 | | | |
+
+Shedding never started, so the first two rows differ only by the variation between runs. Placement is not the cause either: at load 1, the busiest
+link is 46% busy instead of 45%, with a mean of 39% in both.
+
+A second run, on another machine, repeated load 2.8 and switched off the scheduler's changes since 0.2.0 in rotation.
+
+| Switched off | Hit rate in each step |
+|---|---|
+| Nothing | 0.61, 0.39, 0.67 |
+| Immediate grants for a backlog under 256 KiB | 0.51, 0.33 |
+| Ignoring late delivery reports and the wait for the thread | 0.70, 0.62 |
+| The two-host rule and the cap on rate samples | 0.71, 0.81 |
+| All of these | 0.80, 0.50 |
+
+- **No switch removes the loss.** Steps with the same switches differ by up to 0.30, so these few steps do not rank them.
+- **The links are underused while nodes refuse gets.** Their mean use was 0.97 at a hit rate of 0.80, and 0.67 at 0.33. A link carries about 46 MB/s. In the steps with
+  a hit rate of 0.51 or less, the long waits came from link estimates with a median of 22 to 44 MB/s, and from threads measured at 3 to 13 MB/s.
+- **That points to a lack of CPU time, but does not prove it.** The CPUs were 81 to 84% busy in all steps, and the virtual CPUs waited for the host's
+  for 4% of the time. The new build used more CPU time than 0.2.0 in the first run, and was not profiled. Each cut restore adds work, because its
+  store offers the remaining blocks again: `already_present` rose from 21,000 to 179,000 blocks a step.
+- **Shedding started in 4 of 12 steps**, and rejected at most 475 reads in one. A step without it fell to 0.51.
+- **Breakers opened without a fault, which should not happen.** Each step opened 1 to 64 of the 19,200 for a slow link, and one step opened one for late pings.
+  So a busy node's reported rate can be below the clients' baseline, which [the design](circuit-breaker.md#busy-or-slow) excludes.
+  `node_suspected` ended at most 27 restores in a step, against 373 to 3,156 for `overloaded`.
+
+A run with separate cores for the nodes, or with a configured link rate, would separate the machine from the estimator. Neither was made.
