@@ -46,7 +46,7 @@ without a count of open breakers, which in a ring of 480 would have let 240 open
 | Finding | Cause | Change | Before | After |
 |---|---|---|---|---|
 | Breakers closed during the fault in a ring of 2 (simulated, a twentieth of the rate) | The other node had all the load, so one queued get lowered the baseline | A slow link must pass for 10 s | 11 closed, p99 581 ms | 0, 322 ms |
-| A node 20 ms late was failed over by more and more clients (`links`, 24 nodes) | Slow start made its gets late and its estimate low | A get has four round trips before the rate is asked for | Hit rate -0.010 | See below |
+| A node 20 ms late was failed over by more and more clients (`links`, 24 nodes) | Slow start made its gets late and its estimate low | A get has four round trips before the rate is asked for | Hit rate -0.010 | -0.000 |
 | Breakers closed at 1 MB/s (simulated, 48 nodes) | Such a link looks silent, and plain pings passed | A breaker that opens for silence asks for the rate | 472 closed, p99 217 ms | 10, 25 ms (with host caches) |
 | The same | Stalled connections' bytes count outside the busy time, which overstated single samples | A sample is at most the bytes in flight over the latency | 10 | 4 |
 | The same | Breakers that opened for late pings did not ask for the rate | They do | 4 | 0 |
@@ -62,8 +62,60 @@ rejection, a client's calls ask about one run at a time for 1 s ([request-sheddi
 
 ## Size
 
-The state machine was meant to shrink. Without its tests it grew from 3,356 to about 3,950 lines, and its constants fell from 61 to 55. Health checks
+The state machine was meant to shrink. Without its tests it grew from 3,356 to about 4,000 lines, and its constants fell from 61 to 55. Health checks
 and advice were about 550 lines, and the breaker, failover and fallback are as many. The rest is the accessors and constructors of types with
 private fields. No file depends on one that depends on it.
 
 News of a silent node, from other nodes or by a hedged probe, was not built: the targets below are met without it.
+
+## Results on `links`
+
+Commit 091d2f3, seeds 1, 2 and 3, each run on a virtual machine with 8 cores, by the method of [recomputation.md](recomputation.md). Targets relative
+to 0.2.0 have 24 nodes, because 0.2.0 exhausted the machine with 48. There was no wrong hit in 564 million. One run with its CPUs at 99% had one late call.
+
+| Fault, 24 nodes | Recomputation, GPU s | Over 0.2.0's | Longest restore, ms | p99 from 5 s on, over the undisturbed | p99 of `ready_ms` in 10 s, over 0.2.0's |
+|---|---|---|---|---|---|
+| Crash | 251, 231, 226 | 0.48, 0.59, 0.58 | 55, 70, 62 | 0.97, 0.99, 0.97 | 0.95-0.98 |
+| Pause of 20 s | 238, 227, 229 | 0.35, 0.43, 0.43 | 252, **315**, 250 | 1.10, 1.23, 0.96 | 1.00-1.02 |
+| The same on 1c03eb6 | 243, 229, 227 | 0.36, 0.43, 0.43 | 259, 251, 258 | 0.98, 1.14, 1.03 | 1.01-1.02 |
+| Cutoff of 20 s | 240, 226, 230 | 0.35, 0.41, 0.43 | 281, 270, 261 | 1.16, 1.12, 0.97 | 1.01-1.02 |
+
+| One of 48 nodes for 300 s | Recomputation, GPU s | p99 from 30 s on, over the undisturbed |
+|---|---|---|
+| A twentieth of its rate | 336, 328, 318 | 1.25, 1.05, 1.84 |
+| 100 ms of delay | 282, 275, 254 | 1.70, 1.31, 0.93 |
+| 5% loss | 295, 321, 257 | 1.07, 0.97, 0.95 |
+| A quarter of its rate | 34, 80, 43 | 2.5, 3.1, 2.7 |
+| 1% loss | 330, 317, 272 | 1.06, 1.06, 1.01 |
+
+- With three nodes 20 ms late, with pauses of 150 ms and with CPU quotas, the hit rate lost 0.000.
+- In rings of 4, 8 and 16, p99 with the first three faults was 0.98 to 1.30 times the undisturbed. **In a ring of 2 it was 1.9 to 3.7 times**, against a target
+  of 2. One link then carries the load of both nodes. The simulation meets the target there at half the load.
+- With 3 of 24 nodes cut off (1c03eb6), the worst 2 s from 5 s on had a hit rate of 0.76, 0.75 and 0.74; on `conversations` 0.68, 0.69 and 0.74. With 6 of 48 it was 0.77,
+  0.70 and **0.45**. That run had 11 s with its CPUs over 85%, and each ring change there makes 400 clients work at once on 8 cores.
+- Before 1c03eb6 those three were 0.13, 0.67 and 0.39. A profile showed 2.2 CPU seconds of host cache scans within the second of the removal, which that commit spreads.
+
+## 4,000 clients on 480 nodes
+
+Separate virtual machines, etcd, a secret, host caches, 4 KiB blocks and 300,000 lookups a second. After 3 minutes, 48 nodes were cut off for a
+minute. No run had a wrong hit in 210 million. **The targets for late calls and for restarting all clients are missed.**
+
+| | First attempt (1c03eb6) | Second (c7f1a1f) | Its clients, all restarted under load |
+|---|---|---|---|
+| Node machines; client machines | 40 × 3 cores; 32 × 4 | 80 × 2 cores; 48 × 4 | The same |
+| Hit rate from 60 to 180 s (0.867 is full) | 0.864-0.867 | 0.862-0.868 | **0.34-0.73** |
+| Worst 5 s of the cutoff; its last 5 s | 0.76; 0.855 | 0.76; 0.857 | 0.66; 0.83 |
+| Worst 5 s after the heal; 55 s after it | 0.45; **0.80** | 0.71; 0.857 | 0.47; **0.74** |
+| Late calls | **541** | **36** | **1,966** |
+
+- The second attempt began at 0.81, because the prefill met the opening of the connections and some of it was refused.
+- Of its 36 late calls, 35 were on machines that had restores of over 1,050 ms in the 25 s after the heal, and none before. The load generator's own dispatch was up to 124 ms late
+  there. `replay` does not record whether the process had a core, so these calls are not excused.
+- In the first attempt, the returning machines never recovered: each had about 5,000 of its 48,000 connections, and logged handshake timeouts. A client gave up
+  a handshake after 2 s and repeated it. Since c7f1a1f that timeout doubles. The machines also differ, so the second attempt does not show that gain alone.
+- **What limits this size is opening connections.** A restart of all clients opens 1.92 million at once while the full load runs. The hit rate was under 0.1 for 30 s,
+  0.35 after 60 s and 0.8 after 210 s. A second restart had 0.27 after 55 s, and two of the 48 machines got no ring. When the same clients had 30 s to connect before
+  their load, there was no collapse. On a node's machine the network's tunnel took about twice the CPU time of the nodes.
+
+Not tried for the restart: opening connections only on demand, or at a bounded rate for each client; no retry while a handshake is making progress; no store
+of blocks that missed only for a timeout, which multiplied the writes sixfold; one connection for all clients of a process.

@@ -84,6 +84,38 @@ restarted in turn. A drain here removes an eighth of the memory. No run had a wr
 | This release | 0.847 | 0.837 | 100% |
 | 0.2.0, whose load ended before the last restart | 0.851 | 0.781 | 94.6% |
 
+On `links` (1c03eb6), with 24 full nodes at their peak and seeds 1, 2 and 3, by the method of [recomputation.md](recomputation.md). No hit was wrong.
+A dash replaces a value whose reference run had exhausted its machine.
+
+| Operation | Recomputation on `tellwick`, GPU s | On `conversations` | p99 over the undisturbed | On `conversations` |
+|---|---|---|---|---|
+| Join | 1, -2, -4 | -1, 2, 5 | 1.40, 1.26, 1.38 | 1.25, 1.54, 1.58 |
+| Leave | 4, 6, 11 | -, 0, -1 | 1.17, 1.22, 1.09 | -, 1.07, 1.21 |
+| Rolling restart, at most 22 s a node | 98, 77, 81 | -, 22, 18 | 1.23, 1.33, 1.26 | -, 1.35, 1.31 |
+| 24 to 27 nodes and back | The worst 5 s lost 0.001 of the hit rate | The same | **2.73**, 1.69, 1.78 | -, 1.68, 1.79 |
+| Pause of 20 s | 243, 229, 227 | -, 184, 214 | | |
+
+All writes succeeded during these planned changes. When three cut-off nodes returned empty, the worst 2 s were at most 0.015 below the hit rate before.
+
+Each part alone, with the other disabled by an uncommitted edit, seeds 1 and 2:
+
+| Recomputation, GPU s | Fallback only | Moves only | Both |
+|---|---|---|---|
+| Join | 245, 219 | 60, 36 | 1, -2 |
+| Leave | 266, 232 | 30, 26 | 4, 6 |
+
+Fallback alone only postpones the misses, because clients never store a fallback hit.
+
+**48 nodes do not fit a machine with 8 cores.** A leave cost 2, 6 and 15 GPU seconds there, but from 48 to 54 nodes and back the CPUs were full for 5 to 15 s,
+and the worst 5 s lost 0.13, 0.06 and 0.01. One rolling restart (c7f1a1f) kept the hit rate at 0.864 for 10 minutes. Then the CPUs reached 95% and stayed there, the hit rate was
+0.33 to 0.84 for the remaining 11 minutes, and 745 calls were late. Misses cause stores, which take more CPU time, so such a state sustains itself.
+
+On separate machines, 12 nodes with 32 KiB blocks restarted in 135 s, at a quarter of the peak (one run). The hit rate was about 0.86 before, during and after that, all
+writes succeeded and no call was late.
+
+A drain of 16 GiB of 2 MiB blocks to three nodes, behind a link of 25 Gbit/s on one machine, moved all 8,192 blocks in 5.8 s, where the link needs 5.5 s, and the node exited after 13.6 s.
+Between virtual machines whose tunnel gave a client 390 MB/s, it reached 190 MB/s, and `--drain-timeout` ended it with half of the blocks moved.
+
 ## What failed
 
 - **Clients of 0.2.0 do use a member of weight 0.** Their rule that a chain's runs avoid each other's nodes looks at a member's
