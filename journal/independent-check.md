@@ -3,7 +3,8 @@
 `kvfence-bench faults` shares its types and assumptions with the product. This check used a separate recorder and
 checker, written in Python over the `kvfence` package and command by a model that wrote none of the product. They
 are not in the repository. The findings hold for the commits named here. The sections up to "Errors of the check" record
-the first check. The [second check](#second-check) ends with release 0.1.0, and the [third](#third-check) covers 0.2.0.
+the first check. The [second check](#second-check) ends with release 0.1.0, the [third](#third-check) covers 0.2.0,
+and the [fourth](#fourth-check) covers moves and circuit breakers.
 
 ## Method
 
@@ -323,3 +324,114 @@ The runs of 4,000 clients had late calls; [scale.md](scale.md#protocol-2-at-ten-
 dbfae8d changes only how the fault testbed chooses ports, and no limit, timing or workload. f54b75e makes the test of flipped bits stricter: it flips four bits of each
 word instead of one, and its claim timeout of 600 s exceeds the test's wait, so that timeout cannot be what erases the bytes. Its new test of removed epochs
 calls `demote_copies` directly, and so does not cover the client's call after a ring change.
+
+## Fourth check
+
+This is a model's check. A model that wrote no product code wrote a new recorder on the public Python API, and a checker that uses no product code.
+
+### Method
+
+- 22 virtual machines: 12 nodes of 256 MiB, three etcd 3.4.23 members, six client hosts and an observer. Nodes have default flags, a secret, a
+  maximum age of 20 s for one of four tenants, and a quota for a second, which is evicted constantly. A third tenant, or one of its model versions, is purged
+  about every 15 s. The fourth loses blocks only through faults, and so measures recomputation.
+- Each host has six client processes with up to four different tokens. Five share the host cache, which on two hosts is smaller than the working set. One
+  blocks in its calls, and the others use a completion queue. One has a stall timeout of 100 s and timeouts of 25 s, so that its requests stay queued through a fault.
+- There are about 1,000 calls a second: restores followed by a store of the rest, slices, lookups, duplicate stores, scattered buffers, cancellations and timeouts
+  from 0.2 ms. Store streams release their bytes up to 25 s after they begin, so that they span purges and joins.
+- 13 identities share their tokens, and related prompts differ in one token. Blocks have 1 KiB, 4 KiB, 4,104 bytes, 64 KiB or 2 MiB.
+- Every block names its writer, attempt, identity, chain and position, and every word its tenant. The recorder compares every byte of every hit.
+- After a call, its buffer is filled with a sentinel, and half of the buffers are also made inaccessible.
+- Removal times come from polling each etcd member every 40 ms. Clocks follow the observer's within 5 ms, and the rules allow 10 ms.
+- A late call is excused only by measured time: an injected pause of its process, a stall of a real-time process on its host, its thread's run-queue delay, or
+  the recorder's own work before it read the completion queue. Each kind is counted.
+
+Each 300 s have three phases, and then at least 25 s without a fault.
+
+| Phase | Faults |
+|---|---|
+| Planned, 80 s | Three nodes restart in turn. Two leave together and join again. |
+| Lost, 40 s | One node is killed, paused or cut off for 20 s, and returns. |
+| Overlapping, a new fault every 3 s | Nodes: pauses of 0.15 to 20 s, kills, drains of one or two. A drain's sender is paused, killed or cut from etcd, or a receiver paused or killed, while a rate limit prolongs the drain. A joiner is paused. |
+| | Network: cutoffs from some clients, also in one direction; from etcd; from two peers; partitions with clients on both sides; 0.1 to 1.5 MB/s; 2 to 20% loss |
+| | etcd: one member paused or killed; all paused. Clients: pauses and kills; cache files with flipped bits, truncated, removed or cleared. |
+
+| Promise | Rules |
+|---|---|
+| I1, keys | The bytes are those of one attempt that was made for this chain and identity. |
+| I2 | That attempt began before the hit ended, and was `committed` or `unknown`, or its writer was killed. A lookup's hit has such an attempt that is neither purged nor expired. |
+| I3 | No epoch is issued twice. No hit or commit is accepted after its epoch's removal. A call that starts while its node is paused or cut off cannot accept before that ends. |
+| I3, moves | A run's first block that was committed on its owner in the full ring is a hit under another epoch only if that node got SIGTERM before its removal. Any other block needs that, or a join during its epoch, or that the epoch outlived the put by 19 s. |
+| I4, I5 | No late call; no changed sentinel; no unexpected exit |
+| I6 | Limits on memory, descriptors and cache files. The third check's rule on growth, unchanged. A client's memory before it creates its `Client` is subtracted, so the interpreter does not raise the 10%. |
+| I7, mismatches | No hit, miss or commit outside a token's tenants and rights, or with another secret, cluster name or protocol version. No other tenant's word in a failed read. |
+| Purge | No hit after a purge has returned, under any epoch, of an attempt that began before the purge began. |
+| Maximum age | No hit 20 s after the attempt's commit, under any epoch. If a later hit proves that an older copy existed throughout a duplicate put, and no fault affected either node or etcd, the duplicate is no hit 20 s after the older commit. |
+| Revalidation | No hit while its node is paused, cut off or dead, or after the owner has committed the block again. |
+| Erasure | Scans of the cache files every 7 s find no block 2 s after its maximum age or 62 s after a purge. A client's kill or pause extends that to 12 s after the fault. |
+| A planned change costs nothing | In the planned phase, no restore ends at a block that any client had stored or read since 15 s before the phase. |
+| A lost node costs one recomputation | In the lost phase, no restore ends at a block that any client had stored or read since the loss, before that restore began. |
+| Outcomes, drain, recovery | `prefix_blocks` matches the statuses. A node exits within 60 s of SIGTERM. In the last 15 s, the clients with default timeouts use every node and have a hit rate of 0.8. |
+
+Clients cannot see moves. The rule on moves therefore finds blocks that survive the loss of their owner, but **not a move that is accepted after a draining sender's lease**.
+Such a block is still checked for its bytes, its commit, purges and its age.
+
+Not covered: TLS; wipes and restores of etcd; `--outage-limit`; the embedded coordinator; secret rotation; weights and new node names; nodes or clients of 0.2.0 beside new ones;
+a ring member of another protocol version (only a seed is); corruption in transit; added delay; fair shares; frozen clocks; erasure on nodes; fork, asyncio and the adapters.
+
+### Evidence that the rules can fail
+
+All 39 violations that were planted in a record were detected, which cover all 27 rules, and so were five kinds of wrong buffer.
+A run of 300 s on one machine with the nodes of 0.2.0 found that release's known faults:
+
+| Rule | Violations |
+|---|---|
+| Purge | 190 blocks; the examples read were of streams that committed on a node that started after the purge |
+| Duplicate put | 574 blocks |
+| Planned change | 3,309 of 9,055 restores |
+| Lost node | 3 restores |
+| Erasure | 3 attempts; the two read were such streams |
+
+### Errors of the check
+
+- The rule on moves first took the node that a miss names as every block's owner, and flagged 4,674 blocks. Only a run's first block has one owner; a later
+  one follows its parent or its own key. The strict form now covers first blocks.
+- In the run of 1,800 s that rule flagged 48 hits of five blocks. The observer's first two lookups had named the second node of the rendezvous order, as in a ring without
+  two of the nodes. Why the observer lacked them is not known. A first correction took the owners from the run's last 15 s, and a review rejected it because it hid a planted relocation.
+  The owners now come from the reviewer's own implementation of rendezvous hashing. They differ from the observer's in those five of 5,078 runs, and the rule is unchanged.
+
+### Runs on one machine
+
+Seven runs of 110 to 390 s on a loaded machine, with 6 nodes and 3 client hosts in network namespaces: three on e73b236 and four on d20da42. Deadlines were not judged.
+They compared 62.5 million hits, 20.8 million of them of moved blocks. **Four runs failed the heap clause of the rule on growth**, and every other rule held.
+Four planned phases had no incomplete restore in 43,187. Two kills, a pause and a cutoff each cost 187 to 192 incomplete restores of 163 or 164 prompts, none of them after
+a store of the missing block had ended.
+
+The heap grew by up to 1.8 MiB, and only by more than the limit on hosts whose cache was not full. It follows the size of the cache's files (correlation 0.82 to 0.96). With
+a cache of 512 MiB it was level, and the rule held. Resident memory met its limit in all runs, but in that run it still rose, from 6 to 15.5 MiB at a heap of 6.5 MiB. A client's heap no longer depends on the size of the host cache, and the runs below held the rule.
+
+### Runs on separate machines
+
+One run for each commit, each with a new seed. **Both failed a rule on recomputation** (findings 13 and 14). Every other rule held, the one on growth included, which closes finding 12.
+
+| | c7f1a1f | 3dff431 |
+|---|---|---|
+| Duration; seed | 1,800 s; 90210773 | 600 s; 55120487 |
+| Calls | 1,854,097 | 623,905 |
+| Hits compared | 130,178,424 | 43,107,916 |
+| Of moved blocks | 56,600,052 | 15,505,727 |
+| Drains; the longest | 97; 19.6 s | 37; 20.0 s |
+| Epochs removed | 148 | 53 |
+| Purges; puts that spanned one | 122; 1,156 | 36; 400 |
+| Late calls in an injected pause; in a measured stall of their host; others | 13; 14; 0 | 1; 0; 0 |
+| Largest overrun of the other calls | 48 ms | 46 ms |
+| Largest growth of a client's resident memory; of its heap, MiB | 0.8; 0.16 | 1.2; 0.24 |
+| Restores in planned phases that lacked a known block | **8** of 128,737 | 0 of 42,825 |
+| The same in phases with a lost node | **8** of 64,746 | **29** of 21,581 |
+
+### Findings
+
+13. **Open:** a client sometimes takes a healthy node for a stalled or slow one, and its restores then end with `node_stalled` or `node_suspected`. On c7f1a1f the 16 restores were five episodes of at most
+    1.2 s. Each affected one client host and one node, which meanwhile answered all hosts, that one included. One episode was during a drain, and two were within 4 s of a join. On 3dff431,
+    28 restores had these reasons. The cause is not isolated. The next step is to record `TCP_INFO` of the silent connection when the breaker opens.
+14. **Open:** on 3dff431, one restore ended with `not_found` at a block that a client had stored or read since the loss. It was not investigated.
+15. **Open:** the observer's owners differed from the computed ones in both runs, for five runs of blocks and for one. A new client's first lookups may therefore use a substitute without a fault.

@@ -110,6 +110,11 @@ Fallback alone only postpones the misses, because clients never store a fallback
 and the worst 5 s lost 0.13, 0.06 and 0.01. One rolling restart (c7f1a1f) kept the hit rate at 0.864 for 10 minutes. Then the CPUs reached 95% and stayed there, the hit rate was
 0.33 to 0.84 for the remaining 11 minutes, and 745 calls were late. Misses cause stores, which take more CPU time, so such a state sustains itself.
 
+On a machine with 32 cores, the same restart of 48 nodes (3dff431, one seed) cost 171 GPU seconds at 20 s a node. The hit rate was 0.862 before it and 0.865 during it, restore p99 stayed at 36 ms,
+all writes succeeded and no call was late. The undisturbed baseline is from the machine with 8 cores, and other work kept the CPUs over 85% for 11 s.
+
+The [independent check](independent-check.md#fourth-check) found 8 of 171,562 restores that lost blocks during planned changes. That is open.
+
 On separate machines, 12 nodes with 32 KiB blocks restarted in 135 s, at a quarter of the peak (one run). The hit rate was about 0.86 before, during and after that, all
 writes succeeded and no call was late.
 
