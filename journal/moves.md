@@ -112,6 +112,8 @@ and the worst 5 s lost 0.13, 0.06 and 0.01. One rolling restart (c7f1a1f) kept t
 
 On a machine with 32 cores, the same restart of 48 nodes (3dff431, one seed) cost 171 GPU seconds at 20 s a node. The hit rate was 0.862 before it and 0.865 during it, restore p99 stayed at 36 ms,
 all writes succeeded and no call was late. The undisturbed baseline is from the machine with 8 cores, and other work kept the CPUs over 85% for 11 s.
+From 48 to 54 nodes and back, on the otherwise idle machine with 32 cores, the worst 5 s of three seeds lost 0.000, 0.001 and 0.004 against such baselines. Restore p99 was 31 to 32 ms, against
+28 to 30 ms before the join, and all writes succeeded.
 
 The [independent check](independent-check.md#fourth-check) found 8 of 171,562 restores that lost blocks during planned changes. That is open.
 
