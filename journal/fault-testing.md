@@ -184,6 +184,9 @@ Both were reproduced later, with the short forms:
 
 A lower request rate alone does not explain 84.2%, which was the first guess.
 
+The wait for requests was removed again, because it let a fault that only slows the clients pass. The periods have the fixed durations of 0.2.0, and all short
+scenarios pass with them on an idle machine. They can fail when other work takes most of the CPU time.
+
 ## Not covered
 
 - Frozen and drifting clocks, which only the simulation has.

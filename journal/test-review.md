@@ -45,7 +45,7 @@ as I3 says.
 
 | Test | Verdict |
 |---|---|
-| Recovery periods of the fault scenarios, and four periods of `purge`, `credentials` and `host-cache` | The same floors, but **less strict in time**: a period lasts up to ten times as long if the loads make fewer requests. A fault that only slows the clients down can pass. I4 still bounds each call. |
+| Recovery periods of the fault scenarios, and four periods of `purge`, `credentials` and `host-cache` | The same floors, but **less strict in time**: a period lasts up to ten times as long if the loads make fewer requests. A fault that only slows the clients down can pass. I4 still bounds each call. **Since reverted** to the fixed periods. |
 | `index_memory` | **5% looser**: 420 bytes a block instead of 400, as documented. It measures 400 to 401. |
 | The tests' etcd does not sync | As strict. No test cuts its power. |
 | Random schedules, `join-leave`, mutations | Stricter. Every earlier fault kind, defect and mutation remains. |

@@ -25,12 +25,9 @@ use super::testbed::{Testbed, TestbedConfig, wait_until};
 
 /// The hit rate of a healthy cluster is about 0.96; the rest are new prompts and cancelled calls.
 pub const HEALTHY_HIT_RATE: f64 = 0.85;
-/// The time and the requests in which the default loads store their prompts again.
-const REFILL: (Duration, u64) = (Duration::from_millis(1500), 550);
-const MEASUREMENT: (Duration, u64) = (Duration::from_secs(1), 350);
-/// A period that waits for requests ends after this many times its duration.
-const MAX_SLOWDOWN: u32 = 10;
-const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The time in which the default load stores its prompts again.
+const REFILL_TIME: Duration = Duration::from_millis(1500);
+const MEASUREMENT_TIME: Duration = Duration::from_secs(1);
 const SAMPLE_INTERVAL: Micros = 250_000;
 const LOAD_EXIT_TIMEOUT: Duration = Duration::from_secs(90);
 /// What a node may use beyond its arena, and a load process beyond its buffers.
@@ -83,7 +80,6 @@ pub struct Harness {
     pub auditor: Auditor,
     directory: PathBuf,
     loads: BTreeMap<LoadId, LoadProcess>,
-    default_loads: Vec<LoadId>,
     pub host_cache: SharedHostCache,
     silence_starts: BTreeMap<usize, Micros>,
     pause_starts: BTreeMap<usize, Micros>,
@@ -106,7 +102,6 @@ impl Harness {
             settings,
             directory: directory.to_owned(),
             loads: BTreeMap::new(),
-            default_loads: Vec::new(),
             silence_starts: BTreeMap::new(),
             pause_starts: BTreeMap::new(),
             next_sample_time: 0,
@@ -170,7 +165,6 @@ impl Harness {
     pub fn start_default_loads(&mut self) -> Result<[LoadId; 2]> {
         let spec = self.create_load_spec();
         let ids = [self.start_load("load-0", &spec)?, self.start_load("load-1", &spec)?];
-        self.default_loads = ids.into();
         self.expect_recovery("the start")?;
         Ok(ids)
     }
@@ -254,38 +248,6 @@ impl Harness {
             }
         }
         Span::until_now(start)
-    }
-
-    /// Like [`Self::run_for`], and until `loads` have made `request_count` requests, unless one has ended. What a
-    /// cache holds depends on the requests, and a busy machine makes fewer in the same time.
-    pub fn run_for_requests(
-        &mut self,
-        loads: &[LoadId],
-        (duration, request_count): (Duration, u64),
-    ) -> Result<Span> {
-        let initial_count = self.fetch_request_count(loads)?;
-        let start = self.run_for(duration).start;
-        while self
-            .fetch_request_count(loads)?
-            .zip(initial_count)
-            .is_some_and(|(count, initial)| count < initial + request_count)
-            && read_time() < start + to_micros(duration * MAX_SLOWDOWN)
-        {
-            self.run_for(REQUEST_POLL_INTERVAL);
-        }
-        Ok(Span::until_now(start))
-    }
-
-    /// Returns `None` without `loads`, or if one has ended. None of them may be paused.
-    fn fetch_request_count(&mut self, loads: &[LoadId]) -> Result<Option<u64>> {
-        let mut sum = None;
-        for id in loads {
-            let Some(load) = self.loads.get_mut(id) else { return Ok(None) };
-            writeln!(load.control)?;
-            let line = load.process.read_line(std::time::Instant::now() + LOAD_EXIT_TIMEOUT)?;
-            *sum.get_or_insert(0) += line.trim().parse::<u64>()?;
-        }
-        Ok(sum)
     }
 
     /// Connects to each running node that is not silent, through its proxy.
@@ -374,9 +336,8 @@ impl Harness {
     /// Waits for a full ring and a refill. Then the hit rate must be healthy, with hits from both sources.
     pub fn expect_recovery(&mut self, fault: &str) -> Result<Span> {
         self.testbed.wait_for_full_ring()?;
-        let loads = self.default_loads.clone();
-        self.run_for_requests(&loads, REFILL)?;
-        let span = self.run_for_requests(&loads, MEASUREMENT)?;
+        self.run_for(REFILL_TIME);
+        let span = self.run_for(MEASUREMENT_TIME);
         self.expect_hit_rate(&format!("after {fault}"), span, HEALTHY_HIT_RATE);
         self.expect_both_sources(
             &format!("after {fault}"),

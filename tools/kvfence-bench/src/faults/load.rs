@@ -1,7 +1,7 @@
 //! A load process: threads that restore and store prompts and record every call.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -140,7 +140,6 @@ pub struct Load {
     history: HistoryWriter,
     workload: RwLock<Arc<Workload>>,
     attempt_count: AtomicU32,
-    request_count: AtomicU64,
     is_stopping: AtomicBool,
 }
 
@@ -166,7 +165,6 @@ impl Load {
             history,
             workload: RwLock::new(Arc::new(workload)),
             attempt_count: AtomicU32::new(0),
-            request_count: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
         })
     }
@@ -174,10 +172,6 @@ impl Load {
     /// Whether every client obtains a ring.
     pub fn wait_until_ready(&self) -> bool {
         self.clients.iter().all(|client| client.wait_until_ready(START_TIMEOUT))
-    }
-
-    pub fn get_request_count(&self) -> u64 {
-        self.request_count.load(Ordering::Relaxed)
     }
 
     pub fn set_workload(&self, workload: Workload) -> Result<()> {
@@ -255,7 +249,6 @@ impl<'a> Caller<'a> {
                 Duration::from_secs_f64(self.random.random_range(0.5..1.5) / self.workload.request_rate);
             let next_start = Instant::now() + gap;
             self.make_request()?;
-            self.load.request_count.fetch_add(1, Ordering::Relaxed);
             thread::sleep(next_start.saturating_duration_since(Instant::now()));
         }
         (0..QUARANTINE_LENGTH).for_each(|_| _ = self.take_buffer(0));

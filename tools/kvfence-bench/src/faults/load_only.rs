@@ -1,6 +1,5 @@
 //! A process that only records load on a cluster that something else has started.
 
-use std::io::Write;
 use std::time::Duration;
 use std::{fs, io, iter, thread};
 
@@ -89,13 +88,8 @@ pub fn run_load(options: &FaultsOptions) -> Result<()> {
     ensure!(load.wait_until_ready(), "no seed of {:?} offered a ring", config.seeds);
     if controlled_as.is_some() {
         println!("ready");
-        // A line is a workload, or is empty and asks for the number of requests so far.
-        let follow_input = || {
-            io::stdin().lines().try_for_each(|line| match &*line? {
-                "" => Ok(writeln!(io::stdout(), "{}", load.get_request_count())?),
-                workload => load.set_workload(serde_json::from_str(workload)?),
-            })
-        };
+        let follow_input =
+            || io::stdin().lines().try_for_each(|line| load.set_workload(serde_json::from_str(&line?)?));
         return load.run(options.threads, follow_input);
     }
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;

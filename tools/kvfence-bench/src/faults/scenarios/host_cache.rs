@@ -40,7 +40,7 @@ pub fn damage_host_cache(harness: &mut Harness) -> Result<()> {
         harness.kill_load(other);
         other = harness.start_load("other-tenant", &spec)?;
     }
-    let span = harness.run_for_requests(&[other], (millis(1000), 175))?;
+    let span = harness.run_for(millis(1000));
     harness.expect_hit_rate("beside a paused process", span, HEALTHY_HIT_RATE);
     harness.expect_both_sources("after restarts, beside a paused process", span, OTHER_TENANT);
     harness.get_load_process(loads[0])?.resume()?;

@@ -40,8 +40,7 @@ pub fn exceed_credentials(harness: &mut Harness) -> Result<()> {
     harness.testbed.add_secret(&secret)?;
     spec.secrets = Some(secret.parse()?);
     let other = harness.start_load("other-tenant", &spec)?;
-    let span =
-        harness.run_for_requests(&[other], (harness.select_form(millis(3000), millis(10_000)), 500))?;
+    let span = harness.run_for(harness.select_form(millis(3000), millis(10_000)));
     let denied = &[Status::Denied][..];
     let expectations = [
         ("hits with a read-only token", read_only, &*tenant, HITS),
@@ -67,8 +66,8 @@ pub fn exceed_credentials(harness: &mut Harness) -> Result<()> {
     // The copies in the host cache stay valid for a token of the remaining secret.
     spec.secrets = None;
     spec.workload.models.remove(0);
-    let new_token = harness.start_load("new-token", &spec)?;
-    let span = harness.run_for_requests(&[new_token], (millis(1000), 175))?;
+    harness.start_load("new-token", &spec)?;
+    let span = harness.run_for(millis(1000));
     harness.expect_blocks(
         "denied restores with a retired secret",
         span,
@@ -113,12 +112,12 @@ pub fn purge_blocks(harness: &mut Harness) -> Result<()> {
     let model_version = model.fields.model_version.clone();
     spec.workload.models = vec![model, next_model];
     (spec.workload.prompt_count, spec.workload.prompts_per_second) = (60, 1);
-    let reader = harness.start_load("reader", &spec)?;
+    harness.start_load("reader", &spec)?;
     // This writer's prompts come into use after the purge, so the reader has not stored them by then.
     spec.workload.write_ahead = Some(harness.get_member_timeout() * 2);
     spec.workload.timeout = PURGE_TIMEOUT;
     let writer = harness.start_load("writer", &spec)?;
-    let warm_up = harness.run_for_requests(&[reader], (millis(1500), 275))?;
+    let warm_up = harness.run_for(millis(1500));
     harness.expect_both_sources("before the purges", warm_up, OTHER_TENANT);
     let set_faults = |harness: &Harness, faults: Faults| {
         harness.testbed.links.iter().for_each(|links| links.front.set_faults(faults.clone()));
