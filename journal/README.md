@@ -16,6 +16,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Request shedding](request-shedding.md) | What does a node reject when it lacks CPU time? |
 | [Node session](node-session.md) | Why do the node and the simulation share one session type? |
 | [Drain and rebalance](moves.md) | How do blocks move between nodes without escaping a purge or a lease? |
+| [Hidden blocks](hidden-blocks.md) | How can a store make readable blocks miss? |
 | [Opening connections](connections.md) | How do connections get past BBR, slow name servers and limits? |
 | [Long links](long-links.md) | Do the defaults fill a link with a round trip? |
 | [Files that change](changing-files.md) | How do secrets, tokens and certificates rotate without a signal? |

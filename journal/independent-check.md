@@ -433,5 +433,5 @@ One run for each commit, each with a new seed. **Both failed a rule on recomputa
 13. **Open:** a client sometimes takes a healthy node for a stalled or slow one, and its restores then end with `node_stalled` or `node_suspected`. On c7f1a1f the 16 restores were five episodes of at most
     1.2 s. Each affected one client host and one node, which meanwhile answered all hosts, that one included. One episode was during a drain, and two were within 4 s of a join. On 3dff431,
     28 restores had these reasons. The cause is not isolated. The next step is to record `TCP_INFO` of the silent connection when the breaker opens.
-14. **Open:** on 3dff431, one restore ended with `not_found` at a block that a client had stored or read since the loss. It was not investigated.
+14. On 3dff431, one restore ended with `not_found` at a block that a client had stored or read since the loss. A duplicate store had [hidden it](hidden-blocks.md).
 15. **Open:** the observer's owners differed from the computed ones in both runs, for five runs of blocks and for one. A new client's first lookups may therefore use a substitute without a fault.

@@ -16,7 +16,7 @@ pub struct BlockMetadata {
     pub age: Duration,
     /// See [`Commit::popularity`](crate::message::Commit::popularity).
     pub popularity: u32,
-    /// The child that stays on the block's node.
+    /// Whether the block already has a first child. See [`FirstChild::to_moved`].
     pub first_child: FirstChild,
     /// The chain position and the value for eviction.
     pub history: UseHistory,

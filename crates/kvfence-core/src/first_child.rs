@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::BlockKey;
 
+/// The hashes of children are odd.
+const NO_CHILD_HASH: Option<NonZeroU64> = NonZeroU64::new(2);
+
 /// The short hash of the one child that a block keeps on its own node. It is set once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FirstChild(Option<NonZeroU64>);
@@ -15,6 +18,14 @@ impl FirstChild {
     #[must_use]
     pub fn or(self, other: Self) -> Self {
         Self(self.0.or(other.0))
+    }
+
+    /// Returns the record for another node, which matches no key if this one is set. A child that moves along
+    /// is accepted there because it is held. One that does not may be readable on the owner of its own key, and
+    /// a second, shorter copy of its run would hide the blocks behind it.
+    #[must_use]
+    pub fn to_moved(self) -> Self {
+        Self(self.0.and(NO_CHILD_HASH))
     }
 }
 

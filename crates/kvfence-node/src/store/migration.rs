@@ -74,7 +74,7 @@ impl BlockStore {
             placement_hash: block.placement_hash,
             age: block.age_origin.load().compute_age(now),
             popularity: block.popularity.load().compute_value(now),
-            first_child: block.first_child.load(),
+            first_child: block.first_child.load().to_moved(),
             history: state.index.get_policy().get_history(handle.id)?,
         };
         Some((block.clone(), metadata))

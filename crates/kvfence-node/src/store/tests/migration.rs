@@ -64,6 +64,27 @@ fn a_block_keeps_its_placement_hash_position_first_child_and_history_through_a_m
 }
 
 #[test]
+fn a_moved_block_accepts_its_first_child_only_if_that_has_moved_too() {
+    for (moved_count, expected_count) in [(1, 1), (2, 3)] {
+        let ([source, target], namespace) = ([2 * MIB; 2].map(create_store), create_namespace("acme", 100));
+        let reserve_run = |store: &Arc<BlockStore>, numbers| {
+            let batch = create_batch(&namespace, numbers, 0);
+            store.reserve_run(&batch, RunOptions::new(Some(8), 1), START, || true)
+        };
+        for (number, result) in (1..3).zip(reserve_run(&source, 1..3).results) {
+            write_and_commit(result.unwrap(), &namespace, number);
+        }
+        for handle in source.list_blocks(|_| true) {
+            let key = *source.export_block(handle, START).unwrap().0.key();
+            if (1..=moved_count).any(|number| key == create_key(number)) {
+                move_block((&source, &target), handle, (START, START)).unwrap();
+            }
+        }
+        assert_eq!(reserve_run(&target, 1..4).accepted_count, expected_count);
+    }
+}
+
+#[test]
 fn a_handle_names_only_its_own_readable_commit() {
     let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 100));
     put_block(&store, &namespace, 1);
