@@ -15,7 +15,7 @@ use kvfence_node::arena::{Arena, GRANULE_BYTES};
 use kvfence_node::store::{BlockStore, Policies, RunOptions, StoreContext};
 
 const MEMORY: ByteSize = ByteSize::mib(128);
-const DOCUMENTED_BYTES_PER_BLOCK: u64 = 420;
+const DOCUMENTED_BYTES_PER_BLOCK: u64 = 400;
 const BLOCK_COUNT: usize = MEMORY.0 as usize / GRANULE_BYTES;
 
 #[test]
@@ -39,6 +39,8 @@ fn the_index_keeps_its_documented_size_after_many_evictions() {
                 let outcome = reservation.commit(Checksum::compute(key, &[1; 8]), Timestamp::ZERO);
                 assert_eq!(outcome, CommitOutcome::Committed);
             }
+            // A node's rebalancer empties this queue, whose limit does not depend on the number of blocks.
+            store.take_recent_commits();
         }
         assert_eq!(store.get_usage().block_count, BLOCK_COUNT);
         let bytes_per_block = (read_resident_bytes().unwrap() - initial_bytes) / BLOCK_COUNT as u64;

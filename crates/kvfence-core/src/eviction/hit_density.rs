@@ -42,14 +42,22 @@ const STORE_IDLE_DIVISOR: u64 = 16;
 const REQUEST_DURATION: f32 = 1.0 / 8.0;
 const USE_COUNT_HALF_LIFE: f32 = 32.0;
 
+/// Packed into 20 bytes, so that it fills the padding after a slot's links.
 #[derive(Clone, Copy, Debug)]
+#[repr(C, packed(4))]
 struct Entry {
     last_used_at: u64,
     size_bytes: u32,
-    position: u32,
     /// The number of requests for the block, with exponential decay.
     use_count: f32,
+    /// See [`saturate_position`].
+    position: u16,
     last_use_kind: Option<UseKind>,
+}
+
+/// Blocks behind chain position 65,535 count as equally deep.
+fn saturate_position(position: u32) -> u16 {
+    position.try_into().unwrap_or(u16::MAX)
 }
 
 impl Entry {
@@ -97,7 +105,7 @@ impl Ranking<'_> {
 /// the caller needs no table of its own.
 #[derive(Debug)]
 pub struct HitDensityPolicy<V = ()> {
-    queues: Queues<(Entry, V), FAMILY_COUNT>,
+    queues: Queues<Entry, V, FAMILY_COUNT>,
     ghosts: Ghosts,
     versions: Versions,
     tenants: Tenants,
@@ -150,7 +158,7 @@ impl<V> HitDensityPolicy<V> {
 
     /// Like [`Self::get_value`], but mutable.
     pub fn get_value_mut(&mut self, id: BlockId) -> Option<&mut V> {
-        self.queues.get_mut(id).map(|(_, (_, value))| value)
+        self.queues.get_value_mut(id)
     }
 
     /// Like [`EvictionPolicy::insert`], with the block's `value`.
@@ -167,7 +175,7 @@ impl<V> HitDensityPolicy<V> {
         let mut entry = Entry {
             last_used_at: context.reserved_at.unwrap_or(self.clock),
             size_bytes: size_bytes.try_into().expect("a block has less than 4 GiB"),
-            position: context.position,
+            position: saturate_position(context.position),
             use_count,
             last_use_kind: None,
         };
@@ -186,7 +194,8 @@ impl<V> HitDensityPolicy<V> {
 
     /// See [`EvictionPolicy::record_use`].
     pub fn use_block(&mut self, id: BlockId, kind: UseKind) {
-        let Some((queues, &(mut entry, _))) = self.queues.get(id) else { return };
+        let Some((queues, (&entry, _))) = self.queues.get(id) else { return };
+        let mut entry = entry;
         let tenant_index = get_tenant_index(queues);
         let is_later_step = entry.last_use_kind.is_some_and(|last_kind| last_kind < kind);
         let age = self.compute_age(entry.last_used_at);
@@ -202,7 +211,7 @@ impl<V> HitDensityPolicy<V> {
         let entry = Entry { last_used_at: self.clock, last_use_kind: Some(kind), ..entry };
         let queues = entry.find_queues(queues[BY_VERSION], tenant_index);
         let moved = self.queues.move_block(id, queues, predecessor.map(|(id, _)| id));
-        moved.expect("the block is resident").0 = entry;
+        *moved.expect("the block is resident") = entry;
         self.versions.record_use(queues[BY_VERSION], self.clock);
         self.last_used_block = Some((id, entry));
     }

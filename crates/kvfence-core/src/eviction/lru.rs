@@ -6,13 +6,13 @@ use super::{BlockId, EvictionPolicy, PutContext, UseKind};
 /// Evicts the least recently used block. Every kind of use counts.
 #[derive(Debug, Default)]
 pub struct LruPolicy {
-    queues: Queues<(), 1>,
+    queues: Queues<(), (), 1>,
 }
 
 impl EvictionPolicy for LruPolicy {
     fn insert(&mut self, id: BlockId, _size_bytes: u64, _context: PutContext) {
         if self.queues.get(id).is_none() {
-            self.queues.insert(id, (), [0], [None]);
+            self.queues.insert(id, ((), ()), [0], [None]);
         }
     }
 
@@ -25,7 +25,7 @@ impl EvictionPolicy for LruPolicy {
     }
 
     fn pop_victim(&mut self) -> Option<BlockId> {
-        let (id, ()) = self.queues.get_front(0, 0)?;
+        let (id, _) = self.queues.get_front(0, 0)?;
         self.remove(id).then_some(id)
     }
 

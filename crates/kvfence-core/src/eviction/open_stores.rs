@@ -15,7 +15,7 @@ pub(super) struct OpenStore {
     /// The policy's time at the last insertion.
     pub last_inserted_at: u64,
     /// The position and the id of the deepest block.
-    pub deepest_block: (u32, BlockId),
+    pub deepest_block: (u16, BlockId),
 }
 
 /// The current and the previous generation of calls, by store id.

@@ -15,66 +15,71 @@ struct Link {
     queue_index: u32,
 }
 
+/// A tuple of `entry` and `value` would be padded separately from `links`, which takes 8 more bytes.
 #[derive(Debug)]
-struct Slot<T, const N: usize> {
+struct Slot<E, V, const N: usize> {
     id: BlockId,
     links: [Link; N],
-    value: T,
+    entry: E,
+    value: V,
 }
 
-impl<T, const N: usize> Slot<T, N> {
+impl<E, V, const N: usize> Slot<E, V, N> {
+    fn get_content(&self) -> (&E, &V) {
+        (&self.entry, &self.value)
+    }
+
     fn get_queue_indexes(&self) -> [usize; N] {
         self.links.map(|link| link.queue_index as usize)
     }
 }
 
-/// `N` families of numbered queues. A block is in one queue of each family.
+/// `N` families of numbered queues. A block is in one queue of each family, and has the policy's `E` and the caller's `V`.
 #[derive(Debug)]
-pub(super) struct Queues<T, const N: usize> {
+pub(super) struct Queues<E, V, const N: usize> {
     slot_indexes: HashTable<u32>,
     /// Has no gaps, so that it can be sampled.
-    slots: Vec<Slot<T, N>>,
+    slots: Vec<Slot<E, V, N>>,
     /// The front and back slot of each queue.
     ends: [Vec<(u32, u32)>; N],
 }
 
-impl<T, const N: usize> Default for Queues<T, N> {
+impl<E, V, const N: usize> Default for Queues<E, V, N> {
     fn default() -> Self {
         Self { slot_indexes: HashTable::new(), slots: Vec::new(), ends: std::array::from_fn(|_| Vec::new()) }
     }
 }
 
-impl<T, const N: usize> Queues<T, N> {
+impl<E, V, const N: usize> Queues<E, V, N> {
     pub fn len(&self) -> usize {
         self.slots.len()
     }
 
-    pub fn get_front(&self, family: usize, queue_index: usize) -> Option<(BlockId, &T)> {
+    pub fn get_front(&self, family: usize, queue_index: usize) -> Option<(BlockId, (&E, &V))> {
         let slot = self.slots.get(self.ends[family].get(queue_index)?.0 as usize)?;
-        Some((slot.id, &slot.value))
+        Some((slot.id, slot.get_content()))
     }
 
-    /// Returns the queue indexes and the value of `id`.
-    pub fn get(&self, id: BlockId) -> Option<([usize; N], &T)> {
+    /// Returns the queue indexes, the entry and the value of `id`.
+    pub fn get(&self, id: BlockId) -> Option<([usize; N], (&E, &V))> {
         let slot = &self.slots[self.find_slot(id)? as usize];
-        Some((slot.get_queue_indexes(), &slot.value))
+        Some((slot.get_queue_indexes(), slot.get_content()))
     }
 
-    pub fn get_mut(&mut self, id: BlockId) -> Option<([usize; N], &mut T)> {
+    pub fn get_value_mut(&mut self, id: BlockId) -> Option<&mut V> {
         let slot_index = self.find_slot(id)?;
-        let slot = &mut self.slots[slot_index as usize];
-        Some((slot.get_queue_indexes(), &mut slot.value))
+        Some(&mut self.slots[slot_index as usize].value)
     }
 
     /// Like [`Self::get`], for one block. A uniform `draw` selects each block with equal probability.
-    pub fn sample(&self, draw: u32) -> Option<([usize; N], &T)> {
+    pub fn sample(&self, draw: u32) -> Option<([usize; N], (&E, &V))> {
         let slot_index = (u64::from(draw) * self.slots.len() as u64) >> 32;
-        self.slots.get(slot_index as usize).map(|slot| (slot.get_queue_indexes(), &slot.value))
+        self.slots.get(slot_index as usize).map(|slot| (slot.get_queue_indexes(), slot.get_content()))
     }
 
     /// Returns the block in slot `slot_index`. A removal moves the block of the last slot to a lower one.
-    pub fn get_slot(&self, slot_index: usize) -> Option<(BlockId, &T)> {
-        self.slots.get(slot_index).map(|slot| (slot.id, &slot.value))
+    pub fn get_slot(&self, slot_index: usize) -> Option<(BlockId, (&E, &V))> {
+        self.slots.get(slot_index).map(|slot| (slot.id, slot.get_content()))
     }
 
     /// Returns the first block with less than `age` in a queue that is sorted by falling age, or `None` if
@@ -83,15 +88,15 @@ impl<T, const N: usize> Queues<T, N> {
         &self,
         (family, queue_index): (usize, usize),
         age: u64,
-        compute_age: impl Fn(&T) -> u64,
+        compute_age: impl Fn(&E) -> u64,
     ) -> Option<BlockId> {
         let get_slot = |slot_index: u32| self.slots.get(slot_index as usize);
-        let is_older = |slot: &&Slot<T, N>| compute_age(&slot.value) >= age;
+        let is_older = |slot: &&Slot<E, V, N>| compute_age(&slot.entry) >= age;
         let (front, back) = *self.ends[family].get(queue_index)?;
         get_slot(back).filter(|slot| !is_older(slot))?;
         let samples = self.slots.iter().step_by(self.slots.len().div_ceil(SEARCH_LENGTH));
         let samples = samples.filter(|slot| slot.links[family].queue_index as usize == queue_index);
-        let start = samples.filter(is_older).min_by_key(|slot| compute_age(&slot.value)).or(get_slot(front));
+        let start = samples.filter(is_older).min_by_key(|slot| compute_age(&slot.entry)).or(get_slot(front));
         let mut slots = std::iter::successors(start, |slot| get_slot(slot.links[family].next)).enumerate();
         slots.find(|(step, slot)| *step == SEARCH_LENGTH || !is_older(slot)).map(|(_, slot)| slot.id)
     }
@@ -101,38 +106,38 @@ impl<T, const N: usize> Queues<T, N> {
     pub fn insert(
         &mut self,
         id: BlockId,
-        value: T,
+        (entry, value): (E, V),
         queue_indexes: [usize; N],
         successors: [Option<BlockId>; N],
     ) {
         let successors = successors.map(|successor| self.find_slot(successor?));
         let slot_index = self.slots.len() as u32;
         let links = [Link { previous: NO_SLOT, next: NO_SLOT, queue_index: 0 }; N];
-        self.slots.push(Slot { id, links, value });
+        self.slots.push(Slot { id, links, entry, value });
         let slots = &self.slots;
         self.slot_indexes.insert_unique(mix_id(id), slot_index, |&index| mix_id(slots[index as usize].id));
         (0..N)
             .for_each(|family| self.link_slot(family, slot_index, queue_indexes[family], successors[family]));
     }
 
-    /// Moves `id` as [`Self::insert`] would place it. Returns its value, or `None` if it is absent.
+    /// Moves `id` as [`Self::insert`] would place it. Returns its entry, or `None` if it is absent.
     pub fn move_block(
         &mut self,
         id: BlockId,
         queue_indexes: [usize; N],
         successor: Option<BlockId>,
-    ) -> Option<&mut T> {
+    ) -> Option<&mut E> {
         let slot_index = self.find_slot(id)?;
         let successor = successor.filter(|&successor| successor != id).and_then(|id| self.find_slot(id));
         for (family, queue_index) in queue_indexes.into_iter().enumerate() {
             self.unlink_slot(family, slot_index);
             self.link_slot(family, slot_index, queue_index, successor);
         }
-        Some(&mut self.slots[slot_index as usize].value)
+        Some(&mut self.slots[slot_index as usize].entry)
     }
 
-    /// Removes `id` and returns its queue indexes and value.
-    pub fn remove(&mut self, id: BlockId) -> Option<([usize; N], T)> {
+    /// Removes `id` and returns its queue indexes, entry and value.
+    pub fn remove(&mut self, id: BlockId) -> Option<([usize; N], (E, V))> {
         let entry = self.slot_indexes.find_entry(mix_id(id), |&index| self.slots[index as usize].id == id);
         let (slot_index, _) = entry.ok()?.remove();
         (0..N).for_each(|family| self.unlink_slot(family, slot_index));
@@ -148,7 +153,7 @@ impl<T, const N: usize> Queues<T, N> {
             self.slots.shrink_to(self.slots.len() * 2);
             self.slot_indexes.shrink_to(self.slots.len() * 2, |&index| mix_id(self.slots[index as usize].id));
         }
-        Some((slot.get_queue_indexes(), slot.value))
+        Some((slot.get_queue_indexes(), (slot.entry, slot.value)))
     }
 
     fn find_slot(&self, id: BlockId) -> Option<u32> {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{BY_VERSION, Entry, HitDensityPolicy, Rank};
+use super::{BY_VERSION, Entry, HitDensityPolicy, Rank, saturate_position};
 use crate::eviction::{BlockId, UseHistory, UseKind, VersionId};
 
 /// The resolution of a use count.
@@ -14,7 +14,7 @@ impl Entry {
             // The clock wraps, so an unlimited value could turn into a recent use.
             last_used_at: clock.wrapping_sub(history.idle_bytes.min(u64::MAX / 2)),
             size_bytes,
-            position: history.position,
+            position: saturate_position(history.position),
             use_count: history.use_count_steps as f32 / STEPS_PER_USE,
             last_use_kind: history.is_used.then_some(UseKind::DuplicatePut),
         }
@@ -32,13 +32,14 @@ impl<V> HitDensityPolicy<V> {
     pub fn list_slots(&self, slots: Range<usize>) -> impl Iterator<Item = (BlockId, Rank, u32, &V)> {
         let ranking = self.create_ranking();
         let blocks = slots.map_while(|slot_index| self.queues.get_slot(slot_index));
-        blocks.map(move |(id, (entry, value))| (id, ranking.compute_rank(entry), entry.position, value))
+        blocks
+            .map(move |(id, (entry, value))| (id, ranking.compute_rank(entry), entry.position.into(), value))
     }
 
     /// Returns the history of a resident block.
     pub fn get_history(&self, id: BlockId) -> Option<UseHistory> {
         self.queues.get(id).map(|(_, (entry, _))| UseHistory {
-            position: entry.position,
+            position: entry.position.into(),
             idle_bytes: self.compute_age(entry.last_used_at),
             use_count_steps: (entry.use_count * STEPS_PER_USE).ceil() as u32,
             is_used: entry.last_use_kind.is_some(),
@@ -67,7 +68,7 @@ impl<V> HitDensityPolicy<V> {
         let queues = entry.find_queues(version_index, self.tenants.add_block(version.tenant, size_bytes));
         let age = self.compute_age(entry.last_used_at);
         let successors = std::array::from_fn(|family| {
-            let compute_age = |(entry, _): &(Entry, V)| self.compute_age(entry.last_used_at);
+            let compute_age = |entry: &Entry| self.compute_age(entry.last_used_at);
             self.queues.find_successor((family, queues[family]), age, compute_age)
         });
         if successors[BY_VERSION].is_none() {
