@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use anyhow::Result;
+use clap::ValueEnum;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -13,7 +14,7 @@ use crate::faults::harness::{Harness, LoadId};
 use crate::faults::history::{Record, Span};
 use crate::faults::proxy::{Flow, Proxy};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, ValueEnum)]
 enum Fault {
     PauseNode,
     CutOffClients,
@@ -30,28 +31,9 @@ enum Fault {
     Purge,
 }
 
-const FAULTS: [Fault; 13] = {
-    use Fault::*;
-    [
-        PauseNode,
-        CutOffClients,
-        FlipBits,
-        CrashNode,
-        CutFrames,
-        Trickle,
-        CutOffStore,
-        LeaveAndRejoin,
-        PauseClient,
-        KillWriter,
-        PauseStore,
-        WipeStore,
-        Purge,
-    ]
-};
-
 pub fn inject_each_fault(harness: &mut Harness) -> Result<()> {
     let loads = harness.start_default_loads()?;
-    for &fault in &FAULTS[..harness.select_form(4, FAULTS.len())] {
+    for &fault in Fault::value_variants().iter().take(harness.select_form(4, usize::MAX)) {
         inject_fault(harness, fault, loads[0])?;
     }
     Ok(())
@@ -63,7 +45,7 @@ pub fn inject_random_faults(harness: &mut Harness) -> Result<()> {
     let mut faults = Vec::new();
     while started_at.elapsed() < harness.settings.duration {
         if faults.is_empty() {
-            faults.extend(FAULTS);
+            faults.extend_from_slice(Fault::value_variants());
             faults.shuffle(&mut harness.random);
         }
         let recovered = inject_fault(harness, faults.remove(0), loads[0])?;
