@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Upgrade a cluster on etcd node by node, under load from both releases, and check their histories.
 
-The old release issues the token, and both read the same secret and configuration files. Each release
-purges the load's tenant while the ring is mixed.
+The old release issues the token, and both read the same secret and configuration files and use one host
+cache directory. Each release purges the load's tenant while the ring is mixed.
 """
 
 import argparse
@@ -17,6 +17,7 @@ import time
 from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
 NODE_COUNT = 4
 LOAD_SECONDS = 100
@@ -77,6 +78,7 @@ class Cluster:
 
     def start_node(self, release: Path, index: int) -> subprocess.Popen[bytes]:
         command = [f"{release}/kvfence", "node", f"--config={self.directory}/cache-{index}.toml"]
+        command += ["--log=info,moves=trace", "--log-format=json"]
         return self.start_process(f"cache-{index}", command)
 
     def start_load(self, release: Path, name: str, duration_seconds: float) -> subprocess.Popen[bytes]:
@@ -91,12 +93,16 @@ class Cluster:
         # The last field selects every model version.
         self.purge_records += encode_record(PURGE_RECORD, start_us, time.time_ns() // 1000, "acme", 0)
 
-    def check_history(self, release: Path, name: str) -> bool:
-        (self.directory / name / "purges.history").write_bytes(self.purge_records)
-        command = [f"{release}/kvfence-bench", "faults", "--json", f"--check={self.directory / name}"]
-        result = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
-        print(json.dumps({"clients": name, **result}))
-        return bool(result["passed"])
+    def check_histories(self, release: Path, names: list[str]) -> dict[str, Any]:
+        """Return the report on the loads `names`."""
+        purge_file = self.directory / "purges.history"
+        purge_file.write_bytes(self.purge_records)
+        command = [f"{release}/kvfence-bench", "faults", "--json", f"--check={purge_file}"]
+        command += [f"--check={self.directory / name}" for name in names]
+        command += [f"--node-logs={path}" for path in self.directory.glob("cache-*.log")]
+        report: dict[str, Any] = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)["report"]
+        print(json.dumps({"clients": names, **report}))
+        return report
 
 
 def wait_until_serving(node: subprocess.Popen[bytes]) -> None:
@@ -122,7 +128,11 @@ def run_upgrade(cluster: Cluster, old: Path, new: Path) -> bool:
     if time.monotonic() + 3 > end_time:
         raise RuntimeError(f"the upgrade outlasted the load of {LOAD_SECONDS} s")
     exit_codes = [load.wait() for load in loads]
-    return all([exit_codes == [0, 0], cluster.check_history(old, "old"), cluster.check_history(new, "new")])
+    new_report, joint_report = (cluster.check_histories(new, names) for names in (["new"], ["old", "new"]))
+    # Loads of 0.2.0 record no checksums, so the moves of their puts cannot be traced.
+    violation_count = sum(violations["count"] for violations in joint_report["violations"].values())
+    is_joint_valid = violation_count == joint_report["untraced_violation_count"]
+    return exit_codes == [0, 0] and not new_report["violations"] and is_joint_valid
 
 
 def main(arguments: Sequence[str]) -> int:

@@ -15,7 +15,6 @@ fn run_scenario(name: &str, flags: &[&str]) {
     let output = create_command().args(["--short", "--scenario", name]).args(flags).output().unwrap();
     let (report, log) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success() && report.contains("): passed"), "{report}{log}");
-    assert!(report.contains(" traced, 0 not traceable"), "{report}");
 }
 
 macro_rules! define_scenario_tests {
@@ -92,8 +91,39 @@ fn histories_of_load_only_processes_are_checked_together() {
     assert!(output.status.success(), "{report}");
     assert_eq!((&report["removed_epoch_count"], &report["unattributed_hit_count"]), (&1.into(), &0.into()));
     // No member joins or drains, so no block moves and each hit must have the epoch of its put.
-    assert_eq!(report["untraced_block_count"], 0, "{report}");
+    assert_eq!(report["moved_block_count"], 0, "{report}");
     for name in ["cached_hit_count", "purge_count", "rewritten_block_count"] {
         assert!(report[name].as_u64() > Some(0), "{name}: {report}");
     }
+}
+
+#[test]
+fn moves_of_a_load_only_run_are_traced_only_with_the_logs_of_the_nodes() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut config = ClusterConfig::new(find_kvfence_executable().unwrap(), 3, 32 << 20);
+    (config.threads_per_node, config.node_arguments) =
+        (Some(1), ["--member-timeout=2s", "--log-format=json"].map(String::from).into());
+    (config.log_filter, config.log_directory) = ("info,moves=trace".into(), Some(directory.path().into()));
+    let mut cluster = LocalCluster::start(config).unwrap();
+    let mut command = create_command();
+    command.args(["--seeds", &cluster.get_seeds().join(","), "--duration=8s", "--prompts=50"]);
+    command.env("KVFENCE_HOST_CACHE", "0").arg("--output-directory").arg(directory.path());
+    let mut load = command.spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.terminate_node(0).unwrap();
+    assert!(load.wait().unwrap().success());
+
+    let check_history = |node_indexes: &[usize]| {
+        let logs = node_indexes.iter().map(|index| directory.path().join(format!("cache-{index}.log")));
+        let flags = logs.map(|path| format!("--node-logs={}", path.display()));
+        let output = create_command().args(flags).args(["--json", "--check"]).arg(directory.path()).output();
+        serde_json::from_slice::<serde_json::Value>(&output.unwrap().stdout).unwrap()
+    };
+    let result = check_history(&[0, 1, 2]);
+    assert!(result["passed"] == true && result["report"]["moved_block_count"].as_u64() > Some(0), "{result}");
+    let result = check_history(&[0, 1]);
+    assert!(
+        result["passed"] == false && result["report"]["untraced_violation_count"].as_u64() > Some(0),
+        "{result}"
+    );
 }

@@ -158,6 +158,16 @@ impl Fetch {
         if self.is_purged(rebalancer, offer_index)? || commit.id != block.commit_id {
             return Ok(());
         }
+        // `kvfence-bench faults --node-logs` reads these fields.
+        tracing::trace!(
+            target: "moves",
+            checksum = commit.checksum.0,
+            source_epoch = %grant.epoch,
+            target_epoch = %epoch,
+            elapsed_us = now.duration_since(self.get_sent_at).as_micros() as u64,
+            lease_us = grant.remaining.as_micros() as u64,
+            "received a moved block"
+        );
         // The checksum is the writer's, and is bound to the key that this node reserved.
         let outcome = reservation.commit(commit.checksum, now);
         rebalancer.counters.received_blocks.inc_by((outcome == CommitOutcome::Committed).into());

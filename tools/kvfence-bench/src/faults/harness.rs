@@ -89,7 +89,6 @@ pub struct Harness {
 impl Harness {
     pub fn start(settings: Settings, config: TestbedConfig, directory: &Path) -> Result<Self> {
         let history = HistoryWriter::create(directory, "harness", 0)?;
-        history.append(&Record::MovesAreRecorded);
         if !config.uses_tls {
             history.append(&Record::CommitsAreRecorded);
         }

@@ -163,7 +163,7 @@ impl Call {
     }
 }
 
-/// A block that one node read from another, as a proxy saw it. The reader may have discarded it.
+/// A block that one node read from another, as a proxy saw it or the reader logged it. The reader may have discarded it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
     pub attempt: AttemptId,
@@ -317,11 +317,11 @@ pub enum Record {
     /// Nodes reach each other except during a [`Record::Silence`], so duplicate puts are checked. At least this
     /// many blocks must be committed beside a readable copy.
     MinDuplicateCount(u64),
-    /// The node of `epoch` reported after `time` that it had received no moved block.
-    NoMoveReceived {
-        epoch: String,
+    /// The checksums of the blocks that `attempt` is about to store, by which nodes log their moves.
+    Checksums {
         time: Micros,
+        attempt: AttemptId,
+        first_position: u8,
+        checksums: Vec<u64>,
     },
-    /// Every move of the run passes a proxy that records it.
-    MovesAreRecorded,
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use kvfence_client::stream::{Direction, Event, SlotRing};
 use kvfence_client::{BlockSource, CallOptions, Client, ClientConfig, Outcome, Pending, Runtime};
+use kvfence_core::checksum::Checksum;
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::keys::KeyChain;
 use kvfence_standin::generate_tokens;
@@ -312,6 +313,14 @@ impl<'a> Caller<'a> {
         let attempt = AttemptId { process_id: self.load.history.process_id(), sequence };
         let mut buffer = self.take_buffer(keys.len() * prompt.get_block_bytes());
         prompt.fill_blocks(attempt, first_position, &mut buffer);
+        let blocks = keys.keys().iter().zip(buffer.chunks(prompt.get_block_bytes()));
+        let checksums = blocks.map(|(key, block)| Checksum::compute(key, block).0).collect();
+        self.load.history.append(&Record::Checksums {
+            time: read_time(),
+            attempt,
+            first_position: first_position as u8,
+            checksums,
+        });
         let split = self.random.random_range(0..=buffer.len());
         let cancel_delay = self.draw_cancel_delay();
         let mut start = self.start_call(Operation::Store, first_position);

@@ -82,6 +82,9 @@ pub struct FaultsOptions {
     /// Only check the history files at or below these paths, which belong to one run
     #[arg(long, value_name = "PATH", num_args = 1.., conflicts_with = "seeds", help_heading = "Check only")]
     check: Vec<PathBuf>,
+    /// Logs of the nodes, which ran with `--log info,moves=trace --log-format json`. Without them, a hit on a moved block is a violation
+    #[arg(long, value_name = "FILE", num_args = 1.., requires = "check", help_heading = "Check only")]
+    node_logs: Vec<PathBuf>,
     /// Largest difference between the wall clocks of the machines that wrote the files
     #[arg(long, default_value = "50ms", value_parser = humantime::parse_duration, help_heading = "Check only")]
     max_clock_skew: Duration,
@@ -93,8 +96,8 @@ pub fn run_faults(options: FaultsOptions) -> Result<ExitCode> {
     if !options.load.cluster.seeds.is_empty() {
         run_load(&options)?;
     } else if !options.check.is_empty() {
-        is_success =
-            print_report("history", &check_history(&options.check, options.max_clock_skew)?, None, &options);
+        let report = check_history(&options.check, &options.node_logs, options.max_clock_skew)?;
+        is_success = print_report("history", &report, None, &options);
     } else {
         let is_selected = |scenario: &&Scenario| match &options.scenario[..] {
             [] => scenario.name != "soak",
@@ -114,7 +117,7 @@ fn run_scenario(scenario: &Scenario, options: &FaultsOptions) -> Result<bool> {
     let started_at = Instant::now();
     // The history of a scenario that could not finish often shows why, so it is checked too.
     let error = inject_faults(scenario, options, directory.path()).err().map(|error| format!("{error:#}"));
-    let report = check_history(&[directory.path().to_owned()], LOCAL_CLOCK_SKEW)?;
+    let report = check_history(&[directory.path().to_owned()], &[], LOCAL_CLOCK_SKEW)?;
     let title = format!("{} ({:.0} s)", scenario.name, started_at.elapsed().as_secs_f64());
     let is_success = print_report(if options.json { scenario.name } else { &title }, &report, error, options);
     if !is_success || options.output_directory.is_some() {

@@ -1,4 +1,4 @@
-//! Polls nodes for their rings and move counters, independently of the clients under test.
+//! Polls nodes for their rings, independently of the clients under test.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -7,17 +7,15 @@ use std::time::Duration;
 use anyhow::Result;
 use kvfence_core::message::{Reply, Request, Response};
 use kvfence_core::ring::{Generation, Ring, RingVersion};
-use kvfence_net::{ClientSecurity, Connection};
-use kvfence_node::status::NodeStatus;
+use kvfence_net::ClientSecurity;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::history::{HistoryWriter, Micros, Record, RingObservation, read_time};
+use super::history::{HistoryWriter, Record, RingObservation, read_time};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-const STATUS_INTERVAL: Micros = 250_000;
 
 #[derive(Default)]
 struct State {
@@ -61,7 +59,6 @@ impl Observer {
     async fn poll_connection(&self, address: &str, interval: Duration) -> Result<()> {
         let mut connection =
             timeout(REQUEST_TIMEOUT, kvfence_net::connect(address, &self.security)).await??;
-        let mut next_status_time = 0;
         loop {
             let pong: Response =
                 timeout(REQUEST_TIMEOUT, connection.call(&Request::Ping { payload_bytes: 0 })).await??;
@@ -72,23 +69,8 @@ impl Observer {
                     self.record_ring(ring);
                 }
             }
-            if read_time() >= next_status_time {
-                next_status_time = read_time() + STATUS_INTERVAL;
-                self.poll_move_counter(&mut connection).await?;
-            }
             sleep(interval).await;
         }
-    }
-
-    async fn poll_move_counter(&self, connection: &mut Connection) -> Result<()> {
-        let time = read_time();
-        let response: Response = timeout(REQUEST_TIMEOUT, connection.call(&Request::GetStatus)).await??;
-        let Reply::Status { json } = response.reply else { return Ok(()) };
-        let status: NodeStatus = serde_json::from_str(&json)?;
-        if let Some(epoch) = status.epoch.filter(|_| status.moves.received_count == 0) {
-            self.history.append(&Record::NoMoveReceived { epoch, time });
-        }
-        Ok(())
     }
 
     fn record_ring(&self, ring: Arc<Ring>) {

@@ -139,7 +139,7 @@ fn check_hits(
     };
     let skew = facts.max_clock_skew;
     let mut unmatched = hits.positions;
-    let (mut is_unknown, mut committed, mut moved) = (true, 0, 0);
+    let (mut is_unknown, mut committed) = (true, 0);
     for (run, positions) in store.iterate_runs().filter(|(_, positions)| positions & hits.positions != 0) {
         let positions = positions & hits.positions;
         unmatched &= !positions;
@@ -149,26 +149,17 @@ fn check_hits(
             let problem = format!("it was reported as {:?} ({})", run.status, facts.texts.get(run.reason));
             report.add_violation(Check::I2, || describe(positions, &problem));
         } else if run.epoch != hits.epoch && !is_epoch_missing(run, &facts.texts) {
-            moved |= positions;
-            let unexplained = if facts.are_moves_recorded {
-                report.moved_block_count += u64::from(positions.count_ones());
-                hits.select_positions(positions, |position, times| {
-                    let mut arrivals = attempt.moves.list_arrivals(position, (run.epoch, hits.epoch), facts);
-                    arrivals.all(|(_, time)| time > times.earliest_end + skew)
-                })
-            } else {
-                report.untraced_block_count += u64::from(positions.count_ones());
-                let find_generation = |epoch| facts.members.get(&epoch).map(|&(_, generation)| generation);
-                let generations = find_generation(run.epoch).zip(find_generation(hits.epoch));
-                hits.select_positions(positions, |_, times| {
-                    generations.is_some_and(|(put, hit)| put != hit)
-                        || !facts.may_have_received_move(hits.epoch, times.earliest_end)
-                })
-            };
-            if unexplained != 0 {
+            let untraced = hits.select_positions(positions, |position, times| {
+                let mut arrivals = attempt.moves.list_arrivals(position, (run.epoch, hits.epoch), facts);
+                arrivals.all(|(_, time)| time > times.earliest_end + skew)
+            });
+            report.moved_block_count += u64::from((positions & !untraced).count_ones());
+            if untraced != 0 {
                 let epoch = facts.texts.get(run.epoch);
-                let problem = format!("no moves under live leases lead there from epoch {epoch} of its put");
-                report.add_violation(Check::I3, || describe(unexplained, &problem));
+                let problem =
+                    format!("no recorded moves under live leases lead there from epoch {epoch} of its put");
+                report.add_violation(Check::I3, || describe(untraced, &problem));
+                report.untraced_violation_count += 1;
             }
         }
     }
@@ -207,19 +198,12 @@ fn check_hits(
         let positions = rewrite.positions & committed;
         rewritten |= positions;
         let stale = hits.select_positions(positions, |position, times| {
-            let may_have_returned = if facts.are_moves_recorded {
-                let put = store.iterate_runs().find(|(_, positions)| positions >> position & 1 == 1);
-                let epochs = (put.expect("the store committed the position").0.epoch, hits.epoch);
+            let put = store.iterate_runs().find(|(_, positions)| positions >> position & 1 == 1);
+            let epochs = (put.expect("the store committed the position").0.epoch, hits.epoch);
+            let may_have_returned =
                 attempt.moves.list_arrivals(position, epochs, facts).any(|(read, time)| {
                     read.lease_end + skew >= rewrite.span.start && time <= times.latest_end + skew
-                })
-            } else {
-                // A block leaves its node and returns only after a ring change.
-                let period = store.span.start..times.latest_start + skew;
-                let has_ring_changed = facts.ring_times.iter().skip(1).any(|time| period.contains(time));
-                (moved >> position & 1 == 1 || has_ring_changed)
-                    && facts.may_have_received_move(hits.epoch, times.latest_end)
-            };
+                });
             times.latest_start > rewrite.span.end + skew && !may_have_returned
         });
         if stale != 0 {

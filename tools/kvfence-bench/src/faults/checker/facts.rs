@@ -18,7 +18,7 @@ pub struct Texts {
 }
 
 impl Texts {
-    fn intern(&mut self, text: &str) -> TextIndex {
+    pub fn intern(&mut self, text: &str) -> TextIndex {
         *self.indexes.entry(text.to_owned()).or_insert_with(|| {
             self.strings.push(text.to_owned());
             self.strings.len() as TextIndex - 1
@@ -75,15 +75,10 @@ pub struct Facts {
     pub texts: Texts,
     pub processes: Vec<Process>,
     pub are_commits_recorded: bool,
-    pub are_moves_recorded: bool,
     /// For each removed epoch, a time by which its removal had committed.
     pub removal_times: HashMap<TextIndex, Micros>,
-    /// For each epoch, the latest time by which it is known to have received no moved block.
-    pub no_move_times: HashMap<TextIndex, Micros>,
-    /// The node and the generation of each epoch.
-    pub members: HashMap<TextIndex, (TextIndex, TextIndex)>,
-    /// When each ring was first observed.
-    pub ring_times: Vec<Micros>,
+    /// The node of each epoch.
+    pub nodes: HashMap<TextIndex, TextIndex>,
     pub silences: Vec<(TextIndex, Span)>,
     pub pauses: Vec<(TextIndex, Span)>,
     pub purges: Vec<Purge>,
@@ -119,11 +114,6 @@ impl Facts {
         Ok(facts)
     }
 
-    /// Whether a moved block can have reached `epoch` by `time`, for runs that do not record moves.
-    pub fn may_have_received_move(&self, epoch: TextIndex, time: Micros) -> bool {
-        self.no_move_times.get(&epoch).is_none_or(|&no_move_time| no_move_time < time + self.max_clock_skew)
-    }
-
     fn add_record(&mut self, process: &mut Process, record: Record, report: &mut Report) {
         match record {
             Record::Start { process_id, name } => (process.id, process.name) = (process_id, name),
@@ -135,11 +125,6 @@ impl Facts {
                 format!("{} saw at {time} that a buffer was {access} after its call", process.name)
             }),
             Record::CommitsAreRecorded => self.are_commits_recorded = true,
-            Record::MovesAreRecorded => self.are_moves_recorded = true,
-            Record::NoMoveReceived { epoch, time } => {
-                let latest = self.no_move_times.entry(self.texts.intern(&epoch)).or_default();
-                *latest = time.max(*latest);
-            }
             Record::Silence { node, span } => self.silences.push((self.texts.intern(&node), span)),
             Record::Pause { node, span } => self.pauses.push((self.texts.intern(&node), span)),
             Record::Purge { span, tenant, model_version } => {
@@ -168,6 +153,7 @@ impl Facts {
             Record::Expectation(expectation) => self.expectations.push(expectation),
             Record::Evidence { description, is_met } => report.add_evidence(description, is_met),
             Record::Call(_)
+            | Record::Checksums { .. }
             | Record::CommitSent { .. }
             | Record::Move(_)
             | Record::Ring(_)
@@ -189,14 +175,13 @@ impl Facts {
             earliest_time = earliest_time.min(ring.time);
             ring.time = earliest_time;
         }
-        self.ring_times = rings.iter().map(|ring| ring.time).collect();
         let mut previous_epochs = HashSet::new();
         for ring in &rings {
             let mut epochs = HashSet::new();
             for (name, epoch_text) in &ring.members {
                 let epoch = self.texts.intern(epoch_text);
-                let member = (self.texts.intern(name), self.texts.intern(&ring.generation));
-                let has_other_name = self.members.entry(epoch).or_insert(member).0 != member.0;
+                let node = self.texts.intern(name);
+                let has_other_name = *self.nodes.entry(epoch).or_insert(node) != node;
                 if !epochs.insert(epoch) || has_other_name || self.removal_times.contains_key(&epoch) {
                     report.add_violation(Check::I3, || {
                         format!(

@@ -9,6 +9,7 @@ mod duplicates;
 mod facts;
 mod hits;
 mod moves;
+mod node_log;
 mod report;
 mod sent_commits;
 #[cfg(test)]
@@ -27,15 +28,17 @@ pub use report::Report;
 
 use self::calls::CallChecker;
 use self::facts::Facts;
+use self::node_log::LoggedMoves;
 use super::history::{Call, FILE_EXTENSION, HistoryReader, Micros, Move, Record, Span, to_micros};
 
-/// Checks the history files at or below `paths`. `max_clock_skew` bounds the difference between the
-/// clocks of the processes that wrote them.
-pub fn check_history(paths: &[PathBuf], max_clock_skew: Duration) -> Result<Report> {
+/// Checks the history files at or below `paths`, with the moves in `node_logs`. `max_clock_skew` bounds the
+/// difference between the clocks of the processes that wrote them.
+pub fn check_history(paths: &[PathBuf], node_logs: &[PathBuf], max_clock_skew: Duration) -> Result<Report> {
     let files = find_history_files(paths)?;
     ensure!(!files.is_empty(), "found no *.{FILE_EXTENSION} file in {paths:?}");
     let mut report = Report::default();
-    let facts = Facts::collect(&files, to_micros(max_clock_skew), &mut report)?;
+    let mut facts = Facts::collect(&files, to_micros(max_clock_skew), &mut report)?;
+    let logged_moves = LoggedMoves::read_logs(node_logs, &mut facts.texts)?;
     let mut checker = CallChecker::new(&facts, report);
     let mut readers: Vec<_> = files.iter().map(|path| HistoryReader::open(path)).collect::<Result<_>>()?;
     let mut next_records: Vec<Option<Record>> = files.iter().map(|_| None).collect();
@@ -48,6 +51,13 @@ pub fn check_history(paths: &[PathBuf], max_clock_skew: Duration) -> Result<Repo
                 checker.attempts.add_commit(time, attempt, position, epoch)
             }
             Some(Record::Move(read)) => checker.add_move(&facts.processes[file_index], read)?,
+            Some(Record::Checksums { attempt, first_position, checksums, .. }) => {
+                for (checksum, position) in checksums.into_iter().zip(first_position..=u8::MAX) {
+                    logged_moves
+                        .list_moves(attempt, position, checksum)
+                        .for_each(|read| checker.attempts.add_move(read));
+                }
+            }
             _ => {}
         }
         // A record waits for its own time. Checked earlier, it would expire attempts that are still in use.
@@ -59,11 +69,12 @@ pub fn check_history(paths: &[PathBuf], max_clock_skew: Duration) -> Result<Repo
     Ok(checker.finish())
 }
 
-/// Returns the next call, commit or move, with its time.
+/// Returns the next call, commit, move or list of checksums, with its time.
 fn read_timed_record(reader: &mut HistoryReader) -> Result<Option<(Micros, Record)>> {
     while let Some(record) = reader.read_record()? {
         match record {
             Record::Call(Call { span: Span { end: time, .. }, .. })
+            | Record::Checksums { time, .. }
             | Record::CommitSent { time, .. }
             | Record::Move(Move { time, .. }) => {
                 return Ok(Some((time, record)));

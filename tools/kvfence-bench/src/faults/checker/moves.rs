@@ -18,7 +18,7 @@ impl Moves {
     /// did not.
     fn list_live_moves(&self, position: usize, facts: &Facts) -> impl Iterator<Item = (&Move, Micros)> {
         self.0.iter().filter(move |read| usize::from(read.position) == position).filter_map(|read| {
-            let target = facts.members.get(&read.target_epoch).map(|&(node, _)| node);
+            let target = facts.nodes.get(&read.target_epoch).copied();
             let pauses =
                 facts.pauses.iter().filter(|(node, span)| Some(*node) == target && span.start < read.time);
             let check_time = pauses.map(|(_, span)| span.end).fold(read.time, Micros::max);

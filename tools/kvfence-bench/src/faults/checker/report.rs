@@ -78,8 +78,8 @@ pub struct Report {
     pub rewritten_block_count: u64,
     /// Blocks that were hits on a node to which recorded moves had taken them.
     pub moved_block_count: u64,
-    /// Blocks that were hits under another epoch than their put's, in a run that records no moves.
-    pub untraced_block_count: u64,
+    /// The violations of I3 by a hit under another epoch than its put's, to which no recorded moves lead.
+    pub untraced_violation_count: u64,
     /// Blocks of tenants with a maximum age that were committed beside a readable copy.
     pub duplicate_block_count: u64,
     pub purge_count: u64,
@@ -140,8 +140,8 @@ impl fmt::Display for Report {
         )?;
         writeln!(
             formatter,
-            "  {} moved blocks traced, {} not traceable, {} duplicates with a maximum age",
-            self.moved_block_count, self.untraced_block_count, self.duplicate_block_count
+            "  {} moved blocks traced, {} duplicates with a maximum age",
+            self.moved_block_count, self.duplicate_block_count
         )?;
         writeln!(
             formatter,

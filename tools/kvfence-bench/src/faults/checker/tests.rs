@@ -20,9 +20,9 @@ struct History {
     store: Call,
     restore: Call,
     are_commits_recorded: bool,
-    are_moves_recorded: bool,
     committed_positions: Vec<u8>,
     records: Vec<Record>,
+    node_log: String,
     /// The only call of a second process, and so the first record of its file that has a time.
     other_call: Option<Call>,
 }
@@ -65,18 +65,15 @@ fn check_variant(change: impl FnOnce(&mut History)) -> Report {
         store: create_call(Operation::Store, SECOND, Status::Committed),
         restore: create_call(Operation::Restore, 2 * SECOND, Status::Hit),
         are_commits_recorded: true,
-        are_moves_recorded: true,
         committed_positions: vec![3, 4],
         records: vec![create_ring(0, "a", 5, "old-epoch"), create_ring(10 * SECOND, "a", 6, "new-epoch")],
+        node_log: String::new(),
         other_call: None,
     };
     change(&mut history);
     let directory = tempfile::tempdir().unwrap();
     let writer = HistoryWriter::create(directory.path(), "test", ATTEMPT.process_id).unwrap();
     TEXTS.iter().for_each(|text| _ = writer.intern_text(text));
-    if history.are_moves_recorded {
-        writer.append(&Record::MovesAreRecorded);
-    }
     if history.are_commits_recorded {
         writer.append(&Record::CommitsAreRecorded);
     }
@@ -92,7 +89,9 @@ fn check_variant(change: impl FnOnce(&mut History)) -> Report {
         writer.append(&Record::Call(call));
         writer.finish().unwrap();
     }
-    check_history(&[directory.path().to_owned()], Duration::ZERO).unwrap()
+    let log_path = directory.path().join("node.log");
+    fs::write(&log_path, history.node_log).unwrap();
+    check_history(&[directory.path().to_owned()], &[log_path], Duration::ZERO).unwrap()
 }
 
 /// Checks the variant with a hit from the node, and with one from the host cache.
@@ -157,16 +156,37 @@ fn hit_across_epochs_violates_i3() {
 }
 
 #[test]
-fn hit_across_epochs_without_recorded_moves_violates_i3_if_its_node_had_received_none() {
-    for (epoch, time, expected) in [
-        ("new-epoch", 3 * SECOND, &[Check::I3][..]),
-        ("new-epoch", SECOND, &[]),
-        ("old-epoch", 3 * SECOND, &[]),
-    ] {
+fn hit_across_epochs_needs_a_logged_move_of_the_same_bytes_under_a_live_lease() {
+    let event = serde_json::json!({
+        "timestamp": "1970-01-01T00:00:01.500000Z",
+        "checksum": u64::MAX,
+        "source_epoch": "old-epoch",
+        "target_epoch": "new-epoch",
+        "elapsed_us": 100,
+        "lease_us": 100,
+    });
+    let changes: [(_, serde_json::Value, _); 6] = [
+        ("message", "unchanged".into(), &[][..]),
+        ("checksum", 1.into(), &[Check::I3]),
+        ("source_epoch", "third-epoch".into(), &[Check::I3]),
+        ("target_epoch", "third-epoch".into(), &[Check::I3]),
+        ("elapsed_us", 101.into(), &[Check::I3]),
+        ("timestamp", "1970-01-01T00:00:03.000000Z".into(), &[Check::I3]),
+    ];
+    for (field, value, expected) in changes {
         assert_violations(expected, |history| {
-            (history.are_commits_recorded, history.are_moves_recorded) = (false, false);
+            (history.are_commits_recorded, history.committed_positions) = (false, Vec::new());
             history.restore.runs[0].epoch = NEW_EPOCH;
-            history.records.push(Record::NoMoveReceived { epoch: epoch.into(), time });
+            let checksums = vec![7, u64::MAX];
+            history.records.push(Record::Checksums {
+                time: SECOND,
+                attempt: ATTEMPT,
+                first_position: 3,
+                checksums,
+            });
+            let (mut first, mut second) = (event.clone(), event.clone());
+            (first["checksum"], second[field]) = (7.into(), value.clone());
+            history.node_log = format!("another line\n{first}\n{second}\n");
         });
     }
 }
@@ -506,6 +526,6 @@ fn truncated_file_of_a_killed_process_is_read_up_to_its_last_record() {
     let paths = find_history_files(&[directory.path().to_owned()]).unwrap();
     let bytes = fs::read(&paths[0]).unwrap();
     fs::write(&paths[0], &bytes[..bytes.len() - 3]).unwrap();
-    let report = check_history(&paths, Duration::ZERO).unwrap();
+    let report = check_history(&paths, &[], Duration::ZERO).unwrap();
     assert_eq!((report.is_success(), report.call_count, report.unattributed_hit_count), (true, 1, 2));
 }
