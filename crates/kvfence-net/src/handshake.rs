@@ -13,7 +13,7 @@ use crate::arrival::TimestampedReader;
 use crate::dial::try_addresses;
 use crate::receiver::Receiver;
 use crate::sender::Sender;
-use crate::socket::{configure_socket, grow_receive_buffer, limit_same_host_send_buffer, open_stream};
+use crate::socket::{configure_socket, limit_same_host_send_buffer, open_stream};
 use crate::{ClientSecurity, Connection, HandshakeRefusal, NetError, ServerSecurity};
 
 /// The messages that open a connection, in their order. Without a token, `Welcome` follows `Hello`.
@@ -62,7 +62,6 @@ async fn connect_target(
 ) -> Result<Connection, NetError> {
     let stream = open_stream(target).await?;
     limit_same_host_send_buffer(&stream)?;
-    grow_receive_buffer(&stream)?;
     let mut connection = match &security.tls {
         Some(tls) => Connection::from_tls_stream(tls.connect(&address, stream).await.map_err(NetError::Tls)?),
         None => Connection::from_stream(stream),

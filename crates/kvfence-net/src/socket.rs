@@ -113,9 +113,12 @@ fn shorten_retransmission_timeout(socket: &Socket) {
     }
 }
 
-/// Lets a new connection receive a block without stopping at a full window. Linux raises the buffer's
-/// limit to fit `SO_RCVLOWAT` and keeps it. `SO_RCVBUF` would end autotuning and is capped by `rmem_max`.
-pub(crate) fn grow_receive_buffer(stream: &TcpStream) -> io::Result<()> {
+/// Lets a new connection receive a block without stopping at a full window. With a very large MTU, the default
+/// window can also stay below one segment, and the sender then waits 200 ms for its probe timer.
+///
+/// Linux raises the buffer's limit to fit `SO_RCVLOWAT` and keeps it. `SO_RCVBUF` would end autotuning and is
+/// capped by `rmem_max`.
+fn grow_receive_buffer(stream: &TcpStream) -> io::Result<()> {
     let set_low_water_mark =
         |value| set_option(&SockRef::from(stream), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value);
     if set_low_water_mark(INITIAL_RECEIVE_WINDOW_BYTES).is_ok() {
@@ -153,6 +156,7 @@ pub(crate) async fn open_stream(target: SocketAddr) -> io::Result<TcpStream> {
 pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     let (socket, is_same_host) = (SockRef::from(stream), is_same_host(stream)?);
     socket.set_tcp_nodelay(true)?;
+    grow_receive_buffer(stream)?;
     // Some sandboxes lack the option, which only affects speed.
     _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
     // Only now is the peer known, and a route can have overridden the earlier selection.
@@ -231,12 +235,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn grown_receive_buffer_still_delivers_a_single_byte() {
+    async fn both_ends_have_a_grown_receive_buffer_that_still_delivers_a_single_byte() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        grow_receive_buffer(&stream).unwrap();
-        assert!(SockRef::from(&stream).recv_buffer_size().unwrap() >= INITIAL_RECEIVE_WINDOW_BYTES as usize);
+        let mut stream = open_stream(listener.local_addr().unwrap()).await.unwrap();
         let (mut peer, _) = listener.accept().await.unwrap();
+        configure_socket(&peer).unwrap();
+        for end in [&stream, &peer] {
+            assert!(SockRef::from(end).recv_buffer_size().unwrap() >= INITIAL_RECEIVE_WINDOW_BYTES as usize);
+        }
         peer.write_u8(7).await.unwrap();
         assert_eq!(tokio::time::timeout(DEAD_PEER_TIMEOUT, stream.read_u8()).await.unwrap().unwrap(), 7);
     }
