@@ -6,6 +6,7 @@ use kvfence_core::acceptance::LeaseEvidence;
 use kvfence_core::membership::store::{HistoryId, Transaction, TransactionResult};
 use kvfence_core::membership::{PeerCall, PeerReply, PurgeScope};
 use kvfence_core::message::{Commit, Request, ReservationId, Response};
+use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 
 use crate::checker::Payload;
@@ -65,6 +66,11 @@ pub enum ClientMessage {
     /// The socket has a frame, or room to write.
     Ready(SocketId),
     SeedTimeout(SocketId),
+    /// The check of the host cache for these blocks ends.
+    CheckCache {
+        call: CallId,
+        blocks: Vec<(usize, Epoch)>,
+    },
     /// The copying of these blocks from the host cache ends.
     Copy {
         call: CallId,

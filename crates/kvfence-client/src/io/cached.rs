@@ -1,4 +1,4 @@
-//! Copies blocks from the host cache, and has the cached blocks rechecked.
+//! Finds and copies blocks in the host cache, and has the cached blocks rechecked.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -31,6 +31,19 @@ const RECHECK_BATCH_COUNT: usize = 2048;
 const RECHECK_BURST_COUNT: usize = 512;
 const RECHECK_BURST_INTERVAL: Duration = Duration::from_millis(12);
 
+/// Reports which of `blocks` have a copy. It is a task, because it reads files and the caller's thread must not block.
+pub(super) async fn check_copies(
+    sink: impl EventSink,
+    cache: Arc<HostCache>,
+    call: CallId,
+    context: Arc<CallContext>,
+    blocks: Vec<(usize, Epoch)>,
+) {
+    let check_block = |(index, epoch)| (index, cache.has_copy(context.get_cache_key(index, epoch)));
+    let results: Vec<_> = blocks.into_iter().map(check_block).collect();
+    sink.post(move |state, now| state.handle_cache_check(now, call, &results));
+}
+
 /// The blocks of one call that one probe has found.
 pub(super) struct CachedRead {
     pub(super) cache: Arc<HostCache>,
@@ -41,12 +54,7 @@ pub(super) struct CachedRead {
 
 impl CachedRead {
     fn get_cache_key(&self, index: usize) -> CacheKey<'_> {
-        let keys = &self.context.keys;
-        CacheKey {
-            namespace: keys.identity().namespace(),
-            key: &keys.keys()[index],
-            epoch: self.evidence.grant.epoch,
-        }
+        self.context.get_cache_key(index, self.evidence.grant.epoch)
     }
 
     /// Reports which of `blocks` are cached, and starts copying those.

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use kvfence_core::checksum::BlockHasher;
 use kvfence_core::keys::KeyChain;
+use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
+use kvfence_host_cache::CacheKey;
 
 use crate::memory::CallerMemory;
 use crate::outcome::{BlockOutcome, Operation, Outcome, Reason, Status};
@@ -69,6 +71,10 @@ impl CallContext {
 
     pub(super) fn block_bytes(&self) -> usize {
         self.keys.identity().block_bytes()
+    }
+
+    pub(super) fn get_cache_key(&self, index: usize, epoch: Epoch) -> CacheKey<'_> {
+        CacheKey { namespace: self.keys.identity().namespace(), key: &self.keys.keys()[index], epoch }
     }
 
     pub(super) fn get_block_range(&self, index: usize) -> Range<usize> {

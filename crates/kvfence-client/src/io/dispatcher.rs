@@ -174,7 +174,7 @@ impl Dispatcher {
             Action::Upload { connection, call, index, reservation } => {
                 (connection, Command::Upload { context: self.calls.get(&call)?.clone(), index, reservation })
             }
-            Action::ReadCached { call, .. } => {
+            Action::CheckCached { call, .. } | Action::ReadCached { call, .. } => {
                 return Some(Effect::Other(action, self.calls.get(&call).cloned()));
             }
             Action::Notify(Notice::RingChanged) => {

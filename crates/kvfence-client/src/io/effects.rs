@@ -8,7 +8,7 @@ use kvfence_host_cache::{CacheKey, HostCache};
 use kvfence_net::ClientSecurity;
 use tokio::sync::Notify;
 
-use super::cached::CachedRead;
+use super::cached::{CachedRead, check_copies};
 use super::call_context::CallContext;
 use super::commands::CommandQueue;
 use super::connection::ConnectionTask;
@@ -167,6 +167,10 @@ impl Resources {
                 });
             }
             Effect::Followup(followup) => followup(),
+            Effect::Other(Action::CheckCached { call, blocks }, Some(context)) => {
+                let cache = cache.clone().expect("only a client with a host cache checks it");
+                runtime.workers.spawn(check_copies(sink.clone(), cache, call, context, blocks));
+            }
             Effect::Other(Action::ReadCached { call, evidence, blocks }, Some(context)) => {
                 let cache = cache.clone().expect("only a client with a host cache reads it");
                 CachedRead { cache, call, context, evidence }.start(sink, &runtime.workers, blocks);

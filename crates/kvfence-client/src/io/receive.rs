@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use kvfence_core::acceptance::ReceivedBlock;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Reply, Response};
-use kvfence_host_cache::{CacheKey, HostCache, Insertion};
+use kvfence_host_cache::{HostCache, Insertion};
 use kvfence_net::{Frame, NetError, Receiver};
 
 use super::call_context::CallContext;
@@ -127,11 +127,7 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
         let &Reply::Block { index: position, grant, key, commit } = reply else { return None };
         let ((context, cache_weight), index) =
             self.targets.lock().take_block(request_id, position as usize)?;
-        let cache_key = CacheKey {
-            namespace: context.keys.identity().namespace(),
-            key: &context.keys.keys()[index],
-            epoch: grant.epoch,
-        };
+        let cache_key = context.get_cache_key(index, grant.epoch);
         // The get was sent after its call began.
         let sent_at = context.start_timestamp;
         let insertion = self

@@ -131,6 +131,9 @@ pub enum Action {
     },
     /// Sends block `index` of `call` as `Data` frames. Answered by `handle_uploaded`.
     Upload { connection: ConnectionId, call: CallId, index: usize, reservation: ReservationId },
+    /// Checks which `blocks` of `call` the host cache has a copy of, each under the epoch of the node that will be
+    /// asked. Answered by `handle_cache_check`. A wrong answer costs a round trip or a transfer, and nothing else.
+    CheckCached { call: CallId, blocks: Vec<(usize, Epoch)> },
     /// Looks for `blocks` of `call` in the host cache. Answered by `handle_cache_search`, and for each block that is
     /// there by `handle_cached_block` with `evidence`.
     ReadCached { call: CallId, evidence: LeaseEvidence, blocks: Vec<(usize, Commit)> },

@@ -21,7 +21,8 @@ const HORIZON_BLOCKS: usize = 4096;
 pub(super) enum Step {
     /// No node is being asked about the block.
     Unlocated,
-    /// A probe, a get that stands in for one, or a reserve awaits its reply.
+    /// A probe, a get that stands in for one, the host cache check that chooses between them, or a reserve awaits
+    /// its reply.
     Asked,
     /// A node has the block, and the host cache is being searched.
     Searching,

@@ -177,6 +177,13 @@ impl State {
         });
     }
 
+    /// Handles the result of an `Action::CheckCached`: in its order, each block's index and whether it has a copy.
+    pub fn handle_cache_check(&mut self, now: Timestamp, id: CallId, results: &[(usize, bool)]) {
+        self.process_event(now, |state| {
+            state.update_restore(id, |restore, context| restore.handle_cache_check(results, context));
+        });
+    }
+
     /// Handles the search of an `Action::ReadCached`: each block's index, and whether it will be copied.
     pub fn handle_cache_search(&mut self, now: Timestamp, id: CallId, results: &[(usize, bool)]) {
         self.process_event(now, |state| {

@@ -3,6 +3,9 @@
 //! Each run is probed on the members of its route, and after a split on those of the first key that no reply had.
 //! The prefix ends at the first hole, or at the first block whose node announces too long a wait. The blocks before
 //! it come from the host cache or, within the call's window, from their nodes.
+//!
+//! While the owners are idle, gets stand in for the probes of the blocks that the host cache has no copy of. Each
+//! block then takes one round trip.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -96,14 +99,13 @@ impl Restore {
             skips_probes: false,
             blocks,
         };
-        // A probe would only add a round trip if nothing can be cached and no owner was busy.
+        // For a block without a copy, a probe would only add a round trip unless an owner was busy.
         let (blocks, request) = (&restore.blocks, restore.blocks.request());
         let is_idle = |run: &std::ops::Range<usize>| {
             let node = blocks.get_node(blocks.get_member(run.start));
             router.get_wait(node) <= request.timeout / IDLE_WAIT_DIVISOR
         };
         restore.skips_probes = request.operation == Operation::Restore
-            && !options.has_host_cache
             && blocks.len() <= restore.compute_window_blocks(now)
             && blocks.runs().iter().all(is_idle);
         restore
@@ -196,6 +198,47 @@ impl Restore {
                 && !self.searches[run_index].is_fallback;
             if is_get { &mut gets } else { &mut probes }.entry(member).or_default().extend(indexes);
         }
+        self.send_probes(probes, context);
+        if !self.options.has_host_cache {
+            self.send_gets(gets, false, context);
+        } else if !gets.is_empty() {
+            let (members, context_count) = (&self.blocks.view().ring.members, self.blocks.context_count());
+            let blocks = gets.into_iter().flat_map(|(member, indexes)| {
+                indexes.into_iter().map(move |index| (index - context_count, members[member].epoch))
+            });
+            context.actions.push_back(Action::CheckCached { call: context.call, blocks: blocks.collect() });
+        }
+    }
+
+    /// Probes the blocks that the host cache has a copy of, and gets the others.
+    pub(super) fn handle_cache_check(&mut self, results: &[(usize, bool)], context: &mut Context) {
+        let (mut probes, mut gets) = (Groups::new(), Groups::new());
+        for &(slice_index, has_copy) in results {
+            let index = slice_index + self.blocks.context_count();
+            if self.blocks.is_needed(index) && self.check_member(index, context) {
+                let groups = if has_copy { &mut probes } else { &mut gets };
+                groups.entry(self.blocks.get_member(index)).or_default().push(index);
+            }
+        }
+        self.send_probes(probes, context);
+        self.send_gets(gets, false, context);
+    }
+
+    /// Returns whether a request may still go to the member of block `index`. If not, the block fails or is located
+    /// again.
+    fn check_member(&mut self, index: usize, context: &Context) -> bool {
+        match context.find_failure(self.blocks.get_node(self.blocks.get_member(index))) {
+            None => return true,
+            Some(Reason::QueueFull) => self.blocks.fail(index, Reason::QueueFull),
+            Some(_) => {
+                self.blocks.set_step(index, Step::Unlocated);
+                self.restart_search(index);
+            }
+        }
+        false
+    }
+
+    fn send_probes(&mut self, probes: Groups, context: &mut Context) {
         let purpose = self.blocks.request().operation.to_purpose().expect("the call is a read");
         for (member, mut indexes) in list_in_chain_order(probes) {
             indexes.sort_unstable();
@@ -205,9 +248,6 @@ impl Restore {
                 let pending = Pending::Probe { call: context.call, indexes: indexes.to_vec() };
                 context.send_request(self.blocks.get_node(member), request, pending);
             }
-        }
-        for (member, indexes) in list_in_chain_order(gets) {
-            self.send_gets(member, &indexes, false, context);
         }
     }
 
@@ -266,27 +306,27 @@ impl Restore {
             && self.blocks.is_needed(index)
             && (self.blocks.fetching_count() < window_blocks || index == first_gap)
         {
-            let member = self.blocks.get_member(index);
-            match context.find_failure(self.blocks.get_node(member)) {
-                Some(Reason::QueueFull) => self.blocks.fail(index, Reason::QueueFull),
-                Some(_) => {
-                    self.blocks.set_step(index, Step::Unlocated);
-                    self.restart_search(index);
-                }
-                None if self.waits[index] > max_wait => self.blocks.fail(index, Reason::Overloaded),
-                None => {
-                    self.blocks.set_step(index, Step::Fetching);
-                    gets.entry(member).or_default().push(index);
-                }
+            if !self.check_member(index, context) {
+                continue;
+            }
+            if self.waits[index] > max_wait {
+                self.blocks.fail(index, Reason::Overloaded);
+            } else {
+                self.blocks.set_step(index, Step::Fetching);
+                gets.entry(self.blocks.get_member(index)).or_default().push(index);
             }
         }
+        self.send_gets(gets, true, context);
+    }
+
+    fn send_gets(&mut self, gets: Groups, is_probed: bool, context: &mut Context) {
         for (member, indexes) in list_in_chain_order(gets) {
-            self.send_gets(member, &indexes, true, context);
+            self.send_member_gets(member, &indexes, is_probed, context);
         }
     }
 
     /// Splits `indexes` over the member's least busy connections. A busy link serves the parts in their order.
-    fn send_gets(&mut self, member: usize, indexes: &[usize], is_probed: bool, context: &mut Context) {
+    fn send_member_gets(&mut self, member: usize, indexes: &[usize], is_probed: bool, context: &mut Context) {
         let (blocks, call, now) = (&self.blocks, context.call, context.now);
         let (block_bytes, node, timeout) =
             (blocks.block_bytes(), blocks.get_node(member), blocks.request().timeout);

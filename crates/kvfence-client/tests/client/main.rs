@@ -7,4 +7,5 @@ mod failover;
 mod mock;
 mod overload;
 mod replies;
+mod round_trips;
 mod streams;

@@ -17,6 +17,8 @@ use crate::message::ClientMessage;
 
 /// The rate at which a client copies and hashes cached blocks, with all its threads.
 const COPY_BYTES_PER_SECOND: f64 = 16e9;
+/// The time until a task has checked the host cache for a call's blocks.
+const CHECK_TIME: Duration = Duration::from_micros(100);
 /// The mean time between a client's rounds of rechecks, and the time after which a copy is due.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
 const RECHECK_AGE: Duration = Duration::from_secs(20);
@@ -42,6 +44,33 @@ impl Client {
             }
             _ => cache.confirm(namespace, key, epoch, Some(&commit)).map(|block| (block.payload, commit)),
         }
+    }
+
+    pub(super) fn schedule_cache_check(
+        &self,
+        call: CallId,
+        blocks: Vec<(usize, Epoch)>,
+        context: &mut Context,
+    ) {
+        context.network.draw_pause(self.host);
+        self.schedule(CHECK_TIME, ClientMessage::CheckCache { call, blocks }, context);
+    }
+
+    pub(super) fn check_cache(&mut self, call: CallId, blocks: &[(usize, Epoch)], context: &mut Context) {
+        let Some(keys) = self.calls.get(&call).map(|call| &call.request.keys) else { return };
+        let (cache, defect) = (&context.host_caches[&self.host], context.settings.defect);
+        let has_copy = |index: usize, epoch: Epoch| {
+            cache.iter_slots(&keys.keys()[index]).any(|slot| {
+                let is_own_namespace = slot.namespace == *keys.identity().namespace();
+                slot.block.is_some_and(|block| match defect {
+                    Some(Defect::TrustCachedCommit) => is_own_namespace,
+                    Some(Defect::ShareCacheAcrossTenants) => true,
+                    _ => is_own_namespace && block.grant.epoch == epoch,
+                })
+            })
+        };
+        let results: Vec<_> = blocks.iter().map(|&(index, epoch)| (index, has_copy(index, epoch))).collect();
+        self.state.handle_cache_check(context.network.read_clock(self.host), call, &results);
     }
 
     pub(super) fn search_cache(

@@ -100,6 +100,7 @@ impl Client {
             }
             ClientMessage::Ready(socket) => self.serve_socket(socket, context),
             ClientMessage::SeedTimeout(socket) => self.close_socket(socket, context),
+            ClientMessage::CheckCache { call, blocks } => self.check_cache(call, &blocks, context),
             ClientMessage::Copy { call, evidence, blocks } => {
                 self.copy_cached_blocks(call, &evidence, blocks, context)
             }
@@ -154,6 +155,7 @@ impl Client {
             Action::Upload { connection, call, index, reservation } => {
                 self.queue_upload(connection, call, index, reservation, context)
             }
+            Action::CheckCached { call, blocks } => self.schedule_cache_check(call, blocks, context),
             Action::ReadCached { call, evidence, blocks } => {
                 self.search_cache(call, evidence, blocks, context)
             }
