@@ -1,5 +1,7 @@
 {{- $labels := include "kvfence.labels" (list . "node") }}
 {{- $node := .Values.node }}
+{{- /* `helm upgrade --reuse-values` keeps the defaults of the previous chart, which may lack this value. */}}
+{{- $drainTimeoutSeconds := int (dig "drainTimeoutSeconds" 45 $node) }}
 {{- $memoryMiB := add (div (mul $node.memoryMiB 110) 100) $node.overheadMiB }}
 {{- $coordinator := printf "embedded://%s-coordinator.%s.svc:7400" .Release.Name .Release.Namespace }}
 # The name resolves to every node, so it is the only seed that clients need.
@@ -35,7 +37,7 @@ spec:
     spec:
       {{- include "kvfence.podSettings" . | nindent 6 }}
       # After the drain, the node waits out the lease that it has advertised.
-      terminationGracePeriodSeconds: {{ add (int $node.drainTimeoutSeconds) 30 }}
+      terminationGracePeriodSeconds: {{ add $drainTimeoutSeconds 30 }}
       nodeSelector: {{ toJson $node.nodeSelector }}
       tolerations: {{ toJson $node.tolerations }}
       topologySpreadConstraints:
@@ -56,7 +58,7 @@ spec:
             - "--admin-listen=[::]:7501"
             - --memory={{ int $node.memoryMiB }}MiB
             - --threads={{ int $node.cores }}
-            - --drain-timeout={{ int $node.drainTimeoutSeconds }}s
+            - --drain-timeout={{ $drainTimeoutSeconds }}s
             - {{ printf "--membership=%s" (.Values.membershipUrl | default $coordinator) | quote }}
             {{- include "kvfence.securityArguments" . | nindent 12 }}
             {{- if .Values.tls.secretName }}
