@@ -4,6 +4,7 @@ pub mod compare;
 pub mod faults;
 pub mod links;
 pub mod micro;
+mod parallel;
 mod peers;
 pub mod replay;
 pub mod scale;

@@ -6,7 +6,6 @@ mod fault;
 mod injection;
 mod network;
 mod options;
-mod parallel;
 mod plot;
 mod run;
 mod servers;

@@ -9,7 +9,6 @@ mod sizing;
 
 use std::collections::HashSet;
 use std::process::ExitCode;
-use std::thread;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
@@ -23,6 +22,7 @@ use self::chains::{Chain, Router, build_chains};
 use self::cluster::{Counts, Scenario};
 use self::node::PolicyName;
 pub use self::sizing::{SizeOptions, run_size};
+use crate::parallel::map_in_parallel;
 use crate::workload::WorkloadOptions;
 
 /// The number of chains whose keys are compared before and after a ring change.
@@ -153,14 +153,6 @@ impl StreamOptions {
     }
 }
 
-/// Applies `function` to each item on a thread of its own.
-fn map_in_parallel<T: Sync, R: Send>(items: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {
-    thread::scope(|scope| {
-        let threads: Vec<_> = items.iter().map(|item| scope.spawn(|| function(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a replay panicked")).collect()
-    })
-}
-
 fn compute_max_over_mean(values: impl ExactSizeIterator<Item = u64> + Clone) -> f64 {
     values.clone().max().unwrap_or(0) as f64 * values.len() as f64 / values.sum::<u64>() as f64
 }
@@ -206,7 +198,7 @@ fn count_distinct_bytes(chains: &[Chain]) -> u64 {
 
 fn compare_policies(scenario: &Scenario, moved_key_ratio: f64) -> SimulationResult {
     let policy_names = [PolicyName::Default, PolicyName::Lru, PolicyName::Offline];
-    let results = map_in_parallel(&policy_names, |&name| scenario.replay(name));
+    let results = map_in_parallel(policy_names, |name| Ok(scenario.replay(name))).expect("no replay fails");
     let [counts, lru_counts, offline_counts] = [0, 1, 2].map(|index| &results[index]);
     let (node_count, sent_bytes) = (scenario.router.node_count, counts.sent_bytes[0].iter().copied());
     let transferred_bytes =

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 
 use super::network::{Network, SCRATCH_DIRECTORY};
 use super::options::{LinksOptions, System};
-use super::parallel::map_in_parallel;
 use super::servers::Servers;
+use crate::parallel::map_in_parallel;
 use crate::replay::Job;
 use crate::worker::{WorkerProcess, read_output};
 

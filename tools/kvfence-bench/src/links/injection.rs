@@ -14,8 +14,8 @@ use serde::Serialize;
 use super::fault::{Fault, FaultKind};
 use super::network::{ImpairedRoute, LinkState, Machine, Network, set_links};
 use super::options::LinksOptions;
-use super::parallel::map_in_parallel;
 use super::servers::{POLL_INTERVAL, Server, Servers};
+use crate::parallel::map_in_parallel;
 
 /// The default period of a control group's CPU quota.
 const QUOTA_PERIOD: Duration = Duration::from_millis(100);

@@ -17,7 +17,7 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use super::delay_line::{DelayLine, Impairment};
 use super::options::LinksOptions;
-use super::parallel::map_in_parallel;
+use crate::parallel::map_in_parallel;
 
 pub const ROUTER_ADDRESS: &str = "10.255.0.1";
 /// A tmpfs that only this process and its children see.

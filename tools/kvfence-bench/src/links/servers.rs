@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use super::network::{Network, ROUTER_ADDRESS, SCRATCH_DIRECTORY};
 use super::options::{LinksOptions, Membership, System};
-use super::parallel::map_in_parallel;
+use crate::parallel::map_in_parallel;
 use crate::worker::{create_bound_command, read_output};
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);

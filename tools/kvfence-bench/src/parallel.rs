@@ -1,4 +1,4 @@
-//! Runs blocking work on many machines or processes at once.
+//! Runs blocking work on many items at once.
 
 use std::thread;
 
