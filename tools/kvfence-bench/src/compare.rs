@@ -1,5 +1,6 @@
 //! `kvfence-bench compare`: the same workload, memory and machine for kvfence and each peer.
 
+mod cores;
 mod measures;
 mod network;
 mod results;
@@ -19,6 +20,7 @@ use kvfence_replay::cpu::read_memory_bytes;
 use serde::Serialize;
 
 use crate::worker::write_message;
+use cores::CorePartition;
 use measures::Session;
 use network::Network;
 use results::{Comparison, SystemResults};
@@ -103,6 +105,12 @@ pub struct CompareOptions {
     /// Python interpreter that has the kvfence and mooncake packages
     #[arg(long, value_name = "FILE", default_value = "python3")]
     python: PathBuf,
+    /// Run the clients on this many cores, and the servers on the others [default: both on all]
+    #[arg(long, value_name = "N", value_parser = parse_core_partition)]
+    client_cores: Option<CorePartition>,
+    /// Size of the kvfence clients' host cache
+    #[arg(long, value_name = "SIZE", default_value = "0")]
+    host_cache: ByteSize,
     /// I/O threads of each kvfence node [default: the cores, divided among the nodes]
     #[arg(long, value_name = "N")]
     node_threads: Option<usize>,
@@ -128,6 +136,10 @@ pub struct CompareOptions {
     peer_send_buffer: ByteSize,
 }
 
+fn parse_core_partition(client_core_count: &str) -> anyhow::Result<CorePartition> {
+    CorePartition::new(client_core_count.parse()?)
+}
+
 impl CompareOptions {
     fn includes_measure(&self, measure: Measure) -> bool {
         self.measures.is_empty() || self.measures.contains(&measure)
@@ -139,6 +151,13 @@ impl CompareOptions {
         ensure!(
             buffer_memory >= ByteSize::mib(512),
             "--buffer-memory is {buffer_memory}; expected 512MiB or more"
+        );
+        let has_unrestricted_client = self.systems.is_empty()
+            || self.systems.iter().any(|system| matches!(system, System::Mooncake | System::Roofline))
+            || self.includes_measure(Measure::PythonIdle);
+        ensure!(
+            self.client_cores.is_none() || !has_unrestricted_client,
+            "--client-cores needs a --system without mooncake and roofline, and a --measure without python-idle"
         );
         let machine_memory = ByteSize(read_memory_bytes() as u64);
         ensure!(

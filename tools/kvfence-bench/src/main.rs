@@ -18,7 +18,7 @@ enum Command {
     /// Replay a trace or a workload open-loop and verify every hit
     Replay(Box<replay::ReplayOptions>),
     /// Start kvfence and each installed peer in turn and print the ratios
-    Compare(compare::CompareOptions),
+    Compare(Box<compare::CompareOptions>),
     /// Compare kvfence with memcached behind rate-limited links, one for each node and client host
     Links(Box<links::LinksOptions>),
     /// Run load with faults on real processes, then check the history
@@ -46,7 +46,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     }
     match command {
         Command::Replay(options) => replay::run_replay(*options),
-        Command::Compare(options) => compare::run_compare(options),
+        Command::Compare(options) => compare::run_compare(*options),
         Command::Links(options) => links::run_links(&options),
         Command::Faults(options) => faults::run_faults(*options),
         Command::Micro(options) => micro::run_micro(options),

@@ -14,6 +14,7 @@ use kvfence_client::ClientConfig;
 use kvfence_local::{ClusterConfig, LocalCluster, Process, find_kvfence_executable};
 use kvfence_replay::{Backend, BufferPool, KvfenceBackend, Replay, Verification};
 
+use super::cores::start_on_server_cores;
 use super::network::Network;
 use super::{BLOCK_BYTES, CompareOptions, System};
 use crate::peers::{MooncakeBackend, Protocol, ShardedBackend, create_mooncake_command};
@@ -86,17 +87,21 @@ pub fn start_system(system: System, options: &CompareOptions) -> anyhow::Result<
             config.threads_per_node = options.node_threads;
             config.node_arguments.clone_from(&options.node_arguments);
             let version = read_version(&config.executable)?;
-            let cluster = LocalCluster::start(config)?;
+            let cluster = start_on_server_cores(options.client_cores, || LocalCluster::start(config))?;
             let coordinator = cluster.coordinator.iter().map(|coordinator| &coordinator.process);
             let pids = cluster.nodes.iter().map(|node| &node.process).chain(coordinator).map(Process::pid);
             let mut client_config = ClientConfig::new(cluster.get_seeds());
             client_config.connections_per_node = options.connections;
+            let cache_directory = tempfile::tempdir_in("/dev/shm")?;
+            client_config.host_cache_bytes = Some(options.host_cache.0);
+            client_config.host_cache_directory = Some(cache_directory.path().into());
             let mut backend = KvfenceBackend::new(client_config, options.client_threads)?;
             if !options.separate_clients {
                 backend.share_one_client();
             }
             let replay = create_replay(Arc::new(backend), pids.collect())?;
-            Ok(Deployment { replay, addresses: cluster.get_seeds(), version, _servers: Box::new(cluster) })
+            let addresses = cluster.get_seeds();
+            Ok(Deployment { replay, addresses, version, _servers: Box::new((cluster, cache_directory)) })
         }
         System::Mooncake => {
             let (master_path, version) = find_mooncake(options)?;
@@ -127,7 +132,9 @@ pub fn start_system(system: System, options: &CompareOptions) -> anyhow::Result<
         System::Memcached | System::Redis | System::Valkey => {
             let start_peer = |_| start_server(|port| Ok(create_peer_command(system, port, server_bytes)));
             let (servers, addresses): (Vec<Process>, Vec<String>) =
-                (0..options.servers).map(start_peer).collect::<anyhow::Result<_>>()?;
+                start_on_server_cores(options.client_cores, || {
+                    (0..options.servers).map(start_peer).collect()
+                })?;
             let protocol = if system == System::Memcached { Protocol::Memcached } else { Protocol::Resp };
             let backend =
                 ShardedBackend::connect(protocol, &addresses, options.peer_connections.map(usize::from))?;
