@@ -9,6 +9,7 @@ import json
 import mmap
 import random
 import sys
+import tempfile
 import time
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -18,6 +19,7 @@ from numpy.typing import NDArray
 
 import kvfence
 from kvfence import standin
+from kvfence.adapters.vllm.rows import RowClient, RowFormat
 
 FIELDS = ("acme", "m-2027-01", "fp8-tp1")
 BLOCK_TOKENS = 256
@@ -120,6 +122,61 @@ def prepare_idle_round(
     return run_round
 
 
+def prepare_cached_round(
+    client: kvfence.Client, block_count: int, chain_count: int, block_bytes: int
+) -> Round:
+    """Restore chains in rotation from the host cache, by a plain call and then as the vLLM tier does."""
+    identity = kvfence.Identity(*FIELDS, block_bytes=block_bytes)
+    source, destination = (allocate_blocks(chain_count * block_count, block_bytes) for _ in range(2))
+    source[:] = np.random.default_rng().integers(1 << 63, size=source.shape, dtype=np.uint64)
+    rows = RowClient(client, identity, RowFormat(block_bytes, 1), destination.data.cast("B"))
+    chains = []
+    for start in range(0, len(source), block_count):
+        names = [random.randbytes(32) for _ in range(block_count)]
+        keys = rows.derive_chain(names, None, is_ordered=True)
+        client.store(keys, source[start : start + block_count], TIMEOUT_SECONDS)
+        chains.append((slice(start, start + block_count), names, keys))
+    next_chains = itertools.cycle(chains)
+
+    def time_restore(uses_tier: bool) -> float | None:
+        """Return the seconds of the next chain's restore, or `None` if a block came from a node."""
+        row_range, names, keys = next(next_chains)
+        row_ids, target = list(range(row_range.start, row_range.stop)), destination[row_range]
+        start_time = time.perf_counter()
+        if uses_tier:
+            call = rows.start_transfer(keys, 0, names, row_ids, TIMEOUT_SECONDS, is_load=True)
+            call.list_statuses()
+            outcome = call.handle.result()
+        else:
+            outcome = client.restore(keys, target, TIMEOUT_SECONDS)
+        seconds = time.perf_counter() - start_time
+        if outcome.prefix_blocks != block_count:
+            raise RuntimeError(f"restored {outcome.prefix_blocks} of {block_count} blocks")
+        if not np.array_equal(target, source[row_range]):
+            raise RuntimeError("wrong hit: the restored blocks differ from the stored ones")
+        target.fill(0)
+        return seconds if all(block.source == "host_cache" for block in outcome.blocks) else None
+
+    def time_cached_restore(uses_tier: bool) -> float:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while (seconds := time_restore(uses_tier)) is None:
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"the host cache lacks blocks after {TIMEOUT_SECONDS} s")
+        return seconds
+
+    for _ in chains:
+        time_cached_restore(uses_tier=False)
+    return lambda: [time_cached_restore(uses_tier=False), time_cached_restore(uses_tier=True)]
+
+
+def time_cached_case(seconds: float, cache_bytes: int, **case: int) -> list[list[float]]:
+    with (
+        tempfile.TemporaryDirectory(dir="/dev/shm") as directory,
+        kvfence.Client(sys.argv[1:], host_cache_bytes=cache_bytes, host_cache_directory=directory) as client,
+    ):
+        return repeat_round(prepare_cached_round(client, **case), seconds)
+
+
 def repeat_round(run_round: Round, seconds: float) -> list[list[float]]:
     run_round()
     deadline = time.monotonic() + seconds
@@ -141,7 +198,12 @@ def main() -> None:
     with kvfence.Client(sys.argv[1:]) as client:
         for line in sys.stdin:
             case, seconds = json.loads(line)
-            print(json.dumps(repeat_round(prepare_round(client, **case), seconds)), flush=True)
+            kind = case.pop("kind")
+            if kind == "cached":
+                rounds = time_cached_case(seconds, **case)
+            else:
+                rounds = repeat_round(prepare_round(client, kind, **case), seconds)
+            print(json.dumps(rounds), flush=True)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 //! `kvfence-bench micro`: single calls on an idle cluster, by size, from Rust and from Python.
 
+mod cached;
 mod concurrent;
 
 use std::collections::BTreeMap;
@@ -38,6 +39,8 @@ enum Sweep {
     BlockSize,
     /// 128 MiB in segments of 4 KiB to 1 MiB
     Scattered,
+    /// Restores of 1 to 512 blocks of 2 MiB from a host cache; with --python, also through the vLLM tier's transfers
+    Cached,
     /// Small reads beside a 512-block restore, and 64 clients that store one prompt at once; Rust only
     Concurrent,
 }
@@ -54,7 +57,7 @@ pub struct MicroOptions {
         default_value = "keys,block-count,block-size,scattered"
     )]
     sweeps: Vec<Sweep>,
-    /// Block counts of the block-count sweep
+    /// Block counts of the block-count and cached sweeps
     #[arg(long = "block-count", value_name = "N", value_delimiter = ',', default_value = "1,4,16,80,512")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=512))]
     block_counts: Vec<u16>,
@@ -76,6 +79,7 @@ pub struct MicroOptions {
 enum Case {
     Keys { token_count: usize },
     Transfer { block_count: usize, block_bytes: usize, segment_bytes: usize },
+    Cached { block_count: usize, chain_count: usize, block_bytes: usize, cache_bytes: u64 },
 }
 
 #[derive(Serialize)]
@@ -97,6 +101,7 @@ impl Sweep {
         };
         match self {
             Self::Concurrent => Vec::new(),
+            Self::Cached => block_counts.iter().map(|&count| cached::create_case(count.into())).collect(),
             Self::Keys => [1, 8, 32, 128].map(|count| Case::Keys { token_count: count << 10 }).into(),
             Self::BlockCount => {
                 let totals = block_counts.iter().map(|&count| usize::from(count) << 21);
@@ -160,11 +165,16 @@ fn repeat_round(
     Ok(summarize_rounds(&rounds))
 }
 
-fn run_rust_case(client: &Client, case: Case, duration: Duration) -> anyhow::Result<Vec<Percentiles>> {
+fn run_rust_case(client: &Client, case: Case, options: &MicroOptions) -> anyhow::Result<Vec<Percentiles>> {
+    let duration = options.case_duration;
     let standin = StandinIdentity::default();
     let (block_count, block_bytes, segment_bytes) = match case {
         Case::Transfer { block_count, block_bytes, segment_bytes } => {
             (block_count, block_bytes, segment_bytes)
+        }
+        Case::Cached { block_count, chain_count, .. } => {
+            let config = options.cluster.create_client_config()?;
+            return cached::time_cached_restores(config, block_count, chain_count, duration);
         }
         Case::Keys { token_count } => {
             let (identity, tokens) = (build_identity(&standin, 2 << 20)?, generate_tokens(1, token_count));
@@ -203,6 +213,10 @@ fn run_rust_case(client: &Client, case: Case, duration: Duration) -> anyhow::Res
 fn format_row(row: &Row) -> String {
     let (description, moved_bytes) = match row.case {
         Case::Keys { token_count } => (format!("{token_count} tokens"), None),
+        Case::Cached { block_count, block_bytes, .. } => (
+            format!("{block_count} x {}, host cache", ByteSize(block_bytes as u64)),
+            Some((block_count * block_bytes) as f64),
+        ),
         Case::Transfer { block_count, block_bytes, segment_bytes } => {
             let total_bytes = block_count * block_bytes;
             let description = format!(
@@ -255,7 +269,7 @@ pub fn run_micro(mut options: MicroOptions) -> anyhow::Result<ExitCode> {
         println!("{:<46}{}{python_header}", "", format_header("Rust"));
     }
     for case in options.sweeps.iter().flat_map(|sweep| sweep.create_cases(&options.block_counts)) {
-        let rust_times = run_rust_case(&client, case, options.case_duration)?;
+        let rust_times = run_rust_case(&client, case, &options)?;
         let python_times = python
             .as_mut()
             .map(|python| run_python_case(python, &case, options.case_duration))
@@ -263,10 +277,14 @@ pub fn run_micro(mut options: MicroOptions) -> anyhow::Result<ExitCode> {
         let operations = match case {
             Case::Keys { .. } => &["derive_keys"][..],
             Case::Transfer { .. } => &["store", "lookup", "restore"],
+            Case::Cached { .. } if python.is_some() => &["restore", "tier load"],
+            Case::Cached { .. } => &["restore"],
         };
         for (index, operation) in operations.iter().enumerate() {
             let python_ms = python_times.as_ref().map(|times| times[index]);
-            let row = Row { case, operation, rust_ms: rust_times[index], python_ms };
+            // The tier exists only in Python, so its row repeats Rust's restore.
+            let row =
+                Row { case, operation, rust_ms: rust_times[index.min(rust_times.len() - 1)], python_ms };
             if options.json {
                 write_message(io::stdout(), &row)?;
             } else {
