@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 import kvfence
 from kvfence.adapters.common import STORED_STATUSES
@@ -59,6 +60,8 @@ class RowCall:
     def list_statuses(self) -> list[str]:
         """Wait for the call. Return for each row the status of its first failed part, or else of its last."""
         parts = self.handle.result().statuses
+        if self.part_count == 1:
+            return parts
         statuses = []
         for index in range(len(self.names)):
             row = parts[index * self.part_count : (index + 1) * self.part_count]
@@ -104,21 +107,26 @@ class RowClient:
         is_load: bool,
     ) -> RowCall:
         """Load or store the rows `row_ids` as the chunks of `chain` from `first_index` on."""
-        part_count, part_bytes = self._format.part_count, self._format.part_bytes
+        part_count, row_bytes = self._format.part_count, self._format.row_bytes
         keys = chain[first_index * part_count : (first_index + len(names)) * part_count]
-        row_offsets = np.array(row_ids, np.int64) * self._format.row_bytes
-        offsets = (row_offsets[:, None] + np.arange(part_count) * part_bytes).ravel()
-        lengths = np.full_like(offsets, part_bytes)
-        tags = None
         if part_count == 1:
-            segments = kvfence.Regions([self._buffer]).select_ranges(offsets, lengths)
+            segments, tags = kvfence.Regions([self._buffer]).select_pages(row_ids, row_bytes), None
         else:
-            tags = np.tile(np.frombuffer(os.urandom(_TAG_BYTES), np.uint8), (len(names), part_count, 1))
-            segments = kvfence.Regions([self._buffer, tags]).select_ranges(
-                np.column_stack([offsets, np.arange(len(offsets)) * _TAG_BYTES]).ravel(),
-                np.column_stack([lengths, np.full_like(lengths, _TAG_BYTES)]).ravel(),
-                np.tile([0, 1], len(offsets)),
-            )
+            segments, tags = self._select_tagged_parts(row_ids)
         if is_load:
             return RowCall(names, self._client.submit_restore(keys, segments, timeout), part_count, tags)
         return RowCall(names, self._client.submit_store(keys, segments, timeout), part_count)
+
+    def _select_tagged_parts(self, row_ids: Sequence[int]) -> tuple[kvfence.Segments, NDArray[np.uint8]]:
+        """Return the parts of the rows `row_ids`, each followed by a copy of a new tag, and the copies."""
+        part_count, part_bytes = self._format.part_count, self._format.part_bytes
+        row_offsets = np.array(row_ids, np.int64) * self._format.row_bytes
+        offsets = (row_offsets[:, None] + np.arange(part_count) * part_bytes).ravel()
+        lengths = np.full_like(offsets, part_bytes)
+        tags = np.tile(np.frombuffer(os.urandom(_TAG_BYTES), np.uint8), (len(row_ids), part_count, 1))
+        segments = kvfence.Regions([self._buffer, tags]).select_ranges(
+            np.column_stack([offsets, np.arange(len(offsets)) * _TAG_BYTES]).ravel(),
+            np.column_stack([lengths, np.full_like(lengths, _TAG_BYTES)]).ravel(),
+            np.tile([0, 1], len(offsets)),
+        )
+        return segments, tags
