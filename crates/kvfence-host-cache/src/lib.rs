@@ -103,10 +103,12 @@ impl HostCache {
         self.may_access(namespace).then(|| self.directory.find_table(&self.cluster_name, namespace))?
     }
 
-    /// Whether `cache_key` has a complete or partial copy, of any commit. It writes nothing.
+    /// Whether `cache_key` has a complete copy, of any commit. It writes nothing.
     pub fn has_copy(&self, cache_key: CacheKey<'_>) -> bool {
         let table = self.find_table(cache_key.namespace);
-        table.is_some_and(|table| table.find_copies(cache_key.to_label()).next().is_some())
+        table.is_some_and(|table| {
+            table.find_copies(cache_key.to_label()).any(|slot| slot.record.phase == Phase::Valid)
+        })
     }
 
     /// Returns the copy of `cache_key` and `id`, if it is complete and has not reached its maximum age. It writes nothing.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kvfence_core::message::{Request, ReservationId};
+use kvfence_core::ring::Epoch;
 use tokio::sync::Notify;
 
 use super::call_context::CallContext;
@@ -25,6 +26,10 @@ pub(super) enum Command {
         context: Arc<CallContext>,
         indexes: Vec<usize>,
         cache_weight: CacheWeight,
+    },
+    Withdraw {
+        request_id: u64,
+        epoch: Epoch,
     },
     Upload {
         context: Arc<CallContext>,

@@ -41,8 +41,8 @@ impl<S: EventSink> ConnectionTask<S> {
     ) {
         let reason = tokio::select! {
             biased;
-            () = self.dispatch_commands(&commands) => Reason::ClientClosed,
-            Err(error) = self.exchange_frames(&address, &security, cache) => Reason::from(&error),
+            () = self.dispatch_commands(&commands, cache.as_deref()) => Reason::ClientClosed,
+            Err(error) = self.exchange_frames(&address, &security, cache.clone()) => Reason::from(&error),
             never = self.report_ticks() => match never {},
         };
         // The loops are dropped, so nothing here touches a caller's memory any more.
@@ -52,7 +52,7 @@ impl<S: EventSink> ConnectionTask<S> {
     }
 
     /// Returns when the connection is to be closed.
-    async fn dispatch_commands(&self, commands: &CommandQueue) {
+    async fn dispatch_commands(&self, commands: &CommandQueue, cache: Option<&HostCache>) {
         loop {
             match commands.pop().await {
                 Command::Send { request_id, request } => {
@@ -64,6 +64,15 @@ impl<S: EventSink> ConnectionTask<S> {
                 Command::Fetch { request_id, request, context, indexes, cache_weight } => {
                     self.targets.lock().insert(request_id, (context, cache_weight), indexes);
                     self.outbox.push_frame(request_id, request);
+                }
+                Command::Withdraw { request_id, epoch } => {
+                    let is_withdrawn = self.targets.lock().withdraw_get(request_id, |(context, _), index| {
+                        cache.is_some_and(|cache| cache.has_copy(context.get_cache_key(index, epoch)))
+                    });
+                    if is_withdrawn {
+                        let id = self.id;
+                        self.sink.post(move |state, now| state.handle_withdrawn(now, id, request_id));
+                    }
                 }
                 Command::Upload { context, index, reservation } => {
                     self.outbox.push_upload(context, index, reservation)

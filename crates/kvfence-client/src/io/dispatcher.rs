@@ -171,6 +171,9 @@ impl Dispatcher {
                 let context = self.calls.get(&call)?.clone();
                 (connection, Command::Fetch { request_id, request, context, indexes, cache_weight })
             }
+            Action::Withdraw { connection, request_id, epoch } => {
+                (connection, Command::Withdraw { request_id, epoch })
+            }
             Action::Upload { connection, call, index, reservation } => {
                 (connection, Command::Upload { context: self.calls.get(&call)?.clone(), index, reservation })
             }

@@ -129,6 +129,9 @@ pub enum Action {
         indexes: Vec<usize>,
         cache_weight: CacheWeight,
     },
+    /// Offers to serve a waiting get from the host cache. Answered by `handle_withdrawn` only if
+    /// `Targets::withdraw_get` succeeds, with the copies of `epoch`.
+    Withdraw { connection: ConnectionId, request_id: u64, epoch: Epoch },
     /// Sends block `index` of `call` as `Data` frames. Answered by `handle_uploaded`.
     Upload { connection: ConnectionId, call: CallId, index: usize, reservation: ReservationId },
     /// Checks which `blocks` of `call` the host cache has a copy of, each under the epoch of the node that will be

@@ -261,6 +261,10 @@ impl Blocks {
         self.blocks[index].retry_count < MAX_RETRY_COUNT
     }
 
+    pub(super) fn is_first_attempt(&self, index: usize) -> bool {
+        self.blocks[index].retry_count == 0
+    }
+
     /// Returns a block whose request was lost to the step before it, or fails it if that is not safe. Returns
     /// whether the block must be located again.
     pub(super) fn retry(&mut self, index: usize, reason: Reason) -> bool {

@@ -376,6 +376,35 @@ impl Restore {
             && !self.blocks.has_block_from(self.blocks.get_member(index))
     }
 
+    /// Whether the host cache may replace `get`, which waits at its node. A block is withdrawn only once, because a
+    /// copy of an earlier commit would otherwise cancel each of its gets.
+    pub(super) fn may_withdraw(&self, get: &Get) -> bool {
+        self.options.has_host_cache
+            && get
+                .admission
+                .is_some_and(|(_, byte_count)| byte_count == get.unanswered_count * get.block_bytes)
+            && get.indexes.iter().flatten().all(|&index| self.blocks.is_first_attempt(index))
+    }
+
+    /// Probes the blocks of a withdrawn get, so that they can come from the host cache.
+    pub(super) fn handle_withdrawn(
+        &mut self,
+        get: (ConnectionId, u64),
+        indexes: Vec<usize>,
+        context: &mut Context,
+    ) {
+        self.gets.retain(|&(_, connection, request_id)| (connection, request_id) != get);
+        let mut probes = Groups::new();
+        for index in indexes {
+            self.blocks.retry(index, Reason::Cancelled);
+            if self.check_member(index, context) {
+                self.blocks.set_step(index, Step::Asked);
+                probes.entry(self.blocks.get_member(index)).or_default().push(index);
+            }
+        }
+        self.send_probes(probes, context);
+    }
+
     /// Records what a probe found.
     pub(super) fn handle_probe(
         &mut self,

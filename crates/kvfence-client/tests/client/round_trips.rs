@@ -1,10 +1,10 @@
 //! The requests of a restore with a host cache.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use kvfence_client::{BlockSource, Client, ClientConfig};
+use kvfence_client::{BlockSource, Client, ClientConfig, Reason};
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Batch, Commit, CommitId, Purpose, Request};
 use tempfile::TempDir;
@@ -89,4 +89,47 @@ fn blocks_without_a_copy_are_probed_while_their_node_announces_a_wait() {
     let (client, _directory) = connect_with_copies(&node);
     assert_eq!(restore_sources(&client, 4)[3], BlockSource::Node);
     assert_eq!(count_block_requests(&node, 3), [1, 1, 0]);
+}
+
+/// Starts a node that admits gets but sends no block while the flag is set. Its probes then report `held_commit_id`.
+fn start_holding_node(held_commit_id: CommitId) -> (MockNode, Arc<AtomicBool>) {
+    let is_holding = Arc::new(AtomicBool::new(false));
+    let flag = is_holding.clone();
+    let node = MockNode::start(move |request| match request {
+        _ if !flag.load(Ordering::SeqCst) => serve_hits(request),
+        Request::Get { batch, .. } => vec![create_admission(batch)],
+        Request::Probe { batch, purpose: Purpose::Restore } => serve_probe(batch, Duration::ZERO, |key| {
+            Some(Commit { id: held_commit_id, ..create_commit(key) })
+        }),
+        // A recheck would erase the copies of other commits.
+        Request::Probe { .. } => Vec::new(),
+        _ => serve_hits(request),
+    });
+    (node, is_holding)
+}
+
+#[test]
+fn waiting_get_is_cancelled_once_another_restore_has_cached_its_blocks() {
+    let (node, is_holding) = start_holding_node(CommitId(1));
+    let (client, _directory) = connect_with_copies(&node);
+    is_holding.store(true, Ordering::SeqCst);
+    std::thread::scope(|scope| {
+        let waiting_restore = scope.spawn(|| restore_sources(&client, 5));
+        wait_until(|| count_block_requests(&node, 4) == [0, 0, 1]);
+        is_holding.store(false, Ordering::SeqCst);
+        wait_until(|| restore_sources(&client, 5) == [BlockSource::HostCache; 5]);
+        assert_eq!(waiting_restore.join().unwrap(), [BlockSource::HostCache; 5]);
+    });
+    wait_until(|| node.count_requests(|request| matches!(request, Request::Cancel { .. })) == 1);
+}
+
+#[test]
+fn copy_of_an_earlier_commit_cancels_only_one_get() {
+    let (node, is_holding) = start_holding_node(CommitId(2));
+    let (client, _directory) = connect_with_copies(&node);
+    let probed_get_count = count_block_requests(&node, 0)[1];
+    is_holding.store(true, Ordering::SeqCst);
+    let outcome = client.restore(&create_keys(1), &mut [0; BLOCK_BYTES], Duration::from_secs(2)).unwrap();
+    assert_eq!(outcome.blocks[0].reason, Reason::Deadline);
+    assert_eq!(count_block_requests(&node, 0)[1], probed_get_count + 2);
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kvfence_client::KeyChain;
 use kvfence_client::state::CallId;
 use kvfence_core::acceptance::LeaseEvidence;
 use kvfence_core::message::Commit;
@@ -14,6 +15,7 @@ use crate::context::Context;
 use crate::fault::Defect;
 use crate::host_cache::Slot;
 use crate::message::ClientMessage;
+use crate::network::HostId;
 
 /// The rate at which a client copies and hashes cached blocks, with all its threads.
 const COPY_BYTES_PER_SECOND: f64 = 16e9;
@@ -22,6 +24,18 @@ const CHECK_TIME: Duration = Duration::from_micros(100);
 /// The mean time between a client's rounds of rechecks, and the time after which a copy is due.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
 const RECHECK_AGE: Duration = Duration::from_secs(20);
+
+/// Whether `host` has a copy of block `index` of `keys` under `epoch`.
+pub(super) fn has_copy(host: HostId, keys: &KeyChain, index: usize, epoch: Epoch, context: &Context) -> bool {
+    context.host_caches[&host].iter_slots(&keys.keys()[index]).any(|slot| {
+        let is_own_namespace = slot.namespace == *keys.identity().namespace();
+        slot.block.is_some_and(|block| match context.settings.defect {
+            Some(Defect::TrustCachedCommit) => is_own_namespace,
+            Some(Defect::ShareCacheAcrossTenants) => true,
+            _ => is_own_namespace && block.grant.epoch == epoch,
+        })
+    })
+}
 
 impl Client {
     /// Returns the cached payload of a call's block, and the commit to check it against.
@@ -58,18 +72,10 @@ impl Client {
 
     pub(super) fn check_cache(&mut self, call: CallId, blocks: &[(usize, Epoch)], context: &mut Context) {
         let Some(keys) = self.calls.get(&call).map(|call| &call.request.keys) else { return };
-        let (cache, defect) = (&context.host_caches[&self.host], context.settings.defect);
-        let has_copy = |index: usize, epoch: Epoch| {
-            cache.iter_slots(&keys.keys()[index]).any(|slot| {
-                let is_own_namespace = slot.namespace == *keys.identity().namespace();
-                slot.block.is_some_and(|block| match defect {
-                    Some(Defect::TrustCachedCommit) => is_own_namespace,
-                    Some(Defect::ShareCacheAcrossTenants) => true,
-                    _ => is_own_namespace && block.grant.epoch == epoch,
-                })
-            })
-        };
-        let results: Vec<_> = blocks.iter().map(|&(index, epoch)| (index, has_copy(index, epoch))).collect();
+        let results: Vec<_> = blocks
+            .iter()
+            .map(|&(index, epoch)| (index, has_copy(self.host, keys, index, epoch, context)))
+            .collect();
         self.state.handle_cache_check(context.network.read_clock(self.host), call, &results);
     }
 

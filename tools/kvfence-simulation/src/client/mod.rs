@@ -152,6 +152,9 @@ impl Client {
                 }
                 self.send_request(connection, request_id, request, context);
             }
+            Action::Withdraw { connection, request_id, epoch } => {
+                self.withdraw_get(connection, request_id, epoch, context)
+            }
             Action::Upload { connection, call, index, reservation } => {
                 self.queue_upload(connection, call, index, reservation, context)
             }

@@ -8,10 +8,12 @@ use kvfence_client::state::{CallId, ConnectionId, RingOffer, Targets};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, Purpose, Reply, Request, ReservationId, Response};
+use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use rand::Rng;
 
 use super::Client;
+use super::cache::has_copy;
 use crate::checker::{Payload, generate_payload};
 use crate::context::Context;
 use crate::fault::Defect;
@@ -136,6 +138,25 @@ impl Client {
         }
         self.forged_commits.extend(forged_commits.map(|commits| ((id, request_id), commits)));
         context.network.write_frame(socket, Frame::Request(request_id, request));
+    }
+
+    pub(super) fn withdraw_get(
+        &mut self,
+        id: ConnectionId,
+        request_id: u64,
+        epoch: Epoch,
+        context: &mut Context,
+    ) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let is_cached = |(call, _): &(CallId, _), index| {
+            self.calls
+                .get(call)
+                .is_some_and(|call| has_copy(self.host, &call.request.keys, index, epoch, context))
+        };
+        if connection.targets.withdraw_get(request_id, is_cached) {
+            context.count_event("withdrawn gets");
+            self.state.handle_withdrawn(context.network.read_clock(self.host), id, request_id);
+        }
     }
 
     pub(super) fn queue_upload(

@@ -9,7 +9,7 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::message::{Request, ReservationId};
 use kvfence_core::time::Timestamp;
 
-use super::super::action::{ConnectionId, NodeId, Notice};
+use super::super::action::{Action, ConnectionId, NodeId, Notice};
 use super::super::breaker::CircuitBreaker;
 use super::super::call::Call;
 use super::super::pool::ClosedConnection;
@@ -71,6 +71,20 @@ impl State {
         });
     }
 
+    /// Handles an `Action::Withdraw` whose get can no longer touch the caller's memory.
+    pub fn handle_withdrawn(&mut self, now: Timestamp, id: ConnectionId, request_id: u64) {
+        self.process_event(now, |state| {
+            let request = state.pool.find_open(id).and_then(|(_, table)| table.find_request(request_id));
+            let Some((call, indexes)) = request.and_then(|request| request.pending.list_blocks()) else {
+                return;
+            };
+            state.pool.cancel_get(id, request_id);
+            state.update_restore(call, |restore, context| {
+                restore.handle_withdrawn((id, request_id), indexes, context)
+            });
+        });
+    }
+
     /// Handles the end of an `Action::Upload`. `checksum` is `None` unless the whole block was sent.
     pub fn handle_uploaded(
         &mut self,
@@ -118,7 +132,8 @@ impl State {
         self.lose_blocks(blocks, reason, true);
     }
 
-    /// Ends the prefix at each get of the connection that a busy node has left waiting for too long.
+    /// Ends the prefix at each get of the connection that a busy node has left waiting for too long. Offers the
+    /// other waiting gets to the host cache, which another restore may have filled.
     fn review_gets(&mut self, id: ConnectionId) {
         let Some((node, table)) = self.pool.find_open(id) else { return };
         let (mut longest_age, mut overdue_gets) = (Duration::ZERO, Vec::new());
@@ -131,6 +146,9 @@ impl State {
                 }
                 if restore.is_get_overdue(get, request.sent_at, self.now) {
                     overdue_gets.push((request_id, request.pending.list_blocks()));
+                } else if restore.may_withdraw(get) {
+                    let epoch = self.pool.get_epoch(node);
+                    self.actions.push_back(Action::Withdraw { connection: id, request_id, epoch });
                 }
             }
         }
