@@ -45,31 +45,3 @@ impl Popularity {
         (self.0 - convert_to_half_lives(now)).exp2()
     }
 }
-
-/// [`Burst`] decays this many times as fast as [`Popularity`], so it halves in 250 ms.
-const BURST_TIME_FACTOR: u32 = 120;
-/// The standard deviations that are subtracted from a burst's count. Up to 4 uses at once then count for nothing.
-const BURST_DEVIATION_COUNT: f64 = 2.0;
-
-/// The uses of the last fraction of a second. [`Popularity`] would take tens of uses to admit a block that has
-/// suddenly become hot, and each of them is a host that must fetch the block again.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Burst(Popularity);
-
-fn convert_to_burst_time(time: Timestamp) -> Timestamp {
-    Timestamp::from_origin(time.duration_since(Timestamp::ZERO).saturating_mul(BURST_TIME_FACTOR))
-}
-
-impl Burst {
-    /// Adds one use at `now`.
-    pub fn record_use(&mut self, now: Timestamp) {
-        self.0.record_use(convert_to_burst_time(now));
-    }
-
-    /// Returns a lower confidence bound of the [`Popularity::compute_value`] that the current rate would reach.
-    pub fn compute_value(self, now: Timestamp) -> u32 {
-        let use_count = self.0.compute_use_count(convert_to_burst_time(now));
-        let lower_bound = use_count - BURST_DEVIATION_COUNT * use_count.sqrt();
-        (lower_bound * f64::from(BURST_TIME_FACTOR * POPULARITY_PER_USE)) as u32
-    }
-}

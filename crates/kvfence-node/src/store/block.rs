@@ -11,7 +11,7 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::membership::subtract_drift_margin;
 use kvfence_core::message::{Commit, CommitId};
-use kvfence_core::popularity::{Burst, Popularity};
+use kvfence_core::popularity::Popularity;
 use kvfence_core::time::Timestamp;
 
 use super::age::AgeOrigin;
@@ -39,7 +39,6 @@ pub struct CommittedBlock {
     // These fields change only under the store's lock. A mutex would add 16 bytes to each block.
     pub(super) first_child: AtomicCell<FirstChild>,
     pub(super) popularity: AtomicCell<Popularity>,
-    pub(super) burst: AtomicCell<Burst>,
     /// Only the index changes it, because it orders the blocks by it.
     pub(super) age_origin: AtomicCell<AgeOrigin>,
 }
@@ -61,11 +60,9 @@ impl CommittedBlock {
     }
 
     pub(super) fn record_restore(&self, now: Timestamp) {
-        let (mut popularity, mut burst) = (self.popularity.load(), self.burst.load());
+        let mut popularity = self.popularity.load();
         popularity.record_use(now);
-        burst.record_use(now);
         self.popularity.store(popularity);
-        self.burst.store(burst);
     }
 
     pub(super) fn is_expired(&self, max_age: Option<Duration>, now: Timestamp) -> bool {
@@ -77,7 +74,7 @@ impl CommittedBlock {
         Commit {
             id: self.commit_id,
             checksum: self.checksum,
-            popularity: self.popularity.load().compute_value(now).max(self.burst.load().compute_value(now)),
+            popularity: self.popularity.load().compute_value(now),
             remaining_age: remaining_age.map(subtract_drift_margin),
         }
     }

@@ -206,7 +206,6 @@ impl BlockStore {
             placement_hash: metadata.placement_hash,
             first_child: metadata.first_child.or(key_state.first_child).into(),
             popularity: Popularity::from_value(metadata.popularity, now).into(),
-            burst: Default::default(),
             age_origin: key_state.inherited_origin.into_iter().fold(age_origin, Ord::min).into(),
         };
         state.record_commit(claim.id, &block);
