@@ -79,7 +79,7 @@ pub enum Symptom {
     Bandwidth,
 }
 
-/// A reason for other clients to check a node themselves. No client avoids a node on advice alone.
+/// What a 0.2.0 client reports about a slow node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Advice {
     /// The node's epoch.
@@ -137,7 +137,7 @@ pub enum Request {
     /// A membership message from another node, which needs `Rights::Member`. Answered by
     /// [`Reply::Peer`], also by a fenced node.
     Peer(PeerRequest),
-    /// Asks the node to pass [`Reply::Advice`] on to its clients. No answer.
+    /// Sent only by 0.2.0 clients, and ignored. No answer.
     Advise(Advice),
     /// Reports a block that arrived with a wrong checksum. The node hashes its copy again and removes
     /// it if it is damaged, so that the key can be stored anew. No answer.
@@ -205,7 +205,7 @@ pub enum Reply {
     RingChanged,
     /// The answer to a membership message.
     Peer(PeerReply),
-    /// Sent with request id 0 after a client's [`Request::Advise`].
+    /// Sent only by 0.2.0 nodes, with request id 0, and ignored.
     Advice(Advice),
     /// The next blocks for the node that asked; `None` while the sender's ring does not have that node.
     Offer(Option<Offer>),
