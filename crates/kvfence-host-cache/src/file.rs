@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::{has_expired, read_time_ms};
 use crate::layout::{Counter, HEADER_BYTES, Layout};
 use crate::pages::free_file;
-use crate::settings::{MAX_CAPACITY_BYTES, get_user_id};
+use crate::settings::{MAX_CAPACITY_BYTES, get_default_directory, get_user_id};
 
 /// Changes with the layout. Clients of format 2 take a name with their prefix and the extension `new` for a
 /// temporary file. So they count it against their capacity, and remove it 10 s after its last sweep.
@@ -84,9 +84,18 @@ fn check_directory(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Fails for the default directory unless it is on a tmpfs, because the kernel would write the blocks to a disk.
 pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-    check_directory(directory)
+    check_directory(directory)?;
+    if directory == get_default_directory()
+        && i128::from(rustix::fs::statfs(directory)?.f_type) != i128::from(libc::TMPFS_MAGIC)
+    {
+        return Err(io::Error::other(
+            "the default directory is not on a tmpfs; mount one, or set KVFENCE_HOST_CACHE_DIRECTORY",
+        ));
+    }
+    Ok(())
 }
 
 /// Returns this user's complete and temporary files of all formats.

@@ -88,10 +88,14 @@ impl Settings {
 pub fn resolve_directory(directory: Option<PathBuf>) -> io::Result<PathBuf> {
     let directory = directory
         .or_else(|| env::var_os(DIRECTORY_VARIABLE).filter(|text| !text.is_empty()).map(PathBuf::from))
-        .unwrap_or_else(|| format!("/dev/shm/kvfence-{}", get_user_id()).into());
+        .unwrap_or_else(get_default_directory);
     std::path::absolute(&directory).map_err(|error| {
         create_input_error(format!("the host cache directory {directory:?} is invalid: {error}"))
     })
+}
+
+pub(crate) fn get_default_directory() -> PathBuf {
+    format!("/dev/shm/kvfence-{}", get_user_id()).into()
 }
 
 pub(crate) fn get_user_id() -> u32 {

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use kvfence_host_cache::Settings;
+use kvfence_host_cache::{Settings, resolve_directory};
 
 use crate::support::*;
 use crate::worker::{Worker, get_assignment};
@@ -106,6 +106,22 @@ fn memory_limit_of_the_container_sets_the_default_and_stops_growth() {
     write_bytes(usage_files, 0);
     wait_until("growth stops", || count_hits(&cache, &blocks) >= 22 && cache.get_status().problem.is_some());
     assert!(measure_allocated_bytes(&directory) <= 24 * MIB);
+}
+
+#[test]
+fn only_an_explicit_directory_may_be_outside_a_tmpfs() {
+    if get_assignment().is_none() {
+        return run_in_mount_namespace("mount -t ramfs ramfs /dev/shm && unset KVFENCE_HOST_CACHE_DIRECTORY");
+    }
+    let (directory, blocks) = (resolve_directory(None).unwrap(), create_blocks("a", MIB, 1, 1));
+    wait_for_problem(&open_cache(&create_settings(&directory, 8 * MIB)), &blocks[0], "is not on a tmpfs");
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+    let directory = Path::new("/dev/shm/explicit");
+    let cache = open_cache(&create_settings(directory, 8 * MIB));
+    wait_until("a file is created", || {
+        blocks[0].restore(&cache);
+        fs::read_dir(directory).is_ok_and(|entries| entries.count() > 0)
+    });
 }
 
 #[test]
