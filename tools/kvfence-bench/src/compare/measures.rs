@@ -269,3 +269,121 @@ impl<'a> Session<'a> {
         Ok(point)
     }
 }
+
+/// Experiment: takes the variants in random order, and prints the medians and the ratios to the first one.
+pub fn run_experiment(options: &CompareOptions, network: &super::Network, text: &str) -> anyhow::Result<()> {
+    use rand::seq::SliceRandom;
+    kvfence_net::switches::set_all("");
+    network.set_send_buffer_limit(Some(options.peer_send_buffer.0))?;
+    let mut sessions =
+        [Session::start(System::Memcached, options)?, Session::start(System::Kvfence, options)?];
+    let round_count: usize = std::env::var("ROUNDS").map_or(7, |text| text.parse().unwrap());
+    let mut primitive_memory = memmap2::MmapMut::map_anon(2 << 30)?;
+    primitive_memory.advise(memmap2::Advice::HugePage)?;
+    primitive_memory.fill(1);
+    for series in text.split('/') {
+        let mut words = series.split_whitespace();
+        let is_write = words.next() == Some("write");
+        let variants: Vec<_> = words.collect();
+        kvfence_net::switches::set_all("");
+        if !is_write {
+            for session in &mut sessions {
+                session.prefill_prompts()?;
+                for _ in 0..8 {
+                    session.measure_read()?;
+                }
+            }
+        }
+        let mut writers = Vec::new();
+        for session in sessions.iter().filter(|_| is_write) {
+            writers.push(WriterGroup::new(&session.deployment.replay, options.clients.into())?);
+        }
+        let mut results = vec![Vec::new(); variants.len()];
+        eprintln!("measuring");
+        for _ in 0..round_count {
+            let mut order: Vec<_> = (0..variants.len()).collect();
+            order.shuffle(&mut rand::rng());
+            for index in order {
+                let system = usize::from(variants[index] != "memcached");
+                kvfence_net::switches::set_all(variants[index]);
+                let result = if variants[index].starts_with('@') {
+                    measure_primitive(variants[index], &mut primitive_memory)
+                } else if is_write {
+                    let result = writers[system].store_blocks(options.step_duration, usize::MAX)?;
+                    [
+                        result.client_cpu_seconds_per_gb,
+                        result.server_cpu_seconds_per_gb,
+                        result.gb_per_second,
+                        result.success_rate,
+                    ]
+                } else {
+                    let session = &sessions[system];
+                    let report = session.deployment.replay.run_closed_loop(
+                        &session.prompts,
+                        options.clients.into(),
+                        options.step_duration,
+                    )?;
+                    ensure!(report.wrong_hits == 0, "wrong hits");
+                    let report = report.build_report();
+                    [
+                        report.client_cpu_seconds_per_gb,
+                        report.server_cpu_seconds_per_gb.unwrap(),
+                        report.read_gb_per_second,
+                        report.prefix_hit_rate,
+                    ]
+                };
+                results[index].push(result);
+            }
+        }
+        for (variant, rounds) in variants.iter().zip(&results) {
+            let get_quartiles = |get: &dyn Fn(usize) -> f64| {
+                let mut values: Vec<_> = (0..round_count).map(get).collect();
+                values.sort_by(f64::total_cmp);
+                [1, 2, 3].map(|quarter| values[quarter * round_count / 4])
+            };
+            let [client, server, rate, success] =
+                [0, 1, 2, 3].map(|column| get_quartiles(&|round| rounds[round][column])[1]);
+            let [low, ratio, high] = get_quartiles(&|round| rounds[round][0] / results[0][round][0]);
+            println!(
+                "{} {variant:44} client {client:.3} x{ratio:.2} ({low:.2}-{high:.2}) server {server:.3} {rate:.1} GB/s ok {success:.2}",
+                if is_write { "W" } else { "R" }
+            );
+        }
+    }
+    kvfence_net::switches::set_all("");
+    Ok(())
+}
+
+/// Experiment: one thread for each core runs a loop over cold memory.
+fn measure_primitive(name: &str, memory: &mut [u8]) -> [f64; 4] {
+    use kvfence_net::copy::{copy_and_hash, hash_bytes};
+    let (start, start_cpu) = (std::time::Instant::now(), kvfence_replay::cpu::read_own_cpu_seconds());
+    let gigabytes = memory.len() as f64 / 2e9;
+    std::thread::scope(|scope| {
+        for part in memory.chunks_mut((2 << 30) / kvfence_replay::cpu::count_cores()) {
+            scope.spawn(move || {
+                let (source, destination) = part.split_at_mut(part.len() / 2);
+                let mut hasher =
+                    kvfence_core::checksum::BlockHasher::new(&kvfence_core::keys::BlockKey([0; 32]));
+                for (block, target) in source.chunks(2 << 20).zip(destination.chunks_mut(2 << 20)) {
+                    match name.split(',').next().unwrap() {
+                        "@copy" => target.copy_from_slice(block),
+                        "@hash" => hash_bytes(block, &mut hasher),
+                        "@hothash" => (0..8).for_each(|_| hash_bytes(&source[..256 << 10], &mut hasher)),
+                        "@fused" => copy_and_hash(target, block, &mut hasher),
+                        _ => target
+                            .chunks_mut(256 << 10)
+                            .for_each(|piece| copy_and_hash(piece, &source[..256 << 10], &mut hasher)),
+                    }
+                }
+                std::hint::black_box(hasher.finish());
+            });
+        }
+    });
+    [
+        (kvfence_replay::cpu::read_own_cpu_seconds() - start_cpu) / gigabytes,
+        0.0,
+        gigabytes / start.elapsed().as_secs_f64(),
+        1.0,
+    ]
+}
