@@ -113,9 +113,6 @@ impl HostCache {
 
     /// Returns the copy of `cache_key` and `id`, if it is complete and has not reached its maximum age. It writes nothing.
     pub fn find_copy(&self, cache_key: CacheKey<'_>, id: CommitId) -> Option<Reader> {
-        if kvfence_net::switches::get("admit") > 0 {
-            return None;
-        }
         let table = self.find_table(cache_key.namespace)?;
         let slot = table.find_copies(cache_key.to_label()).find(|Slot { record, .. }| {
             record.phase == Phase::Valid && record.commit_id == id.0 && read_time_ms() < record.deadline_ms
@@ -174,9 +171,6 @@ impl HostCache {
         };
         for slot in table.find_copies(label) {
             if slot.record.commit_id == commit.id.0 {
-                if kvfence_net::switches::get("admit") == 1 && slot.record.phase == Phase::Valid {
-                    return Insertion::begin(&self.directory, &table, &slot, record);
-                }
                 return None;
             }
             table.invalidate_slot(&slot);

@@ -43,9 +43,7 @@ pub fn copy_and_hash(destination: &mut [u8], source: &[u8], hasher: &mut BlockHa
 pub fn hash_bytes(source: &[u8], hasher: &mut BlockHasher) {
     #[cfg(target_arch = "x86_64")]
     if source.len() >= x86::MIN_STREAMING_BYTES
-        && let Some(kernel) = Kernel::list_supported()
-            .next()
-            .filter(|kernel| kernel.vector_bits == 256 || crate::switches::get("own") > 0)
+        && let Some(kernel) = Kernel::list_supported().next().filter(|kernel| kernel.vector_bits == 256)
     {
         return kernel.hash(source, hasher);
     }

@@ -29,9 +29,7 @@ impl Kernel {
         let has_wide_multiplier = is_x86_feature_detected!("vpclmulqdq");
         let kernels = [
             (
-                has_wide_multiplier
-                    && is_x86_feature_detected!("avx512f")
-                    && crate::switches::get("narrow") == 0,
+                has_wide_multiplier && is_x86_feature_detected!("avx512f"),
                 Self { vector_bits: 512, fold: fold_512 },
             ),
             (
@@ -91,8 +89,6 @@ macro_rules! define_fold {
             const FACTORS: [[u64; 2]; 4] = [compute_fold_factors(GROUP_BYTES); 4];
             let mut start = [0; GROUP_BYTES / 8];
             start[0] = register;
-            let distance = if destination.is_none() { crate::switches::get("prefetch") } else { 0 };
-            let hint = crate::switches::get("hint");
             // SAFETY: all types are plain bytes, each load and store lies within its array, and a `Group` is aligned.
             // The fence comes before any other access to the destination.
             unsafe {
@@ -105,16 +101,6 @@ macro_rules! define_fold {
                     let target = destination
                         .as_mut()
                         .map(|groups| groups[group_index].0.as_mut_ptr().cast::<$vector>());
-                    if distance > 0 {
-                        for line in 0..4 {
-                            let address = group.as_ptr().wrapping_add(distance + 64 * line).cast();
-                            if hint == 0 {
-                                _mm_prefetch::<_MM_HINT_T0>(address)
-                            } else {
-                                _mm_prefetch::<_MM_HINT_T1>(address)
-                            }
-                        }
-                    }
                     for index in 0..VECTOR_COUNT {
                         let value = $load(group.as_ptr().cast::<$vector>().add(index).cast());
                         if let Some(target) = target {

@@ -95,7 +95,6 @@ async fn connect_target(
 
 async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> Result<Connection, NetError> {
     configure_socket(&stream)?;
-    let mark = crate::low_water_mark::LowWaterMark::new(&stream);
     let (reader, writer) = stream.into_split();
     let (reader, arrival_time) = TimestampedReader::new(reader);
     let mut connection = match &security.tls {
@@ -104,7 +103,6 @@ async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> R
         ),
         None => Connection { receiver: Receiver::new(Box::new(reader)), sender: Sender::from_plain(writer) },
     };
-    connection.receiver.mark = Some(mark);
     connection.receiver.set_arrival_time(arrival_time);
     Ok(connection)
 }

@@ -8,7 +8,6 @@ mod error;
 #[cfg(target_arch = "x86_64")]
 mod fold;
 mod handshake;
-mod low_water_mark;
 pub mod machine_memory;
 pub mod pages;
 mod receiver;
@@ -19,7 +18,6 @@ mod send_queue;
 mod sender;
 mod socket;
 mod splice;
-pub mod switches;
 mod threads;
 mod tls;
 mod token_file;

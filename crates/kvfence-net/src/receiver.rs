@@ -23,7 +23,7 @@ const READ_AHEAD_BYTES: usize = 512;
 const YIELD_INTERVAL_BYTES: usize = 8 << 20;
 
 thread_local! {
-    static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; 4 * SCRATCH_BYTES + 8192].into());
+    static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; SCRATCH_BYTES + READ_AHEAD_BYTES].into());
 }
 
 /// Overwrites the payload that last passed through this thread's scratch buffer.
@@ -51,7 +51,6 @@ pub struct Receiver {
     bytes_since_yield: usize,
     message_limit: usize,
     arrival_time: Option<ArrivalTime>,
-    pub(crate) mark: Option<crate::low_water_mark::LowWaterMark>,
 }
 
 impl Receiver {
@@ -65,7 +64,6 @@ impl Receiver {
             bytes_since_yield: 0,
             message_limit,
             arrival_time: None,
-            mark: None,
         }
     }
 
@@ -131,22 +129,10 @@ impl Receiver {
         consume: &mut impl FnMut(&[u8]),
     ) -> Poll<Result<(), NetError>> {
         SCRATCH.with_borrow_mut(|scratch| {
-            let scratch_bytes = crate::switches::get_kib("scratch", 256);
-            let padding =
-                if crate::switches::get("a") > 0 { scratch.as_ptr().addr().wrapping_neg() % 4096 } else { 0 };
-            let scratch = &mut scratch[padding..];
             let limit =
-                if needed_bytes > scratch_bytes { scratch_bytes } else { needed_bytes + READ_AHEAD_BYTES };
+                if needed_bytes > SCRATCH_BYTES { SCRATCH_BYTES } else { needed_bytes + READ_AHEAD_BYTES };
             let mut target = ReadBuf::new(&mut scratch[..limit]);
-            let result = Pin::new(&mut self.stream).poll_read(context, &mut target);
-            if result.is_pending() {
-                let limit = crate::switches::get_kib(
-                    if self.arrival_time.is_some() { "nodelowat" } else { "rcvlowat" },
-                    0,
-                );
-                self.mark.as_mut().unwrap().prepare_wait(context, self.unread_payload_bytes.min(limit))?;
-            }
-            match ready!(result) {
+            match ready!(Pin::new(&mut self.stream).poll_read(context, &mut target)) {
                 // A TLS peer closed without `close_notify`. Frames have lengths, so that truncates none unnoticed.
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => {}
                 result => result?,
@@ -160,7 +146,6 @@ impl Receiver {
                 consume(payload);
             }
             self.unread_payload_bytes -= payload.len();
-            self.mark.as_mut().unwrap().record_read(self.unread_payload_bytes > 0);
             self.bytes_since_yield += bytes.len();
             self.buffered.extend_from_slice(rest);
             Poll::Ready(Ok(()))

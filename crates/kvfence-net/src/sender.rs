@@ -61,31 +61,16 @@ pub struct Sender {
     stream: Stream,
     queued: Vec<u8>,
     last_request_id: u64,
-    /// Experiment.
-    pub is_corked: bool,
-    options: (usize, usize),
 }
 
 impl Sender {
     /// Writes frames to `stream`.
     pub fn new(stream: Box<dyn AsyncWrite + Send + Unpin>) -> Self {
-        Self {
-            stream: Stream::Layered(stream),
-            queued: Vec::new(),
-            last_request_id: 0,
-            is_corked: false,
-            options: (0, 0),
-        }
+        Self { stream: Stream::Layered(stream), queued: Vec::new(), last_request_id: 0 }
     }
 
     pub(crate) fn from_plain(stream: OwnedWriteHalf) -> Self {
-        Self {
-            stream: Stream::Plain(stream),
-            queued: Vec::new(),
-            last_request_id: 0,
-            is_corked: false,
-            options: (0, 0),
-        }
+        Self { stream: Stream::Plain(stream), queued: Vec::new(), last_request_id: 0 }
     }
 
     /// Whether [`Self::send_by_reference`] may leave references with the kernel. TLS always copies.
@@ -98,9 +83,6 @@ impl Sender {
     /// The kernel then reads the pages of `bytes` at any later time, even after the connection is
     /// closed. The peer receives whatever they hold then, so they must never be written again.
     pub async fn send_by_reference(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        if crate::switches::get("b") > 0 {
-            return self.send_payload(&[bytes]).await;
-        }
         if self.can_send_by_reference() && !bytes.is_empty() {
             self.send_corked(&[]).await?;
         }
@@ -161,21 +143,7 @@ impl Sender {
         context: &mut Context<'_>,
         pieces: impl Iterator<Item = &'a [u8]> + Clone,
     ) -> Poll<io::Result<usize>> {
-        self.poll_send(context, pieces, if self.is_corked { SendFlags::MORE } else { SendFlags::empty() })
-    }
-
-    /// Experiment.
-    pub fn apply_switches(&mut self) {
-        use crate::switches::*;
-        let options = (get_kib("sndbuf", 256), get_kib("lowat", 256));
-        if let Stream::Plain(stream) = &self.stream
-            && self.options != options
-        {
-            let descriptor = std::os::fd::AsRawFd::as_raw_fd(stream.as_ref());
-            set_option(descriptor, libc::SOL_SOCKET, libc::SO_SNDBUFFORCE, options.0);
-            set_option(descriptor, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, options.1);
-            self.options = options;
-        }
+        self.poll_send(context, pieces, SendFlags::empty())
     }
 
     fn poll_send<'a>(

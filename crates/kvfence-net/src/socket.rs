@@ -84,12 +84,7 @@ fn create_listening_socket(address: SocketAddr) -> io::Result<(Socket, SocketAdd
 }
 
 #[allow(unsafe_code, reason = "socket2 does not have these options")]
-pub(crate) fn set_option(
-    socket: &impl AsRawFd,
-    level: libc::c_int,
-    name: libc::c_int,
-    value: libc::c_int,
-) -> io::Result<()> {
+fn set_option(socket: &Socket, level: libc::c_int, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
     let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the descriptor is open, and the kernel only reads the `length` bytes of `value`.
     let result = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) };
@@ -124,7 +119,8 @@ fn shorten_retransmission_timeout(socket: &Socket) {
 /// Linux raises the buffer's limit to fit `SO_RCVLOWAT` and keeps it. `SO_RCVBUF` would end autotuning and is
 /// capped by `rmem_max`.
 fn grow_receive_buffer(stream: &TcpStream) -> io::Result<()> {
-    let set_low_water_mark = |value| set_option(stream, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value);
+    let set_low_water_mark =
+        |value| set_option(&SockRef::from(stream), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value);
     if set_low_water_mark(INITIAL_RECEIVE_WINDOW_BYTES).is_ok() {
         set_low_water_mark(1)?;
     }
@@ -192,11 +188,8 @@ pub struct Connection {
 impl Connection {
     /// Wraps a stream without a handshake.
     pub fn from_stream(stream: TcpStream) -> Self {
-        let mark = crate::low_water_mark::LowWaterMark::new(&stream);
         let (reader, writer) = stream.into_split();
-        let mut receiver = Receiver::new(Box::new(reader));
-        receiver.mark = Some(mark);
-        Self { receiver, sender: Sender::from_plain(writer) }
+        Self { receiver: Receiver::new(Box::new(reader)), sender: Sender::from_plain(writer) }
     }
 
     pub(crate) fn from_tls_stream(

@@ -69,10 +69,7 @@ async fn serve_requests(
     let (host, is_same_host) = (peer.ip(), local.ip() == peer.ip() || peer.ip().to_canonical().is_loopback());
     let _same_host_reader = is_same_host.then(|| node.state.metrics.same_host_readers.insert(local, peer));
     let route = Route { thread_index, host, is_same_host, segment_bytes: send_queue.get_segment_bytes() };
-    let max_write_bytes = std::env::var("WRITE_KIB")
-        .map_or(if is_same_host { MAX_SAME_HOST_WRITE_BYTES } else { MAX_WRITE_BYTES }, |text| {
-            text.parse::<usize>().unwrap() << 10
-        });
+    let max_write_bytes = if is_same_host { MAX_SAME_HOST_WRITE_BYTES } else { MAX_WRITE_BYTES };
     let config = SessionConfig {
         claims: claims.clone(),
         route,

@@ -179,9 +179,6 @@ pub fn run_compare(options: CompareOptions) -> anyhow::Result<ExitCode> {
     options.validate()?;
     kvfence_net::raise_descriptor_limit();
     let network = Network::isolate()?;
-    if let Ok(text) = std::env::var("EXPERIMENT") {
-        return measures::run_experiment(&options, &network, &text).map(|()| ExitCode::SUCCESS);
-    }
     let mut comparison = Comparison::new(&options, network.is_isolated());
     for &system in System::value_variants() {
         if !options.systems.is_empty() && !options.systems.contains(&system) {

@@ -83,9 +83,7 @@ impl CallContext {
 
     /// Prepares the memory of block `index` for [`Self::write_piece`], and returns its hasher.
     pub(super) fn begin_block(&self, index: usize) -> BlockHasher {
-        if kvfence_net::switches::get("noprefault") == 0 {
-            self.memory.prefault(self.get_block_range(index));
-        }
+        self.memory.prefault(self.get_block_range(index));
         BlockHasher::new(&self.keys.keys()[index])
     }
 

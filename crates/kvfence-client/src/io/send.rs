@@ -86,21 +86,15 @@ impl Outbox {
     ) -> Result<Option<Checksum>, NetError> {
         let (range, mut hasher) =
             (context.get_block_range(index), BlockHasher::new(&context.keys.keys()[index]));
-        use kvfence_net::switches::*;
-        sender.apply_switches();
-        let (chunk_bytes, is_after) = (get_kib("chunk", 256), get("after") > 0);
-        for start in range.clone().step_by(chunk_bytes) {
-            let chunk = start..range.end.min(start + chunk_bytes);
-            let hash = |pieces: &[&[u8]]| {
-                pieces.iter().filter(|_| !is_after).for_each(|piece| hash_bytes(piece, &mut hasher))
-            };
+        for start in range.clone().step_by(CHUNK_BYTES) {
+            let chunk = start..range.end.min(start + CHUNK_BYTES);
+            let hash = |pieces: &[&[u8]]| pieces.iter().for_each(|piece| hash_bytes(piece, &mut hasher));
             if context.memory.read(chunk.clone(), hash).is_none() {
                 return Ok(None);
             }
             self.queue_frames(sender);
             sender.queue(0, &Request::Data { reservation }, chunk.len());
-            sender.is_corked = get("more") > 0 && chunk.end < range.end;
-            send_chunk(sender, context, chunk, has_progress, is_after.then_some(&mut hasher)).await?;
+            send_chunk(sender, context, chunk, has_progress).await?;
         }
         Ok(Some(hasher.finish()))
     }
@@ -111,22 +105,12 @@ async fn send_chunk(
     context: &CallContext,
     mut chunk: Range<usize>,
     has_progress: &AtomicBool,
-    mut hasher: Option<&mut BlockHasher>,
 ) -> Result<(), NetError> {
     while !chunk.is_empty() {
         let sent = poll_fn(|task_context| {
-            let sent = context.memory.read(chunk.clone(), |pieces| {
-                let result = sender.poll_send_payload(task_context, pieces.iter().copied());
-                if let (std::task::Poll::Ready(Ok(count)), Some(hasher)) = (&result, &mut hasher) {
-                    let mut count = *count;
-                    for piece in pieces {
-                        let piece = &piece[..piece.len().min(count)];
-                        count -= piece.len();
-                        hash_bytes(piece, hasher);
-                    }
-                }
-                result
-            });
+            let sent = context
+                .memory
+                .read(chunk.clone(), |pieces| sender.poll_send_payload(task_context, pieces.iter().copied()));
             sent.unwrap_or_else(|| {
                 sender
                     .poll_send_payload(task_context, [&PADDING[..chunk.len().min(PADDING.len())]].into_iter())
