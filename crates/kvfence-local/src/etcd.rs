@@ -18,8 +18,9 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_PATTERNS: [&str; 3] = [" became ", "sync duration", "slow fdatasync"];
 
-/// Below the kernel's ephemeral range, so that no `bind` to port 0 takes the port of a stopped member.
-static NEXT_PORT: AtomicU16 = AtomicU16::new(23_790);
+/// Below the kernel's ephemeral range, which starts at 16,384 on some machines, so that no `bind` to port 0 takes
+/// the port of a stopped member.
+static NEXT_PORT: AtomicU16 = AtomicU16::new(12_379);
 
 /// Returns a new address for a process that cannot use port 0. Binding it to reserve it would be a race:
 /// a process that another thread is spawning keeps a copy of the listener until its `exec`.
