@@ -73,6 +73,8 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Layout](layout.md) | Which simulators, testbeds and other tools are kept, and why? |
 | [Code review](code-review.md) | Does the code agree with the interfaces that it relies on? |
 | [Test review](test-review.md) | Is each test that changed after 0.2.0 as strict as before, and is the client's new state machine sound? |
+| [Compatibility with 0.2.0](compatibility.md) | Do its examples, files and records still work, and what does the upgrade cost? |
+| [Review of the design and its defaults](release-review.md) | Can a default give a wrong hit or a leak, and is any code dead or repeated? |
 
 ## Measurements
 

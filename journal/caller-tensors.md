@@ -62,6 +62,17 @@ A second model's review checked the fixes against the engines' source. It repeat
 
 The GPU runner of 0.36 has the right order. One GPU runner of 0.33 does not, but the tier needs 0.36, and the other connectors pin the pages of a store.
 
+A third model reviewed these two changes, and the removal of `mrope_position_delta` from streaming updates, against the source of vLLM 0.36 and SGLang. It found no fault.
+
+| Question | Answer |
+|---|---|
+| Is a second `handle_preemptions` in one step harmless? | Yes. The first removes the flushed jobs, and NIXL, Mooncake and MoRIIO have no such hook. |
+| Does another runner of 0.36 zero first? | No. The other CPU runner and the XPU runner inherit the GPU runner's order. |
+| Can zeroing overwrite a running load? | No. The scheduler leaves out the pages of an asynchronous load, and zeroes them if it fails. |
+| Does SGLang put a dropped field back into a rejected request? | It copies only log-probability and expert positions, which it checks against the prompt of one token. Media and diffusion models are refused. |
+| Can a streaming update's options raise in the worker? | No. It ignores `kv_transfer_params` that are no object. |
+| Do the tests fail without the changes? | Yes: 6 of the 15 selected tests, at least one for each change. No real engine ran. |
+
 ## Not covered
 
 Pages are not zeroed for text-only models or in SGLang, where only a model that overflows by itself produces NaN. A quantization with one

@@ -187,6 +187,19 @@ A lower request rate alone does not explain 84.2%, which was the first guess.
 The wait for requests was removed again, because it let a fault that only slows the clients pass. The periods have the fixed durations of 0.2.0, and all short
 scenarios pass with them on an idle machine. They can fail when other work takes most of the CPU time.
 
+A later run varied only the request rate of the short forms, with three seeds:
+
+| Requests a second of each thread | `node-crash`: hit rate after the start (floor 85%) | `purge`: cached hits before the purges (floor 100) |
+|---|---|---|
+| 50, the default | 96.1 to 98.5% | 948 to 1,397 |
+| 25 | 92.6 to 94.6% | 207 to 416 |
+| 10 | 68.3 to 74.3% | 10 to 46 |
+
+Prompts are replaced by the clock, so fewer requests mean fewer uses of each. A cached hit needs a store and a restore before it, so that count falls with about the square
+of the rate. A fifth of the calls explains the failure of `purge` by itself, and `node-crash` also needed the lost lease. Pinned to 2 cores of a virtual machine, 20 runs
+passed, with at least 95.9% and 470. One more did not start, because a node's port 23,791 was in use. An ephemeral range from 16,384 is the likely cause, so the
+harness's fixed ports are now below that.
+
 ## Not covered
 
 - Frozen and drifting clocks, which only the simulation has.

@@ -99,3 +99,30 @@ A second model reviewed the changes after 495c21d, and the adapters' changed tes
 | vLLM: zeroed pages | **It missed a wrong hit**, because the simulation calls the hooks in the GPU runner's order. A new test has the CPU runner's. |
 
 The changes to the link's rate estimate and to the ping interval in 74f2942 came without a test of their own.
+
+## Restored tests
+
+A third model, which wrote none of the changes, restored what the sections above list as less strict.
+
+| Test | Change |
+|---|---|
+| Lossy node | It ran without an allowed readmission only at the peak. It now also does at a tenth of the peak, where b7e39fb had allowed four: no breaker closes in 600 s. |
+| Load at a tenth of the peak | Restored for slow and delayed nodes, with the limits of the peak's tests. Without advice a client learns only from its own requests, so the periods are ten times as long and have as many requests. |
+| Faults in a ring of 48 | A slow and a paused node run by default again |
+| `index_memory` | 400 bytes again. It measured 411. Removing padding from the policy's slots gave 404. The test also filled the store's queue of recent commits, 384 KiB that a node empties; it now empties it too, and measures 393. |
+| The epoch rule in load-only runs | One rule for all runs, see below |
+| `ReserveUnsplit` | It has had a golden frame since fb84727 |
+
+**The restored load found a fault.** With one node at 1 MB/s, 39 breakers closed in 600 s, and 22 with host caches. They were those of healthy nodes. Such a node copied its
+substitute blocks to the slow one, and took that queue for its own link's: it estimated 0.5 MB/s for a link of 390 MB/s. At the peak, its other traffic hid that.
+
+For the epoch rule, these options were considered:
+
+| Option | Result |
+|---|---|
+| Limit the untraced blocks to the node's count of received moves | No: moved blocks without a hit leave room for wrong ones |
+| Fail every run with a move | No: joins and drains could not be checked on other machines |
+| Nodes log each received block at the trace level, and loads record their blocks' checksums | Chosen. A checksum names one attempt's bytes, so the rule is the same as with proxies. A lost log line can only add a violation. |
+
+The logs are the nodes' own, so unlike a proxy they would not show a node that reports a false lease. They do show one that keeps its blocks across epochs. The polling of
+move counters and the weaker rule are deleted, and their unit test is replaced by one of logged moves. In a test with a drain, the check fails without one node's log.
