@@ -60,10 +60,14 @@ async fn connect_target(
     address: String,
     security: ClientSecurity,
 ) -> Result<Connection, NetError> {
-    let stream = open_stream(target).await?;
+    let mut stream = open_stream(target).await?;
     limit_same_host_send_buffer(&stream)?;
     let mut connection = match &security.tls {
-        Some(tls) => Connection::from_tls_stream(tls.connect(&address, stream).await.map_err(NetError::Tls)?),
+        Some(tls) => {
+let session = tls.connect(&address, &mut stream).await.map_err(NetError::Tls)?;
+let (reader, writer) = stream.into_split();
+Connection::from_tls_session(session, Box::new(reader), writer)
+}
         None => Connection::from_stream(stream),
     };
     let (client_nonce, token) = (rand::random(), security.get_token());
@@ -95,12 +99,13 @@ async fn connect_target(
 
 async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> Result<Connection, NetError> {
     configure_socket(&stream)?;
-    let (reader, writer) = stream.into_split();
-    let (reader, arrival_time) = TimestampedReader::new(reader);
+    let (reader, mut writer) = stream.into_split();
+    let (mut reader, arrival_time) = TimestampedReader::new(reader);
     let mut connection = match &security.tls {
-        Some(tls) => Connection::from_tls_stream(
-            tls.accept(tokio::io::join(reader, writer)).await.map_err(NetError::Tls)?,
-        ),
+        Some(tls) => {
+let session = tls.accept(tokio::io::join(&mut reader, &mut writer)).await.map_err(NetError::Tls)?;
+Connection::from_tls_session(session, Box::new(reader), writer)
+}
         None => Connection { receiver: Receiver::new(Box::new(reader)), sender: Sender::from_plain(writer) },
     };
     connection.receiver.set_arrival_time(arrival_time);

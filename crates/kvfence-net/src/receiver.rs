@@ -3,7 +3,6 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
-use std::io::ErrorKind;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -15,6 +14,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 
 use crate::NetError;
 use crate::arrival::ArrivalTime;
+use crate::tls_stream::{RECORD_BYTES, TlsReader};
 
 const SCRATCH_BYTES: usize = 256 << 10;
 /// Each read asks for this much beyond the current frame, so the next header needs no system call.
@@ -23,7 +23,7 @@ const READ_AHEAD_BYTES: usize = 512;
 const YIELD_INTERVAL_BYTES: usize = 8 << 20;
 
 thread_local! {
-    static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; SCRATCH_BYTES + READ_AHEAD_BYTES].into());
+    static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; SCRATCH_BYTES + READ_AHEAD_BYTES + RECORD_BYTES].into());
 }
 
 /// Overwrites the payload that last passed through this thread's scratch buffer.
@@ -42,9 +42,14 @@ pub struct Frame<M> {
     pub payload_bytes: usize,
 }
 
+enum Stream {
+    Plain(Box<dyn AsyncRead + Send + Unpin>),
+    Tls(TlsReader),
+}
+
 /// The reading half of a connection. Its futures can be dropped and created again without loss.
 pub struct Receiver {
-    stream: Box<dyn AsyncRead + Send + Unpin>,
+    stream: Stream,
     /// Bytes that were read but not yet consumed.
     buffered: Vec<u8>,
     unread_payload_bytes: usize,
@@ -56,6 +61,14 @@ pub struct Receiver {
 impl Receiver {
     /// Reads frames from `stream`.
     pub fn new(stream: Box<dyn AsyncRead + Send + Unpin>) -> Self {
+        Self::from_stream(Stream::Plain(stream))
+    }
+
+    pub(crate) fn from_tls(reader: TlsReader) -> Self {
+        Self::from_stream(Stream::Tls(reader))
+    }
+
+    fn from_stream(stream: Stream) -> Self {
         let message_limit = MAX_REQUEST_BYTES;
         Self {
             stream,
@@ -131,23 +144,28 @@ impl Receiver {
         SCRATCH.with_borrow_mut(|scratch| {
             let limit =
                 if needed_bytes > SCRATCH_BYTES { SCRATCH_BYTES } else { needed_bytes + READ_AHEAD_BYTES };
-            let mut target = ReadBuf::new(&mut scratch[..limit]);
-            match ready!(Pin::new(&mut self.stream).poll_read(context, &mut target)) {
-                // A TLS peer closed without `close_notify`. Frames have lengths, so that truncates none unnoticed.
-                Err(error) if error.kind() == ErrorKind::UnexpectedEof => {}
-                result => result?,
-            }
-            let bytes = target.filled();
-            if bytes.is_empty() {
+            let mut distribute = |bytes: &[u8]| {
+                let (payload, rest) = bytes.split_at(bytes.len().min(self.unread_payload_bytes));
+                if !payload.is_empty() {
+                    consume(payload);
+                }
+                self.unread_payload_bytes -= payload.len();
+                self.buffered.extend_from_slice(rest);
+            };
+            let byte_count = match &mut self.stream {
+                Stream::Plain(stream) => {
+                    let mut target = ReadBuf::new(&mut scratch[..limit]);
+                    ready!(Pin::new(stream).poll_read(context, &mut target))?;
+                    distribute(target.filled());
+                    target.filled().len()
+                }
+                // The next header is readable only together with the rest of its record.
+                Stream::Tls(reader) => ready!(reader.poll_read(context, &mut scratch[..(limit + RECORD_BYTES).min(crate::tls_stream::sw("R", 1000) << 10)], &mut distribute))?,
+            };
+            if byte_count == 0 {
                 return Poll::Ready(Err(NetError::Closed));
             }
-            let (payload, rest) = bytes.split_at(bytes.len().min(self.unread_payload_bytes));
-            if !payload.is_empty() {
-                consume(payload);
-            }
-            self.unread_payload_bytes -= payload.len();
-            self.bytes_since_yield += bytes.len();
-            self.buffered.extend_from_slice(rest);
+            self.bytes_since_yield += byte_count;
             Poll::Ready(Ok(()))
         })
     }

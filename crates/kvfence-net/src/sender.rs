@@ -43,6 +43,11 @@ impl Stream {
             Self::Plain(stream) => (*stream).as_ref(),
             Self::Layered(stream) => return Pin::new(stream).poll_write_vectored(context, slices),
         };
+        poll_send_slices(stream, context, slices, flags)
+    }
+}
+
+pub(crate) fn poll_send_slices(stream: &TcpStream, context: &mut Context<'_>, slices: &[IoSlice<'_>], flags: SendFlags) -> Poll<io::Result<usize>> {
         loop {
             ready!(stream.poll_write_ready(context))?;
             let send = || {
@@ -53,7 +58,6 @@ impl Stream {
                 result => return Poll::Ready(result),
             }
         }
-    }
 }
 
 /// The writing half of a connection.

@@ -10,10 +10,11 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::AsyncRead;
+use tokio::net::tcp::OwnedWriteHalf;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio_rustls::TlsStream;
 
+use crate::tls_stream::split_session;
 use crate::{NetError, Receiver, Sender, ServerSecurity};
 
 const LISTEN_BACKLOG: i32 = 4096;
@@ -192,11 +193,9 @@ impl Connection {
         Self { receiver: Receiver::new(Box::new(reader)), sender: Sender::from_plain(writer) }
     }
 
-    pub(crate) fn from_tls_stream(
-        stream: TlsStream<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>,
-    ) -> Self {
-        let (reader, writer) = tokio::io::split(stream);
-        Self { receiver: Receiver::new(Box::new(reader)), sender: Sender::new(Box::new(writer)) }
+    pub(crate) fn from_tls_session(session: rustls::Connection, reader: Box<dyn AsyncRead + Send + Unpin>, writer: OwnedWriteHalf) -> Self {
+        let (reader, writer) = split_session(session, reader, writer);
+        Self { receiver: Receiver::from_tls(reader), sender: Sender::new(Box::new(writer)) }
     }
 
     /// Sends `request` and returns its one response, skipping frames that answer anything else.

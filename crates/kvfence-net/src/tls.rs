@@ -8,17 +8,9 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::watched::{Watched, describe_truncation, read_file};
-
-/// The encrypted bytes that may wait for the socket. A data frame of 256 KiB then leaves in one system call instead of
-/// five, which saves about a tenth of the CPU time. See `journal/tls-cost.md`.
-const SEND_BUFFER_BYTES: usize = 264 << 10;
-
-fn set_send_buffer_limit<Side>(connection: &mut rustls::ConnectionCommon<Side>) {
-    connection.set_buffer_limit(Some(SEND_BUFFER_BYTES));
-}
 
 fn describe_error(path: &Path, error: impl fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidInput, format!("cannot use TLS file {}: {error}", path.display()))
@@ -106,13 +98,11 @@ impl ClientTls {
         Ok(Self { config, server_name: server_name.map(parse_server_name).transpose()? })
     }
 
-    pub(crate) async fn connect(&self, address: &str, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+    /// Runs the handshake on `stream` and returns the established session.
+    pub(crate) async fn connect(&self, address: &str, stream: &mut TcpStream) -> io::Result<rustls::Connection> {
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
         let name = self.server_name.clone().map_or_else(|| parse_server_name(host), Ok)?;
-        Ok(TlsConnector::from(self.config.get())
-            .connect_with(name, stream, |connection| set_send_buffer_limit(connection))
-            .await?
-            .into())
+        Ok(TlsConnector::from(self.config.get()).connect(name, stream).await?.into_inner().1.into())
     }
 }
 
@@ -135,14 +125,9 @@ impl ServerTls {
         .map(Self)
     }
 
-    pub(crate) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
-        &self,
-        stream: S,
-    ) -> io::Result<TlsStream<S>> {
-        Ok(TlsAcceptor::from(self.0.get().config.clone())
-            .accept_with(stream, |connection| set_send_buffer_limit(connection))
-            .await?
-            .into())
+    /// Runs the handshake on `stream` and returns the established session.
+    pub(crate) async fn accept(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<rustls::Connection> {
+        Ok(TlsAcceptor::from(self.0.get().config.clone()).accept(stream).await?.into_inner().1.into())
     }
 }
 
