@@ -60,13 +60,13 @@ async fn connect_target(
     address: String,
     security: ClientSecurity,
 ) -> Result<Connection, NetError> {
-    let mut stream = open_stream(target).await?;
+    let stream = open_stream(target).await?;
     limit_same_host_send_buffer(&stream)?;
     let mut connection = match &security.tls {
         Some(tls) => {
-let session = tls.connect(&address, &mut stream).await.map_err(NetError::Tls)?;
+let session = tls.connect(&address).map_err(NetError::Tls)?;
 let (reader, writer) = stream.into_split();
-Connection::from_tls_session(session, Box::new(reader), writer)
+Connection::from_tls_session(session, Box::new(reader), writer).await?
 }
         None => Connection::from_stream(stream),
     };
@@ -99,12 +99,12 @@ Connection::from_tls_session(session, Box::new(reader), writer)
 
 async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> Result<Connection, NetError> {
     configure_socket(&stream)?;
-    let (reader, mut writer) = stream.into_split();
-    let (mut reader, arrival_time) = TimestampedReader::new(reader);
+    let (reader, writer) = stream.into_split();
+    let (reader, arrival_time) = TimestampedReader::new(reader);
     let mut connection = match &security.tls {
         Some(tls) => {
-let session = tls.accept(tokio::io::join(&mut reader, &mut writer)).await.map_err(NetError::Tls)?;
-Connection::from_tls_session(session, Box::new(reader), writer)
+let session = tls.accept().map_err(NetError::Tls)?;
+Connection::from_tls_session(session, Box::new(reader), writer).await?
 }
         None => Connection { receiver: Receiver::new(Box::new(reader)), sender: Sender::from_plain(writer) },
     };

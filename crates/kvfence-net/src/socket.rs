@@ -14,7 +14,7 @@ use tokio::io::AsyncRead;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::net::{TcpSocket, TcpStream};
 
-use crate::tls_stream::split_session;
+use crate::tls_stream::{Endpoint, run_handshake};
 use crate::{NetError, Receiver, Sender, ServerSecurity};
 
 const LISTEN_BACKLOG: i32 = 4096;
@@ -193,9 +193,9 @@ impl Connection {
         Self { receiver: Receiver::new(Box::new(reader)), sender: Sender::from_plain(writer) }
     }
 
-    pub(crate) fn from_tls_session(session: rustls::Connection, reader: Box<dyn AsyncRead + Send + Unpin>, writer: OwnedWriteHalf) -> Self {
-        let (reader, writer) = split_session(session, reader, writer);
-        Self { receiver: Receiver::from_tls(reader), sender: Sender::new(Box::new(writer)) }
+    pub(crate) async fn from_tls_session(session: Endpoint, reader: Box<dyn AsyncRead + Send + Unpin>, writer: OwnedWriteHalf) -> Result<Self, NetError> {
+        let (reader, writer) = run_handshake(session, reader, writer).await.map_err(NetError::Tls)?;
+        Ok(Self { receiver: Receiver::from_tls(reader), sender: Sender::new(Box::new(writer)) })
     }
 
     /// Sends `request` and returns its one response, skipping frames that answer anything else.

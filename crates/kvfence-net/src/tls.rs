@@ -6,10 +6,8 @@ use std::{fmt, io};
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::tls_stream::Endpoint;
 use crate::watched::{Watched, describe_truncation, read_file};
 
 fn describe_error(path: &Path, error: impl fmt::Display) -> io::Error {
@@ -35,10 +33,8 @@ fn load_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
 
 /// Returns the default algorithms with AES-128-GCM first, which is the fastest of them.
 fn create_provider() -> Arc<rustls::crypto::CryptoProvider> {
-    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
-    provider
-        .cipher_suites
-        .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    let mut provider = rustls_aws_lc_rs::DEFAULT_TLS13_PROVIDER;
+    provider.tls13_cipher_suites = vec![rustls_aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256].into();
     Arc::new(provider)
 }
 
@@ -47,11 +43,7 @@ fn load_client_config(authority_file: &Path) -> io::Result<rustls::ClientConfig>
     for certificate in load_certificates(authority_file)? {
         roots.add(certificate).map_err(|error| describe_error(authority_file, error))?;
     }
-    Ok(rustls::ClientConfig::builder_with_provider(create_provider())
-        .with_safe_default_protocol_versions()
-        .map_err(io::Error::other)?
-        .with_root_certificates(roots)
-        .with_no_client_auth())
+    rustls::ClientConfig::builder(create_provider()).with_root_certificates(roots).with_no_client_auth().map_err(io::Error::other)
 }
 
 struct ServerConfig {
@@ -73,11 +65,9 @@ fn load_server_config(
     }
     let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_file)?);
     let key = key.map_err(|error| describe_error(key_file, error))?;
-    let config = rustls::ServerConfig::builder_with_provider(create_provider())
-        .with_safe_default_protocol_versions()
-        .map_err(io::Error::other)?
+    let config = rustls::ServerConfig::builder(create_provider())
         .with_no_client_auth()
-        .with_single_cert(chain, key)
+        .with_single_cert(Arc::new(rustls::crypto::Identity::from_cert_chain(chain).map_err(io::Error::other)?), key)
         .map_err(|error| describe_error(certificate_file, error))?;
     Ok(ServerConfig { config: Arc::new(config), chain_length })
 }
@@ -99,10 +89,11 @@ impl ClientTls {
     }
 
     /// Runs the handshake on `stream` and returns the established session.
-    pub(crate) async fn connect(&self, address: &str, stream: &mut TcpStream) -> io::Result<rustls::Connection> {
+    pub(crate) fn connect(&self, address: &str) -> io::Result<Endpoint> {
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
         let name = self.server_name.clone().map_or_else(|| parse_server_name(host), Ok)?;
-        Ok(TlsConnector::from(self.config.get()).connect(name, stream).await?.into_inner().1.into())
+        let mut hello = Vec::new();
+Ok(Endpoint::Client(self.config.get().connect(name).build(&mut hello).map_err(io::Error::other)?, hello))
     }
 }
 
@@ -126,8 +117,8 @@ impl ServerTls {
     }
 
     /// Runs the handshake on `stream` and returns the established session.
-    pub(crate) async fn accept(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<rustls::Connection> {
-        Ok(TlsAcceptor::from(self.0.get().config.clone()).accept(stream).await?.into_inner().1.into())
+    pub(crate) fn accept(&self) -> io::Result<Endpoint> {
+        rustls::Connection::<rustls::ServerSide, rustls::Tcp>::new(self.0.get().config.clone()).map(Endpoint::Server).map_err(io::Error::other)
     }
 }
 

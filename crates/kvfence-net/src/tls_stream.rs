@@ -1,127 +1,147 @@
-//! Moves the records of an established TLS connection between rustls and the socket, many in each system call.
-//!
-//! tokio-rustls, which runs the handshake, would read 4 KiB at a time and copy each record once more. See
-//! `journal/tls-cost.md`.
+//! Drives rustls 0.24: the handshake, and then many records in each system call.
 
-use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 
 use rustix::net::SendFlags;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use rustls::{ClientSide, Connection, ServerSide, SideData, SliceInput, Tcp};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::tcp::OwnedWriteHalf;
 
 use crate::sender::poll_send_slices;
 
-/// The size on the wire of a TLS 1.3 record with 16 KiB of plaintext.
 pub(crate) const RECORD_BYTES: usize = (16 << 10) + 22;
-/// The most plaintext that is encrypted at once, and so the most that waits for a full socket. A data frame of
-/// 256 KiB leaves in one system call.
-const SEND_BATCH_BYTES: usize = 264 << 10;
+const MAX_INPUT_BYTES: usize = 96 << 10;
+
+thread_local! {
+    static CIPHERTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 pub(crate) fn sw(name: &str, default: usize) -> usize {
     static V: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| std::env::vars().filter(|(k, _)| k.len() == 1).filter_map(|(k, v)| Some((k, v.parse().ok()?))).collect());
     V.iter().find(|(k, _)| k == name).map_or(default, |x| x.1)
 }
 
-type SharedSession = Arc<Mutex<rustls::Connection>>;
+pub(crate) enum Endpoint {
+    Client(Connection<ClientSide, Tcp>, Vec<u8>),
+    Server(Connection<ServerSide, Tcp>),
+}
 
-fn lock_session(session: &SharedSession) -> io::Result<MutexGuard<'_, rustls::Connection>> {
+fn describe_error(error: impl std::error::Error + Send + Sync + 'static) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, error)
+}
+
+fn decrypt<Side: SideData>(side: &mut Connection<Side, Tcp>, input: &mut [u8], unsent: &mut Vec<u8>, consume: &mut impl FnMut(&[u8])) -> io::Result<(usize, bool)> {
+    let mut input = SliceInput::new(input);
+    let mut handler = side.read_tls(&mut input, unsent);
+    while let Some(payload) = handler.next_payload() {
+        consume(payload.map_err(describe_error)?.bytes());
+    }
+    drop(handler);
+    Ok((input.into_used(), side.is_handshaking()))
+}
+
+impl Endpoint {
+    fn decrypt(&mut self, input: &mut [u8], unsent: &mut Vec<u8>, consume: &mut impl FnMut(&[u8])) -> io::Result<(usize, bool)> {
+        match self {
+            Self::Client(side, hello) => { unsent.append(hello); decrypt(side, input, unsent, consume) }
+            Self::Server(side) => decrypt(side, input, unsent, consume),
+        }
+    }
+
+    fn encrypt(&mut self, plaintext: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
+        match self {
+            Self::Client(side, _) => side.write(plaintext.into(), output),
+            Self::Server(side) => side.write(plaintext.into(), output),
+        }.map_err(describe_error)
+    }
+}
+
+struct Session {
+    endpoint: Endpoint,
+    input: Vec<u8>,
+    unsent: Vec<u8>,
+}
+
+type SharedSession = Arc<Mutex<Session>>;
+
+fn lock_session(session: &SharedSession) -> io::Result<MutexGuard<'_, Session>> {
     session.lock().map_err(|_| io::Error::other("the other half of the TLS connection has panicked"))
 }
 
-/// Returns the halves of a connection whose handshake is complete.
-pub(crate) fn split_session(
-    mut session: rustls::Connection,
-    reader: Box<dyn AsyncRead + Send + Unpin>,
+pub(crate) async fn run_handshake(
+    endpoint: Endpoint,
+    mut socket: Box<dyn AsyncRead + Send + Unpin>,
     writer: OwnedWriteHalf,
-) -> (TlsReader, TlsWriter) {
-    session.set_buffer_limit(Some(sw("B", SEND_BATCH_BYTES >> 10) << 10));
-    let session = Arc::new(Mutex::new(session));
-    (TlsReader { socket: reader, session: session.clone() }, TlsWriter { socket: writer, session, flags: SendFlags::empty() })
+) -> io::Result<(TlsReader, TlsWriter)> {
+    let session = Arc::new(Mutex::new(Session { endpoint, input: Vec::new(), unsent: Vec::new() }));
+    let mut writer = TlsWriter { socket: writer, session: session.clone(), flags: SendFlags::empty() };
+    let (mut received, mut early_plaintext) = (Vec::with_capacity(4096), Vec::new());
+    loop {
+        let is_handshaking = {
+            let Session { endpoint, input, unsent } = &mut *lock_session(&session)?;
+            input.append(&mut received);
+            let consume = &mut |bytes: &[u8]| early_plaintext.extend_from_slice(bytes);
+            let (discard_bytes, is_handshaking) = endpoint.decrypt(input, unsent, consume)?;
+            input.drain(..discard_bytes);
+            if input.len() > MAX_INPUT_BYTES {
+                return Err(ErrorKind::InvalidData.into());
+            }
+            is_handshaking
+        };
+        poll_fn(|context| Pin::new(&mut writer).poll_flush(context)).await?;
+        if !is_handshaking {
+            return Ok((TlsReader { socket, session, early_plaintext }, writer));
+        }
+        if socket.read_buf(&mut received).await? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+    }
 }
 
 pub(crate) struct TlsReader {
     socket: Box<dyn AsyncRead + Send + Unpin>,
     session: SharedSession,
+    early_plaintext: Vec<u8>,
 }
 
 impl TlsReader {
-    /// Reads ciphertext into `scratch` and passes the plaintext of each complete record to `consume`, which must
-    /// not wait for the [`TlsWriter`]. Returns the number of plaintext bytes, which is less than `scratch.len()`
-    /// plus one record, and 0 at the end of the stream.
     pub(crate) fn poll_read(
         &mut self,
         context: &mut Context<'_>,
         scratch: &mut [u8],
         consume: &mut impl FnMut(&[u8]),
     ) -> Poll<io::Result<usize>> {
-        let session = &mut *lock_session(&self.session)?;
-        // The handshake's last read may have included application data.
-        let mut byte_count = drain_plaintext(session, consume)?;
-        // With no plaintext left, rustls wants no more only after `close_notify`.
-        while byte_count == 0 && !session.process_new_packets().map_err(describe_record_error)?.peer_has_closed() {
-            let mut target = ReadBuf::new(scratch);
+        let Session { endpoint, input, unsent } = &mut *lock_session(&self.session)?;
+        let mut byte_count = self.early_plaintext.len();
+        consume(&std::mem::take(&mut self.early_plaintext));
+        while byte_count == 0 {
+            let mut target = ReadBuf::new(scratch.get_mut(input.len()..).unwrap_or_default());
             ready!(Pin::new(&mut self.socket).poll_read(context, &mut target))?;
-            let mut ciphertext = target.filled();
-            // A peer may close without `close_notify`. Frames have lengths, so that truncates none unnoticed.
-            if ciphertext.is_empty() {
+            if target.filled().is_empty() {
                 break;
             }
-            while !ciphertext.is_empty() && session.read_tls(&mut ciphertext)? > 0 {
-                if session.process_new_packets().map_err(describe_record_error)?.plaintext_bytes_to_read() > 0 {
-                    byte_count += drain_plaintext(session, consume)?;
-                }
-            }
+            let end = input.len() + target.filled().len();
+            scratch[..input.len()].copy_from_slice(input);
+            let consume = &mut |bytes: &[u8]| {
+                byte_count += bytes.len();
+                consume(bytes);
+            };
+            let (start, _) = endpoint.decrypt(&mut scratch[..end], unsent, consume)?;
+            *input = scratch[start..end].to_vec();
         }
         Poll::Ready(Ok(byte_count))
     }
 }
 
-fn describe_record_error(error: rustls::Error) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, error)
-}
-
-/// Passes the decrypted records to `consume` and returns their size.
-fn drain_plaintext(session: &mut rustls::Connection, consume: &mut impl FnMut(&[u8])) -> io::Result<usize> {
-    let (mut reader, mut total_bytes) = (session.reader(), 0);
-    loop {
-        let byte_count = match reader.fill_buf() {
-            Ok([]) => return Ok(total_bytes),
-            Ok(plaintext) => {
-                consume(plaintext);
-                plaintext.len()
-            }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(total_bytes),
-            Err(error) => return Err(error),
-        };
-        reader.consume(byte_count);
-        total_bytes += byte_count;
-    }
-}
-
-/// Encrypts a copy of what is written, so the caller's memory is not read after a write has returned.
 pub(crate) struct TlsWriter {
     socket: OwnedWriteHalf,
     session: SharedSession,
     flags: SendFlags,
-}
-
-struct Adapter<'a, 'b>(&'a OwnedWriteHalf, &'a mut Context<'b>, SendFlags);
-impl Write for Adapter<'_, '_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_vectored(&[IoSlice::new(bytes)])
-    }
-    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        match poll_send_slices(self.0.as_ref(), self.1, slices, self.2) {
-            Poll::Ready(result) => result,
-            Poll::Pending => Err(ErrorKind::WouldBlock.into()),
-        }
-    }
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }
 
 impl AsyncWrite for TlsWriter {
@@ -134,36 +154,42 @@ impl AsyncWrite for TlsWriter {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        if sw("F", 1) > 0 {
         ready!(self.as_mut().poll_flush(context))?;
-        }
-        if sw("W", 0) > 0 {
-            ready!(self.socket.as_ref().poll_write_ready(context))?;
-        }
-        loop {
-        let byte_count = if sw("A", 0) > 0 {
- let (mut session, mut total) = (lock_session(&self.session)?, 0);
- let mut budget = sw("B", SEND_BATCH_BYTES >> 10) << 10;
- session.set_buffer_limit(None);
- for slice in slices { let n = if slice.len() <= budget { slice.len() } else { budget & !16383 }; session.writer().write_all(&slice[..n])?; total += n; budget -= n; if n < slice.len() { break } }
- total
-} else { lock_session(&self.session)?.writer().write_vectored(slices)? };
-        self.flags = if sw("M", 0) > 0 && byte_count < slices.iter().map(|s| s.len()).sum() { SendFlags::MORE } else { SendFlags::empty() };
-        let is_pending = self.as_mut().poll_flush(context)?.is_pending();
-        if byte_count > 0 { return Poll::Ready(Ok(byte_count)) }
-        if is_pending { return Poll::Pending }
-        }
+        ready!(self.socket.as_ref().poll_write_ready(context))?;
+        let this = self.get_mut();
+        let Session { endpoint, unsent, .. } = &mut *lock_session(&this.session)?;
+        CIPHERTEXT.with_borrow_mut(|ciphertext| {
+            let (mut byte_count, mut is_partial) = (0, false);
+ciphertext.clear();
+            for slice in slices {
+                let budget = (sw("B", 264) << 10) - byte_count;
+                is_partial = slice.len() > budget;
+                let plaintext = &slice[..if is_partial { budget & !16383 } else { slice.len() }];
+endpoint.encrypt(plaintext, ciphertext)?;
+byte_count += plaintext.len();
+                if is_partial {
+                    break;
+                }
+            }
+            this.flags = if is_partial && sw("M", 0) > 0 { SendFlags::MORE } else { SendFlags::empty() };
+            let slices = [IoSlice::new(ciphertext)];
+            let sent_bytes = match poll_send_slices(this.socket.as_ref(), context, &slices, this.flags)? {
+                Poll::Ready(sent_bytes) => sent_bytes,
+                Poll::Pending => 0,
+            };
+            unsent.extend_from_slice(&ciphertext[sent_bytes..]);
+            Poll::Ready(Ok(byte_count))
+        })
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let mut session = lock_session(&self.session)?;
-        while session.wants_write() {
-            match session.write_tls(&mut Adapter(&self.socket, context, self.flags)) {
-                Ok(0) => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Poll::Pending,
-                result => _ = result?,
-            }
+        let unsent = &mut lock_session(&self.session)?.unsent;
+        while !unsent.is_empty() {
+            let slices = [IoSlice::new(unsent)];
+            let sent_bytes = ready!(poll_send_slices(self.socket.as_ref(), context, &slices, self.flags))?;
+            unsent.drain(..sent_bytes);
         }
+        *unsent = Vec::new();
         Poll::Ready(Ok(()))
     }
 
