@@ -1,24 +1,89 @@
 # The CPU time of TLS
 
-The target is twice the plain path's CPU time per GB, node and client together. **It is missed: TLS takes about 2.9 times.**
+The target is twice the plain path's CPU time per GB, node and client together, at 2 MiB and with 2 and 4 client cores.
+**Stores meet it. Restores miss it narrowly: they went from up to 3.0 times to about 2.1.**
 
-One node and one client with two threads each restored 500 blocks of 2 MiB a second over loopback. The variants ran at the same
-time, on a shared 32-core AMD EPYC with a load average of 90 to 100. The figures are medians in CPU seconds per GB, and only
-those in one column compare. In the last two columns the TLS variants timed out on up to 39% of the blocks.
+## Method
 
-| Variant | 3 rounds | 4 rounds | 7 rounds |
+An 8-core VM (AMD EPYC, family 26, with AVX-512 and VAES; Linux 7.3 without kernel TLS) ran four nodes on four cores and one client
+on the others, over loopback. In a round, four threads each store or restore 80 blocks. Figures are CPU seconds per GB.
+
+Nothing else ran in the VM, but its host was shared: the same cipher loop took from 0.052 to 0.111. Whole runs, one after the other,
+could not tell the variants apart. So all variants run at once and take turns, a round each, and a ratio is the median of
+30 ratios within a round (10 for stores). Its quartiles lie about 7% to either side, so a gain of 3% is no evidence.
+
+## The cause
+
+The largest cost was neither the cipher nor a copy. rustls's buffered API allocates each record, so a data frame takes 17 allocations
+of 16 KiB and frees them together. If they lie at the top of the heap, glibc returns them to the kernel, and the next frame faults them
+in again: 49,000 to 68,000 page faults per GB, against 3 without TLS. Whether they do differs between processes. The same
+program took 2.3 to 2.4 times the plain path's time with two nodes of two threads, and 2.8 to 3.0 with four nodes of one. An earlier change had raised
+the send buffer from 64 to 264 KiB, which is past glibc's trim threshold of 128 KiB. It had gained a tenth on a busy machine.
+
+## Attempts
+
+Ratios to the plain path with 4 client cores. Only figures in one column compare.
+
+| Variant | Restore | Restore, second run | Store | Store, second run |
+|---|---|---|---|---|
+| tokio-rustls, as before | 2.94 | 2.96 | 1.57 | 1.39 |
+| A. The buffered API with reads of 256 KiB instead of 4 KiB, and records borrowed instead of copied | 2.20 | | 1.49 | |
+| B. A, and each slice begins a record | 2.19 | 2.29 | 1.45 | 1.34 |
+| B with `MSG_MORE` between batches | 2.14 | | 1.48 | |
+| B with glibc's trim threshold fixed at its initial 128 KiB | | 2.25 | | 2.28 |
+| **C. The unbuffered API, with per-thread buffers** | **2.11** | **2.16** | **1.44** | **1.31** |
+| C with that trim threshold | | 2.19 | | 1.39 |
+| C with `MSG_MORE` | 2.19 | | 1.43 | |
+| The same with batches of 136 KiB instead of 264 | 2.29 | | 1.55 | |
+| The same with batches of 520 KiB | 2.08 | | 1.44 | |
+| The same with reads of 128 KiB | 2.28 | | 1.49 | |
+| C with a prefetch of 4 or 16 KiB of the next record | | 2.25, 2.20 | | 1.34, 1.39 |
+| D. rustls 0.24.0-dev.2, which encrypts from the caller's slice and decrypts in place | | 2.32 | | 1.39 |
+
+- A and B are as fast as C only while their heap happens not to be trimmed. B's store of 2.28 had 93,000 faults per GB. C allocates
+  one record at a time and had at most 2,000. A library cannot call `mallopt`, which acts on the host process.
+- The larger reads themselves gain about 0.05 on the receiving side, and C's one copy less another 0.02.
+- D was expected to win, because it has two copies fewer than C. They are copies within the CPU's cache, of about 0.01 each, and
+  it gained nothing. It is also a prerelease.
+- Batches of 520 KiB act only within one host, where a node writes more than 256 KiB at once. They would double what waits for a full socket.
+
+C was chosen. It costs a handshake loop of our own in place of tokio-rustls; rustls still does all parsing, framing and cryptography.
+Its unbuffered API does not bound the input or remember every error, so the caller does both. A connection
+holds an incomplete record, at most two records of plaintext and, while its socket is full, one batch.
+
+A and B are in the commit "Try large socket reads with rustls's buffered API". D and the program that measured the next table are in
+"Try the prerelease of rustls 0.24, and time ciphers and copies".
+
+## Ciphers
+
+One thread, records of 16 KiB in the cache. The best and the median of nine runs.
+
+| | aws-lc-rs 1.20 | ring 0.17 |
+|---|---|---|
+| **AES-128-GCM** | **0.056, 0.100** | 0.128, 0.160 |
+| AES-256-GCM | 0.066, 0.110 | 0.135, 0.184 |
+| ChaCha20-Poly1305 | 0.474, 0.498 | 0.472, 0.495 |
+| AES-128-GCM with AVX-512 masked by `OPENSSL_ia32cap`, three runs | 0.303, 0.396 | 0.137, 0.168 |
+
+The provider and the order of the suites stay. **Without AVX-512, TLS costs much more.** aws-lc uses VAES only with AVX-512, while ring
+also has it for AVX2, so ring would probably win on a processor such as Zen 3. It was not added: no such machine was measured, rustls deprecates
+ring's default provider, and enabling both providers' features makes `ClientConfig::builder()` panic in an application that links the client and names no provider.
+
+## Roofline
+
+TLS adds the cipher on both sides. The node also cannot send by reference, so the kernel allocates, clears and fills its own pages. This
+profile of restores with C was taken while the host was busy, with 4 client cores.
+
+| Part | Plain | TLS | Avoidable |
 |---|---|---|---|
-| Plain | 0.28 | | 0.31 |
-| TLS as in 0.2.0 | 0.91 | 0.91 | 1.01 |
-| A read buffer of 120 KiB under rustls, which reads 4 KiB at a time | 0.89 | 0.80 | 0.97 |
-| **A send buffer of 264 KiB instead of 64 KiB** | | 0.82 | |
-| Both | 0.82 | 0.81 | 0.85 |
+| Encryption and decryption | | 0.21 | No |
+| The kernel's page clearing and copy on the node | | 0.09 | With zero-copy sends of ciphertext; not tried |
+| The kernel's copy on the client | 0.16 | 0.12 | No |
+| Checksum and copy to the caller | 0.07 | 0.09 | 0.02, with pieces larger than a record |
+| rustls's three copies, with the first read of the block from memory | | 0.20 | The copies, but not that read |
+| Everything else, mostly TCP | 0.49 | 0.59 | |
+| Sum | 0.72 | 1.30 | |
 
-The send buffer was kept. It is one setting, and costs up to 200 KiB more for each connection whose socket is full. The read
-buffer was expected to gain the most. It gained 2%, 12% and 4% alone and 2% on top of the send buffer, and needs a stream wrapper,
-so it was dropped. The figure of 2.9 divides 0.82 by the first column's 0.28; 0.2.0 had 3.2 there.
-
-In a profile, AES-128-GCM takes about 0.1 s per GB on each side. The node also cannot send by reference, so it copies each block
-from memory into a record and then into the kernel. Plain plus encryption is already 1.7 times, and rustls copies each record once
-more on each side. Reaching the target needs encryption straight from the block's memory: kernel TLS, which the test machine's
-kernel lacks, or a record layer of our own, which was not tried.
+Plain plus the first two rows is 1.4 times there. On a quiet host plain takes 0.33, and the same sum with the cipher's best time is 1.6 times;
+with its median time, 1.9 times. So the target is above the roofline, but not by much. What remains is spread over each 16 KiB record, the
+standard's largest. Only kernel TLS, with a network card that encrypts, would remove the first two rows.

@@ -4,21 +4,26 @@ import argparse
 import functools
 import json
 import math
+import os
 import statistics
 import subprocess
 import tempfile
 import threading
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 from local_cluster import (
-    BENCH,
+    PROGRAM_DIRECTORY,
     Json,
     build_replay_command,
     fetch_metrics,
     format_seeds,
+    pin_command,
     read_cpu_seconds,
+    read_json_line,
     read_peak_resident_bytes,
     run_replay,
     start_cluster,
@@ -26,22 +31,62 @@ from local_cluster import (
 )
 
 CLUSTER_FLAGS = ["--nodes=4", "--memory=1GiB"]
-# More reads than the machine can serve. The buffers bound the restores in flight.
-SATURATING_FLAGS = ["--workload=tellwick", "--clients=1", "--prompts=16", "--zipf-exponent=0", "--seed=1"]
-SATURATING_FLAGS += ["--unique-fraction=0", "--rate=70000", "--prefill", "--buffer-memory=3GiB"]
-SATURATING_FLAGS += ["--duration=1500ms", "--deadline=500ms"]
+# With one thread each, the nodes cannot differ in how their connections share threads.
+TLS_CLUSTER_FLAGS = ["--nodes=4", "--memory=512MiB", "--threads=1"]
+TRANSFER_PROGRAM = str(PROGRAM_DIRECTORY / "examples/measure_transfer_cpu")
 # Half of these nodes have a quota.
 QUOTA_NODE_COUNT = 6
 
 
-def format_reads(report: Json) -> str:
+def run_transfer_round(client: "subprocess.Popen[bytes]", operation: str) -> Json:
+    assert client.stdin is not None
+    os.write(client.stdin.fileno(), f"{operation}\n".encode())
+    return read_json_line(client)
+
+
+def sum_cpu_seconds(report: Json) -> float:
+    return float(report["server_cpu_seconds_per_gb"] + report["client_cpu_seconds_per_gb"])
+
+
+def format_transfers(reports: Sequence[Json]) -> str:
+    medians = {name: statistics.median(report[name] for report in reports) for name in reports[0]}
     return (
-        f"{report['read_gb_per_second']:.1f} GB/s; CPU-s/GB: node {report['server_cpu_seconds_per_gb']:.3f},"
-        f" client {report['client_cpu_seconds_per_gb']:.3f}; hit rate {report['prefix_hit_rate']:.2f}"
+        f"{medians['gb_per_second']:.1f} GB/s; CPU-s/GB: node {medians['server_cpu_seconds_per_gb']:.3f},"
+        f" client {medians['client_cpu_seconds_per_gb']:.3f}"
     )
 
 
+def compare_transfers(
+    variants: Sequence[tuple[list[str], list[str]]], client_core_count: int, round_count: int
+) -> None:
+    """Alternate between the plain and the TLS variant, each given as its node flags and client flags."""
+    cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
+    client_cores, node_cores = ",".join(cores[:client_core_count]), ",".join(cores[-4:])
+    with ExitStack() as stack:
+        clients = []
+        for node_flags, client_flags in variants:
+            nodes = stack.enter_context(start_cluster(TLS_CLUSTER_FLAGS + node_flags, node_cores))
+            command = [TRANSFER_PROGRAM, format_seeds(nodes), *client_flags]
+            command = pin_command(client_cores, command + [f"--server-pids={node['pid']}" for node in nodes])
+            client = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            clients.append(stack.enter_context(client))
+        for operation in ("store", "restore"):
+            rounds = [
+                [run_transfer_round(client, operation) for client in clients] for _ in range(round_count + 1)
+            ]
+            # The first round opens the connections.
+            plain_reports, tls_reports = zip(*rounds[1:], strict=True)
+            ratios = [sum_cpu_seconds(tls) / sum_cpu_seconds(plain) for plain, tls in rounds[1:]]
+            print(
+                f"{operation}, {client_core_count} client cores: TLS takes {statistics.median(ratios):.2f}x"
+                f" the CPU time ({min(ratios):.2f} to {max(ratios):.2f})\n"
+                f"    plain: {format_transfers(plain_reports)}\n    TLS:   {format_transfers(tls_reports)}",
+                flush=True,
+            )
+
+
 def measure_tls(round_count: int) -> None:
+    """Needs `cargo build --release --example measure_transfer_cpu`, and 8 cores for separate node cores."""
     with tempfile.TemporaryDirectory() as directory:
         certificate, key = Path(directory, "certificate.pem"), Path(directory, "key.pem")
         command = ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=cache"]
@@ -49,19 +94,8 @@ def measure_tls(round_count: int) -> None:
         subprocess.run([*command, "-out", certificate, "-keyout", key], check=True, capture_output=True)
         client_tls = [f"--tls-authority-file={certificate}"]
         node_tls = [*client_tls, f"--tls-certificate-file={certificate}", f"--tls-key-file={key}"]
-        for label, node_flags, client_flags in [
-            ("plain", [], []),
-            ("TLS", node_tls, client_tls),
-        ] * round_count:
-            with start_cluster(CLUSTER_FLAGS + node_flags) as nodes:
-                print(f"{label}: {format_reads(run_replay(nodes, SATURATING_FLAGS + client_flags))}")
-            # On a full cluster, eviction would prefer the replay's popular blocks to the new ones.
-            with start_cluster(CLUSTER_FLAGS + node_flags) as nodes:
-                command = [BENCH, "micro", "--json", "--sweep=block-count", "--case-duration=100ms"]
-                output = subprocess.check_output([*command, format_seeds(nodes), *client_flags])
-                for row in map(json.loads, output.splitlines()):
-                    if row["block_count"] == 80:
-                        print(f"    idle {row['operation']} of 80 blocks: p50 {row['rust_ms']['p50']:.2f} ms")
+        for client_core_count in (2, 4):
+            compare_transfers([([], []), (node_tls, client_tls)], client_core_count, round_count)
 
 
 def scrape_until_stopped(nodes: list[Json], stopped: threading.Event) -> None:

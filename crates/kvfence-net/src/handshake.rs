@@ -64,10 +64,10 @@ async fn connect_target(
     limit_same_host_send_buffer(&stream)?;
     let mut connection = match &security.tls {
         Some(tls) => {
-let session = tls.connect(&address).map_err(NetError::Tls)?;
-let (reader, writer) = stream.into_split();
-Connection::from_tls_session(session, Box::new(reader), writer).await?
-}
+            let endpoint = tls.create_endpoint(&address).map_err(NetError::Tls)?;
+            let (reader, writer) = stream.into_split();
+            Connection::open_tls(endpoint, Box::new(reader), writer).await?
+        }
         None => Connection::from_stream(stream),
     };
     let (client_nonce, token) = (rand::random(), security.get_token());
@@ -103,9 +103,9 @@ async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> R
     let (reader, arrival_time) = TimestampedReader::new(reader);
     let mut connection = match &security.tls {
         Some(tls) => {
-let session = tls.accept().map_err(NetError::Tls)?;
-Connection::from_tls_session(session, Box::new(reader), writer).await?
-}
+            let endpoint = tls.create_endpoint().map_err(NetError::Tls)?;
+            Connection::open_tls(endpoint, Box::new(reader), writer).await?
+        }
         None => Connection { receiver: Receiver::new(Box::new(reader)), sender: Sender::from_plain(writer) },
     };
     connection.receiver.set_arrival_time(arrival_time);

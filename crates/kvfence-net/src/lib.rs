@@ -20,6 +20,7 @@ mod socket;
 mod splice;
 mod threads;
 mod tls;
+mod tls_endpoint;
 mod tls_stream;
 mod token_file;
 mod watched;

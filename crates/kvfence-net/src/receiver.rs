@@ -160,7 +160,7 @@ impl Receiver {
                     target.filled().len()
                 }
                 // The next header is readable only together with the rest of its record.
-                Stream::Tls(reader) => ready!(reader.poll_read(context, &mut scratch[..(limit + RECORD_BYTES).min(crate::tls_stream::sw("R", 1000) << 10)], &mut distribute))?,
+                Stream::Tls(reader) => ready!(reader.poll_read(context, scratch, limit, distribute))?,
             };
             if byte_count == 0 {
                 return Poll::Ready(Err(NetError::Closed));

@@ -43,11 +43,6 @@ impl Stream {
             Self::Plain(stream) => (*stream).as_ref(),
             Self::Layered(stream) => return Pin::new(stream).poll_write_vectored(context, slices),
         };
-        poll_send_slices(stream, context, slices, flags)
-    }
-}
-
-pub(crate) fn poll_send_slices(stream: &TcpStream, context: &mut Context<'_>, slices: &[IoSlice<'_>], flags: SendFlags) -> Poll<io::Result<usize>> {
         loop {
             ready!(stream.poll_write_ready(context))?;
             let send = || {
@@ -58,6 +53,7 @@ pub(crate) fn poll_send_slices(stream: &TcpStream, context: &mut Context<'_>, sl
                 result => return Poll::Ready(result),
             }
         }
+    }
 }
 
 /// The writing half of a connection.

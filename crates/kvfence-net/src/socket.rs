@@ -14,7 +14,8 @@ use tokio::io::AsyncRead;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::net::{TcpSocket, TcpStream};
 
-use crate::tls_stream::{Endpoint, run_handshake};
+use crate::tls_endpoint::Endpoint;
+use crate::tls_stream::run_tls_handshake;
 use crate::{NetError, Receiver, Sender, ServerSecurity};
 
 const LISTEN_BACKLOG: i32 = 4096;
@@ -193,8 +194,13 @@ impl Connection {
         Self { receiver: Receiver::new(Box::new(reader)), sender: Sender::from_plain(writer) }
     }
 
-    pub(crate) async fn from_tls_session(session: Endpoint, reader: Box<dyn AsyncRead + Send + Unpin>, writer: OwnedWriteHalf) -> Result<Self, NetError> {
-        let (reader, writer) = run_handshake(session, reader, writer).await.map_err(NetError::Tls)?;
+    /// Completes the TLS handshake of `endpoint`.
+    pub(crate) async fn open_tls(
+        endpoint: Endpoint,
+        reader: Box<dyn AsyncRead + Send + Unpin>,
+        writer: OwnedWriteHalf,
+    ) -> Result<Self, NetError> {
+        let (reader, writer) = run_tls_handshake(endpoint, reader, writer).await.map_err(NetError::Tls)?;
         Ok(Self { receiver: Receiver::from_tls(reader), sender: Sender::new(Box::new(writer)) })
     }
 

@@ -4,10 +4,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fmt, io};
 
+use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::UnbufferedServerConnection;
 
-use crate::tls_stream::Endpoint;
+use crate::tls_endpoint::{Endpoint, Side};
 use crate::watched::{Watched, describe_truncation, read_file};
 
 fn describe_error(path: &Path, error: impl fmt::Display) -> io::Error {
@@ -33,8 +35,10 @@ fn load_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
 
 /// Returns the default algorithms with AES-128-GCM first, which is the fastest of them.
 fn create_provider() -> Arc<rustls::crypto::CryptoProvider> {
-    let mut provider = rustls_aws_lc_rs::DEFAULT_TLS13_PROVIDER;
-    provider.tls13_cipher_suites = vec![rustls_aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256].into();
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    provider
+        .cipher_suites
+        .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 }
 
@@ -43,7 +47,11 @@ fn load_client_config(authority_file: &Path) -> io::Result<rustls::ClientConfig>
     for certificate in load_certificates(authority_file)? {
         roots.add(certificate).map_err(|error| describe_error(authority_file, error))?;
     }
-    rustls::ClientConfig::builder(create_provider()).with_root_certificates(roots).with_no_client_auth().map_err(io::Error::other)
+    Ok(rustls::ClientConfig::builder_with_provider(create_provider())
+        .with_safe_default_protocol_versions()
+        .map_err(io::Error::other)?
+        .with_root_certificates(roots)
+        .with_no_client_auth())
 }
 
 struct ServerConfig {
@@ -65,9 +73,11 @@ fn load_server_config(
     }
     let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_file)?);
     let key = key.map_err(|error| describe_error(key_file, error))?;
-    let config = rustls::ServerConfig::builder(create_provider())
+    let config = rustls::ServerConfig::builder_with_provider(create_provider())
+        .with_safe_default_protocol_versions()
+        .map_err(io::Error::other)?
         .with_no_client_auth()
-        .with_single_cert(Arc::new(rustls::crypto::Identity::from_cert_chain(chain).map_err(io::Error::other)?), key)
+        .with_single_cert(chain, key)
         .map_err(|error| describe_error(certificate_file, error))?;
     Ok(ServerConfig { config: Arc::new(config), chain_length })
 }
@@ -88,12 +98,12 @@ impl ClientTls {
         Ok(Self { config, server_name: server_name.map(parse_server_name).transpose()? })
     }
 
-    /// Runs the handshake on `stream` and returns the established session.
-    pub(crate) fn connect(&self, address: &str) -> io::Result<Endpoint> {
+    pub(crate) fn create_endpoint(&self, address: &str) -> io::Result<Endpoint> {
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
         let name = self.server_name.clone().map_or_else(|| parse_server_name(host), Ok)?;
-        let mut hello = Vec::new();
-Ok(Endpoint::Client(self.config.get().connect(name).build(&mut hello).map_err(io::Error::other)?, hello))
+        let connection =
+            UnbufferedClientConnection::new(self.config.get(), name).map_err(io::Error::other)?;
+        Ok(Endpoint::new(Side::Client(connection)))
     }
 }
 
@@ -116,9 +126,10 @@ impl ServerTls {
         .map(Self)
     }
 
-    /// Runs the handshake on `stream` and returns the established session.
-    pub(crate) fn accept(&self) -> io::Result<Endpoint> {
-        rustls::Connection::<rustls::ServerSide, rustls::Tcp>::new(self.0.get().config.clone()).map(Endpoint::Server).map_err(io::Error::other)
+    pub(crate) fn create_endpoint(&self) -> io::Result<Endpoint> {
+        let connection =
+            UnbufferedServerConnection::new(self.0.get().config.clone()).map_err(io::Error::other)?;
+        Ok(Endpoint::new(Side::Server(connection)))
     }
 }
 

@@ -1,147 +1,180 @@
-//! Drives rustls 0.24: the handshake, and then many records in each system call.
+//! The halves of a TLS connection. They move many records in each system call, through buffers that belong to
+//! the thread, so a connection keeps only what is incomplete or unsent. See `journal/tls-cost.md`.
 
 use std::cell::RefCell;
-use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 
-use rustix::net::SendFlags;
-use rustls::{ClientSide, Connection, ServerSide, SideData, SliceInput, Tcp};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::tcp::OwnedWriteHalf;
 
-use crate::sender::poll_send_slices;
+use crate::tls_endpoint::{Endpoint, Exchange, RecordBuffer};
 
-pub(crate) const RECORD_BYTES: usize = (16 << 10) + 22;
-const MAX_INPUT_BYTES: usize = 96 << 10;
+const RECORD_PLAINTEXT_BYTES: usize = 16 << 10;
+/// The size of a full TLS 1.3 record on the wire.
+pub(crate) const RECORD_BYTES: usize = RECORD_PLAINTEXT_BYTES + 22;
+/// The most input that may wait for the rest of a handshake message, as in rustls's buffered API.
+const MAX_INCOMPLETE_BYTES: usize = 64 << 10;
+/// The most plaintext that is encrypted at once, and so the most that waits for a full socket. A data frame of
+/// 256 KiB leaves in one system call.
+const SEND_BATCH_BYTES: usize = 264 << 10;
+const HANDSHAKE_READ_BYTES: usize = 4096;
 
 thread_local! {
-    static CIPHERTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    static SEND_BATCH: RefCell<RecordBuffer> = RefCell::default();
 }
 
-pub(crate) fn sw(name: &str, default: usize) -> usize {
-    static V: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| std::env::vars().filter(|(k, _)| k.len() == 1).filter_map(|(k, v)| Some((k, v.parse().ok()?))).collect());
-    V.iter().find(|(k, _)| k == name).map_or(default, |x| x.1)
-}
-
-pub(crate) enum Endpoint {
-    Client(Connection<ClientSide, Tcp>, Vec<u8>),
-    Server(Connection<ServerSide, Tcp>),
-}
-
-fn describe_error(error: impl std::error::Error + Send + Sync + 'static) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, error)
-}
-
-fn decrypt<Side: SideData>(side: &mut Connection<Side, Tcp>, input: &mut [u8], unsent: &mut Vec<u8>, consume: &mut impl FnMut(&[u8])) -> io::Result<(usize, bool)> {
-    let mut input = SliceInput::new(input);
-    let mut handler = side.read_tls(&mut input, unsent);
-    while let Some(payload) = handler.next_payload() {
-        consume(payload.map_err(describe_error)?.bytes());
-    }
-    drop(handler);
-    Ok((input.into_used(), side.is_handshaking()))
-}
-
-impl Endpoint {
-    fn decrypt(&mut self, input: &mut [u8], unsent: &mut Vec<u8>, consume: &mut impl FnMut(&[u8])) -> io::Result<(usize, bool)> {
-        match self {
-            Self::Client(side, hello) => { unsent.append(hello); decrypt(side, input, unsent, consume) }
-            Self::Server(side) => decrypt(side, input, unsent, consume),
-        }
-    }
-
-    fn encrypt(&mut self, plaintext: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
-        match self {
-            Self::Client(side, _) => side.write(plaintext.into(), output),
-            Self::Server(side) => side.write(plaintext.into(), output),
-        }.map_err(describe_error)
-    }
-}
-
+/// What the halves share.
 struct Session {
     endpoint: Endpoint,
-    input: Vec<u8>,
-    unsent: Vec<u8>,
+    /// The start of a record or of a handshake message.
+    incomplete: Vec<u8>,
+    /// Plaintext that arrived with the end of the handshake.
+    unread: Vec<u8>,
+    /// Records that the socket has not taken.
+    unsent: RecordBuffer,
 }
 
-type SharedSession = Arc<Mutex<Session>>;
+impl Session {
+    /// Processes `incomplete`, then encrypts `plaintext`. The records go to `output`, or without one to `unsent`.
+    fn process_in_place(&mut self, plaintext: &[u8], output: Option<&mut RecordBuffer>) -> io::Result<()> {
+        let (input, output) = (&mut self.incomplete[..], output.unwrap_or(&mut self.unsent));
+        let consume = |bytes: &[u8]| self.unread.extend_from_slice(bytes);
+        let offset = self.endpoint.process_records(Exchange { input, consume, plaintext, output })?;
+        self.incomplete.drain(..offset);
+        self.check_incomplete_size()
+    }
 
-fn lock_session(session: &SharedSession) -> io::Result<MutexGuard<'_, Session>> {
+    fn check_incomplete_size(&self) -> io::Result<()> {
+        if self.incomplete.len() > MAX_INCOMPLETE_BYTES {
+            let cause = format!("a TLS handshake message takes more than {MAX_INCOMPLETE_BYTES} bytes");
+            return Err(io::Error::new(ErrorKind::InvalidData, cause));
+        }
+        Ok(())
+    }
+
+    /// Encrypts a prefix of `slices` into `batch` and returns its length. Each slice begins a record, so a
+    /// payload's records stay aligned with its block.
+    fn encrypt_batch(&mut self, slices: &[IoSlice<'_>], batch: &mut RecordBuffer) -> io::Result<usize> {
+        let mut free_bytes = SEND_BATCH_BYTES;
+        for slice in slices {
+            let is_last = slice.len() > free_bytes;
+            let byte_count =
+                if is_last { free_bytes - free_bytes % RECORD_PLAINTEXT_BYTES } else { slice.len() };
+            self.process_in_place(&slice[..byte_count], Some(batch))?;
+            free_bytes -= byte_count;
+            if is_last {
+                break;
+            }
+        }
+        Ok(SEND_BATCH_BYTES - free_bytes)
+    }
+}
+
+fn lock_session(session: &Mutex<Session>) -> io::Result<MutexGuard<'_, Session>> {
     session.lock().map_err(|_| io::Error::other("the other half of the TLS connection has panicked"))
 }
 
-pub(crate) async fn run_handshake(
+/// Completes the handshake of `endpoint` on a socket's halves. The caller sets the timeout.
+pub(crate) async fn run_tls_handshake(
     endpoint: Endpoint,
-    mut socket: Box<dyn AsyncRead + Send + Unpin>,
+    mut reader: Box<dyn AsyncRead + Send + Unpin>,
     writer: OwnedWriteHalf,
 ) -> io::Result<(TlsReader, TlsWriter)> {
-    let session = Arc::new(Mutex::new(Session { endpoint, input: Vec::new(), unsent: Vec::new() }));
-    let mut writer = TlsWriter { socket: writer, session: session.clone(), flags: SendFlags::empty() };
-    let (mut received, mut early_plaintext) = (Vec::with_capacity(4096), Vec::new());
+    let session =
+        Session { endpoint, incomplete: Vec::new(), unread: Vec::new(), unsent: RecordBuffer::default() };
+    let session = Arc::new(Mutex::new(session));
+    let mut writer = TlsWriter { socket: writer, session: session.clone() };
+    let mut received = Vec::with_capacity(HANDSHAKE_READ_BYTES);
     loop {
-        let is_handshaking = {
-            let Session { endpoint, input, unsent } = &mut *lock_session(&session)?;
-            input.append(&mut received);
-            let consume = &mut |bytes: &[u8]| early_plaintext.extend_from_slice(bytes);
-            let (discard_bytes, is_handshaking) = endpoint.decrypt(input, unsent, consume)?;
-            input.drain(..discard_bytes);
-            if input.len() > MAX_INPUT_BYTES {
-                return Err(ErrorKind::InvalidData.into());
-            }
-            is_handshaking
-        };
-        poll_fn(|context| Pin::new(&mut writer).poll_flush(context)).await?;
+        let state = lock_session(&session).and_then(|mut session| {
+            session.incomplete.append(&mut received);
+            session.process_in_place(&[], None)?;
+            Ok((session.endpoint.is_handshaking(), session.endpoint.has_peer_closed()))
+        });
+        // After an error this sends the alert, which tells the peer the cause.
+        let flushed = writer.flush().await;
+        let (is_handshaking, has_peer_closed) = state?;
+        flushed?;
         if !is_handshaking {
-            return Ok((TlsReader { socket, session, early_plaintext }, writer));
+            lock_session(&session)?.incomplete.shrink_to_fit();
+            return Ok((TlsReader { socket: reader, session }, writer));
         }
-        if socket.read_buf(&mut received).await? == 0 {
-            return Err(ErrorKind::UnexpectedEof.into());
+        if has_peer_closed || reader.read_buf(&mut received).await? == 0 {
+            return Err(io::Error::new(
+                ErrorKind::UnexpectedEof,
+                "the peer closed the connection in the TLS handshake",
+            ));
         }
     }
 }
 
 pub(crate) struct TlsReader {
     socket: Box<dyn AsyncRead + Send + Unpin>,
-    session: SharedSession,
-    early_plaintext: Vec<u8>,
+    session: Arc<Mutex<Session>>,
 }
 
 impl TlsReader {
+    /// Reads about `read_bytes` plus one record into `scratch`, and passes the plaintext of each complete record to
+    /// `consume`, which must not wait for the [`TlsWriter`]. Returns the size of that plaintext; 0 at the end of
+    /// the stream. `scratch` must be larger than [`MAX_INCOMPLETE_BYTES`].
     pub(crate) fn poll_read(
         &mut self,
         context: &mut Context<'_>,
         scratch: &mut [u8],
-        consume: &mut impl FnMut(&[u8]),
+        read_bytes: usize,
+        mut consume: impl FnMut(&[u8]),
     ) -> Poll<io::Result<usize>> {
-        let Session { endpoint, input, unsent } = &mut *lock_session(&self.session)?;
-        let mut byte_count = self.early_plaintext.len();
-        consume(&std::mem::take(&mut self.early_plaintext));
-        while byte_count == 0 {
-            let mut target = ReadBuf::new(scratch.get_mut(input.len()..).unwrap_or_default());
+        let session = &mut *lock_session(&self.session)?;
+        let mut byte_count = session.unread.len();
+        consume(&std::mem::take(&mut session.unread));
+        while byte_count == 0 && !session.endpoint.has_peer_closed() {
+            session.check_incomplete_size()?;
+            let start = session.incomplete.len();
+            let limit = scratch.len().min(read_bytes.max(start) + RECORD_BYTES);
+            let mut target = ReadBuf::new(&mut scratch[start..limit]);
             ready!(Pin::new(&mut self.socket).poll_read(context, &mut target))?;
-            if target.filled().is_empty() {
+            let end = start + target.filled().len();
+            // A peer may close without `close_notify`. Frames have lengths, so that truncates none unnoticed.
+            if end == start {
                 break;
             }
-            let end = input.len() + target.filled().len();
-            scratch[..input.len()].copy_from_slice(input);
-            let consume = &mut |bytes: &[u8]| {
+            scratch[..start].copy_from_slice(&session.incomplete);
+            let consume = |bytes: &[u8]| {
                 byte_count += bytes.len();
                 consume(bytes);
             };
-            let (start, _) = endpoint.decrypt(&mut scratch[..end], unsent, consume)?;
-            *input = scratch[start..end].to_vec();
+            let exchange =
+                Exchange { input: &mut scratch[..end], consume, plaintext: &[], output: &mut session.unsent };
+            let offset = session.endpoint.process_records(exchange)?;
+            // What follows `close_notify` is ignored.
+            let offset = if session.endpoint.has_peer_closed() { end } else { offset };
+            session.incomplete = scratch[offset..end].to_vec();
         }
         Poll::Ready(Ok(byte_count))
     }
 }
 
+/// Never reads the caller's memory after a write has returned. What a write has accepted may wait for a flush.
 pub(crate) struct TlsWriter {
     socket: OwnedWriteHalf,
-    session: SharedSession,
-    flags: SendFlags,
+    session: Arc<Mutex<Session>>,
+}
+
+fn poll_send_records(
+    socket: &mut OwnedWriteHalf,
+    context: &mut Context<'_>,
+    records: &mut RecordBuffer,
+) -> Poll<io::Result<()>> {
+    while !records.as_slice().is_empty() {
+        match ready!(Pin::new(&mut *socket).poll_write(context, records.as_slice()))? {
+            0 => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
+            byte_count => records.consume_bytes(byte_count),
+        }
+    }
+    Poll::Ready(Ok(()))
 }
 
 impl AsyncWrite for TlsWriter {
@@ -150,50 +183,35 @@ impl AsyncWrite for TlsWriter {
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.as_mut().poll_flush(context))?;
-        ready!(self.socket.as_ref().poll_write_ready(context))?;
-        let this = self.get_mut();
-        let Session { endpoint, unsent, .. } = &mut *lock_session(&this.session)?;
-        CIPHERTEXT.with_borrow_mut(|ciphertext| {
-            let (mut byte_count, mut is_partial) = (0, false);
-ciphertext.clear();
-            for slice in slices {
-                let budget = (sw("B", 264) << 10) - byte_count;
-                is_partial = slice.len() > budget;
-                let plaintext = &slice[..if is_partial { budget & !16383 } else { slice.len() }];
-endpoint.encrypt(plaintext, ciphertext)?;
-byte_count += plaintext.len();
-                if is_partial {
-                    break;
-                }
-            }
-            this.flags = if is_partial && sw("M", 0) > 0 { SendFlags::MORE } else { SendFlags::empty() };
-            let slices = [IoSlice::new(ciphertext)];
-            let sent_bytes = match poll_send_slices(this.socket.as_ref(), context, &slices, this.flags)? {
-                Poll::Ready(sent_bytes) => sent_bytes,
-                Poll::Pending => 0,
-            };
-            unsent.extend_from_slice(&ciphertext[sent_bytes..]);
+        let Self { socket, session } = self.get_mut();
+        let session = &mut *lock_session(session)?;
+        ready!(poll_send_records(socket, context, &mut session.unsent))?;
+        ready!(socket.as_ref().poll_write_ready(context))?;
+        SEND_BATCH.with_borrow_mut(|batch| {
+            batch.clear();
+            let byte_count = session.encrypt_batch(slices, batch)?;
+            _ = poll_send_records(socket, context, batch)?;
+            session.unsent = batch.as_slice().into();
             Poll::Ready(Ok(byte_count))
         })
     }
 
-    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let unsent = &mut lock_session(&self.session)?.unsent;
-        while !unsent.is_empty() {
-            let slices = [IoSlice::new(unsent)];
-            let sent_bytes = ready!(poll_send_slices(self.socket.as_ref(), context, &slices, self.flags))?;
-            unsent.drain(..sent_bytes);
-        }
-        *unsent = Vec::new();
-        Poll::Ready(Ok(()))
+    fn is_write_vectored(&self) -> bool {
+        true
     }
 
-    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Self { socket, session } = self.get_mut();
+        let unsent = &mut lock_session(session)?.unsent;
+        poll_send_records(socket, context, unsent).map_ok(|()| *unsent = RecordBuffer::default())
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.as_mut().poll_flush(context))?;
+        Pin::new(&mut self.socket).poll_shutdown(context)
     }
 }
