@@ -19,10 +19,6 @@ mod state;
 mod thread;
 mod types;
 
-pub(crate) fn x(c: char) -> bool {
-    static V: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("KVX").unwrap_or_default());
-    V.contains(c)
-}
 pub use admission::{Decision, Demand, Load};
 pub use shares::{MOVE_TENANT, Tenant};
 pub use state::Scheduler;

@@ -155,7 +155,7 @@ impl Scheduler {
     /// Whether the thread of `connection` should spend its time on reads alone. A full link sheds
     /// nothing, because writes use its other direction.
     pub fn should_shed_writes(&self, connection: ConnectionId) -> bool {
-        !super::x('s') && self.estimate_thread_backlog(self.flows[connection].thread_index) > MAX_THREAD_BACKLOG
+        self.estimate_thread_backlog(self.flows[connection].thread_index) > MAX_THREAD_BACKLOG
     }
 
     /// Returns the load at `now`.
@@ -240,12 +240,6 @@ impl Scheduler {
         // An estimate from an earlier saturation refuses nothing on an idle link, which may have become faster.
         if link.estimate_drain_time().is_zero() && !self.link.is_saturated(now) {
             link.bytes_per_second = self.configured_link_rate;
-        }
-        if super::x('t') { thread.bytes_per_second = None; }
-        if super::x('v') && [link, host, thread].iter().any(|b| b.estimate_drain_time() > Duration::from_millis(250)) {
-            let f = |b: Backlog| format!("{} {} {}", b.estimate_drain_time().as_millis(), b.bytes_per_second.unwrap_or(0.0) as u64, b.own_bytes);
-            let line = format!("W {} {} {} {}\n", now.duration_since(Timestamp::ZERO).as_millis(), f(link), f(host), f(thread));
-            eprint!("{line}");
         }
         Forecast { backlogs: [link, host, thread], competitor_count: self.shares.count_competitors(share) }
     }

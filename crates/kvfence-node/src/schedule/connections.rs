@@ -146,9 +146,7 @@ impl Scheduler {
         let flow = &mut self.flows[connection];
         let (delivered_bytes, granted_at) = flow.acknowledge(delivery.unacknowledged_bytes);
         let is_late = flow.report_at.is_some_and(|time| now > time + MAX_REPORT_LATENESS);
-        let granted_at = granted_at.filter(|_| !is_late || super::x('l'));
-        let seen_at = std::mem::replace(&mut flow.reported_at, now);
-        let seen_at = if super::x('l') { seen_at } else { now };
+        let granted_at = granted_at.filter(|_| !is_late);
         if delivered_bytes > 0 {
             flow.progress_at = now;
         }
@@ -168,7 +166,7 @@ impl Scheduler {
         if delivered_bytes > 0 {
             self.hosts[host_index].path.set_upstream(&self.link, now);
             self.update_paths(host_index, |path| {
-                path.record_delivery(host_index, delivered_bytes, granted_at, seen_at, now)
+                path.record_delivery(host_index, delivered_bytes, granted_at, now)
             });
         }
         self.dispatch(now);

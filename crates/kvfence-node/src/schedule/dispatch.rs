@@ -80,7 +80,6 @@ impl Scheduler {
             self.granted.push_back(connection);
         }
         self.threads.iter_mut().for_each(Thread::check_idle);
-        if self.backlogged.is_empty() { self.link.record_app_limited(); }
     }
 
     /// Lets a connection that is running on its thread send a small backlog at once, if the windows have room. The
@@ -90,7 +89,7 @@ impl Scheduler {
         let flow = &self.flows[connection];
         if let (FlowState::Ready, [queue]) = (flow.state, &flow.queues[..])
             && queue.share != ShareId::MOVES
-            && !super::x('q') && queue.byte_count < SMALL_TRANSFER_BYTES
+            && queue.byte_count < SMALL_TRANSFER_BYTES
             && !self.link.is_window_full(now)
             && self.get_open_window(flow.host_index, now).is_some()
         {
@@ -129,7 +128,7 @@ impl Scheduler {
                 continue;
             };
             let has_full_share =
-                self.flows[connection].counted_bytes >= window_bytes / if super::x('f') { 1 } else { CONNECTIONS_PER_WINDOW };
+                self.flows[connection].counted_bytes >= window_bytes / CONNECTIONS_PER_WINDOW;
             let choice = Choice { virtual_bytes, has_full_share, transfer, connection };
             if !has_full_share {
                 return Some(choice);
@@ -152,7 +151,7 @@ impl Scheduler {
     fn issue_grant(&mut self, connection: ConnectionId, transfer: TransferId, now: Timestamp) -> u64 {
         let host_index = self.flows[connection].host_index;
         let window_bytes = self.get_open_window(host_index, now).unwrap_or(0);
-        let grant_bytes = (window_bytes / GRANTS_PER_WINDOW).clamp(if super::x('g') { 128 << 10 } else { MIN_GRANT_BYTES }, MAX_GRANT_BYTES);
+        let grant_bytes = (window_bytes / GRANTS_PER_WINDOW).clamp(MIN_GRANT_BYTES, MAX_GRANT_BYTES);
         let (share, byte_count) = self.flows[connection].issue_grant(transfer, grant_bytes, now);
         self.shares.charge(share, byte_count, grant_bytes);
         self.update_flow(connection, now);

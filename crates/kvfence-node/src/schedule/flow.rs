@@ -40,7 +40,6 @@ pub(super) struct Flow {
     /// The bytes that the windows count for this flow.
     pub(super) counted_bytes: u64,
     pub(super) progress_at: Timestamp,
-    pub(super) reported_at: Timestamp,
     /// When the next report is due; `None` if no payload is in flight.
     pub(super) report_at: Option<Timestamp>,
     /// Whether the scheduler's list of flows with a backlog has this one.
@@ -64,7 +63,6 @@ impl Flow {
             counted_bytes: 0,
             progress_at: Timestamp::ZERO,
             report_at: None,
-            reported_at: Timestamp::ZERO,
             is_listed: false,
             segment_bytes: route.segment_bytes,
             grants: VecDeque::new(),

@@ -29,10 +29,6 @@ struct Interval {
     min_latency: Option<Duration>,
     max_in_flight_bytes: u64,
     was_window_full: bool,
-    was_idle: bool,
-    lat_sum: f64,
-    lat_bytes: f64,
-    was_app_limited: bool,
 }
 
 /// The node's link, or the route to one client host.
@@ -55,7 +51,6 @@ pub(super) struct Path {
     queued_interval_count: usize,
     saturated_until: Timestamp,
     latency: Duration,
-    mean_latency: Duration,
     /// The lowest latencies of the current and the previous period.
     base_latencies: [Option<Duration>; 2],
     base_period_time: Duration,
@@ -81,7 +76,6 @@ impl Path {
             queued_interval_count: 0,
             saturated_until: Timestamp::ZERO,
             latency: Duration::ZERO,
-            mean_latency: Duration::ZERO,
             base_latencies: [None; 2],
             base_period_time: Duration::ZERO,
             draining_until: Timestamp::ZERO,
@@ -110,7 +104,6 @@ impl Path {
     }
 
     pub(super) fn get_window_bytes(&self, now: Timestamp) -> u64 {
-        if self.min_host_count > 1 { for (c, w) in [('1', 128), ('2', 192), ('3', 256), ('4', 384)] { if super::x(c) { return w << 10; } } }
         let divisor = if now < self.draining_until { DRAIN_DIVISOR } else { 1 };
         self.window_bytes.map_or(u64::MAX, |window_bytes| window_bytes / divisor)
     }
@@ -126,24 +119,12 @@ impl Path {
         }
         self.updated_at = self.updated_at.max(now);
         self.in_flight_bytes = self.in_flight_bytes - previous_bytes + byte_count;
-        self.interval.was_idle |= self.in_flight_bytes == 0;
         self.interval.max_in_flight_bytes = self.interval.max_in_flight_bytes.max(self.in_flight_bytes);
         self.interval.was_window_full |= self.is_window_full(now);
     }
 
-    pub(super) fn record_app_limited(&mut self) {
-        self.interval.was_app_limited = true;
-        if super::x('r') && let Some(rate) = self.bytes_per_second {
-            let time = self.compute_target_latency() + Duration::from_millis(2);
-            self.window_bytes = Some(((rate * time.as_secs_f64()) as u64).max(MIN_WINDOW_BYTES));
-        }
-    }
-
     pub(super) fn set_upstream(&mut self, upstream: &Self, now: Timestamp) {
-        self.upstream_latency = if upstream.is_saturated(now) { if super::x('m') { upstream.mean_latency } else { upstream.latency } } else { Duration::ZERO };
-        if super::x('u') && let Some((window_bytes, rate)) = upstream.window_bytes.zip(upstream.bytes_per_second) {
-            self.upstream_latency = self.upstream_latency.max(Duration::from_secs_f64(window_bytes as f64 / rate));
-        }
+        self.upstream_latency = if upstream.is_saturated(now) { upstream.latency } else { Duration::ZERO };
     }
 
     /// The first grant after the queue has drained measures the base latency, and the window reopens behind it.
@@ -160,7 +141,6 @@ impl Path {
         host: usize,
         byte_count: u64,
         granted_at: Option<Timestamp>,
-        seen_at: Timestamp,
         now: Timestamp,
     ) {
         let min_busy_time = MIN_INTERVAL.max(self.compute_target_latency());
@@ -169,9 +149,8 @@ impl Path {
         let Some(granted_at) = granted_at else { return };
         let latency = now.duration_since(granted_at);
         lower_to(&mut self.base_latencies[0], latency);
-        interval.lat_sum += latency.as_secs_f64() * byte_count as f64; interval.lat_bytes += byte_count as f64;
         if granted_at >= self.refilled_at {
-            lower_to(&mut interval.min_latency, seen_at.duration_since(granted_at));
+            lower_to(&mut interval.min_latency, latency);
         }
         self.recent_hosts.retain(|&(other, _)| other != host);
         self.recent_hosts.truncate(self.min_host_count - 1);
@@ -181,12 +160,7 @@ impl Path {
         {
             let interval = std::mem::take(&mut self.interval);
             self.latency = min_latency;
-            self.mean_latency = Duration::from_secs_f64(interval.lat_sum / interval.lat_bytes);
             self.finish_interval(&interval, now);
-            if self.min_host_count > 1 && super::x('v') {
-                let line = format!("I {} busy {} bytes {} lat {} base {} win {} full {} rate {} sat {} maxfl {}\n", now.duration_since(Timestamp::ZERO).as_millis(), interval.busy_time.as_micros(), interval.delivered_bytes, min_latency.as_micros(), self.get_base_latency().as_micros(), self.window_bytes.unwrap_or(0), interval.was_window_full as u8, self.bytes_per_second.unwrap_or(0.0) as u64, self.is_saturated(now) as u8, interval.max_in_flight_bytes);
-                eprint!("{line}");
-            }
             self.advance_base_period(&interval, now);
         }
     }
@@ -196,7 +170,7 @@ impl Path {
     }
 
     fn compute_target_latency(&self) -> Duration {
-        self.get_base_latency() * 3 / 2 + self.target_delay + Duration::from_millis(if super::x('w') { 6 } else { 0 })
+        self.get_base_latency() * 3 / 2 + self.target_delay
     }
 
     fn finish_interval(&mut self, interval: &Interval, now: Timestamp) {
@@ -215,19 +189,15 @@ impl Path {
             self.recent_hosts.clear();
             self.queued_interval_count = 0;
             self.bytes_per_second = self.bytes_per_second.map(|rate| rate.max(min_rate));
-        } else if has_enough_hosts && is_shared && !(self.min_host_count == 1 && super::x('h')) && !(interval.was_app_limited && super::x('i')) && !super::x('n') {
+        } else if has_enough_hosts && is_shared {
             self.record_queue(sample, interval.max_in_flight_bytes, target, now);
         }
         if let Some(window_bytes) = &mut self.window_bytes
             && interval.was_window_full
-            && !(interval.was_app_limited && super::x('k'))
             && self.latency < target
         {
             let rate = self.bytes_per_second.unwrap_or(sample);
             *window_bytes += (rate * (target - self.latency).as_secs_f64()) as u64;
-        }
-        if let (Some(window_bytes), Some(rate), true) = (&mut self.window_bytes, self.bytes_per_second, super::x('k')) {
-            *window_bytes = (*window_bytes).max((rate * target.as_secs_f64()) as u64);
         }
     }
 
@@ -247,7 +217,6 @@ impl Path {
         samples.sort_by(f64::total_cmp);
         let rate = samples[samples.len() / 2];
         self.bytes_per_second = Some(rate);
-        if self.min_host_count > 1 && super::x('S') { eprintln!("SAT {:?} rate {rate:.0} {:.0?} lat {:?} base {:?} hosts {:?}", now, self.rate_samples, self.latency, self.get_base_latency(), self.recent_hosts); }
         if self.latency < target {
             return;
         }
