@@ -55,6 +55,7 @@ impl Scheduler {
                 is_same_host: route.is_same_host,
                 path,
                 connection_count: 0,
+                backlogged_count: 0,
             })
         });
         self.hosts[host_index].connection_count += 1;
@@ -145,7 +146,8 @@ impl Scheduler {
     ) -> Option<Duration> {
         let flow = &mut self.flows[connection];
         let (delivered_bytes, granted_at) = flow.acknowledge(delivery.unacknowledged_bytes);
-        let is_late = flow.report_at.is_some_and(|time| now > time + MAX_REPORT_LATENESS);
+        let lateness = flow.report_at.map_or(Duration::ZERO, |time| now.duration_since(time));
+        let is_late = lateness > MAX_REPORT_LATENESS;
         let granted_at = granted_at.filter(|_| !is_late);
         if delivered_bytes > 0 {
             flow.progress_at = now;
@@ -162,6 +164,9 @@ impl Scheduler {
         } else {
             host_latency.min(self.link.latency()) / 16
         };
+        if is_late {
+            self.update_paths(host_index, |path| path.record_late_report(lateness));
+        }
         self.update_flow(connection, now);
         if delivered_bytes > 0 {
             self.hosts[host_index].path.set_upstream(&self.link, now);

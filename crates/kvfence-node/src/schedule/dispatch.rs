@@ -14,15 +14,11 @@ const MIN_GRANT_BYTES: u64 = 16 << 10;
 const MAX_GRANT_BYTES: u64 = 2 << 20;
 /// A transfer below this size is cheaper to send than to queue, which costs a further write and a wakeup.
 const SMALL_TRANSFER_BYTES: u64 = 256 << 10;
-/// A connection with this fraction of the window lets its tenant's later transfers pass. One TCP
-/// connection cannot be relied on to fill the link.
-const CONNECTIONS_PER_WINDOW: u64 = 2;
 
 /// The lowest choice goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Choice {
     virtual_bytes: u64,
-    has_full_share: bool,
     transfer: TransferId,
     connection: ConnectionId,
 }
@@ -106,7 +102,7 @@ impl Scheduler {
             let flow = &self.flows[connection];
             let FlowState::Sending(grant) = flow.state else { return None };
             let virtual_bytes = self.shares.get_virtual_bytes(flow.charged_share?);
-            Some(Choice { virtual_bytes, has_full_share: false, transfer: grant.transfer, connection })
+            Some(Choice { virtual_bytes, transfer: grant.transfer, connection })
         });
         if self.link.is_window_full(now) {
             return resuming.min();
@@ -115,27 +111,18 @@ impl Scheduler {
         resuming.chain(groups.filter_map(|candidates| self.choose_candidate(candidates, now))).min()
     }
 
-    /// Returns the first of one tenant's `candidates`, which are in arrival order.
+    /// Returns the oldest of one tenant's `candidates` whose host's window has room. A connection that cannot fill
+    /// the link by itself is no candidate while its socket is full, so later transfers then use the rest.
     fn choose_candidate(&self, candidates: &[Candidate], now: Timestamp) -> Option<Choice> {
         let virtual_bytes = self.shares.get_virtual_bytes(candidates[0].share);
-        let (mut fallback, mut full_host_index) = (None, None);
+        let mut full_host_index = None;
         for &Candidate { transfer, connection, host_index, .. } in candidates {
-            if full_host_index == Some(host_index) {
-                continue;
+            if full_host_index != Some(host_index) && self.get_open_window(host_index, now).is_some() {
+                return Some(Choice { virtual_bytes, transfer, connection });
             }
-            let Some(window_bytes) = self.get_open_window(host_index, now) else {
-                full_host_index = Some(host_index);
-                continue;
-            };
-            let has_full_share =
-                self.flows[connection].counted_bytes >= window_bytes / CONNECTIONS_PER_WINDOW;
-            let choice = Choice { virtual_bytes, has_full_share, transfer, connection };
-            if !has_full_share {
-                return Some(choice);
-            }
-            fallback.get_or_insert(choice);
+            full_host_index = Some(host_index);
         }
-        fallback
+        None
     }
 
     /// Returns the smaller of the link's and the host's window, or `None` if the host's is full.

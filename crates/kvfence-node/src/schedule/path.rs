@@ -20,6 +20,10 @@ const RATE_SAMPLE_COUNT: usize = 5;
 const MIN_BASE_PERIOD: Duration = Duration::from_millis(500);
 /// The window is divided by this while the queue drains for a measurement of the base latency.
 const DRAIN_DIVISOR: u64 = 4;
+/// The window is refilled only at a delivery report, and the timer of a report is up to this late.
+const TIMER_LATENESS: Duration = Duration::from_millis(2);
+/// The window covers a thread's absence up to this long. A longer one is a pause, which is unlikely to recur at once.
+const MAX_THREAD_DELAY: Duration = Duration::from_millis(50);
 const MIN_WINDOW_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
@@ -29,6 +33,8 @@ struct Interval {
     min_latency: Option<Duration>,
     max_in_flight_bytes: u64,
     was_window_full: bool,
+    /// Whether too few hosts had a backlog at some time, so that they and not the path may have limited the rate.
+    lacked_demand: bool,
 }
 
 /// The node's link, or the route to one client host.
@@ -39,8 +45,13 @@ pub(super) struct Path {
     target_delay: Duration,
     /// The last `min_host_count` distinct hosts that acknowledged payload since an interval without a queue.
     recent_hosts: VecDeque<(usize, Timestamp)>,
+    /// The hosts with payload that is queued or in flight.
+    backlogged_host_count: usize,
     /// The latency of a saturated path before this one, which is not this one's queue.
     upstream_latency: Duration,
+    /// The longest lateness of a delivery report, halved after each interval. Nothing refills the window while
+    /// the thread waits for a core, so the queue must last that long.
+    thread_delay: Duration,
     in_flight_bytes: u64,
     /// `None` until the first saturation.
     window_bytes: Option<u64>,
@@ -67,7 +78,9 @@ impl Path {
             min_host_count,
             target_delay,
             recent_hosts: VecDeque::new(),
+            backlogged_host_count: 0,
             upstream_latency: Duration::ZERO,
+            thread_delay: Duration::ZERO,
             in_flight_bytes: 0,
             window_bytes: None,
             bytes_per_second: None,
@@ -112,6 +125,28 @@ impl Path {
         self.in_flight_bytes >= self.get_window_bytes(now)
     }
 
+    pub(super) fn add_backlogged_host(&mut self) {
+        self.backlogged_host_count += 1;
+    }
+
+    /// Without a backlog, the window loses what it gained for slow readers or a late thread. At a moderate load no
+    /// interval has a standing queue, so it would otherwise only grow, and the kernel would interleave all transfers.
+    pub(super) fn remove_backlogged_host(&mut self) {
+        self.backlogged_host_count -= 1;
+        self.interval.lacked_demand |= self.lacks_demand();
+        if self.backlogged_host_count == 0
+            && let Some(rate) = self.bytes_per_second
+        {
+            let window_bytes = rate * (self.compute_target_latency() + TIMER_LATENESS).as_secs_f64();
+            self.window_bytes = Some((window_bytes as u64).max(MIN_WINDOW_BYTES));
+        }
+    }
+
+    /// A path that hosts share needs the backlog of two, because one may be limited by its own link.
+    fn lacks_demand(&self) -> bool {
+        self.backlogged_host_count < self.min_host_count.min(2)
+    }
+
     /// Replaces one connection's `previous_bytes` in flight by `byte_count`.
     pub(super) fn update_in_flight(&mut self, previous_bytes: u64, byte_count: u64, now: Timestamp) {
         if self.in_flight_bytes > 0 {
@@ -121,6 +156,10 @@ impl Path {
         self.in_flight_bytes = self.in_flight_bytes - previous_bytes + byte_count;
         self.interval.max_in_flight_bytes = self.interval.max_in_flight_bytes.max(self.in_flight_bytes);
         self.interval.was_window_full |= self.is_window_full(now);
+    }
+
+    pub(super) fn record_late_report(&mut self, lateness: Duration) {
+        self.thread_delay = self.thread_delay.max(lateness.min(MAX_THREAD_DELAY));
     }
 
     pub(super) fn set_upstream(&mut self, upstream: &Self, now: Timestamp) {
@@ -158,10 +197,12 @@ impl Path {
         if let Some(min_latency) = interval.min_latency
             && interval.busy_time >= min_busy_time
         {
-            let interval = std::mem::take(&mut self.interval);
+            let next_interval = Interval { lacked_demand: self.lacks_demand(), ..Interval::default() };
+            let interval = std::mem::replace(&mut self.interval, next_interval);
             self.latency = min_latency;
             self.finish_interval(&interval, now);
             self.advance_base_period(&interval, now);
+            self.thread_delay /= 2;
         }
     }
 
@@ -170,7 +211,7 @@ impl Path {
     }
 
     fn compute_target_latency(&self) -> Duration {
-        self.get_base_latency() * 3 / 2 + self.target_delay
+        self.get_base_latency() * 3 / 2 + self.target_delay + self.thread_delay
     }
 
     fn finish_interval(&mut self, interval: &Interval, now: Timestamp) {
@@ -182,14 +223,11 @@ impl Path {
         let has_queue = self.latency > (self.get_base_latency() + target) / 2;
         let has_enough_hosts = (self.recent_hosts.get(self.min_host_count - 1))
             .is_some_and(|&(_, delivered_at)| now < delivered_at + interval.busy_time + 2 * self.latency);
-        // An interval with a single host shows that host's rate, whatever queue the others met just before.
-        let is_shared = (self.recent_hosts.get(1))
-            .is_none_or(|&(_, delivered_at)| now <= delivered_at + interval.busy_time);
         if !has_queue {
             self.recent_hosts.clear();
             self.queued_interval_count = 0;
             self.bytes_per_second = self.bytes_per_second.map(|rate| rate.max(min_rate));
-        } else if has_enough_hosts && is_shared {
+        } else if has_enough_hosts && !interval.lacked_demand {
             self.record_queue(sample, interval.max_in_flight_bytes, target, now);
         }
         if let Some(window_bytes) = &mut self.window_bytes

@@ -20,6 +20,8 @@ pub(super) struct Host {
     pub(super) is_same_host: bool,
     pub(super) path: Path,
     pub(super) connection_count: usize,
+    /// Its connections with payload that is queued or in flight.
+    pub(super) backlogged_count: usize,
 }
 
 impl Index<ConnectionId> for Slab<Flow> {
@@ -71,12 +73,28 @@ impl Scheduler {
             (std::mem::replace(&mut flow.counted_bytes, byte_count), flow.host_index);
         let is_backlogged = !flow.queues.is_empty() || flow.in_flight_bytes() > 0;
         match (std::mem::replace(&mut flow.is_listed, is_backlogged), is_backlogged) {
-            (false, true) => self.backlogged.push(connection),
-            (true, false) => self.backlogged.retain(|&other| other != connection),
+            (false, true) => self.insert_backlogged(connection, host_index),
+            (true, false) => self.remove_backlogged(connection, host_index),
             _ => {}
         }
         if previous_bytes != byte_count {
             self.update_paths(host_index, |path| path.update_in_flight(previous_bytes, byte_count, now));
+        }
+    }
+
+    fn insert_backlogged(&mut self, connection: ConnectionId, host_index: usize) {
+        self.backlogged.push(connection);
+        self.hosts[host_index].backlogged_count += 1;
+        if self.hosts[host_index].backlogged_count == 1 {
+            self.update_paths(host_index, Path::add_backlogged_host);
+        }
+    }
+
+    fn remove_backlogged(&mut self, connection: ConnectionId, host_index: usize) {
+        self.backlogged.retain(|&other| other != connection);
+        self.hosts[host_index].backlogged_count -= 1;
+        if self.hosts[host_index].backlogged_count == 0 {
+            self.update_paths(host_index, Path::remove_backlogged_host);
         }
     }
 }

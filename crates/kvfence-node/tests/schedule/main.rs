@@ -7,6 +7,7 @@ use std::time::Duration;
 use kvfence_core::time::Timestamp;
 use kvfence_node::schedule::{ConnectionId, Delivery, Demand, MOVE_TENANT, Route, Scheduler, SendResult};
 use model::{CONNECTIONS_PER_HOST, Get, Model};
+use rand::Rng;
 
 /// 25 Gbit/s.
 const LINK_RATE: f64 = 3.125e9;
@@ -92,6 +93,55 @@ fn below_capacity_nothing_is_refused_and_an_idle_node_reports_no_wait() {
     println!("p99 at a load of 0.7: {:.1} ms", compute_p99_ms(&gets));
     // An ideal M/D/1 queue with this service time has a p99 of 40 ms.
     assert!(gets.iter().all(|get| get.decision.block_count == 8) && compute_p99_ms(&gets) < 55.0);
+}
+
+/// Returns a model whose link has been saturated and is idle again.
+fn create_measured_model(divisor: u64) -> Model {
+    let mut model = create_model(divisor);
+    model.run(1.0, |model| model.offer_load("acme", 0..CONNECTION_COUNT, 2.0 * model.link_rate));
+    model.run(0.5, |_| ());
+    model
+}
+
+fn get_rate_ratio(model: &Model) -> f64 {
+    model.scheduler.collect_load(model.now).link_bytes_per_second.unwrap() / model.link_rate
+}
+
+#[test]
+fn the_backlog_of_a_moderate_load_stays_out_of_the_kernel() {
+    let mut model = create_measured_model(64);
+    model.run(20.0, |model| model.offer_load("acme", 0..CONNECTION_COUNT, 0.4 * model.link_rate));
+    let queue_ms = compute_percentile_ms(model.queue_delays.iter().copied(), 99);
+    println!("p99 of the queue at a load of 0.4: {queue_ms:.1} ms");
+    assert!(queue_ms <= 10.0);
+}
+
+#[test]
+fn a_later_get_does_not_delay_an_earlier_one() {
+    let [alone_ms, followed_ms] = [1, 2].map(|get_count| {
+        let mut model = create_measured_model(64);
+        let decisions = Vec::from_iter((0..get_count).map(|index| model.submit_get("acme", 8 * index)));
+        model.run(0.1, |_| ());
+        compute_p99_ms([&model.gets[&decisions[0].transfer]])
+    });
+    assert_eq!(followed_ms, alone_ms);
+}
+
+#[test]
+fn threads_that_wait_for_a_core_keep_the_link_busy_and_its_estimate() {
+    let (mut model, mut min_ratio) = (create_measured_model(64), f64::INFINITY);
+    let mut offer = |model: &mut Model| {
+        // The threads run for 2 ms, and then wait for up to 40 ms.
+        if model.now >= model.descheduled_until + Duration::from_millis(2) {
+            model.descheduled_until = model.now + Duration::from_millis(model.random.random_range(0..40));
+        }
+        model.offer_load("acme", 0..CONNECTION_COUNT, 2.0 * model.link_rate);
+        min_ratio = min_ratio.min(get_rate_ratio(model));
+    };
+    model.run(10.0, &mut offer);
+    let busy_share = model.busy_time.as_secs_f64() / 10.0;
+    println!("descheduled threads: busy {busy_share:.3}; lowest estimate {min_ratio:.2} of the rate");
+    assert!(busy_share >= 0.95 && min_ratio >= 0.8);
 }
 
 #[test]
@@ -254,6 +304,32 @@ fn only_a_small_get_is_sent_while_another_connection_holds_the_thread() {
         scheduler.take_grant(connection, now).is_some()
     });
     assert_eq!(has_grant, [true, false, true]);
+}
+
+/// Sends one get of `byte_count` bytes, of which none is acknowledged yet.
+fn send_get(scheduler: &mut Scheduler, connection: ConnectionId, byte_count: u64, now: Timestamp) {
+    queue_get(scheduler, connection, byte_count, now);
+    let sent_bytes = scheduler.take_grant(connection, now).unwrap().byte_count;
+    scheduler.finish_grant(connection, SendResult { sent_bytes, ..SendResult::default() }, now);
+}
+
+#[test]
+fn one_slow_host_beside_light_traffic_does_not_show_a_saturated_link() {
+    let (mut scheduler, mut now) = (Scheduler::new(1, None), Timestamp::ZERO);
+    let [slow, fast @ ..] = [1, 2, 3, 4].map(|host_index| open_remote_connection(&mut scheduler, host_index));
+    send_get(&mut scheduler, fast[0], 32 << 10, now);
+    scheduler.report_delivery(fast[0], Delivery::default(), now);
+    send_get(&mut scheduler, slow, BLOCK_BYTES, now);
+    for (step_count, &connection) in (1..100).zip(fast.iter().cycle()) {
+        send_get(&mut scheduler, connection, 32 << 10, now);
+        // The timer of the report alone makes the latency look like a queue.
+        now += Duration::from_millis(2);
+        scheduler.report_delivery(connection, Delivery::default(), now);
+        now += Duration::from_millis(2);
+        let delivery = Delivery { unacknowledged_bytes: BLOCK_BYTES - step_count * 4096, is_blocked: false };
+        scheduler.report_delivery(slow, delivery, now);
+        assert_eq!(scheduler.collect_load(now).link_bytes_per_second, None, "after {step_count} gets");
+    }
 }
 
 #[test]

@@ -55,6 +55,8 @@ pub struct Model {
     pub link_rate: f64,
     pub thread_rate: f64,
     pub round_trip: Duration,
+    /// Before this time the threads wait for a core, and only the network runs.
+    pub descheduled_until: Timestamp,
     /// The hosts that are slower than the link, with their rates. A host with rate 0 never answers.
     pub host_rates: BTreeMap<usize, f64>,
     /// The connections with a closed receive window.
@@ -93,6 +95,7 @@ impl Model {
             link_rate,
             thread_rate: f64::INFINITY,
             round_trip: Duration::from_micros(100),
+            descheduled_until: Timestamp::ZERO,
             host_rates: BTreeMap::new(),
             paused_connections: Vec::new(),
             block_bytes,
@@ -153,11 +156,8 @@ impl Model {
         while self.now < end {
             offer(self);
             self.receive_acknowledgements();
-            for connection in self.active_connections.clone() {
-                self.drive_connection(connection);
-            }
-            while let Some(ConnectionId(connection)) = self.scheduler.pop_granted() {
-                self.drive_connection(connection);
+            if self.now >= self.descheduled_until {
+                self.drive_connections();
             }
             self.drain_link();
             self.now += STEP;
@@ -168,6 +168,15 @@ impl Model {
                 || end > get.arrived_at + Duration::from_secs(1)
         };
         self.gets.values().filter(|get| get.arrived_at >= start).filter(is_settled).cloned().collect()
+    }
+
+    fn drive_connections(&mut self) {
+        for connection in self.active_connections.clone() {
+            self.drive_connection(connection);
+        }
+        while let Some(ConnectionId(connection)) = self.scheduler.pop_granted() {
+            self.drive_connection(connection);
+        }
     }
 
     fn drive_connection(&mut self, connection: usize) {
