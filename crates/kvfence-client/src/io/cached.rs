@@ -39,13 +39,8 @@ pub(super) async fn check_copies(
     context: Arc<CallContext>,
     blocks: Vec<(usize, Epoch)>,
 ) {
-    let has_copy = |&(index, epoch): &(usize, Epoch)| cache.has_copy(context.get_cache_key(index, epoch));
-    let mut results = Vec::with_capacity(blocks.len());
-    for run in blocks.chunk_by(|left, right| (left.0 + 1, left.1) == *right) {
-        // Each check takes two system calls. A gap between cached ends is rare, and costs only a round trip.
-        let has_both_ends = has_copy(&run[0]) && has_copy(&run[run.len() - 1]);
-        results.extend(run.iter().map(|block| (block.0, has_both_ends || has_copy(block))));
-    }
+    let check_block = |(index, epoch)| (index, cache.has_copy(context.get_cache_key(index, epoch)));
+    let results: Vec<_> = blocks.into_iter().map(check_block).collect();
     sink.post(move |state, now| state.handle_cache_check(now, call, &results));
 }
 

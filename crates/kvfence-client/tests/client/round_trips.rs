@@ -57,20 +57,6 @@ fn each_block_of_a_partly_cached_run_is_in_one_request() {
 }
 
 #[test]
-fn gap_in_a_run_with_cached_ends_is_fetched_after_its_probe() {
-    let node = MockNode::start(serve_hits);
-    let (client, _directory) = connect_with_copies(&node);
-    wait_until(|| {
-        let outcome =
-            client.restore(&create_keys(5).slice(4..), &mut [0; BLOCK_BYTES], LONG_TIMEOUT).unwrap();
-        outcome.blocks[0].source == Some(BlockSource::HostCache)
-    });
-    let [probe_count, probed_get_count, get_count] = count_block_requests(&node, 3);
-    assert_eq!(restore_sources(&client, 5)[3..], [BlockSource::Node, BlockSource::HostCache]);
-    assert_eq!(count_block_requests(&node, 3), [probe_count + 1, probed_get_count + 1, get_count]);
-}
-
-#[test]
 fn copy_of_an_earlier_commit_is_replaced_after_its_probe() {
     let commit_id = Arc::new(AtomicU64::new(1));
     let node_commit_id = commit_id.clone();
