@@ -35,6 +35,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Host cache access](host-cache-access.md) | How is the host cache read without a mapping or a signal handler? |
 | [Host cache policy](host-cache-policy.md) | When does recent use count for more than popularity? |
 | [Shared fetches](shared-fetches.md) | Should concurrent restores of one block share a fetch? |
+| [One round trip](one-round-trip.md) | Where does a restore's time go, and what helps in a flash crowd? |
 | [Python bindings](python-bindings.md) | Who owns a buffer, and what do the adapters cost? |
 
 ## Membership

@@ -15,5 +15,7 @@ therefore share at most 0.81 x `d` x 2.5% of the bytes.
 Sharing would tie two calls' deadlines, cancellations and memory together, and still needs a copy for each. It does not
 pay. A client that restores one prompt for many requests at once should restore it once itself.
 
+A flash crowd is different: there a waiting get is [replaced by the host cache](one-round-trip.md#the-flash-crowd).
+
 Uploads are shared, because the node grants a key to one writer. With `kvfence-bench micro --sweep concurrent`, 64
 clients that stored one new 80-block prompt at once uploaded each block 1.00 times.
