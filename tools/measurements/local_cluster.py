@@ -62,6 +62,12 @@ def run_replay(nodes: Sequence[Json], flags: Sequence[str], cores: str | None = 
     return report
 
 
+def format_reasons(report: Json) -> str:
+    """Return the count of each reason for which a prefix ended."""
+    groups = [group for status, group in report["restore_reasons"].items() if status not in ("hit", "skipped")]
+    return ", ".join(f"{reason} {count}" for group in groups for reason, count in group.items())
+
+
 def fetch_metrics(node: Json) -> list[str]:
     with urllib.request.urlopen(f"http://{node['admin_address']}/metrics") as response:
         lines: list[str] = response.read().decode().splitlines()

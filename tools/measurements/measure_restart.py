@@ -5,64 +5,22 @@ Each core stands for one machine: it runs nodes with consecutive names, or proce
 
 import argparse
 import json
-import os
-import secrets
 import subprocess
 import tempfile
 import time
-import urllib.request
 from collections.abc import Sequence
-from contextlib import ExitStack
 from pathlib import Path
 
-from local_cluster import BENCH, KVFENCE, Json, pin_command, read_cpu_seconds, start_process
+from local_cluster import BENCH, Json, format_reasons, format_seeds, pin_command, read_cpu_seconds
+from pinned_cluster import start_pinned_cluster
 
-COORDINATOR_ADDRESS = "127.0.0.1:7400"
-FIRST_PORT, FIRST_ADMIN_PORT = 10_000, 20_000
 # Their connections to 480 nodes fit a limit of 20,000 descriptors.
 CLIENTS_PER_PROCESS = 40
-READY_TIMEOUT_SECONDS = 120
 
 
 def parse_cores(text: str) -> list[str]:
     first, _, last = text.partition("-")
     return [str(core) for core in range(int(first), int(last or first) + 1)]
-
-
-def count_ring_members(node_index: int) -> int:
-    try:
-        with urllib.request.urlopen(f"http://127.0.0.1:{FIRST_ADMIN_PORT + node_index}/metrics") as response:
-            lines = response.read().decode().splitlines()
-    except OSError:
-        return 0
-    return sum(int(line.split()[1]) for line in lines if line.startswith("kvfence_ring_members "))
-
-
-def start_nodes(stack: ExitStack, options: argparse.Namespace, secret_path: Path) -> list[int]:
-    """Return the nodes' process ids once each has the whole ring."""
-    shared_flags = [f"--secret-file={secret_path}", "--log=error"]
-    command = [KVFENCE, "coordinator", f"--listen={COORDINATOR_ADDRESS}", "--new-cluster", *shared_flags]
-    stack.enter_context(start_process(command))
-    pids = []
-    for index in range(options.nodes):
-        command = [
-            *(KVFENCE, "node", f"--name=cache-{index:03}", f"--memory={options.memory}", "--threads=1"),
-            *(f"--listen=127.0.0.1:{FIRST_PORT + index}", f"--advertise=localhost:{FIRST_PORT + index}"),
-            f"--admin-listen=127.0.0.1:{FIRST_ADMIN_PORT + index}",
-            *(f"--membership=embedded://{COORDINATOR_ADDRESS}", *shared_flags),
-        ]
-        core = options.node_cores[index * len(options.node_cores) // options.nodes]
-        process = stack.enter_context(start_process(pin_command(core, command)))
-        # A node that is terminated moves its blocks first.
-        stack.callback(process.kill)
-        pids.append(process.pid)
-    deadline = time.monotonic() + READY_TIMEOUT_SECONDS
-    for index in range(options.nodes):
-        while count_ring_members(index) < options.nodes:
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"node {index} lacks the whole ring after {READY_TIMEOUT_SECONDS} s")
-            time.sleep(0.2)
-    return pids
 
 
 def run_clients(options: argparse.Namespace, flags: Sequence[str], directory: Path) -> Json:
@@ -99,16 +57,13 @@ def main() -> None:
     parser.add_argument("--node-cores", type=parse_cores, default="0-3")
     parser.add_argument("--client-cores", type=parse_cores, default="4-7")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, ExitStack() as stack:
-        secret_path = Path(directory, "secret")
-        secret_path.touch(mode=0o600)
-        secret_path.write_text(secrets.token_hex(24))
-        token_command = [KVFENCE, "token", f"--secret-file={secret_path}", "--all-tenants"]
-        os.environ["KVFENCE_TOKEN"] = subprocess.check_output(token_command, text=True).strip()
-        pids = start_nodes(stack, options, secret_path)
-        seeds = ",".join(f"localhost:{FIRST_PORT + options.nodes * index // 3}" for index in range(3))
+    with (
+        start_pinned_cluster(options.nodes, options.memory, options.node_cores) as nodes,
+        tempfile.TemporaryDirectory(dir="/dev/shm") as directory,
+    ):
+        pids, seeds_flag = [node["pid"] for node in nodes], format_seeds(nodes[:: len(nodes) // 3])
         flags = [
-            *(f"--seeds={seeds}", "--workload=tellwick", "--seed=1", f"--prompts={options.prompts}"),
+            *(seeds_flag, "--workload=tellwick", "--seed=1", f"--prompts={options.prompts}"),
             *("--block-bytes=4KiB", "--verify=sampled", "--warmup=0", "--interval=3s"),
         ]
         prefill_flags = ["--prefill", "--clients=2", "--rate=1000", "--duration=1s", "--threads=2"]
@@ -122,8 +77,7 @@ def main() -> None:
         f" {report.get('deadline_violations_without_core')} without a core; {report['wrong_hits']} wrong;"
         f" {report['failed_processes']} without a ring; nodes {node_cpu_seconds:.0f} CPU-s"
     )
-    reasons = {name: count for group in report["restore_reasons"].values() for name, count in group.items()}
-    print(*(f"{name} {count}" for name, count in reasons.items() if name not in ("ok", "behind_hole")))
+    print(format_reasons(report))
 
 
 if __name__ == "__main__":

@@ -8,7 +8,8 @@ import statistics
 import tempfile
 from collections.abc import Iterator, Sequence
 
-from local_cluster import run_replay, start_cluster
+from local_cluster import format_reasons, run_replay
+from pinned_cluster import start_pinned_cluster
 
 PROMPT_COUNT = 500
 MEAN_PROMPT_BLOCKS = 80
@@ -41,7 +42,7 @@ def main() -> None:
     options = parser.parse_args()
     node_core, *client_cores = map(str, sorted(os.sched_getaffinity(0)))
     with (
-        start_cluster(["--nodes=48", "--memory=16MiB"], node_core) as nodes,
+        start_pinned_cluster(48, "16MiB", [node_core]) as nodes,
         tempfile.NamedTemporaryFile("w") as trace,
     ):
         for seconds, prompt in generate_arrivals(options.rates):
@@ -58,11 +59,7 @@ def main() -> None:
         goodput = statistics.mean(entry["read_gb_per_second"] for entry in step[SETTLING_SECONDS:])
         hit_rates = " ".join(f"{entry['prefix_hit_rate']:.2f}" for entry in step)
         print(f"{rate:.0f}/s: {goodput * 1e9 / BLOCK_BYTES:.0f} blocks/s, hit rate {hit_rates}")
-    reasons = {name: count for group in report["restore_reasons"].values() for name, count in group.items()}
-    print(
-        f"{report['deadline_violations']} late;",
-        *(f"{name} {count}" for name, count in reasons.items() if name not in ("ok", "behind_hole")),
-    )
+    print(f"{report['deadline_violations']} late; {format_reasons(report)}")
 
 
 if __name__ == "__main__":
