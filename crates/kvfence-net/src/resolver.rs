@@ -77,11 +77,6 @@ impl Resolver {
     async fn resolve(self: Arc<Self>, address: &str) -> io::Result<Vec<SocketAddr>> {
         let state = self.get_state(address);
         let (mut updates, now) = (state.subscribe(), Instant::now());
-        if std::env::var_os("REUSE_ADDRESSES").is_some()
-            && let Some(Ok(addresses)) = &state.borrow().answer
-        {
-            return Ok(addresses.clone());
-        }
         let is_lookup_due = state.send_if_modified(|state| {
             let is_due = state.lookup_started_at.is_none_or(|time| now > time + LOOKUP_RESTART_INTERVAL);
             if is_due {

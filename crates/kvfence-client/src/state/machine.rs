@@ -451,7 +451,7 @@ impl State {
         let view = self.router.view().clone();
         for index in change.added_indexes {
             let (node, member) = &view.members[index];
-            self.pool.add_node(*node, member.clone(), index, view.members.len(), self.now);
+            self.pool.add_node(*node, member.clone(), index, view.members.len());
         }
         for node in change.removed_nodes {
             self.pool.remove_node(node, Reason::EpochRemoved);

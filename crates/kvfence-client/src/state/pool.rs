@@ -88,8 +88,6 @@ pub(super) struct ConnectionPool {
     /// When each node is checked for a connection with the current credential, which carries its announcements.
     connect_times: BTreeSet<(Timestamp, NodeId)>,
     eager_handshakes: BTreeSet<ConnectionId>,
-    handshake_limit: usize,
-    connect_window: Duration,
     /// The nodes whose upload windows may have more room than before.
     writable_nodes: BTreeSet<NodeId>,
     actions: VecDeque<Action>,
@@ -105,8 +103,6 @@ impl ConnectionPool {
             last_connection_id: 0,
             connect_times: BTreeSet::new(),
             eager_handshakes: BTreeSet::new(),
-            handshake_limit: read_variable("HANDSHAKE_LIMIT").map_or(MAX_EAGER_HANDSHAKE_COUNT, |count| count as usize),
-            connect_window: Duration::from_millis(read_variable("CONNECT_WINDOW_MS").unwrap_or(0)),
             writable_nodes: BTreeSet::new(),
             actions: VecDeque::new(),
         }
@@ -121,7 +117,7 @@ impl ConnectionPool {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
-        let has_room = self.eager_handshakes.len() < self.handshake_limit;
+        let has_room = self.eager_handshakes.len() < MAX_EAGER_HANDSHAKE_COUNT;
         self.connect_times.first().filter(|_| has_room).map(|&(time, _)| time)
     }
 
@@ -141,7 +137,7 @@ impl ConnectionPool {
     }
 
     /// Adds the member at `index` of a ring with `member_count` members.
-    pub(super) fn add_node(&mut self, id: NodeId, member: Arc<Member>, index: usize, member_count: usize, now: Timestamp) {
+    pub(super) fn add_node(&mut self, id: NodeId, member: Arc<Member>, index: usize, member_count: usize) {
         // The offset spreads the connections of clients that share a runtime over its threads.
         let first_thread_index =
             usize::from(self.settings.random_seed as u16) + index * self.compute_limit(member_count);
@@ -155,7 +151,7 @@ impl ConnectionPool {
             progress_count: 0,
         };
         self.nodes.insert(id, node);
-        self.connect_times.insert((now + self.connect_window.mul_f64(self.random.random()), id));
+        self.connect_times.insert((Timestamp::ZERO, id));
     }
 
     pub(super) fn remove_node(&mut self, id: NodeId, reason: Reason) {
@@ -549,8 +545,4 @@ impl ConnectionPool {
         }
         Some(ClosedConnection { node: node_id, reason, table, is_node_unreachable })
     }
-}
-
-fn read_variable(name: &str) -> Option<u64> {
-    std::env::var(name).ok()?.parse().ok()
 }
