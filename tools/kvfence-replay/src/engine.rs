@@ -24,6 +24,7 @@ use crate::buffers::BufferPool;
 use crate::cpu::{
     count_cores, read_cpu_seconds, read_own_cpu_seconds, read_thread_cpu_seconds, request_prompt_wakeups,
 };
+use crate::deadline_monitor::Sampling;
 use crate::executor::{Executor, PreparedRequest};
 use crate::statistics::{CpuSeconds, Statistics};
 
@@ -98,7 +99,7 @@ impl Replay {
             .enable_all()
             .build()?;
         let executor =
-            Executor { pool, statistics: Mutex::default(), generator_nanoseconds: AtomicU64::new(0) };
+            Executor { pool, statistics: Mutex::default(), generator_nanoseconds: AtomicU64::new(0), deadline_monitor: Arc::default() };
         Ok(Self {
             server_pids: Vec::new(),
             client_pids: Vec::new(),
@@ -183,6 +184,7 @@ impl Replay {
         self.prepare_clients(&schedule.requests)?;
         let warmup_end = duration.mul_f64(warmup_fraction);
         self.reset_statistics(Statistics { interval, warmup_end, end: duration, ..Statistics::default() });
+        let sampling = self.executor.deadline_monitor.start_sampling();
         request_prompt_wakeups();
 
         let mut tasks = JoinSet::new();
@@ -205,7 +207,7 @@ impl Replay {
         let start_cpu = self.read_cpu()?;
         dispatch_requests(&schedule.requests[warmup_count..])?;
         self.wait_for_tasks(&mut tasks, 0)?;
-        self.finish_run(start_cpu)
+        self.finish_run(start_cpu, sampling)
     }
 
     /// Keeps `concurrency` requests running for `duration`, cycling through `requests` and
@@ -219,6 +221,7 @@ impl Replay {
         self.prepare_clients(requests)?;
         self.reset_statistics(Statistics::default());
         let mut tasks = JoinSet::new();
+        let sampling = self.executor.deadline_monitor.start_sampling();
         let (start, start_cpu) = (Instant::now(), self.read_cpu()?);
         for request in requests.iter().cycle().take_while(|_| start.elapsed() < duration) {
             let mut prepared = self.prepare_request(request);
@@ -227,7 +230,7 @@ impl Replay {
             tasks.spawn_on(self.executor.clone().run_request(prepared, start), self.runtime.handle());
         }
         self.wait_for_tasks(&mut tasks, 0)?;
-        self.finish_run(start_cpu)
+        self.finish_run(start_cpu, sampling)
     }
 
     fn reset_statistics(&self, initial: Statistics) {
@@ -266,13 +269,14 @@ impl Replay {
         })
     }
 
-    fn finish_run(&self, start: CpuSeconds) -> anyhow::Result<Statistics> {
+    fn finish_run(&self, start: CpuSeconds, sampling: Sampling) -> anyhow::Result<Statistics> {
         let end = self.read_cpu()?;
         let cpu = CpuSeconds {
             client: end.client - start.client,
             generator: end.generator - start.generator,
             server: end.server.zip(start.server).map(|(end, start)| end - start),
         };
-        Ok(Statistics { cpu, ..self.get_progress() })
+        let deadline_violations_without_core = sampling.count_calls_without_core();
+        Ok(Statistics { cpu, deadline_violations_without_core, ..self.get_progress() })
     }
 }

@@ -13,10 +13,9 @@ use tokio::task::JoinHandle;
 use crate::backend::{BlockResult, CacheClient, CallLimits, CallResult, Operation};
 use crate::buffers::{BlockBuffer, BufferPool, Verification};
 use crate::cpu::read_thread_cpu_seconds;
+use crate::deadline_monitor::DeadlineMonitor;
 use crate::statistics::{RequestRecord, Statistics};
 
-/// A call that returns later than this after its deadline is a violation.
-const DEADLINE_TOLERANCE: Duration = Duration::from_millis(50);
 /// The most bytes that one blocking task generates or compares.
 const TASK_BYTES: usize = 16 << 20;
 
@@ -26,6 +25,7 @@ pub(crate) struct Executor {
     pub statistics: Mutex<Statistics>,
     /// CPU time of the blocking tasks.
     pub generator_nanoseconds: AtomicU64,
+    pub deadline_monitor: Arc<DeadlineMonitor>,
 }
 
 /// A request with everything that an inference server has before it calls the cache.
@@ -46,6 +46,7 @@ impl PreparedRequest {
     /// Makes one call and records a deadline violation or a cancellation.
     async fn call_cache(
         &self,
+        monitor: &DeadlineMonitor,
         operation: Operation,
         keys: KeyChain,
         buffers: Vec<BlockBuffer>,
@@ -53,9 +54,10 @@ impl PreparedRequest {
         record: &mut RequestRecord,
     ) -> (CallResult, Duration) {
         let (entry, timeout) = (Instant::now(), self.request.deadline);
-        let result = self.client.call(operation, keys, buffers, CallLimits { timeout, cancel_at }).await;
+        let call = self.client.call(operation, keys, buffers, CallLimits { timeout, cancel_at });
+let (result, is_late) = monitor.watch_call(entry + timeout, call).await;
         let duration = entry.elapsed();
-        record.deadline_violations += u64::from(duration > timeout + DEADLINE_TOLERANCE);
+        record.deadline_violations += u64::from(is_late);
         record.is_cancelled |= cancel_at.is_some_and(|time| time <= entry + duration);
         (result, duration)
     }
@@ -75,7 +77,7 @@ impl Executor {
         if let Ok(buffers) = buffers {
             let (keys, prepared) = (prepared.derive_keys(), Arc::new(prepared));
             let (result, _) =
-                prepared.call_cache(Operation::Restore, keys.clone(), buffers, cancel_at, &mut record).await;
+                prepared.call_cache(&self.deadline_monitor, Operation::Restore, keys.clone(), buffers, cancel_at, &mut record).await;
             record.restore_latency = Some(arrival_time.elapsed());
             record.prefix_blocks = result.count_prefix_blocks();
             record.compute_time -= prepared.compute_time_per_block * record.prefix_blocks as u32;
@@ -140,7 +142,7 @@ impl Executor {
         }
         let keys = keys.slice(store_start..);
         let (result, duration) =
-            prepared.call_cache(Operation::Store, keys, store_buffers, cancel_at, record).await;
+            prepared.call_cache(&self.deadline_monitor, Operation::Store, keys, store_buffers, cancel_at, record).await;
         (record.store_duration, record.store_blocks) = (Some(duration), result.blocks);
         join_task(self.spawn_work(move || drop(result.buffers))).await;
     }

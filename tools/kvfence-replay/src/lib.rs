@@ -15,11 +15,13 @@
 mod backend;
 mod buffers;
 pub mod cpu;
+mod deadline_monitor;
 mod engine;
 mod executor;
 mod histogram;
 mod kvfence_backend;
 mod report;
+pub mod stalls;
 mod statistics;
 
 pub use backend::{Backend, BlockResult, CacheClient, CallFuture, CallLimits, CallResult, Operation};

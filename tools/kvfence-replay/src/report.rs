@@ -24,6 +24,9 @@ pub struct Report {
     pub wrong_hits: u64,
     /// Calls that returned more than 50 ms after their deadline.
     pub deadline_violations: u64,
+    /// Those of them that were late only by the time in which their process was stopped or had no core.
+    #[serde(default)]
+    pub deadline_violations_without_core: u64,
     /// From the end of the warm-up to the schedule's end or the last restore's return.
     pub measured_seconds: f64,
     /// Prefix blocks over requested blocks.
@@ -147,6 +150,7 @@ impl Statistics {
             verified_hits: self.verified_hits,
             wrong_hits: self.wrong_hits,
             deadline_violations: self.deadline_violations,
+ deadline_violations_without_core: self.deadline_violations_without_core,
             measured_seconds: seconds,
             host_cache_share: counts.compute_host_cache_share(),
             prefix_hit_rate: counts.compute_prefix_hit_rate(),
@@ -201,6 +205,7 @@ impl fmt::Display for Report {
             ),
             ("wrong hits", format!("{} of {} compared", self.wrong_hits, self.verified_hits)),
             ("deadline violations", self.deadline_violations.to_string()),
+            ("  without a core", self.deadline_violations_without_core.to_string()),
             ("prefix hit rate", format!("{:.1}%", self.prefix_hit_rate * 100.0)),
             ("restore", self.restore_ms.to_string()),
             ("  dispatch delay", self.dispatch_delay_ms.to_string()),

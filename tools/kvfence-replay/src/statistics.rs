@@ -113,6 +113,9 @@ pub struct Statistics {
     pub wrong_hits: u64,
     /// Calls that returned more than 50 ms after their deadline, in the whole run.
     pub deadline_violations: u64,
+    /// Those of them that were late only by the time in which their process was stopped or had no core.
+    #[serde(default)]
+    pub deadline_violations_without_core: u64,
     /// Totals over the requests that arrived after the warm-up.
     pub measured: Counts,
     /// Totals by interval of scheduled arrival, including the warm-up.
@@ -179,6 +182,7 @@ impl Statistics {
         self.verified_hits += other.verified_hits;
         self.wrong_hits += other.wrong_hits;
         self.deadline_violations += other.deadline_violations;
+        self.deadline_violations_without_core += other.deadline_violations_without_core;
         self.measured.merge(&other.measured);
         for (index, counts) in other.timeline.iter().enumerate() {
             self.get_interval(index).merge(counts);

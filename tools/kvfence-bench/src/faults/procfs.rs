@@ -1,73 +1,30 @@
 //! Scheduling delays and resource usage, as the kernel reports them.
 
-use std::collections::HashMap;
-use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::thread;
-use std::time::Duration;
 
-use super::history::{HistoryWriter, Micros, Record, Span, Usage, read_time, to_micros};
+use kvfence_replay::stalls::{SAMPLE_INTERVAL, Stall, StallSampler};
+pub use kvfence_replay::stalls::{CALLER_THREAD_NAME, RunQueueClock};
 
-/// Names the threads that make calls. Each records its own delay, so the monitor skips them.
-pub const CALLER_THREAD_NAME: &str = "caller";
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
-const MIN_RECORDED_DELAY: Micros = 3_000;
+use super::history::{HistoryWriter, Record, Span, Usage, read_time, to_micros};
+
 const SAMPLES_PER_THREAD_SCAN: usize = 200;
-
-/// Measures how long one thread has been runnable without a core.
-pub struct RunQueueClock(Option<File>);
-
-impl RunQueueClock {
-    pub fn for_current_thread() -> Self {
-        Self::open(Path::new("/proc/thread-self"))
-    }
-
-    fn open(task_directory: &Path) -> Self {
-        Self(File::open(task_directory.join("schedstat")).ok())
-    }
-
-    /// Returns the total so far, or zero on a kernel without scheduler statistics.
-    pub fn read_delay(&self) -> Micros {
-        let mut bytes = [0; 96];
-        let length = self.0.as_ref().and_then(|file| file.read_at(&mut bytes, 0).ok()).unwrap_or(0);
-        let field = str::from_utf8(&bytes[..length]).ok().and_then(|text| text.split(' ').nth(1));
-        field.and_then(|nanoseconds| nanoseconds.parse::<u64>().ok()).unwrap_or(0) / 1000
-    }
-}
 
 /// Records the periods in which this process was stopped or one of its I/O threads had no core.
 /// The measurement involves no client code. Returns after a last sample once `is_done` holds.
 pub fn monitor_scheduling(history: &HistoryWriter, is_done: impl Fn() -> bool) {
-    let mut clocks = HashMap::new();
-    let mut last_time = read_time();
+    let mut sampler = StallSampler::default();
     for sample_index in 0.. {
         if sample_index % SAMPLES_PER_THREAD_SCAN == 0 {
-            for task in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
-                let name = fs::read_to_string(task.path().join("comm")).unwrap_or_default();
-                if name.trim_end() == CALLER_THREAD_NAME {
-                    clocks.remove(&task.file_name());
-                } else {
-                    let clock = RunQueueClock::open(&task.path());
-                    clocks.entry(task.file_name()).or_insert((clock.read_delay(), clock));
-                }
-            }
+            sampler.scan_threads();
         }
         let is_last_sample = is_done();
-        thread::sleep(SAMPLE_INTERVAL);
-        let thread_delays = clocks.values_mut().map(|(total, clock)| {
-            let previous = std::mem::replace(total, clock.read_delay());
-            total.saturating_sub(previous)
-        });
-        let thread_delay = thread_delays.max().unwrap_or(0);
-        let now = read_time();
-        // The kernel adds a wait to the total when the wait ends, so it may predate the last sample.
-        let span = Span { start: last_time - thread_delay, end: now };
-        let delay = thread_delay.max((now - last_time).saturating_sub(to_micros(SAMPLE_INTERVAL)));
-        if delay >= MIN_RECORDED_DELAY {
-            history.append(&Record::Stall { span, delay });
+        if let Some(Stall { start, end, delay }) = sampler.take_sample(SAMPLE_INTERVAL) {
+            let end_time = read_time() - to_micros(end.elapsed());
+            let span = Span { start: end_time - to_micros(end - start), end: end_time };
+            history.append(&Record::Stall { span, delay: to_micros(delay) });
         }
-        last_time = now;
         if is_last_sample {
             return;
         }

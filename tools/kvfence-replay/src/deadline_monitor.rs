@@ -1,0 +1,123 @@
+//! Tells a call that the client ended late from one whose process had no core.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use crate::stalls::{SAMPLE_INTERVAL, Stall, StallSampler};
+
+/// A call that returns later than this after its deadline is a violation.
+const DEADLINE_TOLERANCE: Duration = Duration::from_millis(50);
+/// The interval of the samples while no deadline is near. They read no thread's clock, which would disturb the run.
+const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+struct State {
+    /// The deadline and the id of each running call.
+    running_calls: BTreeSet<(Instant, u64)>,
+    last_call_id: u64,
+    /// From the deadline to the return of each late call.
+    overruns: Vec<Range<Instant>>,
+    is_sampling: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct DeadlineMonitor(Mutex<State>);
+
+/// Stops the sampling when it is dropped.
+pub(crate) struct Sampling {
+    monitor: Arc<DeadlineMonitor>,
+    thread: Option<thread::JoinHandle<Vec<Stall>>>,
+}
+
+impl DeadlineMonitor {
+    /// Returns the output of `call`, and whether it came more than the tolerance after `deadline`.
+    pub(crate) async fn watch_call<T>(&self, deadline: Instant, call: impl Future<Output = T>) -> (T, bool) {
+        let entry = {
+            let state = &mut *self.0.lock();
+            state.last_call_id += 1;
+            state.running_calls.insert((deadline, state.last_call_id));
+            (deadline, state.last_call_id)
+        };
+        let (output, returned_at) = (call.await, Instant::now());
+        let (mut state, is_late) = (self.0.lock(), returned_at > deadline + DEADLINE_TOLERANCE);
+        state.running_calls.remove(&entry);
+        state.overruns.extend(is_late.then_some(deadline..returned_at));
+        (output, is_late)
+    }
+
+    /// Discards the earlier late calls, and starts a thread that samples the process's stalls.
+    pub(crate) fn start_sampling(self: &Arc<Self>) -> Sampling {
+        *self.0.lock() = State { is_sampling: true, ..State::default() };
+        let monitor = self.clone();
+        Sampling { monitor: self.clone(), thread: Some(thread::spawn(move || monitor.collect_stalls())) }
+    }
+
+    fn collect_stalls(&self) -> Vec<Stall> {
+        let (mut sampler, mut stalls, mut was_near) = (StallSampler::default(), Vec::new(), false);
+        loop {
+            let (state, horizon) = (self.0.lock(), Instant::now() + 2 * IDLE_SAMPLE_INTERVAL);
+            let is_near = state.running_calls.first().is_some_and(|&(deadline, _)| deadline <= horizon);
+            let is_last_sample = !state.is_sampling;
+            drop(state);
+            if is_near && !was_near {
+                sampler.scan_threads();
+            }
+            // A stall may have ended with the last late call, after the previous sample.
+            let interval = if is_near || was_near { SAMPLE_INTERVAL } else { IDLE_SAMPLE_INTERVAL };
+            stalls.extend(sampler.take_sample(interval));
+            if is_last_sample {
+                return stalls;
+            }
+            if !is_near {
+                sampler.clear_threads();
+            }
+            was_near = is_near;
+        }
+    }
+}
+
+impl Sampling {
+    /// Returns the number of late calls that are within the tolerance without their process's stalls.
+    pub(crate) fn count_calls_without_core(mut self) -> u64 {
+        self.monitor.0.lock().is_sampling = false;
+        let stalls = self.thread.take().and_then(|thread| thread.join().ok()).unwrap_or_default();
+        let overruns = &self.monitor.0.lock().overruns;
+        overruns.iter().filter(|overrun| is_explained_by(overrun, &stalls)).count() as u64
+    }
+}
+
+impl Drop for Sampling {
+    fn drop(&mut self) {
+        self.monitor.0.lock().is_sampling = false;
+    }
+}
+
+fn is_explained_by(overrun: &Range<Instant>, stalls: &[Stall]) -> bool {
+    let clip = |stall: &Stall| {
+        stall.delay.min(stall.end.min(overrun.end).saturating_duration_since(stall.start.max(overrun.start)))
+    };
+    overrun.end - overrun.start <= DEADLINE_TOLERANCE + stalls.iter().map(clip).sum::<Duration>()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_part_of_a_stall_after_the_deadline_explains_a_late_call() {
+        let origin = Instant::now();
+        let to_instant = |milliseconds| origin + Duration::from_millis(milliseconds);
+        let is_explained = |start, end, delay| {
+            let delay = Duration::from_millis(delay);
+            let stall = Stall { start: to_instant(start), end: to_instant(end), delay };
+            is_explained_by(&(to_instant(100)..to_instant(180)), &[stall])
+        };
+        assert!(is_explained(100, 180, 30) && is_explained(0, 130, 130));
+        assert!(!is_explained(100, 180, 29) && !is_explained(0, 129, 129) && !is_explained(160, 300, 140));
+    }
+}

@@ -1,0 +1,93 @@
+//! Measures when this process is stopped or one of its threads has no core. No client code takes part.
+
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// Names the threads that record their own delay, which a [`StallSampler`] skips.
+pub const CALLER_THREAD_NAME: &str = "caller";
+/// The interval of the samples that a late call is judged by.
+pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+const MIN_STALL_DELAY: Duration = Duration::from_millis(3);
+
+/// Measures how long one thread has been runnable without a core.
+pub struct RunQueueClock(Option<File>);
+
+impl RunQueueClock {
+    /// Opens the clock of the calling thread.
+    pub fn for_current_thread() -> Self {
+        Self::open(Path::new("/proc/thread-self"))
+    }
+
+    fn open(task_directory: &Path) -> Self {
+        Self(File::open(task_directory.join("schedstat")).ok())
+    }
+
+    /// Returns the total microseconds so far, or zero on a kernel without scheduler statistics.
+    pub fn read_delay(&self) -> u64 {
+        let mut bytes = [0; 96];
+        let length = self.0.as_ref().and_then(|file| file.read_at(&mut bytes, 0).ok()).unwrap_or(0);
+        let field = str::from_utf8(&bytes[..length]).ok().and_then(|text| text.split(' ').nth(1));
+        field.and_then(|nanoseconds| nanoseconds.parse::<u64>().ok()).unwrap_or(0) / 1000
+    }
+}
+
+/// A thread had no core for `delay` between `start` and `end`.
+#[allow(missing_docs, reason = "the type's comment covers its fields")]
+pub struct Stall {
+    pub start: Instant,
+    pub end: Instant,
+    pub delay: Duration,
+}
+
+/// Samples the lateness of its own thread, and the [`RunQueueClock`] of each thread that it has scanned.
+pub struct StallSampler {
+    /// By thread id, each with its last reading.
+    clocks: HashMap<OsString, (u64, RunQueueClock)>,
+    sampled_at: Instant,
+}
+
+impl Default for StallSampler {
+    fn default() -> Self {
+        Self { clocks: HashMap::new(), sampled_at: Instant::now() }
+    }
+}
+
+impl StallSampler {
+    /// Adds the threads that the process has now.
+    pub fn scan_threads(&mut self) {
+        for task in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+            let name = fs::read_to_string(task.path().join("comm")).unwrap_or_default();
+            if name.trim_end() == CALLER_THREAD_NAME {
+                self.clocks.remove(&task.file_name());
+            } else {
+                let clock = RunQueueClock::open(&task.path());
+                self.clocks.entry(task.file_name()).or_insert((clock.read_delay(), clock));
+            }
+        }
+    }
+
+    /// Removes all threads.
+    pub fn clear_threads(&mut self) {
+        self.clocks.clear();
+    }
+
+    /// Sleeps for `interval`, and returns the stall since the last sample, if there was one.
+    pub fn take_sample(&mut self, interval: Duration) -> Option<Stall> {
+        thread::sleep(interval);
+        let thread_delays = self.clocks.values_mut().map(|(total, clock)| {
+            let previous = std::mem::replace(total, clock.read_delay());
+            total.saturating_sub(previous)
+        });
+        let thread_delay = Duration::from_micros(thread_delays.max().unwrap_or(0));
+        let end = Instant::now();
+        let previous_end = std::mem::replace(&mut self.sampled_at, end);
+        let delay = thread_delay.max((end - previous_end).saturating_sub(interval));
+        // The kernel adds a wait to the total when the wait ends, so it may predate the last sample.
+        (delay >= MIN_STALL_DELAY).then(|| Stall { start: previous_end - thread_delay, end, delay })
+    }
+}
