@@ -67,30 +67,51 @@ fn create_lookup(first_token: u32) -> CallRequest {
     }
 }
 
-#[test]
-fn every_member_gets_one_handshake_and_at_most_48_run_at_once() {
-    let mut state = create_state_with_ring();
-    let (mut running, mut addresses) = (drain_connects(&mut state), BTreeSet::new());
-    assert_eq!(running.len(), 48);
-    while let Some((connection, address)) = running.pop() {
-        assert!(addresses.insert(address));
-        if addresses.len() % 3 == 0 {
-            state.handle_closed(NOW, connection, Reason::ConnectionFailed);
-        } else {
-            state.handle_connected(NOW, connection);
+/// Runs the timers for `seconds` from `start`, and returns the connections that open, with their second.
+fn open_due_connections(
+    state: &mut State,
+    start: Timestamp,
+    seconds: u64,
+) -> Vec<(u64, ConnectionId, Arc<str>)> {
+    let mut connections = Vec::new();
+    for second in 0..seconds {
+        let now = start + Duration::from_secs(second + 1);
+        state.handle_timeout(now);
+        for (connection, address) in drain_connects(state) {
+            state.handle_connected(now, connection);
+            connections.push((second, connection, address));
         }
-        running.extend(drain_connects(&mut state));
-        assert!(running.len() <= 48);
     }
-    assert_eq!(addresses.len() as u64, MEMBER_COUNT);
+    connections
 }
 
 #[test]
-fn call_does_not_wait_for_queued_handshakes() {
+fn connections_that_no_call_waits_for_open_slowly_and_in_random_order() {
+    const WINDOW_SECONDS: u64 = 231;
+    let (mut state, mut start) = (create_state_with_ring(), NOW);
+    let mut open_all = |prepare: &mut dyn FnMut(&mut State, Timestamp)| {
+        prepare(&mut state, start);
+        let connections = open_due_connections(&mut state, start, WINDOW_SECONDS);
+        start += Duration::from_secs(WINDOW_SECONDS);
+        let addresses = Vec::from_iter(connections.iter().map(|entry| &entry.2));
+        assert_eq!([addresses.len(), BTreeSet::from_iter(&addresses).len()], [MEMBER_COUNT as usize; 2]);
+        assert!(!addresses.is_sorted());
+        let burst_size = connections.chunk_by(|left, right| left.0 == right.0).map(<[_]>::len).max().unwrap();
+        assert!(burst_size <= 12, "{burst_size} connections opened in one second");
+        Vec::from_iter(connections.iter().map(|entry| entry.1))
+    };
+    let first_connections = open_all(&mut |_, _| {});
+    open_all(&mut |state, now| {
+        first_connections.iter().for_each(|&id| state.handle_closed(now, id, Reason::ConnectionFailed));
+    });
+    open_all(&mut |state, now| state.handle_credential_version(now, 1));
+}
+
+#[test]
+fn call_connects_at_once_and_only_to_its_own_members() {
     let mut state = create_state_with_ring();
-    drain_connects(&mut state);
     state.handle_call(NOW, create_lookup(0));
-    assert!(!drain_connects(&mut state).is_empty());
+    assert_eq!(drain_connects(&mut state).len(), 10);
 }
 
 #[test]

@@ -98,8 +98,12 @@ impl Replay {
             .on_thread_park(request_prompt_wakeups)
             .enable_all()
             .build()?;
-        let executor =
-            Executor { pool, statistics: Mutex::default(), generator_nanoseconds: AtomicU64::new(0), deadline_monitor: Arc::default() };
+        let executor = Executor {
+            pool,
+            statistics: Mutex::default(),
+            generator_nanoseconds: AtomicU64::new(0),
+            deadline_monitor: Arc::default(),
+        };
         Ok(Self {
             server_pids: Vec::new(),
             client_pids: Vec::new(),

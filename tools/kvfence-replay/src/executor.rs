@@ -55,7 +55,7 @@ impl PreparedRequest {
     ) -> (CallResult, Duration) {
         let (entry, timeout) = (Instant::now(), self.request.deadline);
         let call = self.client.call(operation, keys, buffers, CallLimits { timeout, cancel_at });
-let (result, is_late) = monitor.watch_call(entry + timeout, call).await;
+        let (result, is_late) = monitor.watch_call(entry + timeout, call).await;
         let duration = entry.elapsed();
         record.deadline_violations += u64::from(is_late);
         record.is_cancelled |= cancel_at.is_some_and(|time| time <= entry + duration);
@@ -76,8 +76,16 @@ impl Executor {
         record.compute_time = prepared.compute_time_per_block * block_count as u32;
         if let Ok(buffers) = buffers {
             let (keys, prepared) = (prepared.derive_keys(), Arc::new(prepared));
-            let (result, _) =
-                prepared.call_cache(&self.deadline_monitor, Operation::Restore, keys.clone(), buffers, cancel_at, &mut record).await;
+            let (result, _) = prepared
+                .call_cache(
+                    &self.deadline_monitor,
+                    Operation::Restore,
+                    keys.clone(),
+                    buffers,
+                    cancel_at,
+                    &mut record,
+                )
+                .await;
             record.restore_latency = Some(arrival_time.elapsed());
             record.prefix_blocks = result.count_prefix_blocks();
             record.compute_time -= prepared.compute_time_per_block * record.prefix_blocks as u32;
@@ -141,8 +149,9 @@ impl Executor {
             (_, store_buffers) = self.run_block_jobs(jobs.collect()).await;
         }
         let keys = keys.slice(store_start..);
-        let (result, duration) =
-            prepared.call_cache(&self.deadline_monitor, Operation::Store, keys, store_buffers, cancel_at, record).await;
+        let (result, duration) = prepared
+            .call_cache(&self.deadline_monitor, Operation::Store, keys, store_buffers, cancel_at, record)
+            .await;
         (record.store_duration, record.store_blocks) = (Some(duration), result.blocks);
         join_task(self.spawn_work(move || drop(result.buffers))).await;
     }

@@ -150,7 +150,7 @@ impl Statistics {
             verified_hits: self.verified_hits,
             wrong_hits: self.wrong_hits,
             deadline_violations: self.deadline_violations,
- deadline_violations_without_core: self.deadline_violations_without_core,
+            deadline_violations_without_core: self.deadline_violations_without_core,
             measured_seconds: seconds,
             host_cache_share: counts.compute_host_cache_share(),
             prefix_hit_rate: counts.compute_prefix_hit_rate(),

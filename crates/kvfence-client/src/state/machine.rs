@@ -157,8 +157,8 @@ impl State {
     }
 
     /// Replaces all connections if the credential has changed.
-    pub fn handle_credential_version(&mut self, _now: Timestamp, version: u64) {
-        self.pool.set_credential_version(version);
+    pub fn handle_credential_version(&mut self, now: Timestamp, version: u64) {
+        self.pool.set_credential_version(version, now);
     }
 
     /// Handles the answer to an `Action::FetchRing`.
@@ -451,7 +451,7 @@ impl State {
         let view = self.router.view().clone();
         for index in change.added_indexes {
             let (node, member) = &view.members[index];
-            self.pool.add_node(*node, member.clone(), index, view.members.len());
+            self.pool.add_node(*node, member.clone(), index, view.members.len(), self.now);
         }
         for node in change.removed_nodes {
             self.pool.remove_node(node, Reason::EpochRemoved);

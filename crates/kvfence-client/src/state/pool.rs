@@ -29,9 +29,9 @@ const MAX_REQUEST_COUNT: usize = 16_384;
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
-/// The most handshakes that run at once without a request waiting. When all clients of a host connect to all
-/// nodes of a large ring together, the handshakes and ring requests time out and are repeated.
-const MAX_EAGER_HANDSHAKE_COUNT: usize = 48;
+/// A connection that no call waits for opens at a random time within this, times the square of the member count.
+/// A cluster's connections grow with that square, so their rate does not. See `journal/client-restarts.md`.
+const CONNECT_WINDOW_FACTOR: Duration = Duration::from_millis(1);
 /// The stall timeout is at least this many of a node's shortest round trips.
 const MIN_STALL_ROUND_TRIPS: u32 = 4;
 
@@ -64,6 +64,8 @@ struct Node {
     /// The consecutive failed connections, and the earliest time of one that no call waits for.
     failure_count: u32,
     next_connect_at: Timestamp,
+    /// The time of its latest entry in `connect_times`.
+    scheduled_at: Timestamp,
     min_round_trip: Option<Duration>,
     /// Increases whenever any connection to the node makes progress.
     progress_count: u64,
@@ -87,7 +89,6 @@ pub(super) struct ConnectionPool {
     last_connection_id: u64,
     /// When each node is checked for a connection with the current credential, which carries its announcements.
     connect_times: BTreeSet<(Timestamp, NodeId)>,
-    eager_handshakes: BTreeSet<ConnectionId>,
     /// The nodes whose upload windows may have more room than before.
     writable_nodes: BTreeSet<NodeId>,
     actions: VecDeque<Action>,
@@ -102,7 +103,6 @@ impl ConnectionPool {
             connections: BTreeMap::new(),
             last_connection_id: 0,
             connect_times: BTreeSet::new(),
-            eager_handshakes: BTreeSet::new(),
             writable_nodes: BTreeSet::new(),
             actions: VecDeque::new(),
         }
@@ -117,8 +117,7 @@ impl ConnectionPool {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
-        let has_room = self.eager_handshakes.len() < MAX_EAGER_HANDSHAKE_COUNT;
-        self.connect_times.first().filter(|_| has_room).map(|&(time, _)| time)
+        self.connect_times.first().map(|&(time, _)| time)
     }
 
     /// Opens the connections that are due.
@@ -127,17 +126,30 @@ impl ConnectionPool {
             && let Some((_, id)) = self.connect_times.pop_first()
         {
             let is_retiring = |id: &ConnectionId| self.connections[id].is_retiring;
-            let is_due =
-                |node: &Node| now >= node.next_connect_at && node.connections.iter().all(is_retiring);
-            if self.nodes.get(&id).is_some_and(is_due) {
-                let connection = self.open_connection(id);
-                self.eager_handshakes.insert(connection);
+            if self.nodes[&id].connections.iter().all(is_retiring) {
+                self.open_connection(id);
             }
         }
     }
 
+    /// Replaces the node's entry in `connect_times`.
+    fn schedule_connection(&mut self, id: NodeId, member_count: usize, now: Timestamp) {
+        let window = CONNECT_WINDOW_FACTOR * (member_count as u32).saturating_pow(2);
+        let node = self.nodes.get_mut(&id).expect("the node exists");
+        self.connect_times.remove(&(node.scheduled_at, id));
+        node.scheduled_at = now.max(node.next_connect_at) + window.mul_f64(self.random.random());
+        self.connect_times.insert((node.scheduled_at, id));
+    }
+
     /// Adds the member at `index` of a ring with `member_count` members.
-    pub(super) fn add_node(&mut self, id: NodeId, member: Arc<Member>, index: usize, member_count: usize) {
+    pub(super) fn add_node(
+        &mut self,
+        id: NodeId,
+        member: Arc<Member>,
+        index: usize,
+        member_count: usize,
+        now: Timestamp,
+    ) {
         // The offset spreads the connections of clients that share a runtime over its threads.
         let first_thread_index =
             usize::from(self.settings.random_seed as u16) + index * self.compute_limit(member_count);
@@ -147,23 +159,28 @@ impl ConnectionPool {
             first_thread_index,
             failure_count: 0,
             next_connect_at: Timestamp::ZERO,
+            scheduled_at: Timestamp::ZERO,
             min_round_trip: None,
             progress_count: 0,
         };
         self.nodes.insert(id, node);
-        self.connect_times.insert((Timestamp::ZERO, id));
+        self.schedule_connection(id, member_count, now);
     }
 
     pub(super) fn remove_node(&mut self, id: NodeId, reason: Reason) {
         self.close_node_connections(id, reason);
-        self.nodes.remove(&id);
+        if let Some(node) = self.nodes.remove(&id) {
+            self.connect_times.remove(&(node.scheduled_at, id));
+        }
     }
 
     /// Replaces all connections if the credential has changed, before nodes close them with its secret's removal.
-    pub(super) fn set_credential_version(&mut self, version: u64) {
+    pub(super) fn set_credential_version(&mut self, version: u64, now: Timestamp) {
         if std::mem::replace(&mut self.settings.credential_version, version) != version {
             self.connections.values_mut().for_each(|connection| connection.is_retiring = true);
-            self.connect_times.extend(self.nodes.keys().map(|&id| (Timestamp::ZERO, id)));
+            for id in Vec::from_iter(self.nodes.keys().copied()) {
+                self.schedule_connection(id, self.nodes.len(), now);
+            }
         }
     }
 
@@ -513,7 +530,6 @@ impl ConnectionPool {
         let Some(connection) = connection else { return };
         (connection.phase, connection.opened_at) = (Phase::Open, Some(now));
         let node = connection.node;
-        self.eager_handshakes.remove(&id);
         self.record_progress(id);
         self.writable_nodes.insert(node);
         self.close_retired_connections(node);
@@ -528,7 +544,6 @@ impl ConnectionPool {
     ) -> Option<ClosedConnection> {
         let Connection { node: node_id, phase, opened_at, table, .. } = self.connections.remove(&id)?;
         let reason = if let Phase::Closing(reason) = phase { reason } else { reason };
-        self.eager_handshakes.remove(&id);
         let limit = MAX_RETRY_INTERVAL.max(RETRY_INTERVAL_PER_MEMBER * self.nodes.len() as u32);
         let mut is_node_unreachable = false;
         if let Some(node) = self.nodes.get_mut(&node_id) {
@@ -538,9 +553,9 @@ impl ConnectionPool {
                 node.failure_count = if was_stable { 1 } else { node.failure_count.saturating_add(1) };
                 let backoff = (MIN_RETRY_INTERVAL * (1 << (node.failure_count - 1).min(16))).min(limit);
                 node.next_connect_at = now + backoff.mul_f64(self.random.random_range(0.5..1.0));
-                self.connect_times.insert((node.next_connect_at, node_id));
                 self.writable_nodes.insert(node_id);
                 is_node_unreachable = node.connections.is_empty() && opened_at.is_none();
+                self.schedule_connection(node_id, self.nodes.len(), now);
             }
         }
         Some(ClosedConnection { node: node_id, reason, table, is_node_unreachable })

@@ -4,8 +4,8 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use kvfence_replay::stalls::{SAMPLE_INTERVAL, Stall, StallSampler};
 pub use kvfence_replay::stalls::{CALLER_THREAD_NAME, RunQueueClock};
+use kvfence_replay::stalls::{SAMPLE_INTERVAL, Stall, StallSampler};
 
 use super::history::{HistoryWriter, Record, Span, Usage, read_time, to_micros};
 
