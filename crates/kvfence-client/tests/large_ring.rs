@@ -195,6 +195,51 @@ fn calls_ask_about_one_run_at_a_time_for_a_second_after_an_overload_rejection() 
     assert_eq!(drain_probes(&mut state, now).len(), parallel_probes.len());
 }
 
+/// Returns a client whose lookup of `create_lookup(0)` was shed by the owner of its first run.
+fn create_state_after_rejection() -> State {
+    let mut state = create_state_with_ring();
+    state.handle_call(NOW, CallRequest { allow_holes: false, ..create_lookup(0) });
+    let (connection, request_id, _) = drain_probes(&mut state, NOW)[0];
+    let (ring_version, reply) = (state.get_ring().version, Reply::Rejected(Rejection::Overloaded));
+    state.handle_response(NOW, connection, request_id, Response { ring_version, reply });
+    state
+}
+
+fn count_requests(state: &mut State, is_match: impl Fn(&Request) -> bool) -> usize {
+    let is_counted = |action: &Action| matches!(action, Action::Send { request, .. } if is_match(request));
+    iter::from_fn(|| state.poll_action()).filter(is_counted).count()
+}
+
+#[test]
+fn only_the_node_that_shed_a_request_gets_no_reserve_for_a_second() {
+    for (first_token, delay_ms, is_sent) in [(0, 999, false), (1, 999, true), (0, 1000, true)] {
+        let (mut state, now) = (create_state_after_rejection(), NOW + Duration::from_millis(delay_ms));
+        let store =
+            CallRequest { operation: Operation::Store, started_at: now, ..create_lookup(first_token) };
+        let id = state.handle_call(now, store);
+        let actions = Vec::from_iter(iter::from_fn(|| state.poll_action()));
+        let has_reserve = actions
+            .iter()
+            .any(|action| matches!(action, Action::Send { request: Request::Reserve { .. }, .. }));
+        let has_ended =
+            actions.iter().any(|action| matches!(action, Action::Finish { call, .. } if *call == id));
+        assert_eq!((has_reserve, has_ended), (is_sent, !is_sent));
+    }
+}
+
+#[test]
+fn prefix_reports_wait_five_seconds_after_an_overload_rejection() {
+    let mut state = create_state_after_rejection();
+    let is_report = |request: &Request| matches!(request, Request::ReportPrefixes { .. });
+    assert_eq!(count_requests(&mut state, is_report), 1);
+    let id = state.handle_call(NOW, create_lookup(0));
+    state.handle_call_end(NOW, id, Reason::Deadline);
+    for (delay_ms, expected_count) in [(4999, 0), (5000, 1)] {
+        state.handle_timeout(NOW + Duration::from_millis(delay_ms));
+        assert_eq!(count_requests(&mut state, is_report), expected_count);
+    }
+}
+
 #[test]
 fn closed_client_keeps_nothing_of_a_call() {
     let mut state = create_state_with_ring();

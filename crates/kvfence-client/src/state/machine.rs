@@ -35,7 +35,8 @@ const MAX_CALL_COUNT: usize = 8192;
 /// How long restores are paced after an unpaced one met its deadline in mid-transfer.
 const PACING_PERIOD: Duration = Duration::from_secs(3);
 /// How long calls are serial after a node has shed a request. Parallel requests would mostly be for blocks behind
-/// the next rejection, and even rejecting them would take all of the nodes' CPU time.
+/// the next rejection, and even rejecting them would take all of the nodes' CPU time. That node gets no reserves for
+/// as long, because it sheds those first.
 const SERIAL_PERIOD: Duration = Duration::from_secs(1);
 /// One read in this many is a trial of nodes with a slow link. That is too few to show in the 99th percentile.
 const READS_PER_TRIAL: u32 = 256;
@@ -387,7 +388,7 @@ impl State {
 
     fn send_reports(&mut self) {
         if self.reports.poll_timeout().is_some_and(|time| time <= self.now) {
-            let reports = self.reports.take_reports(self.now);
+            let reports = self.reports.take_reports(self.now < self.serial_until, self.now);
             let Some(connection) = self.choose_any_connection() else { return };
             reports.into_iter().for_each(|report| self.pool.send_message(connection, report));
         }

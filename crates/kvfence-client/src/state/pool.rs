@@ -67,6 +67,8 @@ struct Node {
     /// The time of its latest entry in `connect_times`.
     scheduled_at: Timestamp,
     min_round_trip: Option<Duration>,
+    /// Until then, it is expected to reject reserves for lack of CPU time.
+    shedding_until: Timestamp,
     /// Increases whenever any connection to the node makes progress.
     progress_count: u64,
 }
@@ -161,6 +163,7 @@ impl ConnectionPool {
             next_connect_at: Timestamp::ZERO,
             scheduled_at: Timestamp::ZERO,
             min_round_trip: None,
+            shedding_until: Timestamp::ZERO,
             progress_count: 0,
         };
         self.nodes.insert(id, node);
@@ -202,6 +205,14 @@ impl ConnectionPool {
     /// The earliest time of a connection that no call waits for.
     pub(super) fn find_next_connect_time(&self, node: NodeId) -> Option<Timestamp> {
         self.nodes.get(&node).map(|node| node.next_connect_at)
+    }
+
+    pub(super) fn mark_shedding(&mut self, node: NodeId, until: Timestamp) {
+        self.nodes.get_mut(&node).expect("the node exists").shedding_until = until;
+    }
+
+    pub(super) fn is_shedding(&self, node: NodeId, now: Timestamp) -> bool {
+        now < self.nodes[&node].shedding_until
     }
 
     pub(super) fn get_epoch(&self, node: NodeId) -> Epoch {

@@ -11,6 +11,8 @@ use crate::outcome::{BlockSource, Outcome};
 
 /// The least time between two rounds of reports.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// The same while nodes shed requests. A report costs a node about as much as a get.
+const OVERLOAD_REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// The most reports that wait. One more sends them early, or drops them if no node is usable.
 const MAX_REPORT_COUNT: usize = 64;
 
@@ -47,8 +49,8 @@ impl PrefixReports {
     }
 
     /// Returns the waiting reports. Call this at the time of [`Self::poll_timeout`].
-    pub(super) fn take_reports(&mut self, now: Timestamp) -> Vec<Request> {
-        self.next_report_at = now + REPORT_INTERVAL;
+    pub(super) fn take_reports(&mut self, is_overloaded: bool, now: Timestamp) -> Vec<Request> {
+        self.next_report_at = now + if is_overloaded { OVERLOAD_REPORT_INTERVAL } else { REPORT_INTERVAL };
         let create_request =
             |(namespace, purpose, counts)| Request::ReportPrefixes { namespace, purpose, counts };
         self.counts.drain(..).map(create_request).collect()

@@ -119,9 +119,13 @@ impl Store {
             let member = route.get_first_member();
             destination.member = Some(member);
             indexes.iter().for_each(|&index| self.blocks.set_member(index, member));
-            match context.find_failure(self.blocks.get_node(member)) {
+            let node = self.blocks.get_node(member);
+            match context.find_failure(node) {
                 Some(reason) => indexes.into_iter().for_each(|index| self.blocks.fail(index, reason)),
-                None => queue_run(self.blocks.get_node(member), run_index),
+                None if context.pool.is_shedding(node, context.now) => {
+                    self.handle_lost_block(indexes[0], Reason::Overloaded, false)
+                }
+                None => queue_run(node, run_index),
             }
         }
     }

@@ -206,7 +206,7 @@ impl State {
                 };
                 self.discovery.handle_answer(attempt_id, offer, false, self.now);
             }
-            (pending, Reply::Rejected(rejection)) => self.apply_rejection(&pending, &rejection),
+            (pending, Reply::Rejected(rejection)) => self.apply_rejection(origin.node, &pending, &rejection),
             _ => {}
         }
     }
@@ -229,10 +229,13 @@ impl State {
         }
     }
 
-    fn apply_rejection(&mut self, pending: &Pending, rejection: &Rejection) {
+    fn apply_rejection(&mut self, node: NodeId, pending: &Pending, rejection: &Rejection) {
         match rejection {
             Rejection::EpochMismatch => self.discovery.request_refresh(self.now),
-            Rejection::Overloaded => self.serial_until = self.now + SERIAL_PERIOD,
+            Rejection::Overloaded => {
+                self.serial_until = self.now + SERIAL_PERIOD;
+                self.pool.mark_shedding(node, self.serial_until);
+            }
             _ => {}
         }
         match *pending {
