@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use kvfence_net::{WorkerPool, get_default_thread_count};
+use kvfence_net::{WorkerPool, get_default_thread_count, request_short_time_slice};
 use tokio::runtime::Handle;
 
 use crate::callbacks::CallbackPool;
@@ -23,6 +23,7 @@ impl Runtime {
     pub fn new(thread_count: Option<usize>) -> io::Result<Self> {
         let workers = WorkerPool::new("kvfence-io", thread_count.unwrap_or_else(get_default_thread_count))?;
         let control = WorkerPool::new("kvfence-control", 3)?;
+        control.get_handle(1).spawn(async { request_short_time_slice() });
         Ok(Self {
             workers: Arc::new(workers),
             callbacks: CallbackPool::new(control.get_handle(0).clone()),

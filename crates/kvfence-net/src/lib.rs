@@ -36,7 +36,7 @@ pub use send_queue::SendQueue;
 pub use sender::Sender;
 pub use socket::{Connection, bind_listener, is_retransmission_timeout_refused, raise_descriptor_limit};
 pub use splice::count_fallback_bytes;
-pub use threads::{run_with_blocked_signals, spawn_thread};
+pub use threads::{request_short_time_slice, run_with_blocked_signals, spawn_thread};
 pub use tls::{ClientTls, ServerTls};
 pub use token_file::TokenFile;
 pub use watched::{Watched, count_unusable_files, describe_truncation, read_text_file};

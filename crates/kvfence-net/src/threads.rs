@@ -1,5 +1,5 @@
-//! Starts threads that take no signal away from the program that embeds them.
-#![allow(unsafe_code, reason = "rustix cannot set the signal mask beside a C library")]
+//! Starts threads that take no signal away from the program that embeds them, and sets their time slice.
+#![allow(unsafe_code, reason = "rustix cannot set the signal mask beside a C library, nor a time slice")]
 
 use std::io;
 use std::mem::MaybeUninit;
@@ -44,4 +44,26 @@ pub fn run_with_blocked_signals<T>(start: impl FnOnce() -> T) -> T {
 /// Starts a detached thread through [`run_with_blocked_signals`].
 pub fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
     run_with_blocked_signals(|| std::thread::Builder::new().name(name.to_owned()).spawn(run).map(drop))
+}
+
+/// Asks the scheduler to run the calling thread promptly when it wakes on a busy machine, through the shortest time
+/// slice. Its share of the CPU stays the same, and threads that it starts do not inherit the slice. This has no
+/// effect before Linux 6.12, or on a thread with another scheduling policy than the default.
+pub fn request_short_time_slice() {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
+        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+        sched_priority: 0,
+        sched_runtime: 100_000,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel only reads `attributes`, within its stated size.
+    unsafe {
+        if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
 }

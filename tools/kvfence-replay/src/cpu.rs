@@ -48,9 +48,7 @@ pub fn read_cpu_seconds(pids: &[u32]) -> anyhow::Result<f64> {
     pids.iter().map(read_process_seconds).sum()
 }
 
-/// Asks the scheduler to run the calling thread promptly when it wakes on a busy machine, through
-/// the shortest time slice. Its share of the CPU stays the same, and threads that it starts do not
-/// inherit the slice. Kernels before 6.12 ignore the request.
+/// Makes the calling thread wake on time, also on a busy machine.
 pub fn request_prompt_wakeups() {
     thread_local!(static IS_REQUESTED: Cell<bool> = const { Cell::new(false) });
     if IS_REQUESTED.replace(true) {
@@ -58,19 +56,5 @@ pub fn request_prompt_wakeups() {
     }
     // The default timer slack would add 50 microseconds to every sleep.
     _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_OTHER as u32,
-        sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
-        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
-        sched_priority: 0,
-        sched_runtime: 100_000,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    #[allow(unsafe_code)]
-    // SAFETY: the kernel only reads `attributes`, within its stated size.
-    unsafe {
-        libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0)
-    };
+    kvfence_net::request_short_time_slice();
 }
