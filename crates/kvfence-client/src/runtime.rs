@@ -23,7 +23,7 @@ impl Runtime {
     pub fn new(thread_count: Option<usize>) -> io::Result<Self> {
         let workers = WorkerPool::new("kvfence-io", thread_count.unwrap_or_else(get_default_thread_count))?;
         let control = WorkerPool::new("kvfence-control", 3)?;
-        control.get_handle(1).spawn(async { if !std::env::var_os("LONG_SLICE").is_some() { request_short_time_slice() } });
+        control.get_handle(1).spawn(async { request_short_time_slice() });
         Ok(Self {
             workers: Arc::new(workers),
             callbacks: CallbackPool::new(control.get_handle(0).clone()),

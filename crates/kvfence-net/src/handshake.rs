@@ -52,19 +52,13 @@ async fn exchange(connection: &mut Connection, message: &Handshake) -> Result<Ha
 /// If the host has several addresses, the first one to complete the handshake is used, because a paused
 /// node still accepts TCP connections. A name lookup that outlasts the timeout serves the next call.
 pub async fn connect(address: &str, security: &ClientSecurity) -> Result<Connection, NetError> {
-    connect_with_progress(address, security, Default::default()).await
-}
-
-/// Like [`connect`], and sets `has_progress` at the server's first message.
-pub async fn connect_with_progress(address: &str, security: &ClientSecurity, has_progress: std::sync::Arc<std::sync::atomic::AtomicBool>) -> Result<Connection, NetError> {
-    try_addresses(address, |target| connect_target(target, address.to_owned(), security.clone(), has_progress.clone())).await
+    try_addresses(address, |target| connect_target(target, address.to_owned(), security.clone())).await
 }
 
 async fn connect_target(
     target: SocketAddr,
     address: String,
     security: ClientSecurity,
-    has_progress: std::sync::Arc<std::sync::atomic::AtomicBool>,
 ) -> Result<Connection, NetError> {
     let stream = open_stream(target).await?;
     limit_same_host_send_buffer(&stream)?;
@@ -90,7 +84,6 @@ async fn connect_target(
     match (answer?, &token) {
         (Handshake::Welcome { .. }, None) => {}
         (Handshake::Challenge { nonce }, Some(token)) => {
-            has_progress.store(std::env::var_os("HANDSHAKE_PROGRESS").is_some(), std::sync::atomic::Ordering::Relaxed);
             let nonces = [client_nonce, nonce];
             let answer = Handshake::Answer { proofs: token.create_proofs(Side::Client, &nonces) };
             match exchange(&mut connection, &answer).await? {
@@ -207,7 +200,7 @@ mod tests {
             let (stream, _) = tokio::net::TcpListener::from_std(live).unwrap().accept().await.unwrap();
             accept(stream, &ServerSecurity::default()).await
         };
-        let attempt = |target| connect_target(target, "cache.test:1".into(), ClientSecurity::default(), Default::default());
+        let attempt = |target| connect_target(target, "cache.test:1".into(), ClientSecurity::default());
         let both = async { tokio::join!(race_targets(targets.into(), attempt), server) };
         let (client, server) = tokio::time::timeout(Duration::from_secs(30), both).await.unwrap();
         assert!(client.is_ok() && server.is_ok());

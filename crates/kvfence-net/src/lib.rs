@@ -28,7 +28,7 @@ mod workers;
 
 pub use dial::connect_stream;
 pub use error::{HandshakeRefusal, NetError};
-pub use handshake::{Handshake, accept, connect, connect_with_progress, refuse};
+pub use handshake::{Handshake, accept, connect, refuse};
 pub use receiver::{Frame, Receiver, erase_scratch_buffer};
 pub use revocation::Access;
 pub use security::{ClientSecurity, DEFAULT_CLUSTER_NAME, ServerSecurity};

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use kvfence_core::message::Request;
 use kvfence_host_cache::HostCache;
-use kvfence_net::{ClientSecurity, Connection, NetError, connect_with_progress};
+use kvfence_net::{ClientSecurity, Connection, NetError, connect};
 use tokio::sync::Notify;
 
 use super::commands::{Command, CommandQueue};
@@ -23,7 +23,7 @@ pub(super) struct ConnectionTask<S> {
     targets: SharedTargets,
     watch_requested: Notify,
     /// Whether payload has moved since the last tick.
-    has_progress: Arc<AtomicBool>,
+    has_progress: AtomicBool,
 }
 
 impl<S: EventSink> ConnectionTask<S> {
@@ -89,7 +89,7 @@ impl<S: EventSink> ConnectionTask<S> {
         security: &ClientSecurity,
         cache: Option<Arc<HostCache>>,
     ) -> Result<Infallible, NetError> {
-        let Connection { receiver, mut sender } = connect_with_progress(address, security, self.has_progress.clone()).await?;
+        let Connection { receiver, mut sender } = connect(address, security).await?;
         let id = self.id;
         self.sink.post(move |state, now| state.handle_connected(now, id));
         let report_uploads = |uploads: Vec<_>| {

@@ -212,7 +212,7 @@ impl ConnectionPool {
     }
 
     pub(super) fn is_shedding(&self, node: NodeId, now: Timestamp) -> bool {
-        now < self.nodes[&node].shedding_until && !std::env::var_os("ALL_RESERVES").is_some()
+        now < self.nodes[&node].shedding_until
     }
 
     pub(super) fn get_epoch(&self, node: NodeId) -> Epoch {

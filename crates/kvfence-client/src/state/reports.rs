@@ -50,7 +50,7 @@ impl PrefixReports {
 
     /// Returns the waiting reports. Call this at the time of [`Self::poll_timeout`].
     pub(super) fn take_reports(&mut self, is_overloaded: bool, now: Timestamp) -> Vec<Request> {
-        self.next_report_at = now + if is_overloaded && !std::env::var_os("ALL_REPORTS").is_some() { OVERLOAD_REPORT_INTERVAL } else { REPORT_INTERVAL };
+        self.next_report_at = now + if is_overloaded { OVERLOAD_REPORT_INTERVAL } else { REPORT_INTERVAL };
         let create_request =
             |(namespace, purpose, counts)| Request::ReportPrefixes { namespace, purpose, counts };
         self.counts.drain(..).map(create_request).collect()
