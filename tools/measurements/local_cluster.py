@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import time
 import urllib.request
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -80,7 +81,6 @@ def read_peak_resident_bytes(pid: int) -> int:
 
 
 def read_cpu_seconds(pid: int) -> float:
-    """Return the CPU time of the process's live threads."""
-    return (
-        sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
-    )
+    """Return the CPU time of the process."""
+    # The clock id is that of clock_getcpuclockid(3).
+    return time.clock_gettime(~pid << 3 | 2)

@@ -5,8 +5,11 @@ Each core stands for one machine: it runs nodes with consecutive names, or proce
 
 import argparse
 import json
+import os
+import signal
 import subprocess
 import tempfile
+import threading
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -16,11 +19,20 @@ from pinned_cluster import start_pinned_cluster
 
 # Their connections to 480 nodes fit a limit of 20,000 descriptors.
 CLIENTS_PER_PROCESS = 40
+# The paused nodes are removed from the ring, and then join it together.
+PAUSE_START_SECONDS, PAUSE_SECONDS = 18, 12
 
 
 def parse_cores(text: str) -> list[str]:
     first, _, last = text.partition("-")
     return [str(core) for core in range(int(first), int(last or first) + 1)]
+
+
+def pause_processes(pids: Sequence[int]) -> None:
+    for delay_seconds, signal_number in [(PAUSE_START_SECONDS, signal.SIGSTOP), (PAUSE_SECONDS, signal.SIGCONT)]:
+        time.sleep(delay_seconds)
+        for pid in pids:
+            os.kill(pid, signal_number)
 
 
 def run_clients(options: argparse.Namespace, flags: Sequence[str], directory: Path) -> Json:
@@ -56,6 +68,7 @@ def main() -> None:
     parser.add_argument("--start-seconds", type=float, default=2, help="time in which the clients start")
     parser.add_argument("--node-cores", type=parse_cores, default="0-3")
     parser.add_argument("--client-cores", type=parse_cores, default="4-7")
+    parser.add_argument("--paused-nodes", type=int, default=0, help="nodes that pause from 18 to 30 s")
     options = parser.parse_args()
     with (
         start_pinned_cluster(options.nodes, options.memory, options.node_cores) as nodes,
@@ -69,12 +82,13 @@ def main() -> None:
         prefill_flags = ["--prefill", "--clients=2", "--rate=1000", "--duration=1s", "--threads=2"]
         subprocess.run([BENCH, "replay", *flags, *prefill_flags], stdout=subprocess.DEVNULL, check=True)
         start_cpu_seconds = sum(map(read_cpu_seconds, pids))
+        threading.Thread(target=pause_processes, args=[pids[: options.paused_nodes]], daemon=True).start()
         report = run_clients(options, flags, Path(directory))
         node_cpu_seconds = sum(map(read_cpu_seconds, pids)) - start_cpu_seconds
     hit_rates = " ".join(f"{entry['prefix_hit_rate']:.2f}" for entry in report["timeline"])
     print(
         f"hit rate {hit_rates}; p99 {report['restore_ms']['p99']:.0f} ms; {report['deadline_violations']} late,"
-        f" {report.get('deadline_violations_without_core')} without a core; {report['wrong_hits']} wrong;"
+        f" {report['deadline_violations_without_core']} without a core; {report['wrong_hits']} wrong;"
         f" {report['failed_processes']} without a ring; nodes {node_cpu_seconds:.0f} CPU-s"
     )
     print(format_reasons(report))

@@ -87,6 +87,9 @@ impl Driver {
 
     pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
         loop {
+            if self.hooks.is_shedding_requests() {
+                self.machine.record_overload(read_clock());
+            }
             let is_polled = self.leave_deadline.is_some() || self.hooks.is_making_progress();
             if is_polled {
                 self.machine.poll(read_clock());

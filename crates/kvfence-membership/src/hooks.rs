@@ -22,4 +22,8 @@ pub trait NodeHooks: Send + Sync {
     fn set_ring(&self, ring: Arc<Ring>);
     /// Whether the data path works. Heartbeats stop while it does not.
     fn is_making_progress(&self) -> bool;
+    /// Whether the node rejects requests for lack of CPU time. Checks of its address may then time out in its queues.
+    fn is_shedding_requests(&self) -> bool {
+        false
+    }
 }

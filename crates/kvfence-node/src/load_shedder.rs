@@ -49,6 +49,10 @@ struct State {
 pub(crate) struct LoadShedder(Mutex<State>);
 
 impl LoadShedder {
+    pub(crate) fn is_shedding(&self, now: Timestamp) -> bool {
+        now < self.0.lock().shedding_until
+    }
+
     /// Records a request's queue delay, and returns whether to reject it.
     pub(crate) fn should_shed(&self, kind: RequestKind, queue_delay: Duration, now: Timestamp) -> bool {
         let max_delay = match kind {

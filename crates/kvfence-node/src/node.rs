@@ -157,4 +157,9 @@ impl NodeHooks for Node {
         let now = read_clock();
         !self.watchdogs.iter().any(|watchdog| watchdog.is_stuck(now))
     }
+
+    fn is_shedding_requests(&self) -> bool {
+        let now = read_clock();
+        self.state.load_shedders.iter().any(|shedder| shedder.is_shedding(now))
+    }
 }

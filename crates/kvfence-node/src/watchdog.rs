@@ -10,30 +10,30 @@ use parking_lot::Mutex;
 
 /// Each expiry wakes the thread, which costs more than a request does.
 const TIMER_INTERVAL: Duration = Duration::from_secs(1);
-/// A thread whose timer has not fired after this long is stuck.
+/// A thread that has neither fired its timer nor taken another request for this long is stuck. Under overload, the
+/// timer alone can wait longer, behind the tasks of thousands of connections.
 const STUCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Watchdog {
-    timer_started_at: Mutex<Option<Timestamp>>,
+    /// The time of the last request, while a timer is running.
+    last_request_at: Mutex<Option<Timestamp>>,
 }
 
 impl Watchdog {
     /// Must run on the watched thread, before each request is handled.
     pub(crate) fn record_request(self: &Arc<Self>, now: Timestamp) {
-        let mut started_at = self.timer_started_at.lock();
-        if started_at.is_none() {
-            *started_at = Some(now);
+        if self.last_request_at.lock().replace(now).is_none() {
             let watchdog = self.clone();
             tokio::spawn(async move {
                 tokio::time::sleep(TIMER_INTERVAL).await;
-                *watchdog.timer_started_at.lock() = None;
+                *watchdog.last_request_at.lock() = None;
             });
         }
     }
 
     pub(crate) fn is_stuck(&self, now: Timestamp) -> bool {
-        self.timer_started_at.lock().is_some_and(|start| now >= start + STUCK_TIMEOUT)
+        self.last_request_at.lock().is_some_and(|time| now >= time + STUCK_TIMEOUT)
     }
 }
 
@@ -46,8 +46,10 @@ mod tests {
         let (watchdog, now) = (Arc::<Watchdog>::default(), Timestamp::ZERO + 10 * STUCK_TIMEOUT);
         assert!(!watchdog.is_stuck(now));
         watchdog.record_request(now);
-        watchdog.record_request(now + TIMER_INTERVAL);
-        assert!(!watchdog.is_stuck(now + TIMER_INTERVAL));
+        assert!(!watchdog.is_stuck(now + TIMER_INTERVAL) && watchdog.is_stuck(now + STUCK_TIMEOUT));
+        let now = now + TIMER_INTERVAL;
+        watchdog.record_request(now);
+        assert!(!watchdog.is_stuck(now + (STUCK_TIMEOUT - TIMER_INTERVAL)));
         assert!(watchdog.is_stuck(now + STUCK_TIMEOUT));
         tokio::task::yield_now().await;
         tokio::time::sleep(2 * TIMER_INTERVAL).await;

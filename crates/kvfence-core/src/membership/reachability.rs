@@ -122,7 +122,7 @@ impl AddressChecks {
 /// What a node knows about its own address.
 #[derive(Clone, Debug, Default)]
 pub(super) struct OwnAddress {
-    /// The start of the time in which the node was running, had the store and received no check.
+    /// The start of the time in which the node was running without overload, had the store and received no check.
     unchecked_since: Timestamp,
     /// The last value read of the node's report key.
     last_report: Option<AddressReport>,

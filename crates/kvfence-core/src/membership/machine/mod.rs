@@ -233,6 +233,11 @@ impl Machine {
         self.request_promises(now);
     }
 
+    /// Records that the node is too busy to answer in time, so that missing checks say nothing about its address.
+    pub fn record_overload(&mut self, now: Timestamp) {
+        self.own_address.restart_timer(now);
+    }
+
     /// Returns the next instruction to the driver.
     pub fn pop_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
