@@ -48,3 +48,25 @@ impl Runtime {
         self.control.get_handle(2)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the calling thread's time slice in nanoseconds, on a kernel that shows it.
+    fn read_time_slice() -> Option<u64> {
+        let text = std::fs::read_to_string("/proc/thread-self/sched").ok()?;
+        text.lines().find(|line| line.starts_with("se.slice"))?.split_whitespace().last()?.parse().ok()
+    }
+
+    #[tokio::test]
+    async fn deadline_thread_has_the_shortest_time_slice() {
+        let read_short_slice = || {
+            request_short_time_slice();
+            read_time_slice()
+        };
+        let expected_slice = std::thread::spawn(read_short_slice).join().unwrap();
+        let runtime = Runtime::new(Some(1)).unwrap();
+        assert_eq!(runtime.deadlines().spawn(async { read_time_slice() }).await.unwrap(), expected_slice);
+    }
+}

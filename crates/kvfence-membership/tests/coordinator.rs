@@ -2,6 +2,7 @@
 
 mod support;
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use kvfence_core::credential::{Claims, Rights, Secrets};
@@ -132,6 +133,26 @@ async fn concurrent_purges_beyond_the_log_length_end_no_epoch_and_report_their_o
     }
     assert_eq!(cluster.list_epochs(), epochs);
     assert!(cluster.nodes.iter().all(TestNode::was_never_fenced));
+}
+
+#[tokio::test]
+async fn node_that_answers_no_address_check_stays_while_it_sheds_requests() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let mut cluster = TestCluster::start(&coordinator.url, &[], 2).await;
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent_address = silent_listener.local_addr().unwrap().to_string();
+    let has_left = |node: &TestNode| node.membership.get_statistics().phase == Phase::Unreachable;
+    cluster.add_advertising_node("shedding", Some(&silent_address));
+    cluster.nodes[2].hooks.is_shedding.store(true, Ordering::Relaxed);
+    wait_until("the shedding node serves", || cluster.nodes[2].is_serving()).await;
+    cluster.add_advertising_node("idle", Some(&silent_address));
+    wait_until("the idle node has left", || {
+        has_left(&cluster.nodes[3]) && cluster.nodes[3].get_epoch().is_none()
+    })
+    .await;
+    assert!(!has_left(&cluster.nodes[2]));
+    cluster.nodes[2].hooks.is_shedding.store(false, Ordering::Relaxed);
+    wait_until("the other node has left", || has_left(&cluster.nodes[2])).await;
 }
 
 #[tokio::test]

@@ -108,6 +108,7 @@ impl History {
 
 pub struct Hooks {
     pub state: Mutex<NodeState>,
+    pub is_shedding: AtomicBool,
     is_paused: AtomicBool,
     history: Arc<History>,
 }
@@ -142,6 +143,10 @@ impl NodeHooks for Hooks {
 
     fn is_making_progress(&self) -> bool {
         !self.is_paused.load(Ordering::Relaxed)
+    }
+
+    fn is_shedding_requests(&self) -> bool {
+        self.is_shedding.load(Ordering::Relaxed)
     }
 }
 
@@ -224,6 +229,7 @@ impl TestCluster {
         let address = listener.local_addr().unwrap().to_string();
         let hooks = Arc::new(Hooks {
             state: Mutex::default(),
+            is_shedding: false.into(),
             is_paused: false.into(),
             history: self.history.clone(),
         });
