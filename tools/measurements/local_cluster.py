@@ -65,7 +65,9 @@ def run_replay(nodes: Sequence[Json], flags: Sequence[str], cores: str | None = 
 
 def format_reasons(report: Json) -> str:
     """Return the count of each reason for which a prefix ended."""
-    groups = [group for status, group in report["restore_reasons"].items() if status not in ("hit", "skipped")]
+    groups = [
+        group for status, group in report["restore_reasons"].items() if status not in ("hit", "skipped")
+    ]
     return ", ".join(f"{reason} {count}" for group in groups for reason, count in group.items())
 
 

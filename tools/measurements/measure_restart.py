@@ -29,7 +29,10 @@ def parse_cores(text: str) -> list[str]:
 
 
 def pause_processes(pids: Sequence[int]) -> None:
-    for delay_seconds, signal_number in [(PAUSE_START_SECONDS, signal.SIGSTOP), (PAUSE_SECONDS, signal.SIGCONT)]:
+    for delay_seconds, signal_number in [
+        (PAUSE_START_SECONDS, signal.SIGSTOP),
+        (PAUSE_SECONDS, signal.SIGCONT),
+    ]:
         time.sleep(delay_seconds)
         for pid in pids:
             os.kill(pid, signal_number)
@@ -87,7 +90,8 @@ def main() -> None:
         node_cpu_seconds = sum(map(read_cpu_seconds, pids)) - start_cpu_seconds
     hit_rates = " ".join(f"{entry['prefix_hit_rate']:.2f}" for entry in report["timeline"])
     print(
-        f"hit rate {hit_rates}; p99 {report['restore_ms']['p99']:.0f} ms; {report['deadline_violations']} late,"
+        f"hit rate {hit_rates}; p99 {report['restore_ms']['p99']:.0f} ms;"
+        f" {report['deadline_violations']} late,"
         f" {report['deadline_violations_without_core']} without a core; {report['wrong_hits']} wrong;"
         f" {report['failed_processes']} without a ring; nodes {node_cpu_seconds:.0f} CPU-s"
     )

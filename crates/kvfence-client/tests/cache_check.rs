@@ -10,7 +10,7 @@ use kvfence_core::message::Request;
 use kvfence_core::ring::{Epoch, Generation};
 use kvfence_core::time::Timestamp;
 
-const NOW: Timestamp = Timestamp::ZERO;
+const START: Timestamp = Timestamp::ZERO;
 
 fn drain_actions(state: &mut State) -> Vec<Action> {
     iter::from_fn(|| state.poll_action()).collect()
@@ -27,8 +27,8 @@ fn block_goes_to_the_next_candidate_if_its_node_fails_during_the_check() {
         credential_version: 0,
         random_seed: 1,
     };
-    let mut state = State::new(settings, NOW);
-    state.handle_timeout(NOW);
+    let mut state = State::new(settings, START);
+    state.handle_timeout(START);
     let Some(Action::FetchRing { attempt_id, .. }) = state.poll_action() else {
         panic!("the first action is not a ring request");
     };
@@ -40,21 +40,23 @@ fn block_goes_to_the_next_candidate_if_its_node_fails_during_the_check() {
     });
     let ring = Arc::new(Ring { members: members.to_vec(), ..Ring::default() });
     state.handle_seed_answer(
-        NOW,
+        START,
         attempt_id,
         Ok(RingOffer { confirming_epoch: Some(members[0].epoch), ring }),
     );
+    let now = START + Duration::from_millis(100);
+    state.handle_timeout(now);
     let connects = drain_actions(&mut state);
 
     let identity = Identity::builder("acme", "m", "l").block_tokens(1).build().unwrap();
     let request = CallRequest {
         operation: Operation::Restore,
         keys: identity.derive_keys(&[0]).unwrap(),
-        started_at: NOW,
+        started_at: now,
         timeout: Duration::from_secs(1),
         allow_holes: false,
     };
-    let call = state.handle_call(NOW, request);
+    let call = state.handle_call(now, request);
     let take_checked_epoch = |state: &mut State| match &drain_actions(state)[..] {
         [Action::CheckCached { blocks, .. }] => blocks[0].1,
         actions => panic!("expected one cache check, got {actions:?}"),
@@ -63,18 +65,18 @@ fn block_goes_to_the_next_candidate_if_its_node_fails_during_the_check() {
     for action in connects {
         match action {
             Action::Connect { connection, address, .. } if address == owner.address => {
-                state.handle_closed(NOW, connection, Reason::ConnectionFailed);
+                state.handle_closed(now, connection, Reason::ConnectionFailed);
             }
-            Action::Connect { connection, .. } => state.handle_connected(NOW, connection),
+            Action::Connect { connection, .. } => state.handle_connected(now, connection),
             _ => {}
         }
     }
     drain_actions(&mut state);
 
-    state.handle_cache_check(NOW, call, &[(0, false)]);
+    state.handle_cache_check(now, call, &[(0, false)]);
     let substitute_epoch = take_checked_epoch(&mut state);
     assert_ne!(substitute_epoch, owner.epoch);
-    state.handle_cache_check(NOW, call, &[(0, false)]);
+    state.handle_cache_check(now, call, &[(0, false)]);
     assert!(drain_actions(&mut state).iter().any(|action| {
         matches!(action, Action::Fetch { request: Request::Get { batch, .. }, .. } if batch.epoch == substitute_epoch)
     }));
