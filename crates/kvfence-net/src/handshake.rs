@@ -11,6 +11,7 @@ use tokio::net::TcpStream;
 
 use crate::arrival::TimestampedReader;
 use crate::dial::try_addresses;
+use crate::low_water_mark::LowWaterMark;
 use crate::receiver::Receiver;
 use crate::sender::Sender;
 use crate::socket::{configure_socket, limit_same_host_send_buffer, open_stream};
@@ -62,6 +63,7 @@ async fn connect_target(
 ) -> Result<Connection, NetError> {
     let stream = open_stream(target).await?;
     limit_same_host_send_buffer(&stream)?;
+    let low_water_mark = LowWaterMark::new(&stream);
     let mut connection = match &security.tls {
         Some(tls) => {
             let endpoint = tls.create_endpoint(&address).map_err(NetError::Tls)?;
@@ -94,11 +96,13 @@ async fn connect_target(
         _ => return Err(UNEXPECTED_MESSAGE),
     }
     connection.receiver.set_message_limit(MAX_RESPONSE_BYTES);
+    connection.receiver.set_low_water_mark(low_water_mark);
     Ok(connection)
 }
 
 async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> Result<Connection, NetError> {
     configure_socket(&stream)?;
+    let low_water_mark = LowWaterMark::new(&stream);
     let (reader, writer) = stream.into_split();
     let (reader, arrival_time) = TimestampedReader::new(reader);
     let mut connection = match &security.tls {
@@ -109,6 +113,7 @@ async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> R
         None => Connection { receiver: Receiver::new(Box::new(reader)), sender: Sender::from_plain(writer) },
     };
     connection.receiver.set_arrival_time(arrival_time);
+    connection.receiver.set_low_water_mark(low_water_mark);
     Ok(connection)
 }
 

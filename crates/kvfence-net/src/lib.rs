@@ -8,6 +8,7 @@ mod error;
 #[cfg(target_arch = "x86_64")]
 mod fold;
 mod handshake;
+mod low_water_mark;
 pub mod machine_memory;
 pub mod pages;
 mod receiver;

@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 
 use crate::NetError;
 use crate::arrival::ArrivalTime;
+use crate::low_water_mark::LowWaterMark;
 use crate::tls_stream::{RECORD_BYTES, TlsReader};
 
 const SCRATCH_BYTES: usize = 256 << 10;
@@ -56,6 +57,7 @@ pub struct Receiver {
     bytes_since_yield: usize,
     message_limit: usize,
     arrival_time: Option<ArrivalTime>,
+    low_water_mark: Option<LowWaterMark>,
 }
 
 impl Receiver {
@@ -77,6 +79,7 @@ impl Receiver {
             bytes_since_yield: 0,
             message_limit,
             arrival_time: None,
+            low_water_mark: None,
         }
     }
 
@@ -86,6 +89,11 @@ impl Receiver {
 
     pub(crate) fn set_arrival_time(&mut self, arrival_time: ArrivalTime) {
         self.arrival_time = Some(arrival_time);
+    }
+
+    /// `low_water_mark` must belong to the socket that this receiver reads.
+    pub(crate) fn set_low_water_mark(&mut self, low_water_mark: LowWaterMark) {
+        self.low_water_mark = Some(low_water_mark);
     }
 
     /// Returns the time since the last frame, or data behind it, reached the socket. It is zero on a client's
@@ -136,6 +144,26 @@ impl Receiver {
 
     /// Reads once, about `needed_bytes`. Payload goes to `consume` and the rest to `buffered`.
     fn poll_read(
+        &mut self,
+        context: &mut Context<'_>,
+        needed_bytes: usize,
+        consume: &mut impl FnMut(&[u8]),
+    ) -> Poll<Result<(), NetError>> {
+        let result = self.poll_stream(context, needed_bytes, consume);
+        match &mut self.low_water_mark {
+            Some(mark) if result.is_pending() => {
+                // A part of the next TLS record may have left the socket already.
+                let held_bytes = if matches!(self.stream, Stream::Tls(_)) { RECORD_BYTES } else { 0 };
+                let expected_bytes = self.unread_payload_bytes.saturating_sub(held_bytes);
+                mark.prepare_wait(context, expected_bytes.min(SCRATCH_BYTES))?;
+            }
+            Some(mark) => mark.record_read(self.unread_payload_bytes > 0),
+            None => {}
+        }
+        result
+    }
+
+    fn poll_stream(
         &mut self,
         context: &mut Context<'_>,
         needed_bytes: usize,

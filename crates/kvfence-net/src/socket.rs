@@ -86,7 +86,12 @@ fn create_listening_socket(address: SocketAddr) -> io::Result<(Socket, SocketAdd
 }
 
 #[allow(unsafe_code, reason = "socket2 does not have these options")]
-fn set_option(socket: &Socket, level: libc::c_int, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
+pub(crate) fn set_option(
+    socket: &impl AsRawFd,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
     let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the descriptor is open, and the kernel only reads the `length` bytes of `value`.
     let result = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) };
@@ -121,8 +126,7 @@ fn shorten_retransmission_timeout(socket: &Socket) {
 /// Linux raises the buffer's limit to fit `SO_RCVLOWAT` and keeps it. `SO_RCVBUF` would end autotuning and is
 /// capped by `rmem_max`.
 fn grow_receive_buffer(stream: &TcpStream) -> io::Result<()> {
-    let set_low_water_mark =
-        |value| set_option(&SockRef::from(stream), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value);
+    let set_low_water_mark = |value| set_option(stream, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value);
     if set_low_water_mark(INITIAL_RECEIVE_WINDOW_BYTES).is_ok() {
         set_low_water_mark(1)?;
     }
