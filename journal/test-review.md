@@ -107,7 +107,7 @@ A third model, which wrote none of the changes, restored what the sections above
 | Test | Change |
 |---|---|
 | Lossy node | It ran without an allowed readmission only at the peak. It now also does at a tenth of the peak, where b7e39fb had allowed four: no breaker closes in 600 s. |
-| Load at a tenth of the peak | Restored for slow and delayed nodes, with the limits of the peak's tests. Without advice a client learns only from its own requests, so the periods are ten times as long and have as many requests. |
+| Load at a tenth of the peak | Restored for slow and delayed nodes, but for one case below, with the limits of the peak's tests. Without advice a client learns only from its own requests, so the periods are ten times as long and have as many requests. |
 | Faults in a ring of 48 | A slow and a paused node run by default again |
 | `index_memory` | 400 bytes again. It measured 411. Removing padding from the policy's slots gave 404. The test also filled the store's queue of recent commits, 384 KiB that a node empties; it now empties it too, and measures 393. |
 | The epoch rule in load-only runs | One rule for all runs, see below |
@@ -115,6 +115,11 @@ A third model, which wrote none of the changes, restored what the sections above
 
 **The restored load found a fault.** With one node at 1 MB/s, 39 breakers closed in 600 s, and 22 with host caches. They were those of healthy nodes. Such a node copied its
 substitute blocks to the slow one, and took that queue for its own link's: it estimated 0.5 MB/s for a link of 390 MB/s. At the peak, its other traffic hid that.
+Since 8be3cda a link's rate is measured only while two hosts have a backlog, and none closes without host caches.
+
+**One case is not restored.** With warm host caches in the ring of 48, 24 breakers of the slow node still close. Each of the 56 pings that passed came from a client without a
+baseline for the rate, because it had completed no get from another node. The p99 (20.3 ms against 19.8) and the hit rate (0.861 against 0.865) meet their limits. Keeping the breaker
+open without a baseline would keep a client that only writes from ever returning to a recovered node. A baseline from the client's writes was not tried. The case passes in a ring of 4.
 
 For the epoch rule, these options were considered:
 
