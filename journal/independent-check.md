@@ -396,7 +396,7 @@ A run of 300 s on one machine with the nodes of 0.2.0 found that release's known
 - The rule on moves first took the node that a miss names as every block's owner, and flagged 4,674 blocks. Only a run's first block has one owner; a later
   one follows its parent or its own key. The strict form now covers first blocks.
 - In the run of 1,800 s that rule flagged 48 hits of five blocks. The observer's first two lookups had named the second node of the rendezvous order, as in a ring without
-  two of the nodes. Why the observer lacked them is not known. A first correction took the owners from the run's last 15 s, and a review rejected it because it hid a planted relocation.
+  two of the nodes. Finding 15 says why. A first correction took the owners from the run's last 15 s, and a review rejected it because it hid a planted relocation.
   The owners now come from the reviewer's own implementation of rendezvous hashing. They differ from the observer's in those five of 5,078 runs, and the rule is unchanged.
 
 ### Runs on one machine
@@ -430,8 +430,60 @@ One run for each commit, each with a new seed. **Both failed a rule on recomputa
 
 ### Findings
 
-13. **Open:** a client sometimes takes a healthy node for a stalled or slow one, and its restores then end with `node_stalled` or `node_suspected`. On c7f1a1f the 16 restores were five episodes of at most
-    1.2 s. Each affected one client host and one node, which meanwhile answered all hosts, that one included. One episode was during a drain, and two were within 4 s of a join. On 3dff431,
-    28 restores had these reasons. The cause is not isolated. The next step is to record `TCP_INFO` of the silent connection when the breaker opens.
+13. A client sometimes takes a healthy node for a stalled or slow one, and its restores then end with `node_stalled` or `node_suspected`: 16 restores in five episodes of at most 1.2 s on c7f1a1f,
+    and 28 in two on 3dff431. There are [three causes](#causes-of-finding-13). One is the network, one is fixed, and one is **open**.
 14. On 3dff431, one restore ended with `not_found` at a block that a client had stored or read since the loss. A duplicate store had [hidden it](hidden-blocks.md).
-15. **Open:** the observer's owners differed from the computed ones in both runs, for five runs of blocks and for one. A new client's first lookups may therefore use a substitute without a fault.
+15. The observer's owners differed from the computed ones in both runs, for five runs of blocks and for one. That was an error of the check: its first lookups ran while the nodes joined. Only its
+    first two lookups differed, and they lacked only nodes that were among the last two to join. A run on 46b43f9 recorded the times: the lookups began within the 0.2 s of the joins, and the first 16 named
+    more and more nodes, in the order in which they joined. On a stable ring, the first lookups of 80 new clients named the computed owners.
+16. **Open:** on e47ade2, nine restores ended with `not_found` 18 to 20 s after a node was killed. The next owner of its runs had joined 42 s before the kill, so readers also asked the third node, which had
+    copies from an earlier failover. They were hits until 60 s after that join, when the fallback ended. Nothing moves a block to its new owner after a removal. Each block was recomputed once, and one prompt twice.
+
+### Causes of finding 13
+
+Two more runs read the kernel's state of each connection, at both ends and every 10 ms, through `sock_diag`. Plain TCP echo connections between client hosts and nodes were the control.
+
+| | 46b43f9 | e47ade2 |
+|---|---|---|
+| Duration; seed | 900 s, only the planned and lost phases; 71830412 | 1,200 s, other machines; 38405519 |
+| Client hosts with the control | 6 | 3 |
+| Echo requests without an acknowledgement for 180 ms; round trips of over 250 ms | 20; 0 | 19; 0 |
+| Episodes in which a breaker opened for a healthy node | 0 | 2, both outside the planned and lost phases |
+| Times that a client's bytes stayed unsent for 150 ms or more | 13 | 0 |
+| Rules that failed | None | A lost node costs one recomputation (finding 16) |
+
+**Bytes that wait in the network.** No fault was injected on these nodes at these times of the second run.
+
+| Time | Client's connections to the node | Where the bytes were | Effect |
+|---|---|---|---|
+| 197.6 s | One of six stalled for 320 ms, and a new one for 140 ms | The node read the request and replied within 10 ms. The reply and two retransmissions did not arrive. The new connection's SYN was answered late, without a retransmission. | Open breaker |
+| 596.1 s | Two stalled, for 320 and 270 ms, and resumed together | The same. On the connection that stayed open, the reply and both retransmissions then arrived, as two duplicate SACKs show. They were delayed, not lost. | Open breaker |
+| 552.8 s | A new one stalled for 1 s | During an upload of 2 MiB blocks, its SYN was lost, and so was an echo request | None |
+| 659.9 s | One stalled twice for about 90 ms, and a new one for 200 ms | The same, and a late answer to the SYN | None |
+| 1039.6 s | One stalled for 180 ms | Segments of an upload were lost | None |
+
+At 197.6 and 596.1 s, nothing stayed unread or unsent, and the host's other connections to that node kept working. So the virtual machines' network delays some flows in one direction, and the breaker opens as documented. The six short
+episodes of finding 13 have no such record. They affected the same unit, some connections between one host and one node, so this is their probable cause. The control confirms only that packets are lost. The three
+delays were on hosts without the control, whose traffic may shorten them.
+
+**Bytes that were never sent.** A node's socket kept the default receive buffer, and its window fell to between 34 and 57 KB. That is below one segment at these machines' MTU of 60,000, so the client's kernel waited 200 ms
+for its probe timer, and the reads behind a store waited too. No breaker opened, but the wait equals the stall timeout. Accepted sockets get the larger buffer since 430ad3d. Three attempts to reproduce the wait
+between two machines with plain sockets failed, because their window stayed at 62 KB or more.
+
+**A client without CPU time (open).** In the slower episode of c7f1a1f, one host was slow to all nodes for 20 s. Its real-time monitors stopped for 10 to 20 ms every 100 ms, as under a CPU quota, and the
+recorder's scan of the cache files took 9.7 s instead of 0.3 s. One of its six clients then took one node for slow, although a breaker should stay closed if over half of the nodes look slow. The record does not show what used the CPU.
+
+### Changes to the rules
+
+The two rules on recomputation assumed that their phases have no network fault, which is wrong. They now excuse a restore that meets all of these conditions, and count it by its reason:
+
+- It ended with `node_stalled` or `node_suspected` at a block of some node.
+- On a connection of the same client to that node, sent bytes stayed unacknowledged for the stall timeout less two sampling periods, 180 ms. The peer's window was open, and no fault was injected on that node.
+- It ended at least 180 ms after that stall began, and began at most 160 ms after it ended: the breaker's 100 ms, one sampling period and 50 ms. A further stall within that time extends it.
+  If the breaker had closed within 30 s before, the 100 ms grow fourfold, as the breaker's do.
+
+Unread bytes, unsent bytes and a slow client excuse nothing. No restore has needed the excuse so far, and the records that failed before still fail, because they have no socket data. Both open breakers above lay within its times.
+Sixteen planted violations, each just outside one condition, were detected, and five just inside were excused.
+
+Two rules are new. A new client's first lookup names the owners that the checker computes from the documented keys. A host cache erases a block within 38 s of a purge if no fault or drain affected its nodes; the longest time in
+four records was 19.3 s. The recorder can now use TLS.
