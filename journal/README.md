@@ -14,6 +14,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Placement](placement.md) | Which node holds which blocks of a chain? |
 | [Eviction](eviction.md) | Which block does a full node drop? |
 | [Link scheduling](link-scheduling.md) | In which order does a node send, and what does it refuse, when its link is full? |
+| [Client restarts](client-restarts.md) | When does a client open its connections, and why were calls late? |
 | [Request shedding](request-shedding.md) | What does a node reject when it lacks CPU time? |
 | [Node session](node-session.md) | Why do the node and the simulation share one session type? |
 | [Drain and rebalance](moves.md) | How do blocks move between nodes without escaping a purge or a lease? |

@@ -117,5 +117,4 @@ minute. No run had a wrong hit in 210 million. **The targets for late calls and 
   0.35 after 60 s and 0.8 after 210 s. A second restart had 0.27 after 55 s, and two of the 48 machines got no ring. When the same clients had 30 s to connect before
   their load, there was no collapse. On a node's machine the network's tunnel took about twice the CPU time of the nodes.
 
-Not tried for the restart: opening connections only on demand, or at a bounded rate for each client; no retry while a handshake is making progress; no store
-of blocks that missed only for a timeout, which multiplied the writes sixfold; one connection for all clients of a process.
+[Starting all clients under load](client-restarts.md) continues this. Not tried: one connection for all clients of a process.

@@ -60,6 +60,38 @@ With 800 clients at 280,000, the hit rate was about 0.15, or
 42,000 blocks a second of wall time. It was 1.00 in the first second after the generators of the excess were stopped.
 When they exited instead, closing 19,200 connections, it took 2 to 3 s.
 
+## 800 clients
+
+`tools/measurements/measure_shedding.py` offers steps of 5 s from 800 clients to 48 nodes on one core. These runs are scaled down, on one machine with 32 cores, with the variants
+alternating. Capacity is the best goodput at 50,000, 75,000 and 100,000 lookups a second. All goodputs are thousands of prefix blocks a second, in three runs.
+
+At 250,000 lookups a second, the clients sent 9,000 gets, 3,300 reserves, 2,900 prefix reports and 1,000 pings a second. The first guess had been pings. Each truncated restore is followed
+by a store that begins at the node that has just rejected it, and nearly each restore by a report. For a second after a rejection, a client now sends that node no reserves, and
+puts 5 s between its reports.
+
+| Change (switches in 8d7ae76) | Capacity | Goodput at 300,000 |
+|---|---|---|
+| None | 44, 66, 65 | 40, 41, 60 |
+| No reserves | 46, 74, 75 | 65, 63, 64 |
+| Fewer reports | 62, 67, 61 | 70, 69, 49 |
+| Both | 72, 73, 67 | 78, 91, 71 |
+
+The last three rows also have the [window for connections](client-restarts.md). In three of their nine runs the hit rate stayed near 0.87 after the overload. The log of later runs showed why: a saturated node answered no
+[address check](unreachable-addresses.md) in time, and left the ring with all its blocks. Time in which a node sheds requests no longer counts towards that. The watchdog could
+have the same effect, because its timer waits behind all requests, so a request now counts as progress too. That case was not observed.
+
+| | Before (af6ca0a) | After (0a0f877) |
+|---|---|---|
+| Capacity | 46, 62, 61 | 70, 78, 70 |
+| Goodput at 300,000 | 35, 52, 50 | 101, 104, 94 |
+| Hit rate 1 to 2 s after it | 0.99, 1.00, 0.99 | 1.00, 1.00, 1.00 |
+| Goodput at 400,000 for 20 s | 40, 46, 56 | 96, 104, 81 |
+| Hit rate 1 to 2 s after it | 0.99, 0.34, 0.26 | 1.00, 1.00, 0.94 |
+| Nodes that left the ring | 0, 2, 3 | 0, 0, 0 |
+
+Goodput exceeds the capacity, probably because a node then handles more requests for each wakeup. A series that overlapped other load on the host had 57 to 81 at 300,000 with the new code, at
+least 75% of its capacity. After 400,000, it needed 3 to 4 s to recover.
+
 ## CPU time for each request
 
 Instructions of the I/O thread under `valgrind --tool=callgrind`, for 1,000 requests in sequence, of eight 4 KiB blocks each:
