@@ -15,6 +15,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Eviction](eviction.md) | Which block does a full node drop? |
 | [Link scheduling](link-scheduling.md) | In which order does a node send, and what does it refuse, when its link is full? |
 | [Client restarts](client-restarts.md) | When does a client open its connections, and why were calls late? |
+| [Send window](send-window.md) | How does the window keep a link busy on a busy CPU, and gets in order at a moderate load? |
 | [Request shedding](request-shedding.md) | What does a node reject when it lacks CPU time? |
 | [Node session](node-session.md) | Why do the node and the simulation share one session type? |
 | [Drain and rebalance](moves.md) | How do blocks move between nodes without escaping a purge or a lease? |

@@ -102,6 +102,8 @@ loss is the client's. After these runs, connections within one host went from a 
 
 ## Limits
 
+[send-window.md](send-window.md) has later changes to the window, and removes the rule that lets later gets pass.
+
 - A thread's shares count only payload that it sends. Uploads and requests are not charged to their tenant, and a saturated thread sheds every tenant's writes.
 - A connection sends one block at a time, so a tenant can wait for one block of another tenant that shares its connection.
 - Choosing a turn and forecasting a wait take time in proportion to the connections that have a backlog.

@@ -149,3 +149,4 @@ A second run, on another machine, repeated load 2.8 and switched off the schedul
   `node_suspected` ended at most 27 restores in a step, against 373 to 3,156 for `overloaded`.
 
 A run with separate cores for the nodes, or with a configured link rate, would separate the machine from the estimator. Neither was made.
+The cause was found later, and is in [send-window.md](send-window.md).
