@@ -36,7 +36,8 @@ A cold write is a copy less a cold read, so 0.07 and 0.08.
 These are whole calls, before the change below. The admission was forced: each restore missed and rewrote its own slot. A cache that still grows also pays once for
 its pages, which took 23% of four cores while it lasted.
 
-- **Reads are level with memcached, not below it.** Other series gave 0.89 to 1.15. The nodes send by reference, so the client is the first to read the bytes from memory.
+- **Reads are level with memcached, not below it.** Other series gave 0.89 to 1.15, and five plain `compare` runs of the final code 1.11 (1.00-1.28) with 2 cores and 0.98 with 4.
+  The nodes send by reference, so the client is the first to read the bytes from memory.
   Copying sends changed its time by -6% and +15%, and raised the nodes' from 0.21 to 0.35.
 - **A store's checksum costs nothing extra.** It took 17% of the samples and the kernel's hot copy 7%, where memcached's cold copy took 34% of a larger total. The rest is TCP.
 
@@ -104,7 +105,7 @@ the lowest priority on each core kept it from halting, because a wakeup from a h
 | 16 | 6.66 | 6.11 | 5.34 | 5.76 | 6.24 | 5.44 |
 | 80 | 20.7 | 18.7 | 17.3 | 18.9 | 19.6 | 19.1 |
 
-A third series was too noisy to use (4 blocks: 2.6 to 6.8 ms against 3.0 to 7.9). **Stores of 4 blocks miss the target on 8 cores**, although they met it [on 32](speed-after-failover.md).
+Three noisier series gave 1.05 to 1.52 times `d1ccfc7`'s time for 4 blocks, 0.99 to 1.14 for 16 and 0.85 to 0.99 for 80. **Stores of 4 blocks miss the target on 8 cores**, although they met it [on 32](speed-after-failover.md).
 `d1ccfc7` began a chain with a run of 2, so it used two nodes with two connections each, and now one node gets all four blocks. The rest of the gap is about one round
 trip: the second connection reserves only after the first reply. Reserving at once was not built. It would often overtake the parent's reserve, which disables the split of that run,
 and it helps only a client with more I/O threads than nodes.
