@@ -240,6 +240,7 @@ impl Blocks {
                 if status != Status::Hit && index >= self.context_count && self.stops_at_hole() =>
             {
                 self.needed_count = self.needed_count.min(index + 1);
+                self.mark_run_changed(self.find_run(index));
             }
             _ => {}
         }

@@ -254,7 +254,8 @@ impl Restore {
     /// Returns the member to ask about the run's unlocated blocks. Settles those that no member has.
     fn choose_next_member(&mut self, run_index: usize, context: &Context) -> Option<usize> {
         let (blocks, search) = (&mut self.blocks, &mut self.searches[run_index]);
-        if blocks.list_blocks_in(run_index, Step::Asked).next().is_some() {
+        // A request behind a hole may have been cancelled, or never sent.
+        if blocks.list_blocks_in(run_index, Step::Asked).any(|index| blocks.is_needed(index)) {
             return None;
         }
         let find_unlocated = |blocks: &Blocks| {
