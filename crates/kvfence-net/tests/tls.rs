@@ -130,6 +130,40 @@ async fn frames_are_echoed_across_record_sizes_and_key_updates() {
     }
 }
 
+/// All connections run on the test's thread, so they share its receive and send buffers.
+#[tokio::test]
+async fn connections_with_partial_records_and_full_sockets_keep_their_own_bytes() {
+    const FRAME_COUNT: usize = 12;
+    let mut echoes = tokio::task::JoinSet::new();
+    for connection_index in 0..6 {
+        let (mut connection, peer) = accept_peer(None, move |peer| {
+            let payloads =
+                (0..FRAME_COUNT).map(|index| create_payload(700_000 + 13 * connection_index + index));
+            let frames: Vec<u8> = payloads.flat_map(|payload| encode_payload_frame(&payload)).collect();
+            peer.conn.writer().write_all(&frames).unwrap();
+            for piece in take_ciphertext(peer).chunks(5003 + connection_index) {
+                peer.sock.write_all(piece).unwrap();
+            }
+            // The echo fills the socket in this time.
+            std::thread::sleep(Duration::from_millis(200));
+            assert_next_bytes(peer, &frames);
+        })
+        .await;
+        echoes.spawn(async move {
+            let mut payloads = vec![Vec::new(); FRAME_COUNT];
+            for payload in &mut payloads {
+                receive_frame(&mut connection, payload).await.unwrap();
+            }
+            for payload in &payloads {
+                connection.sender.queue(1, &payload.len(), payload.len());
+                connection.sender.send_payload(&[payload]).await.unwrap();
+            }
+            peer.await.unwrap();
+        });
+    }
+    timeout(TIMEOUT, echoes.join_all()).await.unwrap();
+}
+
 #[tokio::test]
 async fn receive_can_be_cancelled_within_a_record() {
     let (mut connection, peer) = accept_peer(None, |_| ()).await;
