@@ -130,3 +130,21 @@ Not fixed:
 - Submodules of the node's `schedule` use their parent's types.
 - A health check has no timeout of its own. A node that answers keepalives but never the check's ping stays avoided.
 - Commit ids come from one counter for each node, so a tenant can estimate the other tenants' write rate.
+
+## Fourth review: 46b43f9 to 183dd03
+
+A model that wrote none of the changes read the TLS loop against the source of rustls 0.23.49, the restore without probes, the withdrawal of gets,
+the reader's low-water mark and the vLLM tier's rows. It found no violation of an invariant. It did not read the changes to the link scheduler or to eviction.
+
+| Fault | Effect | Fix | Test |
+|---|---|---|---|
+| A run waited for the answers to its gets behind a hole, which had been cancelled | If an earlier block of the run was absent, the restore returned only at its deadline. The rule is older, but a stale copy in the host cache now also leads there. | A run waits only for needed blocks, and a hole wakes its run. The first change alone left a hole from `Missing` unfixed. | `cache_check.rs` |
+
+Checks without a finding:
+
+- Six TLS connections on one thread, with partial records and full sockets, keep their own bytes. This test is new in `tls.rs`.
+- A temporary test ran 6,000 TLS exchanges with inserted, repeated, dropped or changed records. None panicked or delivered a byte that was not sent.
+  Its first version did not end, apparently because each retry of `append_plaintext` updates the key if one write has more records than a key may encrypt.
+  That test allowed 5 records; the real limit is 2^24, and a write has at most 17.
+- A get is withdrawn on its connection's task, before any of its blocks has begun, and each block is then probed again. The default run of
+  `random_schedules.rs` withdrew 268 gets, but no assertion requires any.

@@ -131,3 +131,18 @@ For the epoch rule, these options were considered:
 
 The logs are the nodes' own, so unlike a proxy they would not show a node that reports a false lease. They do show one that keeps its blocks across epochs. The polling of
 move counters and the weaker rule are deleted, and their unit test is replaced by one of logged moves. In a test with a drain, the check fails without one node's log.
+
+## Changes from 46b43f9 to 183dd03
+
+A fourth model, which wrote none of the changes, compared each changed test with its predecessor.
+
+| Test | Strictness |
+|---|---|
+| At most 48 handshakes at once | Replaced with its design. The successor limits the rate to 12 a second, also after failures and a new credential. Nothing limits the number at once any more. |
+| A call does not wait for handshakes; the receive buffer; the etcd records; the load tests | Stricter. One case at low load stays out, as stated above. |
+| The history checker and its scenarios | Stricter. The assertion of no untraced blocks is gone, because each is now a violation. |
+| `index_memory` | 400 bytes instead of 420, but 384 KiB of queue no longer count. By the figures above (404 and 393), it is stricter by 9 bytes. |
+| The watchdog | A changed requirement: each request restarts the 5 s. A thread that takes requests but never runs its timers no longer counts as stuck. |
+| `check_upgrade.py` | Stricter for new clients. **Less strict in one point:** the new checker judges the old clients, and their hits under another epoch than the put's are excused. |
+| Replay's late calls | As strict. Those without a core are counted in addition, not subtracted. |
+| The soak's faults, the scheduler's model, the stall sampler | As strict |
