@@ -19,6 +19,8 @@ use crate::outcome::Reason;
 
 /// A node that answers must fail all pings for this long. An open breaker pings at least this often.
 const SUSTAINED_TIME: Duration = Duration::from_secs(1);
+/// It must also fail this many. When all nodes answer irregularly, a few very late pings in a row are chance.
+const MIN_FAILED_PING_COUNT: u32 = 10;
 /// The hold time is multiplied by 4, up to the maximum, whenever a breaker opens again within the maximum. Empty
 /// pings cannot show a fault that only payload meets.
 const MIN_HOLD_TIME: Duration = Duration::from_millis(100);
@@ -85,8 +87,8 @@ pub(super) struct CircuitBreaker {
     next_ping_at: Timestamp,
     /// The consecutive pings that timed out.
     timeout_count: u32,
-    /// Since when all pings have spoken for a change of state.
-    contradicted_since: Option<Timestamp>,
+    /// Since when all pings have spoken for a change of state, and their number.
+    contradictions: Option<(Timestamp, u32)>,
     hold_time: Duration,
     closed_at: Option<Timestamp>,
 }
@@ -143,7 +145,7 @@ impl CircuitBreaker {
     /// Handles the loss of the ping's connection. The next one can be opened at `retry_at`. A node that does not
     /// know the request for its rate closes the connection, so it then gets a plain ping.
     pub(super) fn handle_lost_ping(&mut self, reason: Reason, retry_at: Timestamp) {
-        self.contradicted_since = None;
+        self.contradictions = None;
         self.asks_for_rate &= reason == Reason::NodeStalled;
         self.ping = if self.cause.is_some() { Ping::Due(retry_at) } else { Ping::Unneeded };
     }
@@ -158,15 +160,16 @@ impl CircuitBreaker {
         now: Timestamp,
     ) {
         let has_passed = verdict == Verdict::Passed;
-        let since = self.contradicted_since.unwrap_or(now);
-        self.contradicted_since = (has_passed == self.cause.is_some()).then_some(since);
+        let (since, count) = self.contradictions.map_or((now, 1), |(since, count)| (since, count + 1));
+        self.contradictions = (has_passed == self.cause.is_some()).then_some((since, count));
         let elapsed = now.duration_since(since);
+        let is_sustained = elapsed >= SUSTAINED_TIME && count >= MIN_FAILED_PING_COUNT;
         let was_unreachable = matches!(self.cause, Some(Cause::Unreachable(_)));
         match self.cause {
-            None if !has_passed && elapsed >= SUSTAINED_TIME => self.open(Cause::Degraded(verdict), now),
+            None if !has_passed && is_sustained => self.open(Cause::Degraded(verdict), now),
             None => {}
             Some(_) if has_passed && may_close && elapsed >= self.hold_time => {
-                (self.cause, self.contradicted_since, self.closed_at) = (None, None, Some(now));
+                (self.cause, self.contradictions, self.closed_at) = (None, None, Some(now));
             }
             Some(_) => self.cause = Some(Cause::Degraded(verdict)),
         }
@@ -192,7 +195,7 @@ impl CircuitBreaker {
     fn open(&mut self, cause: Cause, now: Timestamp) {
         // A very slow link also looks late or silent, but only until the clients have left it.
         self.asks_for_rate |= matches!(cause, Cause::Degraded(_) | Cause::Unreachable(Reason::NodeStalled));
-        self.contradicted_since = None;
+        self.contradictions = None;
         if self.cause.replace(cause).is_none() {
             let is_repeated = self.closed_at.is_some_and(|time| now < time + MAX_HOLD_TIME);
             self.hold_time =
@@ -239,6 +242,19 @@ mod tests {
             assert!(answer_until_change(&mut breaker, verdict) >= now + SUSTAINED_TIME);
             assert_eq!(breaker.cause(), Some(Cause::Degraded(verdict)));
         }
+    }
+
+    #[test]
+    fn a_few_very_late_pings_do_not_open_the_breaker() {
+        let mut breaker = CircuitBreaker::default();
+        breaker.request_ping(false, Timestamp::ZERO);
+        for count in 1..=MIN_FAILED_PING_COUNT {
+            assert_eq!(breaker.cause(), None);
+            let now = Timestamp::ZERO + count * SUSTAINED_TIME / 2;
+            breaker.handle_timeout(now);
+            breaker.handle_pong(Verdict::Late, true, Duration::ZERO, now);
+        }
+        assert_eq!(breaker.cause(), Some(Cause::Degraded(Verdict::Late)));
     }
 
     #[test]

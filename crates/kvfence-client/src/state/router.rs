@@ -31,6 +31,9 @@ const SLOW_START_ROUND_TRIPS: u32 = 4;
 /// A link is slow if the baseline is this many times as fast. A get cannot be faster than its node's link, so a
 /// healthy link is at least as fast as the baseline, however busy it is.
 const SLOW_LINK_FACTOR: f64 = 2.0;
+/// A get replaces those that are this much older in the baseline. A client that seldom gets would otherwise compare a
+/// node with what the others delivered before all links became slower.
+const MAX_GET_AGE: Duration = Duration::from_secs(2);
 
 /// A ring with its placement, and the node of each member. A call keeps the view of its start.
 #[derive(Default)]
@@ -241,15 +244,16 @@ impl Router {
         let node = self.nodes.get_mut(&id).expect("an open connection has a node");
         (node.round_trip, node.wait) = (round_trip, wait);
         self.record_get_delay(id, wait, now);
-        self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64());
+        self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
         if self.is_late(id, round_trip) {
             self.request_ping(id, false, now);
         }
     }
 
     /// Records that a get of `byte_count` bytes was complete `elapsed` after it was sent.
-    pub(super) fn record_get(&mut self, id: NodeId, byte_count: usize, elapsed: Duration) {
-        self.seconds_per_byte.record_cost(id, elapsed.as_secs_f64() / byte_count as f64);
+    pub(super) fn record_get(&mut self, id: NodeId, byte_count: usize, elapsed: Duration, now: Timestamp) {
+        self.seconds_per_byte.remove_older_costs(MAX_GET_AGE, now);
+        self.seconds_per_byte.record_cost(id, elapsed.as_secs_f64() / byte_count as f64, now);
     }
 
     fn is_late(&self, id: NodeId, round_trip: Duration) -> bool {
@@ -263,10 +267,11 @@ impl Router {
         id: NodeId,
         round_trip: Duration,
         bytes_per_second: Option<u64>,
+        now: Timestamp,
     ) -> Verdict {
         // The pings of open breakers would soon be all of the baseline.
         if self.find_cause(id).is_none() {
-            self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64());
+            self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
         }
         let rates = bytes_per_second.zip(self.seconds_per_byte.compute_median(id));
         if rates.is_some_and(|(rate, usual_cost)| rate as f64 * usual_cost * SLOW_LINK_FACTOR < 1.0) {
@@ -392,6 +397,18 @@ mod tests {
         }
         assert_routes(&router, now, &[ALL, WITHOUT_FIRST]);
         assert_routes(&router, now + FALLBACK_PERIOD, &[ALL]);
+    }
+
+    #[test]
+    fn link_is_compared_only_with_the_latest_gets() {
+        let mut router = create_router(ALL);
+        let ids = Vec::from_iter(router.view().members.iter().map(|member| member.0));
+        let (byte_count, second) = (1_000_000, Duration::from_secs(1));
+        ids.iter().for_each(|&id| router.record_get(id, byte_count, second / 100, START));
+        for (now, expected) in [(START + second, Verdict::SlowLink), (START + 3 * second, Verdict::Passed)] {
+            router.record_get(ids[0], byte_count, second, now);
+            assert_eq!(router.judge_ping(ids[0], Duration::ZERO, Some(byte_count as u64), now), expected);
+        }
     }
 
     #[test]
