@@ -31,6 +31,8 @@ const SLOW_START_ROUND_TRIPS: u32 = 4;
 /// A link is slow if the baseline is this many times as fast. A get cannot be faster than its node's link, so a
 /// healthy link is at least as fast as the baseline, however busy it is.
 const SLOW_LINK_FACTOR: f64 = 2.0;
+/// A traffic shaper lets an idle link send about this much at once, so a short get can be faster than its link.
+const BURST_TIME: Duration = Duration::from_millis(2);
 /// A get replaces those that are this much older in the baseline. A client that seldom gets would otherwise compare a
 /// node with what the others delivered before all links became slower.
 const MAX_GET_AGE: Duration = Duration::from_secs(2);
@@ -253,7 +255,7 @@ impl Router {
     /// Records that a get of `byte_count` bytes was complete `elapsed` after it was sent.
     pub(super) fn record_get(&mut self, id: NodeId, byte_count: usize, elapsed: Duration, now: Timestamp) {
         self.seconds_per_byte.remove_older_costs(MAX_GET_AGE, now);
-        self.seconds_per_byte.record_cost(id, elapsed.as_secs_f64() / byte_count as f64, now);
+        self.seconds_per_byte.record_cost(id, (elapsed + BURST_TIME).as_secs_f64() / byte_count as f64, now);
     }
 
     fn is_late(&self, id: NodeId, round_trip: Duration) -> bool {
@@ -408,6 +410,16 @@ mod tests {
         for (now, expected) in [(START + second, Verdict::SlowLink), (START + 3 * second, Verdict::Passed)] {
             router.record_get(ids[0], byte_count, second, now);
             assert_eq!(router.judge_ping(ids[0], Duration::ZERO, Some(byte_count as u64), now), expected);
+        }
+    }
+
+    #[test]
+    fn gets_within_a_burst_do_not_make_an_equal_link_look_slow() {
+        let mut router = create_router(ALL);
+        let ids = Vec::from_iter(router.view().members.iter().map(|member| member.0));
+        ids.iter().for_each(|&id| router.record_get(id, 100_000, Duration::from_micros(200), START));
+        for (rate, expected) in [(50_000_000, Verdict::Passed), (5_000_000, Verdict::SlowLink)] {
+            assert_eq!(router.judge_ping(ids[0], Duration::ZERO, Some(rate), START), expected);
         }
     }
 
