@@ -46,12 +46,15 @@ and read them on the substitute. The rule is now:
 | A block of a new member | At once | Removed after 2 s |
 | Committed during a drain, or within 5 s of its owner's join | At once | Left to eviction |
 | Committed on a substitute | Once no put for that owner has arrived for 20 s | Left to eviction |
+| A substitute's copy whose owner was lost | At the removal | Left to eviction |
 
 Moving a substitute's block when it is *no longer read* does not work: after a breaker closes, fallback reads keep a hot block
 in use for exactly as long as clients would find it there. Puts stop as soon as the breakers close, so they are the signal.
 Because the copy stays, a wrong guess costs bandwidth and no hit.
 
-Only a join or the node's own drain scans the store. The store lists its recent commits, and the rebalancer computes
+The last row came from the [independent check](independent-check.md): readers found such copies through a recent join's fallback, and missed when that ended.
+
+Only a join, a loss or the node's own drain scans the store. The store lists its recent commits, and the rebalancer computes
 their owners on its own thread, so a stable ring costs the data path one `Vec` push for each commit.
 
 ## Priority

@@ -11,6 +11,7 @@ mod fetch;
 mod incoming;
 mod outcome;
 mod outgoing;
+mod plan;
 mod purge_history;
 #[cfg(test)]
 mod tests;

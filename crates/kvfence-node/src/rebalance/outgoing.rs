@@ -3,6 +3,7 @@
 //! A ring change moves the blocks that a new member owns, or all blocks of a draining node. A later commit of a
 //! block that this node does not own comes from a client with an older ring, or from one that avoids the owner.
 //! Such a block is copied, and the local copy is left to eviction, because that client may still read it here.
+//! If its owner is lost, it is copied to the next one.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use super::MoveCounters;
+use super::plan::{Entry, Plan};
 use crate::store::{BlockHandle, BlockStore};
 
 /// The most blocks in an offer, and in any other step under the lock.
@@ -30,13 +32,6 @@ const MAX_DEFERRED_BLOCKS: usize = 1 << 18;
 /// An owner that has blocks waiting and asks for none is reminded after this time.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RUNNING_ANNOUNCEMENTS: usize = 16;
-
-#[derive(Clone, Copy)]
-struct Entry {
-    handle: BlockHandle,
-    /// Whether the local copy is removed once the owner has the block.
-    is_removable: bool,
-}
 
 /// The blocks for one member.
 #[derive(Default)]
@@ -58,39 +53,6 @@ struct Destination {
 impl Destination {
     fn count_pending_blocks(&self) -> u64 {
         (self.queue.len() + self.offered.len()) as u64
-    }
-}
-
-/// The queues for a new ring. It is filled outside the lock.
-pub(super) struct Plan {
-    ring: Arc<Ring>,
-    own_index: usize,
-    placement: Placement,
-    /// For each member, its new queue, or `None` if the ring change moves no block to it.
-    queues: Vec<Option<VecDeque<Entry>>>,
-}
-
-impl Plan {
-    /// Queues the blocks of each run together, at the rank of its most valuable block.
-    pub(super) fn scan_store(&mut self, store: &BlockStore) {
-        if self.queues.iter().all(Option::is_none) {
-            return;
-        }
-        let find_owner = |hash| self.placement.find_owner(hash);
-        let mut handles =
-            store.list_blocks(|hash| find_owner(hash).is_some_and(|index| self.queues[index].is_some()));
-        let mut run_ranks = HashMap::new();
-        for (rank, handle) in handles.iter().enumerate() {
-            run_ranks.entry(handle.placement_hash).or_insert(rank);
-        }
-        handles.sort_by_cached_key(|handle| run_ranks[&handle.placement_hash]);
-        for handle in handles {
-            if let Some(queue) =
-                find_owner(handle.placement_hash).and_then(|index| self.queues[index].as_mut())
-            {
-                queue.push_back(Entry { handle, is_removable: true });
-            }
-        }
     }
 }
 
@@ -156,25 +118,38 @@ impl Outgoing {
             };
             (is_affected && index != own_index && member.weight > 0).then(VecDeque::new)
         });
+        let is_lost =
+            |(_, member): &(usize, &Member)| member.weight > 0 && !ring.contains_epoch(&member.epoch);
         Some(Plan {
             ring: ring.clone(),
             own_index,
             placement: Placement::new(ring),
             queues: queues.collect(),
+            previous_placement: self.placement.clone(),
+            lost_indexes: self.ring.members.iter().enumerate().filter(is_lost).map(|entry| entry.0).collect(),
+            inherited_entries: vec![Vec::new(); ring.members.len()],
         })
     }
 
     pub(super) fn install_plan(&mut self, plan: Plan, now: Timestamp) {
         let epochs = self.ring.members.iter().map(|member| member.epoch);
         let mut previous: HashMap<_, _> = epochs.zip(self.destinations.drain(..)).collect();
-        for (member, queue) in plan.ring.members.iter().zip(plan.queues) {
+        for ((member, queue), entries) in
+            plan.ring.members.iter().zip(plan.queues).zip(plan.inherited_entries)
+        {
             let known = previous.remove(&member.epoch).filter(|_| member.weight > 0);
             self.destinations.push(match queue {
                 Some(queue) => {
                     let joined_at = known.map_or(Some(now), |known| known.joined_at);
                     Destination { joined_at, queue, ..Destination::default() }
                 }
-                None => known.unwrap_or_default(),
+                None => {
+                    let mut destination = known.unwrap_or_default();
+                    if member.weight > 0 && !destination.is_unsupported {
+                        destination.queue.extend(entries);
+                    }
+                    destination
+                }
             });
         }
         let was_draining = self.is_draining();

@@ -164,6 +164,20 @@ fn substitute_copies_blocks_to_their_owner_once_clients_store_no_more_on_it() {
 }
 
 #[test]
+fn copies_of_a_lost_members_blocks_go_to_their_next_owner() {
+    let mut cluster = Cluster::new(3);
+    cluster.run_for(SUBSTITUTE_IDLE_TIME);
+    let numbers: Vec<_> = (0..).filter(|&number| cluster.find_owner(number) == 2).take(40).collect();
+    numbers.iter().for_each(|&number| cluster.put_block(0, number));
+    cluster.run_for(2 * SUBSTITUTE_IDLE_TIME);
+    cluster.remove_last_node();
+    cluster.run_for(2 * GRACE_PERIOD);
+    let expected = numbers.iter().filter(|&&number| cluster.find_owner(number) == 1).count();
+    assert!(expected > 0);
+    assert_eq!((cluster.count_blocks(0), cluster.count_blocks(1)), (numbers.len(), expected));
+}
+
+#[test]
 fn join_of_another_member_leaves_a_substitutes_blocks_in_place() {
     let mut cluster = Cluster::new(2);
     (0..100).for_each(|number| cluster.put_block(0, number));
