@@ -99,10 +99,9 @@ fn every_node_fault_with_and_without_host_caches() {
 #[test]
 #[ignore = "takes minutes"]
 fn slow_node_at_low_load_with_and_without_host_caches() {
-    check_scenarios(LOW_LOAD, &[TwentiethRate, MegabyteRate, Delay]);
-    // `MegabyteRate` fails here: a client that has had no get has no baseline for a link's rate, and closes its
-    // breaker (`journal/test-review.md`).
-    check_scenarios(Setup { has_host_cache: true, ..LOW_LOAD }, &[TwentiethRate, Delay]);
+    for has_host_cache in [false, true] {
+        check_scenarios(Setup { has_host_cache, ..LOW_LOAD }, &[TwentiethRate, MegabyteRate, Delay]);
+    }
 }
 
 #[test]

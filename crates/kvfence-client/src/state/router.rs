@@ -31,6 +31,8 @@ const SLOW_START_ROUND_TRIPS: u32 = 4;
 /// A link is slow if the baseline is this many times as fast. A get cannot be faster than its node's link, so a
 /// healthy link is at least as fast as the baseline, however busy it is.
 const SLOW_LINK_FACTOR: f64 = 2.0;
+/// The baseline of an open breaker while no other node has sent a block: 2 MiB in the default stall timeout.
+const ASSUMED_RATE: f64 = 10e6;
 /// A traffic shaper lets an idle link send about this much at once, so a short get can be faster than its link.
 const BURST_TIME: Duration = Duration::from_millis(2);
 /// A get replaces those that are this much older in the baseline. A client that seldom gets would otherwise compare a
@@ -272,10 +274,12 @@ impl Router {
         now: Timestamp,
     ) -> Verdict {
         // The pings of open breakers would soon be all of the baseline.
-        if self.find_cause(id).is_none() {
+        let is_open = self.find_cause(id).is_some();
+        if !is_open {
             self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
         }
-        let rates = bytes_per_second.zip(self.seconds_per_byte.compute_median(id));
+        let usual_cost = self.seconds_per_byte.compute_median(id).or(is_open.then_some(1.0 / ASSUMED_RATE));
+        let rates = bytes_per_second.zip(usual_cost);
         if rates.is_some_and(|(rate, usual_cost)| rate as f64 * usual_cost * SLOW_LINK_FACTOR < 1.0) {
             Verdict::SlowLink
         } else if self.is_late(id, round_trip) {
