@@ -22,7 +22,8 @@ struct State {
     last_call_id: u64,
     /// From the deadline to the return of each late call.
     overruns: Vec<Range<Instant>>,
-    is_sampling: bool,
+    /// The thread that is to sample. Any other one ends.
+    sampling_thread: Option<thread::ThreadId>,
 }
 
 #[derive(Default)]
@@ -52,9 +53,10 @@ impl DeadlineMonitor {
 
     /// Discards the earlier late calls, and starts a thread that samples the process's stalls.
     pub(crate) fn start_sampling(self: &Arc<Self>) -> Sampling {
-        *self.0.lock() = State { is_sampling: true, ..State::default() };
-        let monitor = self.clone();
-        Sampling { monitor: self.clone(), thread: Some(thread::spawn(move || monitor.collect_stalls())) }
+        let (mut state, monitor) = (self.0.lock(), self.clone());
+        let thread = thread::spawn(move || monitor.collect_stalls());
+        *state = State { sampling_thread: Some(thread.thread().id()), ..State::default() };
+        Sampling { monitor: self.clone(), thread: Some(thread) }
     }
 
     fn collect_stalls(&self) -> Vec<Stall> {
@@ -62,7 +64,7 @@ impl DeadlineMonitor {
         loop {
             let (state, horizon) = (self.0.lock(), Instant::now() + 2 * IDLE_SAMPLE_INTERVAL);
             let is_near = state.running_calls.first().is_some_and(|&(deadline, _)| deadline <= horizon);
-            let is_last_sample = !state.is_sampling;
+            let is_last_sample = state.sampling_thread != Some(thread::current().id());
             drop(state);
             if is_near && !was_near {
                 sampler.scan_threads();
@@ -84,7 +86,11 @@ impl DeadlineMonitor {
 impl Sampling {
     /// Returns the number of late calls that are within the tolerance without their process's stalls.
     pub(crate) fn count_calls_without_core(mut self) -> u64 {
-        self.monitor.0.lock().is_sampling = false;
+        // Joining the thread takes up to two intervals, and a warm-up has thousands of short runs.
+        if self.monitor.0.lock().overruns.is_empty() {
+            return 0;
+        }
+        self.monitor.0.lock().sampling_thread = None;
         let stalls = self.thread.take().and_then(|thread| thread.join().ok()).unwrap_or_default();
         let overruns = &self.monitor.0.lock().overruns;
         overruns.iter().filter(|overrun| is_explained_by(overrun, &stalls)).count() as u64
@@ -93,7 +99,7 @@ impl Sampling {
 
 impl Drop for Sampling {
     fn drop(&mut self) {
-        self.monitor.0.lock().is_sampling = false;
+        self.monitor.0.lock().sampling_thread = None;
     }
 }
 

@@ -19,7 +19,7 @@ use crate::outcome::Reason;
 
 /// A node that answers must fail all pings for this long. An open breaker pings at least this often.
 const SUSTAINED_TIME: Duration = Duration::from_secs(1);
-/// It must also fail this many. When all nodes answer irregularly, a few very late pings in a row are chance.
+/// A late one must also fail this many. When all nodes answer irregularly, a few very late pings in a row are chance.
 const MIN_FAILED_PING_COUNT: u32 = 10;
 /// The hold time is multiplied by 4, up to the maximum, whenever a breaker opens again within the maximum. Empty
 /// pings cannot show a fault that only payload meets.
@@ -163,7 +163,8 @@ impl CircuitBreaker {
         let (since, count) = self.contradictions.map_or((now, 1), |(since, count)| (since, count + 1));
         self.contradictions = (has_passed == self.cause.is_some()).then_some((since, count));
         let elapsed = now.duration_since(since);
-        let is_sustained = elapsed >= SUSTAINED_TIME && count >= MIN_FAILED_PING_COUNT;
+        let is_sustained =
+            elapsed >= SUSTAINED_TIME && (verdict != Verdict::Late || count >= MIN_FAILED_PING_COUNT);
         let was_unreachable = matches!(self.cause, Some(Cause::Unreachable(_)));
         match self.cause {
             None if !has_passed && is_sustained => self.open(Cause::Degraded(verdict), now),
