@@ -1,9 +1,6 @@
 //! How the other nodes serve this client. A node is judged against them, so a slow client blames no node.
 
 use std::collections::VecDeque;
-use std::time::Duration;
-
-use kvfence_core::time::Timestamp;
 
 use super::action::NodeId;
 
@@ -12,21 +9,17 @@ const WINDOW_LENGTH: usize = 16;
 
 /// The latest cost, such as a round trip, of each of the nodes that answered last.
 #[derive(Default)]
-pub(super) struct Baseline(VecDeque<(NodeId, f64, Timestamp)>);
+pub(super) struct Baseline(VecDeque<(NodeId, f64)>);
 
 impl Baseline {
-    pub(super) fn record_cost(&mut self, node: NodeId, cost: f64, now: Timestamp) {
+    pub(super) fn record_cost(&mut self, node: NodeId, cost: f64) {
         self.remove_node(node);
         self.0.truncate(WINDOW_LENGTH - 1);
-        self.0.push_front((node, cost, now));
+        self.0.push_front((node, cost));
     }
 
     pub(super) fn remove_node(&mut self, node: NodeId) {
-        self.0.retain(|&(other, ..)| other != node);
-    }
-
-    pub(super) fn remove_older_costs(&mut self, max_age: Duration, now: Timestamp) {
-        self.0.retain(|&(.., time)| now.duration_since(time) <= max_age);
+        self.0.retain(|&(other, _)| other != node);
     }
 
     /// Returns the upper median without `node`. It is high if `node` and half of the others are slow.
@@ -47,11 +40,7 @@ mod tests {
             for slow_count in 1..=node_count {
                 let mut baseline = Baseline::default();
                 for index in (0..3 * node_count).map(|index| index % node_count) {
-                    baseline.record_cost(
-                        NodeId(index),
-                        if index < slow_count { 9.0 } else { 1.0 },
-                        Timestamp::ZERO,
-                    );
+                    baseline.record_cost(NodeId(index), if index < slow_count { 9.0 } else { 1.0 });
                 }
                 let expected = if 2 * slow_count > node_count { 9.0 } else { 1.0 };
                 assert_eq!(
