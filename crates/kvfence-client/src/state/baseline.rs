@@ -1,6 +1,9 @@
 //! How the other nodes serve this client. A node is judged against them, so a slow client blames no node.
 
 use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfence_core::time::Timestamp;
 
 use super::action::NodeId;
 
@@ -9,22 +12,30 @@ const WINDOW_LENGTH: usize = 16;
 
 /// The latest cost, such as a round trip, of each of the nodes that answered last.
 #[derive(Default)]
-pub(super) struct Baseline(VecDeque<(NodeId, f64)>);
+pub(super) struct Baseline(VecDeque<(NodeId, f64, Timestamp)>);
 
 impl Baseline {
-    pub(super) fn record_cost(&mut self, node: NodeId, cost: f64) {
+    pub(super) fn record_cost(&mut self, node: NodeId, cost: f64, now: Timestamp) {
         self.remove_node(node);
         self.0.truncate(WINDOW_LENGTH - 1);
-        self.0.push_front((node, cost));
+        self.0.push_front((node, cost, now));
     }
 
     pub(super) fn remove_node(&mut self, node: NodeId) {
-        self.0.retain(|&(other, _)| other != node);
+        self.0.retain(|&(other, ..)| other != node);
     }
 
     /// Returns the upper median without `node`. It is high if `node` and half of the others are slow.
     pub(super) fn compute_median(&self, node: NodeId) -> Option<f64> {
-        let mut costs: Vec<_> = self.0.iter().filter(|entry| entry.0 != node).map(|entry| entry.1).collect();
+        self.compute_recent_median(node, Duration::MAX)
+    }
+
+    /// The same of the costs that are at most `max_age` older than the latest one.
+    pub(super) fn compute_recent_median(&self, node: NodeId, max_age: Duration) -> Option<f64> {
+        let latest_time = self.0.front()?.2;
+        let entries =
+            self.0.iter().filter(|entry| entry.0 != node && latest_time.duration_since(entry.2) <= max_age);
+        let mut costs: Vec<_> = entries.map(|entry| entry.1).collect();
         costs.sort_by(f64::total_cmp);
         costs.get(costs.len() / 2).copied()
     }
@@ -40,7 +51,11 @@ mod tests {
             for slow_count in 1..=node_count {
                 let mut baseline = Baseline::default();
                 for index in (0..3 * node_count).map(|index| index % node_count) {
-                    baseline.record_cost(NodeId(index), if index < slow_count { 9.0 } else { 1.0 });
+                    baseline.record_cost(
+                        NodeId(index),
+                        if index < slow_count { 9.0 } else { 1.0 },
+                        Timestamp::ZERO,
+                    );
                 }
                 let expected = if 2 * slow_count > node_count { 9.0 } else { 1.0 };
                 assert_eq!(

@@ -35,6 +35,9 @@ const SLOW_LINK_FACTOR: f64 = 2.0;
 const ASSUMED_RATE: f64 = 10e6;
 /// A traffic shaper lets an idle link send about this much at once, so a short get can be faster than its link.
 const BURST_TIME: Duration = Duration::from_millis(2);
+/// Only gets within this time of the latest one can open a breaker. A client that seldom gets would otherwise compare
+/// a node with what the others delivered before all links became slower.
+const MAX_GET_AGE: Duration = Duration::from_secs(2);
 
 /// A ring with its placement, and the node of each member. A call keeps the view of its start.
 #[derive(Default)]
@@ -245,15 +248,15 @@ impl Router {
         let node = self.nodes.get_mut(&id).expect("an open connection has a node");
         (node.round_trip, node.wait) = (round_trip, wait);
         self.record_get_delay(id, wait, now);
-        self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64());
+        self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
         if self.is_late(id, round_trip) {
             self.request_ping(id, false, now);
         }
     }
 
     /// Records that a get of `byte_count` bytes was complete `elapsed` after it was sent.
-    pub(super) fn record_get(&mut self, id: NodeId, byte_count: usize, elapsed: Duration) {
-        self.seconds_per_byte.record_cost(id, (elapsed + BURST_TIME).as_secs_f64() / byte_count as f64);
+    pub(super) fn record_get(&mut self, id: NodeId, byte_count: usize, elapsed: Duration, now: Timestamp) {
+        self.seconds_per_byte.record_cost(id, (elapsed + BURST_TIME).as_secs_f64() / byte_count as f64, now);
     }
 
     fn is_late(&self, id: NodeId, round_trip: Duration) -> bool {
@@ -267,13 +270,18 @@ impl Router {
         id: NodeId,
         round_trip: Duration,
         bytes_per_second: Option<u64>,
+        now: Timestamp,
     ) -> Verdict {
         // The pings of open breakers would soon be all of the baseline.
         let is_open = self.find_cause(id).is_some();
         if !is_open {
-            self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64());
+            self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
         }
-        let usual_cost = self.seconds_per_byte.compute_median(id).or(is_open.then_some(1.0 / ASSUMED_RATE));
+        let usual_cost = if is_open {
+            self.seconds_per_byte.compute_median(id).or(Some(1.0 / ASSUMED_RATE))
+        } else {
+            self.seconds_per_byte.compute_recent_median(id, MAX_GET_AGE)
+        };
         let rates = bytes_per_second.zip(usual_cost);
         if rates.is_some_and(|(rate, usual_cost)| rate as f64 * usual_cost * SLOW_LINK_FACTOR < 1.0) {
             Verdict::SlowLink
@@ -401,12 +409,24 @@ mod tests {
     }
 
     #[test]
+    fn link_is_compared_only_with_the_latest_gets() {
+        let mut router = create_router(ALL);
+        let ids = Vec::from_iter(router.view().members.iter().map(|member| member.0));
+        let (byte_count, second) = (1_000_000, Duration::from_secs(1));
+        ids.iter().for_each(|&id| router.record_get(id, byte_count, second / 100, START));
+        for (now, expected) in [(START + second, Verdict::SlowLink), (START + 3 * second, Verdict::Passed)] {
+            router.record_get(ids[0], byte_count, second, now);
+            assert_eq!(router.judge_ping(ids[0], Duration::ZERO, Some(byte_count as u64), now), expected);
+        }
+    }
+
+    #[test]
     fn gets_within_a_burst_do_not_make_an_equal_link_look_slow() {
         let mut router = create_router(ALL);
         let ids = Vec::from_iter(router.view().members.iter().map(|member| member.0));
-        ids.iter().for_each(|&id| router.record_get(id, 100_000, Duration::from_micros(200)));
+        ids.iter().for_each(|&id| router.record_get(id, 100_000, Duration::from_micros(200), START));
         for (rate, expected) in [(50_000_000, Verdict::Passed), (5_000_000, Verdict::SlowLink)] {
-            assert_eq!(router.judge_ping(ids[0], Duration::ZERO, Some(rate)), expected);
+            assert_eq!(router.judge_ping(ids[0], Duration::ZERO, Some(rate), START), expected);
         }
     }
 

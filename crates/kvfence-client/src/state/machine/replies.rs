@@ -60,7 +60,7 @@ impl State {
             };
             let evidence = state.create_evidence(Origin { connection: id, node, sent_at: *sent_at }, grant);
             if let Some((_, byte_count)) = get.admission.filter(|_| get.unanswered_count == 1) {
-                state.router.record_get(node, byte_count, now.duration_since(*sent_at));
+                state.router.record_get(node, byte_count, now.duration_since(*sent_at), now);
             }
             let (call, index) = state.pool.take_block(id, request_id, position)?;
             state.update_restore(call, |restore, context| {
@@ -214,7 +214,7 @@ impl State {
     fn apply_pong(&mut self, Origin { connection, node, sent_at }: Origin, bytes_per_second: Option<u64>) {
         let (now, previous_cause) = (self.now, self.router.find_cause(node));
         let round_trip = self.pool.record_round_trip(connection, sent_at, now);
-        let verdict = self.router.judge_ping(node, round_trip, bytes_per_second);
+        let verdict = self.router.judge_ping(node, round_trip, bytes_per_second, now);
         let may_close = !self.discovery.is_behind();
         // Pings must keep a node with a long queue from looking silent.
         let ping_interval = self.settings.stall_timeout / 4;
