@@ -211,6 +211,30 @@ fn count_requests(state: &mut State, is_match: impl Fn(&Request) -> bool) -> usi
 }
 
 #[test]
+fn rejected_reserve_does_not_keep_the_next_store_from_its_node() {
+    let mut state = create_state_with_ring();
+    for _ in 0..2 {
+        state.handle_call(NOW, CallRequest { operation: Operation::Store, ..create_lookup(0) });
+        let reserves =
+            Vec::from_iter(iter::from_fn(|| state.poll_action()).filter_map(|action| match action {
+                Action::Connect { connection, .. } => Some((connection, None)),
+                Action::Send { connection, request_id, request: Request::Reserve { .. } } => {
+                    Some((connection, Some(request_id)))
+                }
+                _ => None,
+            }));
+        assert!(reserves.iter().any(|(_, request_id)| request_id.is_some()), "no reserve was sent");
+        for (connection, request_id) in reserves {
+            let (ring_version, reply) = (state.get_ring().version, Reply::Rejected(Rejection::Overloaded));
+            match request_id {
+                Some(id) => state.handle_response(NOW, connection, id, Response { ring_version, reply }),
+                None => state.handle_connected(NOW, connection),
+            }
+        }
+    }
+}
+
+#[test]
 fn only_the_node_that_shed_a_request_gets_no_reserve_for_a_second() {
     for (first_token, delay_ms, is_sent) in [(0, 999, false), (1, 999, true), (0, 1000, true)] {
         let (mut state, now) = (create_state_after_rejection(), NOW + Duration::from_millis(delay_ms));

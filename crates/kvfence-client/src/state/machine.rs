@@ -35,8 +35,8 @@ const MAX_CALL_COUNT: usize = 8192;
 /// How long restores are paced after an unpaced one met its deadline in mid-transfer.
 const PACING_PERIOD: Duration = Duration::from_secs(3);
 /// How long calls are serial after a node has shed a request. Parallel requests would mostly be for blocks behind
-/// the next rejection, and even rejecting them would take all of the nodes' CPU time. That node gets no reserves for
-/// as long, because it sheds those first.
+/// the next rejection, and even rejecting them would take all of the nodes' CPU time. A node that sheds reads gets no
+/// reserves for as long, because it sheds those first.
 const SERIAL_PERIOD: Duration = Duration::from_secs(1);
 /// One read in this many is a trial of nodes with a slow link. That is too few to show in the 99th percentile.
 const READS_PER_TRIAL: u32 = 256;

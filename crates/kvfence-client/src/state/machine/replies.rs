@@ -234,7 +234,10 @@ impl State {
             Rejection::EpochMismatch => self.discovery.request_refresh(self.now),
             Rejection::Overloaded => {
                 self.serial_until = self.now + SERIAL_PERIOD;
-                self.pool.mark_shedding(node, self.serial_until);
+                // A node that rejects only reserves still has time for some of them.
+                if pending.is_read() {
+                    self.pool.mark_shedding(node, self.serial_until);
+                }
             }
             _ => {}
         }
