@@ -29,6 +29,7 @@ pub(crate) enum Command {
 }
 
 /// The end of a background task.
+#[allow(clippy::large_enum_variant, reason = "only a few are pending at once")]
 enum Completion {
     Transaction(Box<StoreClient>, Result<TransactionResult>),
     PeerCall(PeerCall, Result<(PeerReply, Option<Connection>)>),
