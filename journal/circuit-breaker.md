@@ -55,6 +55,26 @@ without a count of open breakers, which in a ring of 480 would have let 240 open
 A node behind a long delay also has a low estimate, so its breakers close by trials too, within minutes and not seconds. That costs no hit,
 because the substitute has the blocks.
 
+## Breakers that opened for healthy nodes
+
+**A slow link.** On `engine-cache`, healthy nodes reported their true rate of 48 MB/s, and clients had baselines of 100 to 385 MB/s. Such a client gets few blocks, so its
+baseline still had gets from before the links were limited, and its short gets fitted the shaper's burst. Restores that ended with `node_suspected`, in steps at load 4
+(`links --workload engine-cache --nodes 8 --prompts 2000 --node-memory 96GiB --warmup 300s --process-per-host`):
+
+| Change | Seed 2 | Seed 3 |
+|---|---|---|
+| None | 0, 0 | 12, 12 |
+| Only gets within 2 s of the latest count | 5, 6 | 9, 3 |
+| Each get counts as 2 ms longer | 8, 10; none in a second run | 5, 5 |
+| **Both** | 0, 0 | 0, 0 |
+
+The age was removed once, after that one clean run, and had to return. It applies only to a closed breaker: with it, a client at a tenth of the peak judged a slow link
+by one queued get, and 4 breakers closed in the simulation. Open breakers also closed there for clients without any baseline, 24 times at 1 MB/s. These now assume 10 MB/s, and none closes.
+
+**Late pings.** When a client lacks CPU time, all its pings are irregular, and 1 s may hold only two or three. Ten in a row must now be late. That follows from
+[one recorded episode](independent-check.md#causes-of-finding-13), which was not reproduced. The count first applied to a slow link too. That raised the simulated p99 in a ring of 4
+from 133 to 148 ms, over its limit of 142, and a rate that the node reports needs no such protection.
+
 ## Requests that saturate the CPU
 
 A rejection still costs the node a receive and a send, and ten nodes that reject independently waste what the others serve behind the hole. After a

@@ -431,13 +431,14 @@ One run for each commit, each with a new seed. **Both failed a rule on recomputa
 ### Findings
 
 13. A client sometimes takes a healthy node for a stalled or slow one, and its restores then end with `node_stalled` or `node_suspected`: 16 restores in five episodes of at most 1.2 s on c7f1a1f,
-    and 28 in two on 3dff431. There are [three causes](#causes-of-finding-13). One is the network, one is fixed, and one is **open**.
+    and 28 in two on 3dff431. There are [three causes](#causes-of-finding-13). One is the network, and two are fixed.
 14. On 3dff431, one restore ended with `not_found` at a block that a client had stored or read since the loss. A duplicate store had [hidden it](hidden-blocks.md).
 15. The observer's owners differed from the computed ones in both runs, for five runs of blocks and for one. That was an error of the check: its first lookups ran while the nodes joined. Only its
     first two lookups differed, and they lacked only nodes that were among the last two to join. A run on 46b43f9 recorded the times: the lookups began within the 0.2 s of the joins, and the first 16 named
     more and more nodes, in the order in which they joined. On a stable ring, the first lookups of 80 new clients named the computed owners.
-16. **Open:** on e47ade2, nine restores ended with `not_found` 18 to 20 s after a node was killed. The next owner of its runs had joined 42 s before the kill, so readers also asked the third node, which had
-    copies from an earlier failover. They were hits until 60 s after that join, when the fallback ended. Nothing moves a block to its new owner after a removal. Each block was recomputed once, and one prompt twice.
+16. On e47ade2, nine restores ended with `not_found` 18 to 20 s after a node was killed. The next owner of its runs had joined 42 s before the kill, so readers also asked the third node, which had
+    copies from an earlier failover. They were hits until 60 s after that join, when the fallback ended. Each block was recomputed once, and one prompt twice. Such copies now [go to the next owner](moves.md#which-blocks-move) at the removal.
+    A fallback that ends between the loss and the removal can still have this effect.
 
 ### Causes of finding 13
 
@@ -470,8 +471,9 @@ delays were on hosts without the control, whose traffic may shorten them.
 for its probe timer, and the reads behind a store waited too. No breaker opened, but the wait equals the stall timeout. Accepted sockets get the larger buffer since 430ad3d. Three attempts to reproduce the wait
 between two machines with plain sockets failed, because their window stayed at 62 KB or more.
 
-**A client without CPU time (open).** In the slower episode of c7f1a1f, one host was slow to all nodes for 20 s. Its real-time monitors stopped for 10 to 20 ms every 100 ms, as under a CPU quota, and the
+**A client without CPU time.** In the slower episode of c7f1a1f, one host was slow to all nodes for 20 s. Its real-time monitors stopped for 10 to 20 ms every 100 ms, as under a CPU quota, and the
 recorder's scan of the cache files took 9.7 s instead of 0.3 s. One of its six clients then took one node for slow, although a breaker should stay closed if over half of the nodes look slow. The record does not show what used the CPU.
+A breaker now [needs ten late pings](circuit-breaker.md#breakers-that-opened-for-healthy-nodes).
 
 ### Changes to the rules
 
@@ -487,3 +489,18 @@ Sixteen planted violations, each just outside one condition, were detected, and 
 
 Two rules are new. A new client's first lookup names the owners that the checker computes from the documented keys. A host cache erases a block within 38 s of a purge if no fault or drain affected its nodes; the longest time in
 four records was 19.3 s. The recorder can now use TLS.
+
+A model that wrote none of these rules reviewed them. **The old premise was wrong.** In a run of only the planned and lost phases, 20 requests on plain TCP connections had no acknowledgement for 180 ms. In another run, delays opened two breakers
+of healthy nodes, as documented. That the earlier failures had this cause is probable but not shown, so they remain failures.
+
+**The excuse was too wide.** It accepted all seven violations that the review planted, each a restore that lacks a known block, which the old rule forbids. All are now detected.
+
+| Planted | Fault that it could hide | New condition |
+|---|---|---|
+| An unanswered SYN; a closed socket's FIN | A full accept queue; a breaker that opens without an outstanding request | Only an established connection starts an excuse. Others can extend one. |
+| Segments dropped while the receiver has unread bytes | A node that stops reading | Such a stall excuses nothing |
+| A restore 9 s into one connection's stall, 6 s after the last of four stalls, or 4 s into a series of 60 ms stalls | A client that does not reconnect; a breaker that does not close | An excuse lasts at most 1.2 s, as long as the longest recorded episode |
+| One restore in 500, each beside a stall | Bursts of the product that cause frequent loss | If over one restore in 1,000 needs the excuse, none gets it |
+
+All 69 planted violations and wrong buffers are detected, and the five controls are excused. No verdict on that record changed, and both real open breakers still lie within the excuse.
+The rules remain weaker than the old ones: a rare loss that the product's own burst causes counts as the network's. An excused restore therefore needs a look at its socket samples.

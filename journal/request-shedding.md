@@ -92,6 +92,9 @@ have the same effect, because its timer waits behind all requests, so a request 
 Goodput exceeds the capacity, probably because a node then handles more requests for each wakeup. A series that overlapped other load on the host had 57 to 81 at 300,000 with the new code, at
 least 75% of its capacity. After 400,000, it needed 3 to 4 s to recover.
 
+At first any rejection withheld the reserves. A bulk store of 2,000 prompts then took 9 to 10 s in three runs of one seed, against 3 s before. Since fdd6f10 only a rejected
+read does, and it took 3 s again.
+
 ## CPU time for each request
 
 Instructions of the I/O thread under `valgrind --tool=callgrind`, for 1,000 requests in sequence, of eight 4 KiB blocks each:

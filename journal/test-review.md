@@ -107,7 +107,7 @@ A third model, which wrote none of the changes, restored what the sections above
 | Test | Change |
 |---|---|
 | Lossy node | It ran without an allowed readmission only at the peak. It now also does at a tenth of the peak, where b7e39fb had allowed four: no breaker closes in 600 s. |
-| Load at a tenth of the peak | Restored for slow and delayed nodes, but for one case below, with the limits of the peak's tests. Without advice a client learns only from its own requests, so the periods are ten times as long and have as many requests. |
+| Load at a tenth of the peak | Restored for slow and delayed nodes, with the limits of the peak's tests. Without advice a client learns only from its own requests, so the periods are ten times as long and have as many requests. |
 | Faults in a ring of 48 | A slow and a paused node run by default again |
 | `index_memory` | 400 bytes again. It measured 411. Removing padding from the policy's slots gave 404. The test also filled the store's queue of recent commits, 384 KiB that a node empties; it now empties it too, and measures 393. |
 | The epoch rule in load-only runs | One rule for all runs, see below |
@@ -117,9 +117,8 @@ A third model, which wrote none of the changes, restored what the sections above
 substitute blocks to the slow one, and took that queue for its own link's: it estimated 0.5 MB/s for a link of 390 MB/s. At the peak, its other traffic hid that.
 Since 8be3cda a link's rate is measured only while two hosts have a backlog, and none closes without host caches.
 
-**One case is not restored.** With warm host caches in the ring of 48, 24 breakers of the slow node still close. Each of the 56 pings that passed came from a client without a
-baseline for the rate, because it had completed no get from another node. The p99 (20.3 ms against 19.8) and the hit rate (0.861 against 0.865) meet their limits. Keeping the breaker
-open without a baseline would keep a client that only writes from ever returning to a recovered node. A baseline from the client's writes was not tried. The case passes in a ring of 4.
+With warm host caches in the ring of 48, 24 breakers of the slow node still closed, for clients without a baseline for the rate. That is
+[fixed](circuit-breaker.md#breakers-that-opened-for-healthy-nodes), and the case runs again.
 
 For the epoch rule, these options were considered:
 
@@ -139,10 +138,15 @@ A fourth model, which wrote none of the changes, compared each changed test with
 | Test | Strictness |
 |---|---|
 | At most 48 handshakes at once | Replaced with its design. The successor limits the rate to 12 a second, also after failures and a new credential. Nothing limits the number at once any more. |
-| A call does not wait for handshakes; the receive buffer; the etcd records; the load tests | Stricter. One case at low load stays out, as stated above. |
+| A call does not wait for handshakes; the receive buffer; the etcd records; the load tests | Stricter |
 | The history checker and its scenarios | Stricter. The assertion of no untraced blocks is gone, because each is now a violation. |
 | `index_memory` | 400 bytes instead of 420, but 384 KiB of queue no longer count. By the figures above (404 and 393), it is stricter by 9 bytes. |
 | The watchdog | A changed requirement: each request restarts the 5 s. A thread that takes requests but never runs its timers no longer counts as stuck. |
 | `check_upgrade.py` | Stricter for new clients. **Less strict in one point:** the new checker judges the old clients, and their hits under another epoch than the put's are excused. |
 | Replay's late calls | As strict. Those without a core are counted in addition, not subtracted. |
 | The soak's faults, the scheduler's model, the stall sampler | As strict |
+
+A fifth model read the same changes against a434820. It accepted `index_memory` and the logged moves. **Two tests remain less strict than that release's:**
+
+- `check_upgrade.py` accepts any untraced hit in the joint history, also an old client's hit on a new client's put. Only new clients' hits on their own puts are held to the epoch rule.
+- The tests at low load allow twice the control's p99 instead of 1.5 times, judge from 300 s of 600, and run the ring of 48 only among the ignored tests.
