@@ -18,6 +18,7 @@ mod security;
 mod send_queue;
 mod sender;
 mod socket;
+mod socket_option;
 mod splice;
 mod threads;
 mod tls;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
-use crate::socket::set_option;
+use crate::socket_option::set_option;
 
 /// Fewer bytes often arrive in one packet, so the two system calls for the mark would save nothing.
 const MIN_MARK_BYTES: usize = 32 << 10;

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs};
-use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -14,6 +13,7 @@ use tokio::io::AsyncRead;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::net::{TcpSocket, TcpStream};
 
+use crate::socket_option::set_option;
 use crate::tls_endpoint::Endpoint;
 use crate::tls_stream::run_tls_handshake;
 use crate::{NetError, Receiver, Sender, ServerSecurity};
@@ -83,19 +83,6 @@ fn create_listening_socket(address: SocketAddr) -> io::Result<(Socket, SocketAdd
         Ok(socket) if address.is_ipv6() => socket.set_only_v6(false).map(|()| (socket, address)),
         result => Ok((result?, address)),
     }
-}
-
-#[allow(unsafe_code, reason = "socket2 does not have these options")]
-pub(crate) fn set_option(
-    socket: &impl AsRawFd,
-    level: libc::c_int,
-    name: libc::c_int,
-    value: libc::c_int,
-) -> io::Result<()> {
-    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
-    // SAFETY: the descriptor is open, and the kernel only reads the `length` bytes of `value`.
-    let result = unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, length) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// Whether the kernel has refused this process the lower retransmission timeout for a connection between hosts.
