@@ -22,6 +22,9 @@ use crate::outcome::Reason;
 
 /// A member is settled this long after it joined or its breaker closed. Its blocks reach it within that time.
 const FALLBACK_PERIOD: Duration = Duration::from_secs(60);
+/// A member is not settled this soon after another one's breaker opened, if it was unsettled then. That lasts until a
+/// lost node is removed, and the copies of its blocks that readers found by fallback have reached their next owner.
+const LOSS_PERIOD: Duration = Duration::from_secs(15);
 /// The most members that are asked for one placement hash.
 const MAX_CANDIDATE_COUNT: usize = 4;
 /// A reply is late if it takes the stall timeout divided by this, 40 ms by default, longer than the baseline.
@@ -51,14 +54,21 @@ pub(super) struct View {
 #[derive(Default)]
 struct Node {
     breaker: CircuitBreaker,
-    /// When the client saw it join a ring that had other members before.
-    joined_at: Option<Timestamp>,
+    /// Until then it is unsettled by a join to a ring that had other members before, or by [`LOSS_PERIOD`].
+    unsettled_until: Timestamp,
     /// Its last weight other than 0.
     weight: Option<u32>,
     /// The wait that it last announced, and the round trip of that reply.
     wait: Duration,
     round_trip: Duration,
     cache_weight: CacheWeight,
+}
+
+impl Node {
+    fn is_unsettled(&self, now: Timestamp) -> bool {
+        now < self.unsettled_until
+            || self.breaker.closed_at().is_some_and(|time| now < time + FALLBACK_PERIOD)
+    }
 }
 
 /// The members for one placement hash, as indexes in the view.
@@ -127,7 +137,8 @@ impl Router {
                 self.last_node_id += 1;
                 NodeId(self.last_node_id)
             });
-            let create_node = || Node { joined_at: has_survivor.then_some(now), ..Node::default() };
+            let unsettled_until = if has_survivor { now + FALLBACK_PERIOD } else { Timestamp::ZERO };
+            let create_node = || Node { unsettled_until, ..Node::default() };
             let node = self.nodes.entry(id).or_insert_with(create_node);
             node.weight = Some(member.weight).filter(|&weight| weight > 0).or(node.weight);
             members.push((id, Arc::new(member.clone())));
@@ -175,7 +186,6 @@ impl Router {
     /// because only payload can show such a node that its link has recovered.
     pub(super) fn find_route(&self, view: &View, hash: u64, is_trial: bool, now: Timestamp) -> Route {
         let is_draining = |index: usize| view.members[index].1.weight == 0;
-        let is_recent = |time: Option<Timestamp>| time.is_some_and(|time| now < time + FALLBACK_PERIOD);
         let (mut candidates, mut skipped_owner, mut last_resort) = (Vec::new(), None, None);
         let mut owner_position = None;
         for index in view.placement.rank_members(hash) {
@@ -193,8 +203,7 @@ impl Router {
             candidates.push(index);
             if !is_draining(index) {
                 owner_position.get_or_insert(candidates.len() - 1);
-                let node = &self.nodes[&id];
-                let is_settled = cause.is_none() && !is_recent(node.joined_at.max(node.breaker.closed_at()));
+                let is_settled = cause.is_none() && !self.nodes[&id].is_unsettled(now);
                 if is_settled || candidates.len() >= MAX_CANDIDATE_COUNT {
                     break;
                 }
@@ -211,6 +220,13 @@ impl Router {
         }
         skipped_owner.take_if(|(index, _)| candidates.contains(index));
         Route { candidates, skipped_owner }
+    }
+
+    /// Call this when a breaker opens. See [`LOSS_PERIOD`].
+    pub(super) fn extend_fallback(&mut self, now: Timestamp) {
+        for node in self.nodes.values_mut().filter(|node| node.is_unsettled(now)) {
+            node.unsettled_until = node.unsettled_until.max(now + LOSS_PERIOD);
+        }
     }
 
     pub(super) fn get_wait(&self, id: NodeId) -> Duration {
@@ -382,6 +398,17 @@ mod tests {
         router.install_ring(create_ring(ALL), START);
         assert_routes(&router, START, &[ALL, WITHOUT_FIRST]);
         assert_routes(&router, START + FALLBACK_PERIOD, &[ALL]);
+    }
+
+    #[test]
+    fn fallback_that_runs_when_a_breaker_opens_outlasts_the_removal() {
+        let mut router = create_router(WITHOUT_FIRST);
+        router.install_ring(create_ring(ALL), START);
+        let opened_at = START + (FALLBACK_PERIOD - Duration::from_secs(1));
+        router.extend_fallback(opened_at);
+        assert_routes(&router, START + FALLBACK_PERIOD, &[ALL, WITHOUT_FIRST]);
+        router.extend_fallback(opened_at + LOSS_PERIOD);
+        assert_routes(&router, opened_at + LOSS_PERIOD, &[ALL]);
     }
 
     #[test]

@@ -115,6 +115,9 @@ impl State {
         let previous_cause = self.router.find_cause(node);
         self.router.update_breaker(node, update);
         let cause = self.router.find_cause(node);
+        if cause.is_some() && previous_cause.is_none() {
+            self.router.extend_fallback(self.now);
+        }
         if cause.is_some() != previous_cause.is_some() {
             let member = self.router.find_member(node).expect("only a member's breaker changes").clone();
             self.notify(match cause {
