@@ -438,7 +438,7 @@ One run for each commit, each with a new seed. **Both failed a rule on recomputa
     more and more nodes, in the order in which they joined. On a stable ring, the first lookups of 80 new clients named the computed owners.
 16. On e47ade2, nine restores ended with `not_found` 18 to 20 s after a node was killed. The next owner of its runs had joined 42 s before the kill, so readers also asked the third node, which had
     copies from an earlier failover. They were hits until 60 s after that join, when the fallback ended. Each block was recomputed once, and one prompt twice. Such copies now [go to the next owner](moves.md#which-blocks-move) at the removal.
-    A fallback that ends between the loss and the removal can still have this effect.
+    That was not enough; see finding 17.
 
 ### Causes of finding 13
 
@@ -504,3 +504,23 @@ of healthy nodes, as documented. That the earlier failures had this cause is pro
 
 All 69 planted violations and wrong buffers are detected, and the five controls are excused. No verdict on that record changed, and both real open breakers still lie within the excuse.
 The rules remain weaker than the old ones: a rare loss that the product's own burst causes counts as the network's. An excused restore therefore needs a look at its socket samples.
+
+## Fifth check
+
+The same method, on fdd6f10. **Both runs failed.** No hit was wrong or stale, no call was late outside an injected pause, and the rule on growth held.
+
+| | Plain | TLS |
+|---|---|---|
+| Duration; seed | 1,800 s; 60417293 | 600 s; 18830561 |
+| Hits compared | 129,693,701 | 43,519,678 |
+| Restores in planned phases that lacked a known block; excused by a measured stall | **11** of 129,271; 7 | 0 of 42,598; 11 |
+| The same in phases with a lost node | **26** of 64,505; 5 | **9** of 21,585; 0 |
+
+### Findings
+
+17. Finding 16 recurred, because a fallback ended between the loss and the removal. That is what the record shows for 14 restores, and the probable cause of 11 more. Since fe56912, an opening breaker
+    extends a running fallback. **Only a unit test covers that; the check has not been repeated.**
+18. **Open:** 21 restores ended with `overloaded` or `node_suspected` at a node without an injected fault. For 17 it was one node, whose machine lost up to 40% of its CPU time to other guests, and whose
+    connections stalled for 60 to 300 ms. The node itself used under a quarter of a core, so waiting would probably have given hits.
+19. The rule on moves flagged 77 blocks, because it did not know the copy after a loss. A review traced 70 to the next owner, and inferred a second move for 7. The rule now permits that cause. Another review
+    found that it ignored the receiver, and it was tightened until all 14 planted violations were detected. It holds on both records. The tightened rule had no further review.

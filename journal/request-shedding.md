@@ -93,7 +93,7 @@ Goodput exceeds the capacity, probably because a node then handles more requests
 least 75% of its capacity. After 400,000, it needed 3 to 4 s to recover.
 
 At first any rejection withheld the reserves. A bulk store of 2,000 prompts then took 9 to 10 s in three runs of one seed, against 3 s before. Since fdd6f10 only a rejected
-read does, and it took 3 s again.
+read does, and it took 3 s again. **With that commit, goodput [collapsed](results-fdd6f10.md#open-faults) on another machine.** The cause is open.
 
 ## CPU time for each request
 
