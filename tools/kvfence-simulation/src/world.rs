@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use kvfence_client::{KeyChain, Operation};
 use kvfence_core::membership::records::{
     MEMBER_PREFIX, Snapshot, VERSION_KEY, build_new_cluster_transaction,
 };
@@ -120,6 +121,19 @@ impl World {
         for client in self.clients.iter_mut().filter(|client| client.group_index == group_index) {
             client.schedule_arrival(&mut self.context);
         }
+    }
+
+    /// Starts a call on the first client of a group without load, and advances the time until it has ended.
+    pub fn run_call(&mut self, group_index: usize, operation: Operation, keys: KeyChain) -> CallRecord {
+        let record_index = self.get_records(group_index).len();
+        let client = self.clients.iter_mut().find(|client| client.group_index == group_index);
+        let client = client.expect("the group has a client");
+        client.start_call(operation, keys, false, &mut self.context);
+        client.run_actions(&mut self.context);
+        while self.get_records(group_index).len() == record_index {
+            self.run_for(Duration::from_micros(100));
+        }
+        self.get_records(group_index)[record_index]
     }
 
     /// Returns the ended calls of a group.

@@ -24,6 +24,8 @@ pub(super) enum Step {
     /// A probe, a get that stands in for one, the host cache check that chooses between them, or a reserve awaits
     /// its reply.
     Asked,
+    /// The probes of a [`Scan`](super::scan::Scan) await their replies.
+    Scanning,
     /// A node has the block, and the host cache is being searched.
     Searching,
     /// A node has the block. Its get waits for the earlier blocks' locations and for the window.
@@ -297,8 +299,9 @@ impl Blocks {
 
     /// Returns the index of the first block whose source is not known yet.
     pub(super) fn count_located_blocks(&mut self) -> usize {
-        let is_located =
-            |block: &&Block| !matches!(block.step, Step::Unlocated | Step::Asked | Step::Searching);
+        let is_located = |block: &&Block| {
+            !matches!(block.step, Step::Unlocated | Step::Asked | Step::Scanning | Step::Searching)
+        };
         self.located_count += self.blocks[self.located_count..].iter().take_while(is_located).count();
         self.located_count
     }

@@ -33,6 +33,7 @@ mod request;
 mod request_table;
 mod restore;
 mod router;
+mod scan;
 mod store;
 mod targets;
 

@@ -1,18 +1,20 @@
 //! Restores and lookups: probe, plan, fill.
 //!
 //! Each run is probed on the members of its route, and after a split on those of the first key that no reply had.
+//! A [`Scan`] precedes a miss inside a run.
+//!
 //! The prefix ends at the first hole, or at the first block whose node announces too long a wait. The blocks before
 //! it come from the host cache or, within the call's window, from their nodes.
 //!
 //! While the owners are idle, gets stand in for the probes of the blocks that the host cache has no copy of. Each
 //! block then takes one round trip.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
-use kvfence_core::message::{Admission, Commit, Request};
+use kvfence_core::message::{Admission, Commit, Purpose, Request};
 use kvfence_core::time::Timestamp;
 
 use super::action::{Action, ConnectionId, NodeId};
@@ -21,6 +23,7 @@ use super::blocks::{Blocks, Step};
 use super::context::Context;
 use super::request::{Answer, Get, Pending};
 use super::router::Router;
+use super::scan::Scan;
 use crate::outcome::{BlockSource, Operation, Reason};
 
 /// A restore gives up on a node that announces a longer wait than its timeout divided by this.
@@ -51,6 +54,14 @@ fn list_in_chain_order(groups: Groups) -> Vec<(usize, Vec<usize>)> {
     groups
 }
 
+fn probe_member(blocks: &Blocks, member: usize, indexes: &[usize], purpose: Purpose, context: &mut Context) {
+    for indexes in indexes.chunks(MAX_REQUEST_BLOCKS) {
+        let request = Request::Probe { batch: blocks.create_batch(member, indexes, context.now), purpose };
+        let pending = Pending::Probe { call: context.call, indexes: indexes.to_vec() };
+        context.send_request(blocks.get_node(member), request, pending);
+    }
+}
+
 /// The progress of locating the blocks of one run.
 #[derive(Default)]
 struct Search {
@@ -61,6 +72,9 @@ struct Search {
     is_fallback: bool,
     /// An owner that was not asked, and why. It is the result of the blocks that no other member has.
     skipped_owner: Option<(usize, Reason)>,
+    /// The fallback members that failed, and why. That is the result of a later key which one of them owns.
+    failed_members: Vec<(usize, Reason)>,
+    scan: Scan,
 }
 
 /// The client's state that a restore starts with.
@@ -142,7 +156,10 @@ impl Restore {
 
     /// Handles the loss of the request for block `index`, which is repeated if `may_retry` is set.
     pub(super) fn handle_lost_block(&mut self, index: usize, reason: Reason, may_retry: bool) {
-        if !may_retry || !self.blocks.has_retry_left(index) {
+        if self.blocks.get_step(index) == Step::Scanning {
+            let run_index = self.blocks.find_run(index);
+            self.searches[run_index].scan.record_answer(&mut self.blocks, run_index, None);
+        } else if !may_retry || !self.blocks.has_retry_left(index) {
             self.fail_block(index, reason);
         } else if self.blocks.retry(index, reason) {
             self.restart_search(index);
@@ -151,9 +168,9 @@ impl Restore {
 
     /// Handles a node's failure to answer for block `index`.
     pub(super) fn fail_block(&mut self, index: usize, reason: Reason) {
-        if self.blocks.get_step(index) == Step::Asked
-            && self.searches[self.blocks.find_run(index)].is_fallback
-        {
+        let search = &mut self.searches[self.blocks.find_run(index)];
+        if self.blocks.get_step(index) == Step::Asked && search.is_fallback {
+            search.failed_members.push((self.blocks.get_member(index), reason));
             self.blocks.set_step(index, Step::Unlocated);
         } else {
             self.blocks.fail(index, reason);
@@ -165,6 +182,8 @@ impl Restore {
         let search = &mut self.searches[run_index];
         search.anchor = self.blocks.runs()[run_index].start;
         search.asked_members.clear();
+        search.failed_members.clear();
+        search.scan.end = 0;
     }
 
     fn compute_window_blocks(&self, now: Timestamp) -> usize {
@@ -242,29 +261,33 @@ impl Restore {
         let purpose = self.blocks.request().operation.to_purpose().expect("the call is a read");
         for (member, mut indexes) in list_in_chain_order(probes) {
             indexes.sort_unstable();
-            for indexes in indexes.chunks(MAX_REQUEST_BLOCKS) {
-                let request =
-                    Request::Probe { batch: self.blocks.create_batch(member, indexes, context.now), purpose };
-                let pending = Pending::Probe { call: context.call, indexes: indexes.to_vec() };
-                context.send_request(self.blocks.get_node(member), request, pending);
-            }
+            probe_member(&self.blocks, member, &indexes, purpose, context);
         }
     }
 
-    /// Returns the member to ask about the run's unlocated blocks. Settles those that no member has.
-    fn choose_next_member(&mut self, run_index: usize, context: &Context) -> Option<usize> {
+    /// Returns the member to ask about the run's unlocated blocks, or starts a scan. Settles those that no member has.
+    fn choose_next_member(&mut self, run_index: usize, context: &mut Context) -> Option<usize> {
         let (blocks, search) = (&mut self.blocks, &mut self.searches[run_index]);
         // A request behind a hole may have been cancelled, or never sent.
-        if blocks.list_blocks_in(run_index, Step::Asked).any(|index| blocks.is_needed(index)) {
+        if search.scan.is_running()
+            || blocks.list_blocks_in(run_index, Step::Asked).any(|index| blocks.is_needed(index))
+        {
             return None;
         }
         let find_unlocated = |blocks: &Blocks| {
             blocks.list_blocks_in(run_index, Step::Unlocated).next().filter(|&index| blocks.is_needed(index))
         };
         let mut index = find_unlocated(blocks)?;
+        if let Some(member) = search.scan.holders.pop_first() {
+            search.is_fallback = true;
+            return Some(member);
+        }
+        let (router, is_trial, now) = (context.router, self.options.is_trial, context.now);
+        let find_route = |blocks: &Blocks, index| {
+            router.find_route(blocks.view(), blocks.get_placement_hash(index), is_trial, now)
+        };
         loop {
-            let hash = blocks.get_placement_hash(search.anchor);
-            let route = context.router.find_route(blocks.view(), hash, self.options.is_trial, context.now);
+            let route = find_route(blocks, search.anchor);
             search.skipped_owner = search.skipped_owner.or(route.skipped_owner);
             let is_unasked = |member: &usize| !search.asked_members.contains(member);
             if let Some(position) = route.candidates.iter().position(is_unasked) {
@@ -273,8 +296,25 @@ impl Restore {
                 return Some(route.candidates[position]);
             }
             if search.anchor == index {
-                let (member, reason) =
-                    search.skipped_owner.unwrap_or_else(|| (route.candidates[0], Reason::NotFound));
+                let start =
+                    std::mem::replace(&mut search.scan.end, index + 1).max(blocks.runs()[run_index].start);
+                let members = (start..index).flat_map(|earlier| find_route(blocks, earlier).candidates);
+                let members = BTreeSet::from_iter(
+                    members
+                        .filter(is_unasked)
+                        .filter(|&member| context.find_failure(blocks.get_node(member)).is_none()),
+                );
+                if !members.is_empty() {
+                    let indexes = search.scan.start_probes(blocks, run_index, members.len());
+                    for member in members {
+                        search.asked_members.push(member);
+                        probe_member(blocks, member, &indexes, Purpose::Recheck, context);
+                    }
+                    return None;
+                }
+                let owner = route.get_first_member();
+                let failure = search.failed_members.iter().copied().find(|&(member, _)| member == owner);
+                let (member, reason) = search.skipped_owner.or(failure).unwrap_or((owner, Reason::NotFound));
                 blocks.set_member(index, member);
                 blocks.settle(index, reason);
                 index = find_unlocated(blocks)?;
@@ -418,6 +458,11 @@ impl Restore {
         for (index, commit) in answers {
             self.waits[index] = wait;
             match commit {
+                _ if blocks.get_step(index) == Step::Scanning => {
+                    let (run_index, holder) =
+                        (blocks.find_run(index), commit.map(|_| evidence.expected_epoch));
+                    self.searches[run_index].scan.record_answer(blocks, run_index, holder);
+                }
                 _ if blocks.get_step(index) != Step::Asked => {}
                 None => blocks.set_step(index, Step::Unlocated),
                 Some(_) if index < blocks.context_count() => blocks.settle(index, Reason::Ok),

@@ -25,7 +25,8 @@ const FALLBACK_PERIOD: Duration = Duration::from_secs(60);
 /// A member is not settled this soon after another one's breaker opened, if it was unsettled then. That lasts until a
 /// lost node is removed, and the copies of its blocks that readers found by fallback have reached their next owner.
 const LOSS_PERIOD: Duration = Duration::from_secs(15);
-/// The most members that are asked for one placement hash.
+/// Beyond this many members for one placement hash, only its previous owners are asked: those that drain, and those
+/// that joined before all members of a higher rank. The latter grow with the logarithm of the number of joins.
 const MAX_CANDIDATE_COUNT: usize = 4;
 /// A reply is late if it takes the stall timeout divided by this, 40 ms by default, longer than the baseline.
 const LATE_DIVISOR: u32 = 5;
@@ -187,7 +188,8 @@ impl Router {
     pub(super) fn find_route(&self, view: &View, hash: u64, is_trial: bool, now: Timestamp) -> Route {
         let is_draining = |index: usize| view.members[index].1.weight == 0;
         let (mut candidates, mut skipped_owner, mut last_resort) = (Vec::new(), None, None);
-        let mut owner_position = None;
+        let get_join_revision = |index: usize| view.members[index].1.epoch.revision;
+        let (mut owner_position, mut oldest_index) = (None, None);
         for index in view.placement.rank_members(hash) {
             let id = view.members[index].0;
             let cause = self.find_cause(id);
@@ -200,20 +202,26 @@ impl Router {
                 last_resort = last_resort.or(matches!(cause, Cause::Degraded(_)).then_some(index));
                 continue;
             }
-            candidates.push(index);
-            if !is_draining(index) {
-                owner_position.get_or_insert(candidates.len() - 1);
-                let is_settled = cause.is_none() && !self.nodes[&id].is_unsettled(now);
-                if is_settled || candidates.len() >= MAX_CANDIDATE_COUNT {
-                    break;
-                }
+            if is_draining(index) {
+                candidates.push(index);
+                continue;
+            }
+            owner_position.get_or_insert(candidates.len());
+            oldest_index.take_if(|oldest| get_join_revision(index) < get_join_revision(*oldest));
+            let oldest = *oldest_index.get_or_insert(index);
+            if candidates.len() < MAX_CANDIDATE_COUNT || oldest == index {
+                candidates.push(index);
+            }
+            let is_settled = cause.is_none() && !self.nodes[&id].is_unsettled(now);
+            let are_all_new = now < self.nodes[&view.members[oldest].0].unsettled_until;
+            if is_settled || (candidates.len() >= MAX_CANDIDATE_COUNT && !are_all_new) {
+                break;
             }
         }
         match owner_position {
             Some(position) => candidates[..=position].rotate_right(1),
             None => candidates.extend(last_resort),
         }
-        candidates.truncate(MAX_CANDIDATE_COUNT);
         if candidates.is_empty() && skipped_owner.is_none() {
             let index = view.placement.find_owner(hash).expect("the view has members");
             skipped_owner = self.find_failure(view.members[index].0).map(|reason| (index, reason));
@@ -398,6 +406,21 @@ mod tests {
         router.install_ring(create_ring(ALL), START);
         assert_routes(&router, START, &[ALL, WITHOUT_FIRST]);
         assert_routes(&router, START + FALLBACK_PERIOD, &[ALL]);
+    }
+
+    #[test]
+    fn previous_owner_is_asked_when_most_members_join_or_drain() {
+        let all = [Some(1); 24];
+        let mut draining = all;
+        draining[3..].fill(Some(0));
+        for (before, after) in [(&all[..3], all), (&all[..], draining)] {
+            let (mut router, placement) = (create_router(before), Placement::new(&create_ring(before)));
+            router.install_ring(create_ring(&after), START);
+            for hash in 0..500 {
+                let candidates = router.find_route(router.view(), hash, false, START).candidates;
+                assert!(candidates.contains(&placement.find_owner(hash).unwrap()), "{candidates:?}");
+            }
+        }
     }
 
     #[test]

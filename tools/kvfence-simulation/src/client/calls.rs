@@ -84,7 +84,13 @@ impl Client {
         self.start_call(Operation::Store, keys, false, context);
     }
 
-    fn start_call(&mut self, operation: Operation, keys: KeyChain, allow_holes: bool, context: &mut Context) {
+    pub fn start_call(
+        &mut self,
+        operation: Operation,
+        keys: KeyChain,
+        allow_holes: bool,
+        context: &mut Context,
+    ) {
         let (now, workload) =
             (context.network.read_clock(self.host), context.groups[self.group_index].workload);
         let slots = vec![Slot::default(); keys.len()];

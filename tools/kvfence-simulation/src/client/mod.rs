@@ -120,7 +120,7 @@ impl Client {
         context.network.schedule(self.host, delay, Message::Client(self.index, message));
     }
 
-    fn run_actions(&mut self, context: &mut Context) {
+    pub fn run_actions(&mut self, context: &mut Context) {
         self.check_accepted_blocks(context);
         while let Some(action) = self.state.poll_action() {
             self.run_action(action, context);

@@ -1,0 +1,140 @@
+//! Confirmed blocks stay readable, in seeded histories of branching prompts, partial stores, joins, drains and
+//! failovers. No node is full.
+
+mod support;
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use kvfence_client::{Identity, KeyChain, Operation};
+use kvfence_simulation::{Fault, HostId, Settings, Workload, World};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use support::{Cluster, HOUR, SECOND};
+
+const SEED_COUNT: u64 = 6;
+const CHANGE_COUNT: usize = 4;
+const STORES_PER_PHASE: usize = 150;
+/// Longer than the moves, a substitute's copies and the clients' fallback.
+const SETTLING_TIME: Duration = Duration::from_secs(80);
+/// A miss causes no store within a test.
+const WORKLOAD: Workload = Workload { compute_time_per_block: HOUR, ..Workload::FEW_BLOCKS };
+
+struct History {
+    seed: u64,
+    random: SmallRng,
+    cluster: Cluster,
+    identity: Identity,
+    writer_group: usize,
+    /// The tokens of each store, and its confirmed slice.
+    stores: Vec<(Vec<u32>, KeyChain)>,
+}
+
+fn add_idle_client(world: &mut World) -> usize {
+    let group = world.add_clients(1, WORKLOAD);
+    world.set_load_factor(group, 0.0);
+    world.run_for(SECOND);
+    group
+}
+
+impl History {
+    fn new(seed: u64) -> Self {
+        let settings = Settings { client_count: 0, memory: ByteSize::mib(256), ..Settings::new(4) };
+        let mut cluster = Cluster::start(seed, settings);
+        let builder = Identity::builder("acme", "v1", "layout").block_tokens(1);
+        Self {
+            seed,
+            random: SmallRng::seed_from_u64(seed),
+            identity: builder.block_bytes(WORKLOAD.block_bytes).build().unwrap(),
+            writer_group: add_idle_client(&mut cluster.world),
+            stores: Vec::new(),
+            cluster,
+        }
+    }
+
+    /// Extends an earlier prompt or branches from it, and stores all blocks, the new ones or any slice.
+    fn store_random_slice(&mut self) -> KeyChain {
+        let random = &mut self.random;
+        let recent_stores = &self.stores[self.stores.len().saturating_sub(2 * STORES_PER_PHASE)..];
+        let base = recent_stores.choose(random).filter(|_| random.random_bool(0.9));
+        let mut tokens = base.map_or(Vec::new(), |(tokens, _)| tokens.clone());
+        if random.random() {
+            tokens.truncate(random.random_range(0..=tokens.len()));
+        }
+        let base_length = tokens.len();
+        let length = base_length + random.random_range(1..=4);
+        tokens.resize_with(length, || random.random());
+        let start = random.random_range(0..length);
+        let ranges = [0..length, base_length..length, start..random.random_range(start + 1..=length)];
+        let keys = self.identity.derive_keys(&tokens).unwrap().slice(ranges.choose(random).unwrap().clone());
+        let record = self.cluster.world.run_call(self.writer_group, Operation::Store, keys.clone());
+        let confirmed = if record.successful_blocks == keys.len() { keys } else { keys.slice(..0) };
+        self.stores.push((tokens, confirmed.clone()));
+        confirmed
+    }
+
+    fn list_running_hosts(&self) -> Vec<HostId> {
+        let world = &self.cluster.world;
+        world.list_node_hosts().into_iter().filter(|&host| world.is_running(host)).collect()
+    }
+
+    /// Stores during a random join, drain or pause, and then waits for `duration`.
+    fn apply_random_change(&mut self, duration: Duration) {
+        let hosts = self.list_running_hosts();
+        let host = *hosts.choose(&mut self.random).unwrap();
+        self.cluster.world.inject_fault(match self.random.random_range(0..3) {
+            0 => Fault::Pause(host, 2 * SECOND),
+            1 if hosts.len() > 2 => Fault::Drain(host),
+            _ => Fault::AddNode(format!("cache-{}", self.cluster.world.list_node_hosts().len())),
+        });
+        // Only reads open a breaker within the pause.
+        let absent_keys = self.identity.derive_keys(&[0; 256]).unwrap();
+        self.cluster.world.run_call(self.writer_group, Operation::Lookup, absent_keys);
+        for index in 0..STORES_PER_PHASE {
+            self.store_random_slice();
+            self.cluster.world.run_for(Duration::from_micros(200 * index as u64));
+        }
+        self.cluster.world.run_for(duration);
+    }
+
+    fn is_restored(&mut self, group: usize, keys: &KeyChain) -> bool {
+        self.cluster.world.run_call(group, Operation::Restore, keys.clone()).successful_blocks == keys.len()
+    }
+
+    fn assert_restored(&mut self, group: usize, keys: &KeyChain) {
+        assert!(self.is_restored(group, keys), "seed {}: blocks {:?} miss", self.seed, keys.to_parts().1);
+    }
+}
+
+#[test]
+fn restore_on_the_same_ring_reaches_each_confirmed_block() {
+    for mut history in (0..SEED_COUNT).map(History::new) {
+        for _ in 0..CHANGE_COUNT {
+            history.apply_random_change(10 * SECOND);
+            let reader_group = add_idle_client(&mut history.cluster.world);
+            for _ in 0..STORES_PER_PHASE {
+                let keys = history.store_random_slice();
+                assert!(!keys.is_empty(), "seed {}: a store failed on a stable ring", history.seed);
+                history.assert_restored(history.writer_group, &keys);
+                history.assert_restored(reader_group, &keys);
+            }
+        }
+    }
+}
+
+#[test]
+fn blocks_confirmed_before_or_during_a_change_are_readable_after_it() {
+    for mut history in (0..SEED_COUNT).map(History::new) {
+        for _ in 0..CHANGE_COUNT {
+            (0..STORES_PER_PHASE).for_each(|_| _ = history.store_random_slice());
+            history.apply_random_change(SETTLING_TIME);
+            let reader_group = add_idle_client(&mut history.cluster.world);
+            for (_, keys) in history.stores.clone() {
+                history.assert_restored(reader_group, &keys);
+            }
+        }
+        let failure_count = history.stores.iter().filter(|(_, keys)| keys.is_empty()).count();
+        assert!(failure_count < history.stores.len() / 20, "{failure_count} stores failed");
+    }
+}
