@@ -84,6 +84,9 @@ class KeyChain:
     def to_list(self) -> list[bytes]:
         """Return the 32-byte key of each block."""
 
+    def with_state_time(self, seconds: float) -> KeyChain:
+        """Return these keys for state that dates from `seconds` of `time.monotonic()`."""
+
     def __len__(self) -> int: ...
     def __getitem__(self, index: slice, /) -> KeyChain: ...
 

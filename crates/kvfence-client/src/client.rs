@@ -82,10 +82,11 @@ impl Client {
         segments: &mut [&mut [u8]],
         options: impl Into<CallOptions>,
     ) -> Result<Outcome, UsageError> {
+        let started_at = Instant::now();
         // SAFETY: the segments are borrowed exclusively until the guard has ended the call.
         let memory =
             unsafe { CallerMemory::new(segments.iter_mut().map(|segment| Segment::from(&mut **segment))) };
-        Ok(self.start_call(Operation::Restore, keys, memory, options.into())?.0.wait())
+        Ok(self.start_call(Operation::Restore, keys, memory, options.into(), started_at)?.0.wait())
     }
 
     /// Stores the blocks of `keys` from `buffer`, which must have exactly their size.
@@ -105,9 +106,10 @@ impl Client {
         segments: &[&[u8]],
         options: impl Into<CallOptions>,
     ) -> Result<Outcome, UsageError> {
+        let started_at = Instant::now();
         // SAFETY: the segments are borrowed until the guard has ended the call, which only reads them.
         let memory = unsafe { CallerMemory::new(segments.iter().map(|&segment| Segment::from(segment))) };
-        Ok(self.start_call(Operation::Store, keys, memory, options.into())?.0.wait())
+        Ok(self.start_call(Operation::Store, keys, memory, options.into(), started_at)?.0.wait())
     }
 
     /// Finds the longest committed prefix of `keys`. Nothing is reserved, so a later restore may miss.
@@ -119,12 +121,24 @@ impl Client {
     pub fn submit_restore<B: Destination>(
         &self,
         keys: &KeyChain,
-        mut buffer: B,
+        buffer: B,
         options: impl Into<CallOptions>,
+    ) -> Result<Pending<B>, UsageError> {
+        self.submit_restore_since(keys, buffer, options.into(), Instant::now())
+    }
+
+    /// Like [`Self::submit_restore`], for a call whose entry was at `started_at`.
+    #[doc(hidden)]
+    pub fn submit_restore_since<B: Destination>(
+        &self,
+        keys: &KeyChain,
+        mut buffer: B,
+        options: CallOptions,
+        started_at: Instant,
     ) -> Result<Pending<B>, UsageError> {
         // SAFETY: `Pending` releases `buffer` only after the call has ended.
         let memory = unsafe { CallerMemory::new(buffer.get_segments_mut()) };
-        Ok(Pending { guard: self.start_call(Operation::Restore, keys, memory, options.into())?, buffer })
+        Ok(Pending { guard: self.start_call(Operation::Restore, keys, memory, options, started_at)?, buffer })
     }
 
     /// Starts a [`Self::store`] in the background.
@@ -138,7 +152,8 @@ impl Client {
     }
 
     /// Like [`Self::submit_store`], for a call whose entry was at `started_at`.
-    pub(crate) fn submit_store_since<B: Source>(
+    #[doc(hidden)]
+    pub fn submit_store_since<B: Source>(
         &self,
         keys: &KeyChain,
         buffer: B,
@@ -147,8 +162,7 @@ impl Client {
     ) -> Result<Pending<B>, UsageError> {
         // SAFETY: `Pending` releases `buffer` only after the call has ended.
         let memory = unsafe { CallerMemory::new(buffer.get_segments()) };
-        check_buffer_size(Operation::Store, keys, memory.byte_count())?;
-        Ok(Pending { guard: self.route_call(Operation::Store, keys, memory, options, started_at), buffer })
+        Ok(Pending { guard: self.start_call(Operation::Store, keys, memory, options, started_at)?, buffer })
     }
 
     /// Starts a [`Self::lookup`] in the background.
@@ -197,9 +211,10 @@ impl Client {
         keys: &KeyChain,
         memory: CallerMemory,
         options: CallOptions,
+        started_at: Instant,
     ) -> Result<CancelOnDrop, UsageError> {
         check_buffer_size(operation, keys, memory.byte_count())?;
-        Ok(self.route_call(operation, keys, memory, options, Instant::now()))
+        Ok(self.route_call(operation, keys, memory, options, started_at))
     }
 
     fn route_call(

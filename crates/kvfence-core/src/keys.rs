@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::identity::{Identity, RangeError, check_range};
 use crate::limits::{MAX_CHAIN_BLOCKS, MAX_FIELD_BYTES};
+use crate::time::Timestamp;
 
 /// Shortest accepted engine hash or attachment digest.
 pub const MIN_DIGEST_BYTES: usize = 32;
@@ -53,6 +54,7 @@ pub struct KeyChain {
     whole: Arc<[BlockKey]>,
     range: Range<usize>,
     order: HashOrder,
+    state_time: Option<Timestamp>,
 }
 
 /// The hash domains. Each input is `parent (32 bytes) || content`.
@@ -120,7 +122,18 @@ impl Identity {
 impl KeyChain {
     /// Rebuilds a chain from the output of [`Self::to_parts`], to pass keys between processes.
     pub fn from_parts(identity: Identity, whole: Arc<[BlockKey]>, order: HashOrder) -> Self {
-        Self { identity, range: 0..whole.len(), whole, order }
+        Self { identity, range: 0..whole.len(), whole, order, state_time: None }
+    }
+
+    /// Returns these keys for state that was loaded or computed at `time` of the client's clock, before its store
+    /// began. A purge after `time` then covers the store. Slices keep the time, and an earlier one stays.
+    pub fn with_state_time(&self, time: Timestamp) -> Self {
+        Self { state_time: Some(self.limit_to_state_time(time)), ..self.clone() }
+    }
+
+    /// Returns the earlier of `time` and the time of [`Self::with_state_time`].
+    pub fn limit_to_state_time(&self, time: Timestamp) -> Timestamp {
+        self.state_time.map_or(time, |state_time| state_time.min(time))
     }
 
     /// Returns the unsliced keys, this slice's range in them and their order.

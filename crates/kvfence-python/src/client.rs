@@ -66,11 +66,14 @@ impl Client {
         buffer: &Bound<'_, PyAny>,
         options: CallOptions,
     ) -> PyResult<Handle> {
+        let started_at = Instant::now();
         let memory = Segments::from_argument(buffer)?;
         let destination = memory.to_destination()?;
         let session = self.get_session()?;
-        let pending =
-            session.client.submit_restore(&keys.0, destination, options).map_err(create_value_error)?;
+        let pending = session
+            .client
+            .submit_restore_since(&keys.0, destination, options, started_at)
+            .map_err(create_value_error)?;
         Ok(Handle::new(Submission::new(session, pending), Some(memory), keys.0.len(), Status::Unavailable))
     }
 
@@ -80,8 +83,9 @@ impl Client {
         buffer: &Bound<'_, PyAny>,
         options: CallOptions,
     ) -> PyResult<Handle> {
+        let started_at = Instant::now();
         let memory = Segments::from_argument(buffer)?;
-        let submission = submit_borrowed_store(self.get_session()?, keys, &memory, options)?;
+        let submission = submit_borrowed_store(self.get_session()?, keys, &memory, options, started_at)?;
         Ok(Handle::new(submission, Some(memory), keys.0.len(), Status::Unknown))
     }
 
@@ -98,7 +102,7 @@ impl Client {
         options: CallOptions,
         copy: bool,
     ) -> PyResult<Handle> {
-        let (py, block_count) = (buffer.py(), keys.0.len());
+        let (py, block_count, started_at) = (buffer.py(), keys.0.len(), Instant::now());
         let memory = Segments::from_argument(buffer)?;
         // Checked here as well, so that a wrong size raises even when the store is dropped.
         let expected_bytes = block_count * keys.0.identity().block_bytes();
@@ -109,14 +113,12 @@ impl Client {
             background.dropped_blocks.fetch_add(block_count as u64, Relaxed);
             return Handle::create_unsubmitted(py, block_count, Status::Refused, "background_limit");
         };
-        let deadline = Instant::now() + options.timeout;
         let mut bytes = copy.then(|| Vec::with_capacity(expected_bytes));
         let copying = bytes.as_mut().map(|bytes| {
-            run_interruptibly(py, options.timeout, |interval| {
+            run_interruptibly(py, options.timeout.saturating_sub(started_at.elapsed()), |interval| {
                 Ok(py.detach(|| memory.continue_copy(bytes, Instant::now() + interval)).then_some(()))
             })
         });
-        let options = CallOptions { timeout: deadline.saturating_duration_since(Instant::now()), ..options };
         if let Some(partial_copy) = bytes.take_if(|bytes| bytes.len() < expected_bytes) {
             release_copy(partial_copy, expected_bytes);
             copying.transpose()?;
@@ -125,12 +127,15 @@ impl Client {
         // After the copy, because a signal handler may have forked.
         let session = self.get_session()?;
         let (mut submission, memory, detached) = if let Some(bytes) = bytes {
-            let pending = session.client.submit_store(&keys.0, bytes, options).map_err(create_value_error)?;
+            let pending = session
+                .client
+                .submit_store_since(&keys.0, bytes, options, started_at)
+                .map_err(create_value_error)?;
             let mut submission = Submission::new(session, pending);
             let detached = submission._pending.take();
             (submission, None, detached)
         } else {
-            (submit_borrowed_store(session, keys, &memory, options)?, Some(memory), None)
+            (submit_borrowed_store(session, keys, &memory, options, started_at)?, Some(memory), None)
         };
         submission.charge = Some(charge.clone());
         submission.call.on_done(move || {
@@ -146,8 +151,9 @@ fn submit_borrowed_store(
     keys: &KeyChain,
     memory: &Segments,
     options: CallOptions,
+    started_at: Instant,
 ) -> PyResult<Submission> {
-    let pending = session.client.submit_store(&keys.0, memory.to_source(), options);
+    let pending = session.client.submit_store_since(&keys.0, memory.to_source(), options, started_at);
     Ok(Submission::new(session, pending.map_err(create_value_error)?))
 }
 

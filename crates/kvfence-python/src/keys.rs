@@ -152,6 +152,15 @@ impl KeyChain {
         self.0.to_parts().1.start
     }
 
+    /// Return these keys for state that dates from `seconds` of `time.monotonic()`. A later purge covers its stores.
+    fn with_state_time(&self, seconds: f64) -> PyResult<Self> {
+        let time = std::time::Duration::try_from_secs_f64(seconds).map_err(|_| {
+            create_value_error(format!("seconds is {seconds}; expected a value of time.monotonic()"))
+        })?;
+        // The client's clock is ahead by the machine's suspensions, which only makes the state older.
+        Ok(Self(self.0.with_state_time(kvfence_core::time::Timestamp::from_origin(time))))
+    }
+
     /// Return the 32-byte key of each block.
     fn to_list<'py>(&self, py: Python<'py>) -> Vec<Bound<'py, PyBytes>> {
         self.0.keys().iter().map(|key| PyBytes::new(py, &key.0)).collect()

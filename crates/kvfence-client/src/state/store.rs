@@ -196,7 +196,8 @@ impl Store {
         context: &mut Context,
     ) {
         let (blocks, answered_count) = (&mut self.blocks, outcomes.len());
-        let call_age = context.now.duration_since(blocks.request().started_at);
+        let request = blocks.request();
+        let call_age = context.now.duration_since(request.keys.limit_to_state_time(request.started_at));
         // The node's clock may run faster than this one.
         let may_precede_purge = time_since_purge.is_some_and(|age| call_age >= age - age / 12);
         for (&index, outcome) in indexes.iter().zip(outcomes) {

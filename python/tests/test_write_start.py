@@ -1,0 +1,59 @@
+"""A purge and a maximum age count from the start of a write."""
+
+import signal
+import subprocess
+import time
+
+import pytest
+from support import LONG_TIMEOUT, create_prompt
+
+import kvfence
+from kvfence.testing import LocalCluster, find_executable
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    arguments = ["--", "--member-timeout", "3s", "--tenant-max-age", "limited=2s"]
+    with LocalCluster(node_count=1, memory="1GiB", arguments=arguments) as cluster:
+        yield cluster
+
+
+def purge_tenant(cluster, tenant):
+    command = [find_executable(), "purge", "--seeds", cluster.seeds[0], "--tenant", tenant]
+    subprocess.run(command, check=True, timeout=LONG_TIMEOUT)
+
+
+def test_purge_during_the_copy_covers_a_background_store(cluster, client, tenant):
+    keys = kvfence.Identity(tenant, "v1", "layout").derive_keys(range(256 * 448))
+    state = bytes(len(keys) * keys.identity.block_bytes)
+    # The handler runs between two parts of the copy, which takes more CPU time than the timer.
+    previous_handler = signal.signal(signal.SIGPROF, lambda *_: purge_tenant(cluster, tenant))
+    try:
+        signal.setitimer(signal.ITIMER_PROF, 0.01)
+        handle = client.submit_background_store(keys, state, LONG_TIMEOUT)
+    finally:
+        signal.setitimer(signal.ITIMER_PROF, 0)
+        signal.signal(signal.SIGPROF, previous_handler)
+    assert {block.reason for block in handle.result().blocks} == {"reservation_expired"}
+    assert set(client.lookup_blocks(keys).statuses) == {"miss"}
+
+
+def test_purge_covers_a_later_store_of_earlier_state(cluster, client, identity, tenant):
+    keys, state = create_prompt(identity, 2)
+    earlier_keys = keys.with_state_time(time.monotonic())
+    purge_tenant(cluster, tenant)
+    for each in (earlier_keys, earlier_keys[:2], earlier_keys.with_state_time(time.monotonic())):
+        assert [block.reason for block in client.store(each, state).blocks] == ["reservation_expired"] * 2
+    assert client.store(keys.with_state_time(time.monotonic()), state).statuses == ["committed"] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block's age starts at its reservation")
+def test_age_of_a_streamed_block_starts_at_submit(client):
+    keys, state = create_prompt(kvfence.Identity("limited", "v1", "layout", block_bytes=4096), 1)
+    ring = kvfence.SlotRing(client, "store", bytearray(state), len(state))
+    ring.submit(keys, LONG_TIMEOUT)
+    [(_, slot_index, _, _)], _ = ring.receive(LONG_TIMEOUT)
+    time.sleep(2.1)
+    ring.release([slot_index])
+    ring.receive(LONG_TIMEOUT)
+    assert client.lookup(keys) == 0
