@@ -4,16 +4,20 @@
 //! address space and keeps the memory that is freed in it for the life of the process.
 
 use std::collections::VecDeque;
+use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 
+use kvfence_net::spawn_thread;
 use tokio::runtime::Handle;
 
 use crate::sync::Mutex;
 
 /// Another thread starts when the queue has not advanced for this long, and all threads are inside callbacks.
 const BLOCKED_TIMEOUT: Duration = Duration::from_millis(10);
+const THREAD_NAME: &str = "kvfence-notify";
 
 type Callback = Box<dyn FnOnce() + Send>;
 
@@ -28,14 +32,18 @@ struct Queue {
 }
 
 pub(crate) struct CallbackPool {
-    /// Its blocking threads run the callbacks.
+    /// Runs [`Self::watch_queue`].
     runtime: Handle,
+    /// Wakes a thread that lives as long as the pool, so that callbacks also run at the process's thread limit.
+    resident_thread: Sender<Arc<Self>>,
     queue: Mutex<Queue>,
 }
 
 impl CallbackPool {
-    pub(crate) fn new(runtime: Handle) -> Arc<Self> {
-        Arc::new(Self { runtime, queue: Mutex::default() })
+    pub(crate) fn new(runtime: Handle) -> io::Result<Arc<Self>> {
+        let (resident_thread, wakeups) = channel::<Arc<Self>>();
+        spawn_thread(THREAD_NAME, move || wakeups.into_iter().for_each(Self::run_callbacks))?;
+        Ok(Arc::new(Self { runtime, resident_thread, queue: Mutex::default() }))
     }
 
     /// Never blocks.
@@ -45,26 +53,24 @@ impl CallbackPool {
         if queue.thread_count == 0 {
             queue.thread_count = 1;
             drop(queue);
-            self.start_thread();
+            _ = self.resident_thread.send(self.clone());
         } else if !std::mem::replace(&mut queue.is_watched, true) {
             drop(queue);
             self.runtime.clone().spawn(self.watch_queue());
         }
     }
 
-    fn start_thread(self: Arc<Self>) {
-        self.runtime.clone().spawn_blocking(move || {
-            let mut queue = self.queue.lock();
-            while let Some(callback) = queue.callbacks.pop_front() {
-                queue.busy_count += 1;
-                queue.started_count += 1;
-                drop(queue);
-                _ = catch_unwind(AssertUnwindSafe(callback));
-                queue = self.queue.lock();
-                queue.busy_count -= 1;
-            }
-            queue.thread_count -= 1;
-        });
+    fn run_callbacks(self: Arc<Self>) {
+        let mut queue = self.queue.lock();
+        while let Some(callback) = queue.callbacks.pop_front() {
+            queue.busy_count += 1;
+            queue.started_count += 1;
+            drop(queue);
+            _ = catch_unwind(AssertUnwindSafe(callback));
+            queue = self.queue.lock();
+            queue.busy_count -= 1;
+        }
+        queue.thread_count -= 1;
     }
 
     async fn watch_queue(self: Arc<Self>) {
@@ -77,9 +83,9 @@ impl CallbackPool {
                 return;
             }
             if queue.started_count == started_count && queue.busy_count == queue.thread_count {
-                queue.thread_count += 1;
-                drop(queue);
-                self.clone().start_thread();
+                // After a failure, the next round tries again.
+                let pool = self.clone();
+                queue.thread_count += usize::from(spawn_thread(THREAD_NAME, || pool.run_callbacks()).is_ok());
             }
         }
     }
@@ -93,7 +99,8 @@ mod tests {
 
     #[tokio::test]
     async fn burst_of_callbacks_shares_one_thread() {
-        let (pool, (sender, receiver)) = (CallbackPool::new(Handle::current()), std::sync::mpsc::channel());
+        let (pool, (sender, receiver)) =
+            (CallbackPool::new(Handle::current()).unwrap(), std::sync::mpsc::channel());
         let gate = Arc::new(Mutex::new(()));
         let closed_gate = gate.lock();
         for _ in 0..100 {

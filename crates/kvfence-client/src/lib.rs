@@ -39,7 +39,7 @@ mod runtime;
 #[doc(hidden)]
 pub mod state;
 pub mod stream;
-mod sync;
+use kvfence_net::sync;
 
 pub use client::{Client, UsageError};
 #[cfg(feature = "clap")]

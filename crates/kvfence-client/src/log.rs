@@ -16,13 +16,16 @@ pub(crate) struct Logger(Mutex<Option<SyncSender<Message>>>);
 impl Logger {
     pub(crate) fn log(&self, message: impl FnOnce() + Send + 'static) {
         let mut sender = self.0.lock();
-        let sender = sender.get_or_insert_with(|| {
-            let (sender, receiver) = sync_channel::<Message>(QUEUE_LENGTH);
-            _ = kvfence_net::spawn_thread("kvfence-log", move || {
+        if sender.is_none() {
+            let (new_sender, receiver) = sync_channel::<Message>(QUEUE_LENGTH);
+            let thread = kvfence_net::spawn_thread("kvfence-log", move || {
                 receiver.into_iter().for_each(|message| message())
             });
-            sender
-        });
-        _ = sender.try_send(Box::new(message));
+            // After a failure, the next message tries again.
+            *sender = thread.is_ok().then_some(new_sender);
+        }
+        if let Some(sender) = &*sender {
+            _ = sender.try_send(Box::new(message));
+        }
     }
 }

@@ -26,7 +26,7 @@ impl Runtime {
         control.get_handle(1).spawn(async { request_short_time_slice() });
         Ok(Self {
             workers: Arc::new(workers),
-            callbacks: CallbackPool::new(control.get_handle(0).clone()),
+            callbacks: CallbackPool::new(control.get_handle(0).clone())?,
             control: Arc::new(control),
             logger: Arc::default(),
         })

@@ -264,6 +264,20 @@ impl Direction {
 impl<B: Slot> Shared<B> {
     /// Applies `change`, and then does all that has become possible.
     fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut State<B>) -> T) -> T {
+        let (result, mut new_calls) = self.apply_change(change);
+        while let Some((id, first_block, call)) = new_calls.pop() {
+            // The callback of an ended call would run at once, and recurse for each waiting stream.
+            if call.is_done() {
+                new_calls.extend(self.apply_change(|state| state.finish_call(id, first_block)).1);
+            } else {
+                self.watch_call(id, first_block, &call);
+            }
+        }
+        result
+    }
+
+    /// Returns the result of `change`, and the calls that have started.
+    fn apply_change<T>(&self, change: impl FnOnce(&mut State<B>) -> T) -> (T, Vec<(StreamId, usize, Call)>) {
         let mut state = self.state.lock();
         let result = change(&mut state);
         state.expire_streams();
@@ -273,11 +287,7 @@ impl<B: Slot> Shared<B> {
         if !state.events.is_empty() {
             self.has_events.notify_all();
         }
-        drop(state);
-        for (id, first_block, call) in new_calls {
-            self.watch_call(id, first_block, &call);
-        }
-        result
+        (result, new_calls)
     }
 
     fn watch_call(self: &Arc<Self>, id: StreamId, first_block: usize, call: &Call) {

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 
 use kvfence_core::identity::Namespace;
-use parking_lot::{Mutex, RwLock};
+use kvfence_net::sync::{Mutex, RwLock};
 
 use crate::policy::Policy;
 use crate::settings::Settings;

@@ -14,7 +14,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
+use kvfence_net::sync::Mutex;
 use rustix::process::{Resource, getrlimit};
 
 use crate::clock::read_time_ms;

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use kvfence_core::message::CommitId;
 use kvfence_net::pages::HUGE_PAGE_BYTES;
-use parking_lot::Mutex;
+use kvfence_net::sync::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::clock::{add_duration, read_time_ms};

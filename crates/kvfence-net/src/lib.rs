@@ -20,6 +20,7 @@ mod sender;
 mod socket;
 mod socket_option;
 mod splice;
+pub mod sync;
 mod threads;
 mod tls;
 mod tls_endpoint;

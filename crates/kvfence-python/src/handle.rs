@@ -8,6 +8,7 @@ use pyo3::exceptions::PyStopIteration;
 use pyo3::prelude::*;
 
 use crate::background::Charge;
+use crate::finalization::call_function;
 use crate::interrupt::wait_interruptibly;
 use crate::memory::Segments;
 use crate::outcome::Outcome;
@@ -154,8 +155,9 @@ impl Handle {
         if let Some(outcome) = this.get().poll_outcome(py)? {
             return Err(PyStopIteration::new_err((outcome,)));
         }
-        let suspension =
-            py.import("kvfence._asyncio").and_then(|module| module.call_method1("suspend_task", (this,)));
+        let suspension = py
+            .import("kvfence._asyncio")
+            .and_then(|module| call_function(&module.getattr("suspend_task")?, this));
         suspension.or_else(|error| this.get().cancel(py).and(Err(error)))
     }
 

@@ -13,6 +13,7 @@ mod arguments;
 mod background;
 mod client;
 mod completion;
+mod finalization;
 mod handle;
 mod interrupt;
 mod keys;

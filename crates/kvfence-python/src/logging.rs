@@ -13,6 +13,7 @@ use tracing::{Event, Metadata, Subscriber};
 use tracing_subscriber::fmt::FormatFields;
 use tracing_subscriber::fmt::format::{DefaultFields, Writer};
 
+use crate::finalization::call_function;
 use crate::process::{ProcessLocal, acquire_lock};
 
 /// Events beyond this many are dropped while a handler blocks.
@@ -33,10 +34,23 @@ pub(crate) fn start_forwarding(py: Python<'_>) -> PyResult<()> {
     // A forked child already has the subscriber. It serves only this library's own copy of `tracing`.
     _ = tracing::subscriber::set_global_default(QueueSubscriber);
     let events = LogEvents(ProcessLocal::new(Mutex::new(receiver)));
-    let result = py.import("kvfence._logging").and_then(|module| {
-        kvfence_net::run_with_blocked_signals(|| module.call_method1("start_forwarding", (events,)))
-    });
-    result.map(drop).inspect_err(|_| SENDER.store(None))
+    start_thread(py, events).inspect_err(|_| SENDER.store(None))
+}
+
+/// The thread is native: gevent and eventlet turn a `threading.Thread` into a coroutine, which would block its caller.
+fn start_thread(py: Python<'_>, events: LogEvents) -> PyResult<()> {
+    let function = py.import("kvfence._logging")?.getattr("_forward_events")?.unbind();
+    let events = Py::new(py, events)?;
+    let (attached_sender, attached) = sync_channel::<()>(0);
+    kvfence_net::spawn_thread("kvfence-log", move || {
+        Python::try_attach(|py| {
+            drop(attached_sender);
+            _ = call_function(function.bind(py), events.bind(py));
+        });
+    })?;
+    // The interpreter must not end before the thread has attached to it.
+    py.detach(move || _ = attached.recv());
+    Ok(())
 }
 
 /// A blocking iterator over the events of one process.

@@ -52,6 +52,8 @@ pub(crate) struct Segments {
     exports: Arc<Exports>,
     /// Each range lies inside one of `exports`.
     ranges: Arc<[Range<usize>]>,
+    /// Found in advance, because sorting millions of ranges would outlast a deadline.
+    overlap_address: Option<usize>,
     #[pyo3(get)]
     pub(crate) byte_count: usize,
 }
@@ -91,7 +93,11 @@ impl Segments {
 
     fn from_ranges(exports: Arc<Exports>, ranges: Vec<Range<usize>>) -> Self {
         let byte_count = ranges.iter().map(Range::len).fold(0, usize::saturating_add);
-        Self { exports, ranges: ranges.into(), byte_count }
+        let mut sorted: Vec<_> = ranges.iter().filter(|range| !range.is_empty()).cloned().collect();
+        sorted.sort_by_key(|range| range.start);
+        let overlap_address =
+            sorted.windows(2).find(|pair| pair[0].end > pair[1].start).map(|pair| pair[1].start);
+        Self { exports, ranges: ranges.into(), overlap_address, byte_count }
     }
 
     /// Reads a `buffer` argument: one buffer, a list or tuple of buffers, or `Segments`.
@@ -119,13 +125,8 @@ impl Segments {
             return Err(create_value_error("buffer is read-only"));
         }
         // With an overlap, one block could overwrite another that has already been verified.
-        let mut sorted: Vec<_> = self.ranges.iter().filter(|range| !range.is_empty()).collect();
-        sorted.sort_by_key(|range| range.start);
-        if let Some(pair) = sorted.windows(2).find(|pair| pair[0].end > pair[1].start) {
-            return Err(create_value_error(format!(
-                "parts of buffer overlap at address {:#x}",
-                pair[1].start
-            )));
+        if let Some(address) = self.overlap_address {
+            return Err(create_value_error(format!("parts of buffer overlap at address {address:#x}")));
         }
         Ok(WritableAddresses(self.to_source()))
     }
