@@ -29,7 +29,7 @@ use crate::logging::{LogOptions, WithLogging};
 
 /// A fenced distributed cache of prompt state
 #[derive(Parser)]
-#[command(version, args_override_self = true)]
+#[command(version)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -103,10 +103,18 @@ fn run_command(command: Command, log_queue: &LogQueue) -> Result<()> {
     result
 }
 
+/// Lets a later flag override an earlier one, except in `purge`, which would then spare blocks that it was given.
+fn create_command() -> clap::Command {
+    Arguments::command().mut_subcommands(|command| {
+        let may_override = command.get_name() != "purge";
+        command.args_override_self(may_override)
+    })
+}
+
 fn parse_arguments() -> Result<Arguments, clap::Error> {
     let to_usage_error =
         |error: anyhow::Error| clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n"));
-    let command = kvfence_node::apply_config_file(Arguments::command(), "node", std::env::args_os())
+    let command = kvfence_node::apply_config_file(create_command(), "node", std::env::args_os())
         .map_err(to_usage_error)?;
     let arguments = Arguments::from_arg_matches(&command.clone().try_get_matches()?)?;
     if let (Command::Node(node), Some(definition)) = (&arguments.command, command.find_subcommand("node")) {

@@ -35,6 +35,11 @@ fn invalid_flags_are_named() {
         (format!("status --seeds {address} --timeout 100ms"), "no answer within 100ms"),
         (format!("top --seeds {address}"), "not a terminal"),
         (format!("purge --seeds {address} --tenant a --model-version="), "--model-version"),
+        (format!("purge --seeds {address} --timeout 1s --tenant a --tenant b"), "'--tenant <NAME>' cannot"),
+        (
+            format!("purge --seeds {address} --timeout 1s --tenant a --model-version 1 --model-version 2"),
+            "'--model-version <VERSION>' cannot",
+        ),
         ("token --secret-file secret --tenant a,b".into(), "separate tenants with spaces"),
         ("token --secret-file secret --tenant *".into(), "--all-tenants"),
         (format!("status --seeds {address} --token-file /nonexistent"), "token file /nonexistent"),
