@@ -104,3 +104,14 @@ If a design has been replaced, the entry's first line says so, and names a commi
 | [Node health](node-health.md) | How does a client find a slow node by itself, without believing false advice? |
 | [Load shedding](load-shedding.md) | When does a node refuse writes? |
 | [Overload](overload.md) | What happens to goodput at three times the sustainable load? |
+
+## Bugs
+
+- [A background store escaped a purge](bug-background-store-after-purge.md)
+- [Awaited calls hung after the thread limit](bug-callbacks-at-thread-limit.md)
+- [No fallback to the previous owner in a large resize](bug-fallback-in-large-resize.md)
+- [A child that was forked during restores crashed or hung](bug-fork-during-restores.md)
+- [Confirmed blocks that no reader found](bug-hidden-continuations.md)
+- [The interpreter aborted at exit, hung under gevent, or overflowed its stack](bug-interpreter-crashes.md)
+- [A restore into 2 million segments was late](bug-many-segments-late-restore.md)
+- [A repeated flag narrowed a purge](bug-purge-repeated-flag.md)
