@@ -1,6 +1,7 @@
 """Prefill for a transformers causal language model that reuses prefixes through the cache."""
 
 import copy
+import functools
 import logging
 import operator
 import threading
@@ -18,6 +19,7 @@ import kvfence
 from kvfence.adapters import hub_kernels
 from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import STORED_STATUSES, compute_digest
+from kvfence.adapters.forward_methods import describe_forward, has_global_hooks
 from kvfence.adapters.processor import describe_processor
 from kvfence.adapters.releases import FATAL_SETTING, VERIFIED_SETTING, Releases, find_untested_release
 from kvfence.adapters.state_layout import StateLayout
@@ -32,6 +34,13 @@ RELEASES = Releases(
 )
 _ATTENTION_IMPLEMENTATIONS = ("eager", "sdpa", "flash_attention_2", "flash_attention_3")
 _ATTRIBUTE_TYPES = (bool, int, float, str, type(None))
+# By path in `torch.backends`: the flags, or their getters, that select a kernel or its accumulator.
+_BACKEND_FLAGS = (
+    *(f"cuda.{name}_sdp_enabled" for name in ("flash", "mem_efficient", "math", "cudnn")),
+    *(f"cuda.matmul.allow_{name}_reduced_precision_reduction" for name in ("fp16", "bf16")),
+    *("cuda.matmul.allow_fp16_accumulation", "cuda.fp16_bf16_reduction_math_sdp_allowed"),
+    *("mkldnn.enabled", "cudnn.enabled"),
+)
 
 
 @dataclass(frozen=True)
@@ -92,6 +101,7 @@ class PrefixCache:
         self._guard = WeightsGuard(model)
         self._modules = _list_modules(model)
         self._replaced_methods = _list_replaced_methods(self._modules)
+        self._forward_descriptions = list(map(describe_forward, self._modules))
         self._attributes = _list_attributes(self._modules)
         self._forward_methods = {type(module): type(module).forward for module in self._modules}
         self._config_fields = copy.deepcopy(vars(model.config))
@@ -111,7 +121,10 @@ class PrefixCache:
                 "kernels": hub_kernels.describe_kernels(self._modules),
                 "weights": compute_weights_digest(model),
                 "modules": compute_digest([type(module) for module in self._modules]),
-                "attributes": compute_digest([(name, value) for _, name, value in self._attributes]),
+                "forward": compute_digest(self._forward_descriptions),
+                "attributes": compute_digest(
+                    [(name, _describe_attribute(value)) for _, name, value in self._attributes]
+                ),
                 "processor": ", ".join(sorted({describe_processor(device) for device in devices})),
                 "precision": self._precision,
                 "torch_version": torch.__version__,
@@ -200,10 +213,11 @@ class PrefixCache:
             or any(fields.get(name) != value for fields, name, value in self._attributes)
             or any(owner.forward is not method for owner, method in self._forward_methods.items())
             or _list_replaced_methods(self._modules) != self._replaced_methods
-            or _has_global_hooks()
+            or has_global_hooks()
             or vars(self._model.config) != self._config_fields
             or _describe_precision(self._model.device) != self._precision
-            or any(module.training or _is_forward_altered(module) for module in self._modules)
+            or any(module.training for module in self._modules)
+            or list(map(describe_forward, self._modules)) != self._forward_descriptions
         ):
             self._status.record_disabled(WEIGHTS_CHANGED)
             raise ValueError(
@@ -246,41 +260,49 @@ def _list_tensors(cache: transformers.DynamicCache) -> list[torch.Tensor]:
 
 
 def _list_attributes(modules: Sequence[torch.nn.Module]) -> list[tuple[dict[str, Any], str, object]]:
-    """Modules copy values such as `scaling` and `top_k` from the configuration, and use only their copies."""
+    """Modules copy values such as `scaling` and `act_fn` from the configuration, and use only the copies."""
     return [
-        (vars(module), name, value)
+        (vars(module), name, value.copy() if isinstance(value, list) else value)
         for module in modules
         for name, value in sorted(vars(module).items())
-        if isinstance(value, _ATTRIBUTE_TYPES) and not name.startswith("_") and name != "name_or_path"
+        if not name.startswith("_") and name not in ("name_or_path", "forward")
+        # Libraries replace methods of the whole model that no forward pass calls, such as `to`.
+        if _is_plain_value(value)
+        or (callable(value) and not isinstance(module, transformers.PreTrainedModel))
     ]
 
 
-def _has_global_hooks() -> bool:
-    hooks = torch.nn.modules.module
-    return bool(hooks._global_forward_hooks or hooks._global_forward_pre_hooks)
+def _is_plain_value(value: object) -> bool:
+    if isinstance(value, list | tuple):
+        return all(map(_is_plain_value, value))
+    return isinstance(value, _ATTRIBUTE_TYPES)
+
+
+def _describe_attribute(value: Any) -> object:
+    if isinstance(value, functools.partial):
+        return _describe_attribute(value.func), value.args, value.keywords
+    return (value.__module__, value.__qualname__) if hasattr(value, "__qualname__") else value
+
+
+def _find_function_package(function: Any) -> str:
+    if isinstance(function, functools.partial):
+        return _find_function_package(function.func)
+    if hasattr(function, "__globals__"):
+        return hub_kernels.find_forward_package(function)
+    return str(getattr(function, "__module__", "unknown")).partition(".")[0]
 
 
 def _describe_precision(device: torch.device) -> str:
-    """Return the settings outside the model that select the number formats of a forward pass."""
+    """Return the settings outside the model that select the kernels and number formats of a forward pass."""
     autocast_dtype = torch.is_autocast_enabled(device.type) and torch.get_autocast_dtype(device.type)
     matmul = torch.backends.mkldnn.matmul if device.type == "cpu" else torch.backends.cuda.matmul
-    return f"autocast {autocast_dtype}, float32 {matmul.fp32_precision}"
-
-
-def _is_forward_altered(module: torch.nn.Module) -> bool:
-    """Return whether code other than the class's own runs in the forward pass and could change the state."""
-    fields = vars(module)
-    # accelerate and torch.compile replace `forward` with an equivalent.
-    if "forward" in fields and "_hf_hook" not in fields and not hub_kernels.has_kernel(module):
-        return not hasattr(fields["forward"], "_torchdynamo_orig_callable") or _has_foreign_hooks(fields)
-    return _has_foreign_hooks(fields)
-
-
-def _has_foreign_hooks(fields: dict[str, Any]) -> bool:
-    return bool(fields["_forward_pre_hooks"]) or any(
-        getattr(hook, "__module__", None) != "transformers.utils.output_capturing"
-        for hook in fields["_forward_hooks"].values()
-    )
+    flags = [
+        *operator.attrgetter(*_BACKEND_FLAGS)(torch.backends),
+        torch.are_deterministic_algorithms_enabled,
+    ]
+    flag_bits = "".join(str(int(flag() if callable(flag) else flag)) for flag in flags)
+    order = torch._C._get_sdp_priority_order()
+    return f"autocast {autocast_dtype}, float32 {matmul.fp32_precision}, flags {flag_bits}, sdpa {order}"
 
 
 def _check_model(model: Any, verified_model_type: str | None) -> None:
@@ -307,6 +329,9 @@ def _check_model(model: Any, verified_model_type: str | None) -> None:
     classes: set[Any] = set(map(type, modules))
     packages = {hub_kernels.find_forward_package(each.forward) for each in classes}
     packages |= {each.__module__.partition(".")[0] for each in classes}
+    packages |= {
+        _find_function_package(value) for _, _, value in _list_attributes(modules) if callable(value)
+    }
     packages -= {"torch", "transformers", hub_kernels.PACKAGE_NAME}
     if verified_model_type == config.get("model_type"):
         packages -= {type(model).__module__.partition(".")[0]} - {"peft"}
@@ -317,7 +342,7 @@ def _check_model(model: Any, verified_model_type: str | None) -> None:
     )
     refusals.refuse_if(any(each.training for each in modules), "the model is in training mode", "call eval()")
     refusals.refuse_if(
-        _has_global_hooks() or any(map(_is_forward_altered, modules)),
+        has_global_hooks() or not all(map(describe_forward, modules)),
         "a module has a forward hook or a replaced forward method",
         "remove it",
     )

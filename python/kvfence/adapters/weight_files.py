@@ -21,6 +21,7 @@ _DESCRIPTION_SUFFIXES = (".json", ".py")
 # These do not affect the state, and hosts differ in which of them they have downloaded.
 _IGNORED_NAME_PATTERN = re.compile(r"\..*|.*(token|vocab|tekken|chat_template|generation_config).*\.json")
 _HUB_SNAPSHOT_PATTERN = re.compile(r".*/models--[^/]+/snapshots/[0-9a-f]{40}")
+_GGUF_SHARD_PATTERN = re.compile(r"(.*)-(\d+)-of-(\d+)\.gguf")
 
 
 def get_process_start_time_ns() -> int:
@@ -42,7 +43,7 @@ def compute_files_digest(
     root = Path(model).absolute()
     if not root.exists():
         root = _find_hub_snapshot(model, revision, hub_directory, load_start_time_ns)
-    files = _list_files(root) if root.is_dir() else {"": root}
+    files = _list_files(root) if root.is_dir() else _list_shards(root)
     sizes = {name: path.stat().st_size for name, path in files.items()}
     chunks = [(files[name], offset) for name, size in sizes.items() for offset in range(0, size, CHUNK_BYTES)]
     content_digest = hash_chunks(chunks, _read_chunk)
@@ -101,6 +102,15 @@ def _list_files(directory: Path) -> dict[str, Path]:
             f"{_WEIGHT_SUFFIXES}; load the model from such files"
         )
     return {name: directory / name for name in sorted(names)}
+
+
+def _list_shards(path: Path) -> dict[str, Path]:
+    """An engine that is given one file of a split GGUF model loads all of them."""
+    if not (match := _GGUF_SHARD_PATTERN.fullmatch(path.name)):
+        return {"": path}
+    stem, own_number, count = match.groups()
+    numbers = [str(index + 1).zfill(len(own_number)) for index in range(int(count))]
+    return {number: path.with_name(f"{stem}-{number}-of-{count}.gguf") for number in numbers}
 
 
 def _read_chunk(chunk: tuple[Path, int]) -> bytes:

@@ -112,7 +112,11 @@ class WeightsGuard:
             for tensor in (*module._parameters.values(), *module._buffers.values())
             if tensor is not None
         ]
-        versions = [(each.data_ptr(), each.dtype, each.is_inference() or each._version) for each in tensors]
+        # A slice or a transposition has the address and the write counter of its source.
+        versions = [
+            (each.data_ptr(), each.dtype, each.shape, each.stride(), each.is_inference() or each._version)
+            for each in tensors
+        ]
         return [*modules, *map(type, modules), *versions], tensors
 
 

@@ -17,6 +17,7 @@ from typing import Any
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPWorkerMetadata
 from lmcache.integration.vllm.lmcache_mp_metrics import LMCacheMPConnectorStats, LMCacheMPPromMetrics
+from vllm import envs
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandshakeMetadata, KVConnectorRole
 
 from kvfence.adapters.allowlist import Refusals
@@ -90,11 +91,14 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         own_values = {name: values[name] for name in _OWN_SETTINGS if name in values}
         self._options = Options.parse(own_values | {"tenant": "unused"})
         check_configuration(vllm_config, kv_cache_config, self._options, _COVERAGE)
-        request_page_zeroing(vllm_config, kv_cache_config)
+        request_page_zeroing(kv_cache_config)
         super().__init__(vllm_config, role, kv_cache_config)
         # The forward passes that the scheduler has planned, or that the worker has completed without a gap.
         self._forward_count = 0
         self._sampler = ClientSampler(None, "scheduler")
+        # The requests for which vLLM's scheduler expects `finished_recving`, or `finished_sending`.
+        self._loading_request_ids: set[str] = set()
+        self._sending_request_ids: set[str] = set()
         if role == KVConnectorRole.WORKER:
             self._worker_guard = WorkerGuard(vllm_config)
             self._pending_transfers = PendingTransfers()
@@ -128,6 +132,8 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
 
     def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
         self._scheduler_guard.confirm_load(request, num_external_tokens)
+        if num_external_tokens:
+            self._loading_request_ids.add(request.request_id)
         super().update_state_after_alloc(request, blocks, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:
@@ -148,6 +154,10 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
             self._pins.release_pages(metadata.completed_store_requests)
             if _CHANGED_WEIGHTS_MARKER in metadata.failed_store_requests:
                 self._scheduler_guard.apply_status(WorkerStatus(has_changed_weights=True))
+        self._loading_request_ids.difference_update(connector_output.finished_recving or ())
+        sent_ids = self._sending_request_ids.intersection(connector_output.finished_sending or ())
+        self._sending_request_ids -= sent_ids
+        connector_output.finished_sending = sent_ids
         super().update_connector_output(connector_output)
 
     def request_finished(self, request: Any, block_ids: list[int]) -> Any:
@@ -155,7 +165,12 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
             # With `cached_token_stats`, LMCache raises for a request that ends before its first lookup.
             self._get_or_create_request_tracker(request)
         self._scheduler_guard.remove_request(request.request_id)
-        return super().request_finished(request, block_ids)
+        is_sending, parameters = super().request_finished(request, block_ids)
+        # LMCache reports a request that ends during its load twice, and vLLM raises at the second report.
+        is_sending = is_sending and request.request_id not in self._loading_request_ids
+        if is_sending:
+            self._sending_request_ids.add(request.request_id)
+        return is_sending, parameters
 
     def reset_cache(self) -> Any:
         if self.role == KVConnectorRole.SCHEDULER:
@@ -267,6 +282,11 @@ def _check_settings(values: dict[str, Any], kv_cache_config: Any) -> None:
         find_caller_variable("self", "MultiConnector") is not None,
         "it is a child of MultiConnector",
         _USE_VLLM_ADAPTER,
+    )
+    refusals.refuse_if(
+        envs.VLLM_DISABLE_REQUEST_ID_RANDOMIZATION,
+        "request ids can repeat, and the LMCache server caches a prompt's hashes by request id",
+        "unset VLLM_DISABLE_REQUEST_ID_RANDOMIZATION",
     )
     group_count = len(kv_cache_config.kv_cache_groups)
     refusals.require_one_of("the number of KV cache groups", group_count, [1], _USE_VLLM_ADAPTER)

@@ -68,6 +68,11 @@ class KvfenceConnector:
         if self._release_error:
             _logger.error(self._release_error)
             self._status.record_disabled(UNTESTED_RELEASE)
+        else:
+            # An untested release may lack the class that this module imports.
+            from kvfence.adapters.lmcache.locks import install_lock_guard
+
+            install_lock_guard()
         refusals = Refusals("LMCache")
         refusals.require_one_of(
             "engine_connector",
@@ -175,9 +180,10 @@ class KvfenceConnector:
                 raise ValueError(f"a key does not identify its engine: {_CONNECTOR_REMEDY}")
             if not self._model_pattern.fullmatch(match["model"]):
                 raise ValueError(f"a key is for model {match['model']!r}; model_name is {self._model_name!r}")
-        # The whole string is hashed, which covers the engine, the rank, the group and the salt.
+        # The model's name can be its directory. The rest covers the engine, the rank, the group and the salt.
+        hashes = [key.removeprefix(self._model_name).encode() for key in keys]
         # LMCache passes no position, and a batch can start anywhere in a prompt.
-        return self._identity.derive_keys_from_hashes([key.encode() for key in keys], from_first_block=False)
+        return self._identity.derive_keys_from_hashes(hashes, from_first_block=False)
 
     def _check_buffers(self, buffers: Sequence[memoryview], key_count: int) -> Sequence[memoryview]:
         if len(buffers) != key_count:

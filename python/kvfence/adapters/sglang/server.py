@@ -1,5 +1,6 @@
 """Decides which SGLang servers may use the cache, and describes them for the identity."""
 
+import importlib.metadata
 import os
 import re
 from collections.abc import Mapping
@@ -65,12 +66,21 @@ _RESTRICTED_ARGUMENTS: Mapping[str, tuple[tuple[object, ...], str]] = {
     "disaggregation_mode": (("null", "prefill"), "a decode server holds state from other servers' weights"),
     "enable_pd_role_switch": ((False,), "a prefill server can become a decode server"),
     "prefill_only_disable_kv_cache": ((False,), "no state is written"),
+    "enable_streaming_session": (
+        (False,),
+        "with a storage back end, a session's second turn ends the server",
+    ),
     "forward_hooks": ((None,), "a hook can change the state"),
     "load_format": (
         ("auto", "safetensors", "fastsafetensors", "pt", "mistral", "gguf", "sharded_state"),
         "the weights must come from the model's files",
     ),
 }
+# The packages that supply kernels or model code.
+_KERNEL_PACKAGES = (
+    *("torch", "transformers", "triton", "sglang-kernel", "sgl-kernel", "flashinfer-python", "aiter"),
+    *("amd-aiter", "flash-attn", "flash-attn-3", "flash-attn-4", "deep-gemm", "sgl-deep-gemm"),
+)
 # Variables of SGLang and its kernel libraries select kernels, number formats and simulated routing.
 _VARIABLE_PREFIXES = ("SGLANG_", "SGL_", "AITER_", "DUMPER_", "FLASHINFER_", "TRTLLM_")
 # Replicas differ in these, which name addresses, ranks, credentials, logs and caches.
@@ -148,10 +158,19 @@ def describe_server(config: Any) -> dict[str, str]:
     return {
         "sglang_version": sglang.__version__,
         "rules": REQUEST_RULES_VERSION,
-        # Ends with the page format and the KV dtype.
-        "model_name": config.model_name,
+        "packages": compute_digest(
+            {
+                name: [each.version for each in importlib.metadata.distributions(name=name)][:1]
+                for name in _KERNEL_PACKAGES
+            }
+        ),
+        # The served name, by default the directory, is followed by the page format and the KV dtype.
+        "model_name": config.model_name.removeprefix(get_argument("served_model_name") or ""),
         "model": compute_digest(
-            model.hf_config.to_dict(), model.dtype, model.quantization, model.context_len
+            model.hf_config.to_dict() | {"_name_or_path": None},
+            model.dtype,
+            model.quantization,
+            model.context_len,
         ),
         "processor": describe_processor(get_argument("device") or "cpu"),
         "arguments": compute_digest(arguments),

@@ -15,7 +15,7 @@ from kvfence.adapters.releases import Releases
 from kvfence.adapters.vllm import groups
 from kvfence.adapters.vllm.front_end import is_front_end_restricted
 from kvfence.adapters.vllm.options import Options
-from kvfence.adapters.vllm.siblings import list_siblings
+from kvfence.adapters.vllm.siblings import find_top_level_transfer, list_siblings
 
 _Restrictions = Mapping[str, tuple[Collection[object], str]]
 
@@ -35,7 +35,6 @@ _LOAD_FORMATS = ("auto", "hf", "safetensors", "fastsafetensors", "runai_streamer
 
 # By path in `VllmConfig`: the accepted values and the remedy. A setting that a release lacks counts as None.
 _RESTRICTIONS: _Restrictions = {
-    "kv_transfer_config.kv_load_failure_policy": (["recompute"], "set it: a miss must not fail a request"),
     "cache_config.prefix_caching_hash_algo": (
         ["sha256", "sha256_cbor"],
         "use a cryptographic hash: a collision would be a wrong hit",
@@ -126,6 +125,12 @@ def check_configuration(config: Any, kv_cache_config: Any, options: Options, cov
     refusals = Refusals("vLLM")
     for path, (accepted, remedy) in {**_RESTRICTIONS, **coverage.restrictions}.items():
         refusals.require_one_of(path, get_setting(config, path), accepted, remedy)
+    refusals.require_one_of(
+        "kv_transfer_config.kv_load_failure_policy",
+        find_top_level_transfer(config).kv_load_failure_policy,
+        ["recompute"],
+        "set it at the top level: a miss must not fail a request",
+    )
     for sibling in list_siblings(config):
         refusals.require_one_of(
             "another connector in MultiConnector",

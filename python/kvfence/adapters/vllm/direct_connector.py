@@ -76,7 +76,7 @@ class KvfenceConnector(KVConnectorBase_V1):
             self._kv_transfer_config.kv_connector_extra_config, "force_staging", "staging_bytes"
         )
         check_configuration(vllm_config, kv_cache_config, self._options, DIRECT_COVERAGE)
-        request_page_zeroing(vllm_config, kv_cache_config)
+        request_page_zeroing(kv_cache_config)
         self._is_decode_engine = has_consumer_sibling(vllm_config)
         self._client = self._options.settings.create_client()
         (self._group,) = list_groups(kv_cache_config)

@@ -34,9 +34,18 @@ def create_selector(
 
             _log_error_once(error)
             return get_disabled_class(adapter_name)
+        _register_connector(class_name, module_name)
         return getattr(importlib.import_module(module_name), class_name)
 
     return select_class
+
+
+def _register_connector(class_name: str, module_name: str) -> None:
+    """`MultiConnector` finds the class that decodes a child's statistics only in vLLM's registry."""
+    from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
+
+    if class_name not in KVConnectorFactory._registry:
+        KVConnectorFactory.register_connector(class_name, module_name, class_name)
 
 
 @functools.cache

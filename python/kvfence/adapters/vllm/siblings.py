@@ -15,12 +15,18 @@ def iterate_connectors(transfer: Mapping[str, Any]) -> Iterator[Mapping[str, Any
         yield from iterate_connectors(child)
 
 
-def list_siblings(config: Any) -> list[Mapping[str, Any]]:
-    """Call it in a connector's constructor. Its `VllmConfig`, `config`, names only that connector."""
+def find_top_level_transfer(config: Any) -> Any:
+    """Return the engine's `KVTransferConfig`.
+
+    Call it in a connector's constructor. Its `VllmConfig`, `config`, names only that connector.
+    """
     parents = list(iterate_caller_variables("self", "MultiConnector"))
-    if not parents:
-        return []
-    connectors = list(iterate_connectors(vars(parents[-1]._kv_transfer_config)))
+    return parents[-1]._kv_transfer_config if parents else config.kv_transfer_config
+
+
+def list_siblings(config: Any) -> list[Mapping[str, Any]]:
+    """Return the fields of the engine's other connectors. See `find_top_level_transfer`."""
+    connectors = list(iterate_connectors(vars(find_top_level_transfer(config))))
     names = [each.get("kv_connector") for each in connectors]
     del connectors[names.index(config.kv_transfer_config.kv_connector)]
     return connectors

@@ -48,6 +48,8 @@ class _RequestState:
     lookups: list[RowCall] = field(default_factory=list)
     # Names that vLLM asked for in this step, and that no lookup has covered.
     unknown_names: list[bytes] = field(default_factory=list)
+    # The duration of the failed loads of its chunks. After each, vLLM tries an earlier window or Mamba state.
+    failed_load_seconds: float = 0.0
 
     def poll_lookups(self) -> None:
         for lookup in [each for each in self.lookups if each.handle.done()]:
@@ -122,6 +124,8 @@ class KvfenceTier(SecondaryTierManager):
     def lookup(self, key: bytes, req_context: Any) -> LookupResult:
         state = self._requests.get(req_context.req_id)
         if not state or not self._guard.may_load() or not self._guard.is_cacheable(state.request):
+            return LookupResult.MISS
+        if state.failed_load_seconds >= self._options.get_transfer_timeout(0):
             return LookupResult.MISS
         if key not in state.presence:
             state.presence[key] = None
@@ -217,6 +221,8 @@ class KvfenceTier(SecondaryTierManager):
             job.statuses = {name: "already_present" for name in row_ids if state.presence.get(name)}
         names = [name for name in row_ids if name not in job.statuses]
         timeout = self._options.get_transfer_timeout(len(names) * self.block_size_bytes)
+        if transfer.is_promotion:
+            timeout = max(0.0, timeout - state.failed_load_seconds)
         try:
             for chain, first_index, run in self._split_runs(state, names):
                 run_row_ids = [row_ids[name] for name in run]
@@ -256,7 +262,12 @@ class KvfenceTier(SecondaryTierManager):
         operation = "load" if transfer.is_promotion else "store"
         self._row_counts.update((operation, status) for status in statuses.values())
         successful_names = [name for name, status in statuses.items() if status in _SUCCESS_STATUSES]
-        context = transfer.req_context
+        context, duration = transfer.req_context, time.monotonic() - job.start_time
+        if transfer.is_promotion and (failed_names := statuses.keys() - successful_names):
+            # Requests with a common prefix wait for the same load.
+            for each in self._requests.values():
+                if not each.presence.keys().isdisjoint(failed_names):
+                    each.failed_load_seconds += duration
         if state := self._requests.get(context.req_id):
             # A failed load is not repeated, and its chunk is stored again once it is computed.
             state.presence.update((name, status in _SUCCESS_STATUSES) for name, status in statuses.items())
@@ -277,7 +288,7 @@ class KvfenceTier(SecondaryTierManager):
             transfer.job_id,
             success=len(successful_names) == len(statuses),
             successful_keys=successful_names if transfer.is_promotion else None,
-            transfer_time=time.monotonic() - job.start_time,
+            transfer_time=duration,
             transfer_bytes=sum(status in ("hit", "committed") for status in statuses.values())
             * self.block_size_bytes,
         )

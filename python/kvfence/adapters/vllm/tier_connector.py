@@ -33,6 +33,7 @@ from kvfence.adapters.vllm.groups import MAMBA, list_groups
 from kvfence.adapters.vllm.identity import describe_worker, get_model_version, merge_values
 from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
 from kvfence.adapters.vllm.metrics import CLIENTS_KEY, ClientSampler, export_client_samples
+from kvfence.adapters.vllm.offload_limit import install_limit_filter
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import choose_pages_per_block
 from kvfence.adapters.vllm.rows import RowClient, RowFormat
@@ -94,7 +95,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         self._options = _parse_options(vllm_config)
         check_configuration(vllm_config, kv_cache_config, self._options, OFFLOADING_COVERAGE)
-        request_page_zeroing(vllm_config, kv_cache_config)
+        request_page_zeroing(kv_cache_config)
         self._is_decode_engine = has_consumer_sibling(vllm_config)
         self._pages_per_chunk = _choose_pages_per_chunk(vllm_config, kv_cache_config, self._options)
         self._buffer_files = BufferFiles(Path(SHM_PATH), vllm_config.kv_transfer_config.engine_id)
@@ -108,6 +109,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             self._handshake: _Handshake | None = None
         else:
             install_chunk_filter()
+            install_limit_filter()
             (self._tier,) = self.scheduler.manager.secondary_tiers
 
     def shutdown(self) -> None:
