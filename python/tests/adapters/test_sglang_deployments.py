@@ -8,7 +8,8 @@ import pytest
 
 pytest.importorskip("sglang")
 
-from sglang_driver import provide_server, start_controller  # noqa: F401
+import torch
+from sglang_driver import provide_server, start_controller, write_pages  # noqa: F401
 from test_sglang import assert_shared_pages
 
 
@@ -28,3 +29,10 @@ def test_streaming_sessions_are_refused(server):
     server = replace(server, arguments={"enable_streaming_session": True})
     with pytest.raises(ValueError, match="enable_streaming_session"), start_controller(server):
         pass
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pages are neither zeroed nor checked for NaN")
+def test_page_with_nan_is_not_stored(server, monkeypatch):
+    with start_controller(server) as controller:
+        monkeypatch.setattr(torch, "rand", lambda shape: torch.full(shape, torch.nan))
+        assert len(write_pages(controller)) == 0

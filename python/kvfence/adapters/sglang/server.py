@@ -165,7 +165,7 @@ def describe_server(config: Any) -> dict[str, str]:
             }
         ),
         # The served name, by default the directory, is followed by the page format and the KV dtype.
-        "model_name": config.model_name.removeprefix(get_argument("served_model_name") or ""),
+        "model_name": config.model_name.removeprefix(get_argument("model_path")),
         "model": compute_digest(
             model.hf_config.to_dict() | {"_name_or_path": None},
             model.dtype,

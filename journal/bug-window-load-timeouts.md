@@ -1,0 +1,9 @@
+# A request waits one timeout for each stored window
+
+Found by an independent tester (a model).
+
+- **Symptom.** With a slow node, one request waited 16 s.
+- **Cause.** After a failed load vLLM tries the previous window, and each load had a new timeout.
+- **Fix.** Failed loads count against one timeout of each request that needs their chunks. On a real server the wait was 0.98 s (one run).
+- **Test.** `test_vllm_failures.py` in `python/tests/adapters`.
+- **Cost.** After a timeout, such a request loads nothing more.
