@@ -11,7 +11,10 @@ _LEVELS = {"ERROR": logging.ERROR, "WARN": logging.WARNING, "INFO": logging.INFO
 
 def _forward_events(events: Iterable[tuple[str, str]]) -> None:
     """Log `events`, each a level's name and a text. A native thread calls this."""
-    threading.current_thread().name = "kvfence-log"
+    thread = threading.current_thread()
+    thread.name = "kvfence-log"
+    # A foreign thread's `join` raises, but programs join all of `threading.enumerate()`. This one never ends.
+    vars(thread)["join"] = threading.Event().wait
     for level_name, text in events:
         # A filter or handler that raises must not end the forwarding.
         with contextlib.suppress(Exception):

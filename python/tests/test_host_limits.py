@@ -86,3 +86,13 @@ def test_restore_into_millions_of_segments_meets_its_deadline():
         started_at = time.monotonic()
         client.restore(keys, segments, 0.5)
         assert 0.49 <= time.monotonic() - started_at <= 0.5 + DEADLINE_ALLOWANCE
+
+
+def test_log_thread_accepts_a_join_with_a_timeout():
+    check_program(f"""{SILENT_SEED}
+import threading
+while not (threads := [each for each in threading.enumerate() if each.name == "kvfence-log"]):
+    time.sleep(0.01)
+time.sleep(0.2)
+threads[0].join(timeout=0.01)
+""")
