@@ -112,6 +112,16 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [No fallback to the previous owner in a large resize](bug-fallback-in-large-resize.md)
 - [A child that was forked during restores crashed or hung](bug-fork-during-restores.md)
 - [Confirmed blocks that no reader found](bug-hidden-continuations.md)
+- [Split GGUF files and SGLang's kernel releases are not in the identity](bug-identity-omissions.md)
 - [The interpreter aborted at exit, hung under gevent, or overflowed its stack](bug-interpreter-crashes.md)
+- [An abort during an LMCache load ends the engine](bug-lmcache-abort.md)
+- [A forced clear of LMCache commits wrong state](bug-lmcache-forced-clear.md)
+- [Equal request ids store state under another prompt's keys](bug-lmcache-request-ids.md)
 - [A restore into 2 million segments was late](bug-many-segments-late-restore.md)
+- [`MultiConnector` ends the server, or fails requests](bug-multi-connector.md)
+- [`max_offload_tokens` ends an engine with Mamba layers](bug-offload-limit.md)
 - [A repeated flag narrowed a purge](bug-purge-repeated-flag.md)
+- [NaN in a reused page enters another request's state](bug-reused-page-nan.md)
+- [A streaming session ends an SGLang server](bug-sglang-streaming-session.md)
+- [A changed transformers model keeps its identity](bug-transformers-identity.md)
+- [A request waits one timeout for each stored window](bug-window-load-timeouts.md)
