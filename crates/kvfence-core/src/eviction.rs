@@ -19,6 +19,9 @@ pub use lru::LruPolicy;
 /// Identifies a block within one policy. Ids must be uniformly distributed hashes.
 pub type BlockId = u64;
 
+/// Each hash table has this many shards, which are resized separately. A node resizes them under its store's lock.
+const SHARD_COUNT: usize = 256;
+
 /// Spreads the bits of `id`, so that tables also work with consecutive ids.
 fn mix_id(id: BlockId) -> u64 {
     id.wrapping_mul(0x9e37_79b9_7f4a_7c15)

@@ -77,6 +77,37 @@ fn only_a_version_of_the_same_tenant_displaces_the_popular_blocks_of_an_idle_one
     assert!(hit_counts[0] > hit_counts[1] + 200, "{hit_counts:?}");
 }
 
+/// Returns the rounds that miss a block of `rare_version`, which each round requests once.
+fn list_missed_rounds(rare_version: u64) -> Vec<u64> {
+    const CAPACITY_BLOCKS: usize = 2000;
+    let (mut policy, mut resident_ids) = (create_default_policy(), HashSet::new());
+    let mut request_block = |model_version, id| {
+        policy.record_use(id, UseKind::Read);
+        let is_miss = resident_ids.insert(id);
+        if is_miss && policy.len() == CAPACITY_BLOCKS {
+            resident_ids.remove(&policy.pop_victim().unwrap());
+        }
+        let version = VersionId { tenant: 1, model_version };
+        policy.insert(id, 4096, PutContext { version, ..PutContext::default() });
+        is_miss
+    };
+    // The first version alternates between a recurring and a unique block. Each round is a fifth of a turnover.
+    let missed_rounds = (0..100u64).filter(|round| {
+        for number in round * 400..(round + 1) * 400 {
+            request_block(1, 1 + number % 1700);
+            request_block(1, 1 << 32 | number);
+        }
+        request_block(rare_version, 0)
+    });
+    missed_rounds.collect()
+}
+
+#[test]
+fn a_second_model_version_keeps_its_blocks_after_its_first_idle_period() {
+    let [control, second] = [1, 2].map(list_missed_rounds);
+    assert!(control.len() < 20 && second.len() <= control.len() + 1, "{second:?} against {control:?}");
+}
+
 #[test]
 fn a_chain_that_is_stored_again_is_as_recent_as_a_new_one() {
     let mut policy = create_default_policy();

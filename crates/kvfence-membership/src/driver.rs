@@ -3,12 +3,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kvfence_core::membership::store::{Transaction, TransactionResult};
 use kvfence_core::membership::{
     AddressReport, Machine, Output, PeerCall, PeerReply, PeerRequest, Phase, PurgeError, PurgeScope,
     Statistics, Timing,
 };
+use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 use kvfence_net::{ClientSecurity, Connection};
@@ -17,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::hooks::NodeHooks;
-use crate::peers::{call_peer, check_address};
+use crate::peers::{call_peer, check_address, fetch_ring};
 use crate::store::StoreClient;
 
 /// A request from the node, with the channel for its result.
@@ -33,6 +34,7 @@ pub(crate) enum Command {
 enum Completion {
     Transaction(Box<StoreClient>, Result<TransactionResult>),
     PeerCall(PeerCall, Result<(PeerReply, Option<Connection>)>),
+    PeerRing(Option<Arc<Ring>>),
 }
 
 pub(crate) struct Driver {
@@ -150,10 +152,20 @@ impl Driver {
         match completion {
             Completion::Transaction(store, result) => {
                 self.compaction_failure_count = store.count_compaction_failures();
-                let history_id = self.store.insert(store).get_history_id();
+                let store = self.store.insert(store);
+                // A new history id costs a fenced node its blocks, so it discards results until the history is known.
+                let is_fenced = self.machine.get_statistics(now).phase == Phase::Fenced;
+                let result = result.and_then(|result| {
+                    ensure!(
+                        !(is_fenced && store.is_history_unproven()),
+                        "no standby connection has shown yet that etcd was not restored"
+                    );
+                    Ok(result)
+                });
                 let result = result.inspect_err(|_| self.machine.handle_store_error(now));
-                let outcome =
-                    result.and_then(|result| Ok(self.machine.handle_result(&result, history_id, now)?));
+                let outcome = result.and_then(|result| {
+                    Ok(self.machine.handle_result(&result, store.commit_history_id(), now)?)
+                });
                 self.log_store_state(outcome, now);
             }
             Completion::PeerCall(call, Ok((reply, connection))) => {
@@ -164,6 +176,8 @@ impl Driver {
                 tracing::debug!(address = %call.address, %error, "a membership message failed");
                 self.machine.handle_peer_error(&call, &error.to_string());
             }
+            Completion::PeerRing(Some(ring)) => self.machine.handle_peer_ring(&ring, now),
+            Completion::PeerRing(None) => {}
         }
     }
 
@@ -223,6 +237,14 @@ impl Driver {
     fn start_address_check(&mut self, call: PeerCall) {
         let (security, check_timeout) =
             (self.security.borrow().clone(), self.timing.address_check_interval());
+        if self.statistics.borrow().phase == Phase::Fenced {
+            let (address, security) = (call.address.clone(), security.clone());
+            self.tasks.spawn(async move {
+                Completion::PeerRing(
+                    timeout(check_timeout, fetch_ring(&address, &security)).await.ok().flatten(),
+                )
+            });
+        }
         self.tasks.spawn(async move {
             let result = timeout(check_timeout, check_address(&call, &security)).await.context("no answer");
             Completion::PeerCall(call, result.and_then(|reply| Ok((reply?, None))))

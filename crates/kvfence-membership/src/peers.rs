@@ -2,10 +2,12 @@
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use kvfence_core::frame::FrameError;
 use kvfence_core::membership::{PeerCall, PeerReply};
 use kvfence_core::message::{Reply, Request, Response};
+use kvfence_core::ring::Ring;
 use kvfence_net::{ClientSecurity, Connection, HandshakeRefusal, NetError, connect};
 
 /// Performs `call` on `idle` or on a new connection. Returns the reply and a connection to reuse.
@@ -33,6 +35,14 @@ pub(crate) async fn check_address(call: &PeerCall, security: &ClientSecurity) ->
         Ok(mut connection) => exchange_messages(&mut connection, call).await.or(Ok(PeerReply::Declined)),
         Err(error) if may_come_from_member(&error) => Ok(PeerReply::Declined),
         Err(error) => Err(error),
+    }
+}
+
+/// Returns the ring of the node at `address`, if it answers.
+pub(crate) async fn fetch_ring(address: &str, security: &ClientSecurity) -> Option<Arc<Ring>> {
+    match connect(address, security).await.ok()?.call::<Response>(&Request::GetRing).await.ok()?.reply {
+        Reply::Ring { ring, .. } => Some(ring),
+        _ => None,
     }
 }
 

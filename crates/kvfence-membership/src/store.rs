@@ -75,6 +75,20 @@ impl StoreClient {
             Backend::Etcd(client) => client.get_history_id(),
         }
     }
+
+    /// Whether the last result has a new history id only for lack of a proof that may still arrive. The next result
+    /// then has the previous id again, unless [`Self::commit_history_id`] is called.
+    pub fn is_history_unproven(&self) -> bool {
+        matches!(&self.0, Backend::Etcd(client) if client.is_history_unproven())
+    }
+
+    /// Makes the history id of the last result final, and returns it. Call it before acting on that result.
+    pub fn commit_history_id(&mut self) -> HistoryId {
+        if let Backend::Etcd(client) = &mut self.0 {
+            client.commit_history_id();
+        }
+        self.get_history_id()
+    }
 }
 
 struct CoordinatorClient {

@@ -33,6 +33,7 @@ pub use dial::connect_stream;
 pub use error::{HandshakeRefusal, NetError};
 pub use handshake::{Handshake, accept, connect, refuse};
 pub use receiver::{Frame, Receiver, erase_scratch_buffer};
+pub use resolver::resolve_address;
 pub use revocation::Access;
 pub use security::{ClientSecurity, DEFAULT_CLUSTER_NAME, ServerSecurity};
 pub use send_queue::SendQueue;

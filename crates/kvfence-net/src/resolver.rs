@@ -41,7 +41,7 @@ struct Resolver {
 }
 
 /// Returns the addresses of `address` (`HOST:PORT`). The caller sets the timeout.
-pub(crate) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
+pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     match address.parse() {
         Ok(address) => Ok(vec![address]),
         Err(_) => get_process_resolver().resolve(address).await,

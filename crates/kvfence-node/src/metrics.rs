@@ -6,7 +6,6 @@ pub(crate) mod usage;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::message::{Purpose, Refusal, Rejection};
@@ -75,11 +74,6 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub(crate) fn record_sent(&self, tenant: &Arc<str>, byte_count: u64, now: Timestamp) {
-        self.counters.sent_bytes.inc_by(byte_count);
-        self.usage.record_sent(tenant, byte_count, now);
-    }
-
     pub(crate) fn record_probe(&self, purpose: Purpose, hit_count: usize, miss_count: usize) {
         let (hits, misses) = match purpose {
             Purpose::Restore => (&self.counters.probe_hits, &self.counters.probe_misses),

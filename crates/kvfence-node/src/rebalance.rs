@@ -59,6 +59,8 @@ pub struct Progress {
     pub incoming_count: u64,
     /// Whether the node still waits for the blocks that it has owned since its join.
     pub is_filling: bool,
+    /// Whether the node has weight 0.
+    pub is_draining: bool,
     /// Whether the node has weight 0, and staying in the ring would save no more blocks.
     pub is_drained: bool,
 }
@@ -115,9 +117,7 @@ impl Rebalancer {
             self.outgoing.lock().install_plan(plan, now);
             self.incoming.lock().follow_ring(ring, own_index, now);
         }
-        while let Some(handles) = { self.outgoing.lock().take_due_removals(now) } {
-            handles.into_iter().for_each(|handle| _ = self.store.remove_block(handle));
-        }
+        while self.outgoing.lock().remove_due_blocks(&self.store, now) {}
         let announcements = self.outgoing.lock().start_announcements(now);
         let pulls = self.incoming.lock().start_pulls(now);
         let announcements =
@@ -131,7 +131,8 @@ impl Rebalancer {
         self.incoming.lock().handle_announcement(sender, block_count);
     }
 
-    /// Answers `MoveRequest::List`, or returns `None` until `receiver` is in the ring. The caller checks the lease.
+    /// Answers `MoveRequest::List`, or returns `None` until `receiver` is in the ring and, if blocks wait for it, has
+    /// answered an announcement. The caller checks the lease.
     pub fn create_offer(&self, receiver: Epoch, receipt: Option<Receipt>, now: Timestamp) -> Option<Offer> {
         let last_purge = self.purges.lock().get_last_position();
         self.outgoing.lock().create_offer(&self.store, receiver, receipt, last_purge, now)
@@ -144,6 +145,7 @@ impl Rebalancer {
             outgoing_count: outgoing.count_pending_blocks(),
             incoming_count: incoming.count_pending_blocks(),
             is_filling: incoming.is_filling(now),
+            is_draining: outgoing.is_draining(),
             is_drained: outgoing.is_drained(now),
         }
     }

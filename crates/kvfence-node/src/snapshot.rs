@@ -74,9 +74,9 @@ fn has_huge_pages() -> bool {
 }
 
 fn collect_tenants(node: &Node, claims: &Claims, load: Load) -> Vec<TenantStatus> {
-    let (queued_bytes, sent_bytes) =
-        (BTreeMap::from_iter(load.tenant_queued_bytes), node.state.metrics.usage.list_sent_bytes());
-    let tenants = node.state.get_store().into_iter().flat_map(|store| store.list_tenants());
+    let Some(store) = node.state.get_store() else { return Vec::new() };
+    let queued_bytes = BTreeMap::from_iter(load.tenant_queued_bytes);
+    let tenants = store.list_tenants().into_iter();
     let tenants =
         tenants.filter(|(name, _)| claims.permits(name, Rights::Read)).map(|(name, usage)| TenantStatus {
             name: name.to_string(),
@@ -84,7 +84,7 @@ fn collect_tenants(node: &Node, claims: &Claims, load: Load) -> Vec<TenantStatus
             used_bytes: (usage.committed_bytes + usage.reserved_bytes) as u64,
             quota_bytes: node.state.store_context.get_quota(&name),
             max_age_seconds: node.state.store_context.get_max_age(&name).map(|age| age.as_secs_f64()),
-            sent_bytes: sent_bytes.get(&name).copied().unwrap_or(0),
+            sent_bytes: store.get_sent_bytes(&name),
             queued_bytes: queued_bytes.get(&Some(name)).copied().unwrap_or(0),
         });
     let mut tenants: Vec<_> = tenants.collect();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use kvfence_client::{Identity, KeyChain, Operation};
-use kvfence_simulation::{Fault, HostId, Settings, Workload, World};
+use kvfence_simulation::{Fault, HostId, Link, Settings, Workload, World};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -137,4 +137,25 @@ fn blocks_confirmed_before_or_during_a_change_are_readable_after_it() {
         let failure_count = history.stores.iter().filter(|(_, keys)| keys.is_empty()).count();
         assert!(failure_count < history.stores.len() / 20, "{failure_count} stores failed");
     }
+}
+
+/// A known issue: a ring does not say which of its members are still being filled.
+#[test]
+#[should_panic(expected = "the new client misses")]
+fn client_that_starts_during_a_join_asks_the_previous_owner() {
+    let History { mut cluster, identity, writer_group, .. } = History::new(0);
+    let (world, keys) = (&mut cluster.world, identity.derive_keys(&[1; 8000]).unwrap());
+    assert_eq!(world.run_call(writer_group, Operation::Store, keys.clone()).successful_blocks, keys.len());
+    for &host in &cluster.hosts {
+        world.inject_fault(Fault::SetLink(host, Link::from_gigabits(0.001)));
+    }
+    world.inject_fault(Fault::AddNode("cache-4".into()));
+    world.run_until(10 * SECOND, World::has_converged).unwrap();
+    let groups = [writer_group, add_idle_client(world)];
+    // The deepest blocks move last.
+    let keys = keys.slice(7600..);
+    let [old_count, new_count] =
+        groups.map(|group| world.run_call(group, Operation::Lookup, keys.clone()).successful_blocks);
+    assert_eq!(old_count, keys.len(), "the old client misses");
+    assert_eq!(new_count, keys.len(), "the new client misses");
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kvfence_client::{Client, Outcome, Reason, Status};
-use kvfence_core::message::{Admission, Rejection, Reply, Request};
+use kvfence_core::message::{Admission, Purpose, Rejection, Reply, Request};
 
 use crate::mock::*;
 
@@ -133,4 +133,32 @@ fn breaker_opens_although_each_get_ends_before_the_stall_timeout() {
         wait_until(|| client.get_metrics().get(series) == Some(&1));
         assert_eq!(count_blocks_of(&restore_blocks(&client, 1), &healthy), 1);
     }
+}
+
+#[test]
+fn rejected_probe_of_an_earlier_keys_owner_leaves_a_miss() {
+    let keys = create_keys(BLOCK_COUNT);
+    let present_keys: Vec<_> = keys.keys().chunks(8).flat_map(|run| &run[..7]).copied().collect();
+    let holder = MockNode::start(move |request| match request {
+        Request::Probe { batch, .. } => {
+            serve_probe(batch, Duration::ZERO, |key| present_keys.contains(key).then(|| create_commit(key)))
+        }
+        request => serve_misses(request),
+    });
+    let other = MockNode::start(|request| match request {
+        Request::Probe { purpose: Purpose::Recheck, .. } => vec![Reply::Rejected(Rejection::Expired)],
+        request => serve_misses(request),
+    });
+    holder.offer_nodes(&[(&holder, 1), (&other, 1)]);
+    other.offer_nodes(&[(&holder, 1), (&other, 1)]);
+    let client = holder.connect_with(LONG_TIMEOUT);
+    for index in (7..144).step_by(8) {
+        let outcome =
+            client.restore(&keys.slice(index..=index), &mut [0; BLOCK_BYTES], LONG_TIMEOUT).unwrap();
+        assert_eq!(outcome.blocks[0].reason, Reason::NotFound);
+    }
+    assert!(
+        other.count_requests(|request| matches!(request, Request::Probe { purpose: Purpose::Recheck, .. }))
+            > 0
+    );
 }

@@ -5,7 +5,8 @@
 //! counts and lets the model observe reuse at ages that the cache does not reach.
 //!
 //! No history predicts that a model version is replaced. So each block is also in the LRU queue of its
-//! version, and a version that has been idle for longer than the tenant's next victim goes in its place.
+//! version. A version goes in place of the tenant's next victim if it has been idle for longer than that block,
+//! and for much longer than between its own earlier uses.
 //!
 //! A quota evicts among one tenant's blocks. Each tenant has its own queues for that, and from its first such
 //! eviction its own model. The blocks' entries and the ghosts exist only once.
@@ -345,7 +346,7 @@ impl<V> HitDensityPolicy<V> {
         Some(if is_resident { [Some(deepest_id); FAMILY_COUNT] } else { std::array::from_fn(find_front) })
     }
 
-    /// Returns the least recently used block of a version that has the tenant of block `id`, and has been
+    /// Returns the least recently used block of an abandoned version that has the tenant of block `id`, and has been
     /// idle for longer than that block.
     fn find_block_of_idle_version(&self, id: BlockId) -> Option<BlockId> {
         let (queues, (entry, _)) = self.queues.get(id)?;

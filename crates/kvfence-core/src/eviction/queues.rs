@@ -2,7 +2,7 @@
 
 use hashbrown::HashTable;
 
-use super::{BlockId, mix_id};
+use super::{BlockId, SHARD_COUNT, mix_id};
 
 const NO_SLOT: u32 = u32::MAX;
 /// [`Queues::find_successor`] samples this many blocks, and then follows at most this many links.
@@ -34,10 +34,15 @@ impl<E, V, const N: usize> Slot<E, V, N> {
     }
 }
 
+/// Uses bits of the hash that [`HashTable`] does not.
+fn find_shard(id: BlockId) -> usize {
+    (mix_id(id) >> 32) as usize % SHARD_COUNT
+}
+
 /// `N` families of numbered queues. A block is in one queue of each family, and has the policy's `E` and the caller's `V`.
 #[derive(Debug)]
 pub(super) struct Queues<E, V, const N: usize> {
-    slot_indexes: HashTable<u32>,
+    slot_indexes: Vec<HashTable<u32>>,
     /// Has no gaps, so that it can be sampled.
     slots: Vec<Slot<E, V, N>>,
     /// The front and back slot of each queue.
@@ -46,7 +51,11 @@ pub(super) struct Queues<E, V, const N: usize> {
 
 impl<E, V, const N: usize> Default for Queues<E, V, N> {
     fn default() -> Self {
-        Self { slot_indexes: HashTable::new(), slots: Vec::new(), ends: std::array::from_fn(|_| Vec::new()) }
+        Self {
+            slot_indexes: vec![HashTable::new(); SHARD_COUNT],
+            slots: Vec::new(),
+            ends: std::array::from_fn(|_| Vec::new()),
+        }
     }
 }
 
@@ -115,7 +124,8 @@ impl<E, V, const N: usize> Queues<E, V, N> {
         let links = [Link { previous: NO_SLOT, next: NO_SLOT, queue_index: 0 }; N];
         self.slots.push(Slot { id, links, entry, value });
         let slots = &self.slots;
-        self.slot_indexes.insert_unique(mix_id(id), slot_index, |&index| mix_id(slots[index as usize].id));
+        self.slot_indexes[find_shard(id)]
+            .insert_unique(mix_id(id), slot_index, |&index| mix_id(slots[index as usize].id));
         (0..N)
             .for_each(|family| self.link_slot(family, slot_index, queue_indexes[family], successors[family]));
     }
@@ -138,26 +148,31 @@ impl<E, V, const N: usize> Queues<E, V, N> {
 
     /// Removes `id` and returns its queue indexes, entry and value.
     pub fn remove(&mut self, id: BlockId) -> Option<([usize; N], (E, V))> {
-        let entry = self.slot_indexes.find_entry(mix_id(id), |&index| self.slots[index as usize].id == id);
+        let shard = &mut self.slot_indexes[find_shard(id)];
+        let entry = shard.find_entry(mix_id(id), |&index| self.slots[index as usize].id == id);
         let (slot_index, _) = entry.ok()?.remove();
+        if shard.len() < shard.capacity() / 4 {
+            shard.shrink_to(shard.len() * 2, |&index| mix_id(self.slots[index as usize].id));
+        }
         (0..N).for_each(|family| self.unlink_slot(family, slot_index));
         let slot = self.slots.swap_remove(slot_index as usize);
         if let Some(moved) = self.slots.get(slot_index as usize) {
-            let entry =
-                self.slot_indexes.find_mut(mix_id(moved.id), |&index| index as usize == self.slots.len());
+            let entry = self.slot_indexes[find_shard(moved.id)]
+                .find_mut(mix_id(moved.id), |&index| index as usize == self.slots.len());
             *entry.expect("each slot has an index entry") = slot_index;
             (0..N).for_each(|family| self.link_neighbors(family, slot_index, slot_index, slot_index));
         }
         // Larger blocks can replace many small ones.
         if self.slots.len() < self.slots.capacity() / 4 {
             self.slots.shrink_to(self.slots.len() * 2);
-            self.slot_indexes.shrink_to(self.slots.len() * 2, |&index| mix_id(self.slots[index as usize].id));
         }
         Some((slot.get_queue_indexes(), (slot.entry, slot.value)))
     }
 
     fn find_slot(&self, id: BlockId) -> Option<u32> {
-        self.slot_indexes.find(mix_id(id), |&index| self.slots[index as usize].id == id).copied()
+        self.slot_indexes[find_shard(id)]
+            .find(mix_id(id), |&index| self.slots[index as usize].id == id)
+            .copied()
     }
 
     fn link_slot(&mut self, family: usize, slot_index: u32, queue_index: usize, successor: Option<u32>) {

@@ -1,46 +1,48 @@
 //! etcd as the membership store. The driver uses transactions only: no etcd leases and no watches.
 
 mod compaction;
+mod connector;
 mod continuity;
 mod key_space;
 mod options;
 mod session;
+mod standby;
 mod wire;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use kvfence_core::membership::records::GENERATION_KEY;
 use kvfence_core::membership::store::{HistoryId, Selector, Transaction, TransactionResult};
-use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tonic::metadata::AsciiMetadataValue;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Channel;
 
 use self::compaction::{COMPACTION_INTERVAL_REVISIONS, compact_history};
+use self::connector::Connector;
 use self::continuity::Continuity;
 use self::key_space::KeySpace;
 pub use self::options::{CompactionMode, EtcdOptions};
-use self::session::{MemberConnection, Session, describe_status, is_request_error};
+use self::session::{Session, describe_status, is_request_error};
 use self::wire::{KeyRange, TXN_METHOD};
 
-/// etcd checks passwords with bcrypt, which is slow when many nodes start together.
-const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node repeats the warning about skipped compaction after this many failures.
 const COMPACTION_WARNING_INTERVAL: u64 = 64;
 
 pub(crate) struct EtcdClient {
-    addresses: Vec<String>,
-    options: EtcdOptions,
+    connector: Arc<Connector>,
     key_space: KeySpace,
     request_timeout: Duration,
-    /// The index in `addresses` of the member that was selected last.
-    selected_index: Option<usize>,
-    /// The connection to that member, unless its last call failed.
+    /// The socket address of the member that was selected last.
+    selected_target: Option<SocketAddr>,
+    /// The connection to that member, unless it failed to answer its last call.
     channel: Option<Channel>,
+    /// Whether that connection has had no result yet.
+    is_reconnected: bool,
     /// `Some(None)` if etcd needs no token, and `None` before authentication.
     token: Option<Option<AsciiMetadataValue>>,
     continuity: Continuity,
@@ -60,13 +62,15 @@ impl EtcdClient {
         }
         options.read_credentials()?;
         let key_space = KeySpace::for_cluster(&options.etcd_prefix, cluster_name);
+        let (addresses, options, probe) = (addresses.to_vec(), options.clone(), build_probe(&key_space));
+        let connector = Arc::new(Connector { addresses, options, probe, request_timeout });
         Ok(Self {
-            addresses: addresses.to_vec(),
-            options: options.clone(),
-            continuity: Continuity::new(build_probe(&key_space), request_timeout),
+            continuity: Continuity::new(connector.clone()),
+            connector,
             key_space,
             request_timeout,
-            selected_index: None,
+            selected_target: None,
+            is_reconnected: true,
             channel: None,
             token: None,
             compaction_failure_count: Arc::default(),
@@ -74,24 +78,23 @@ impl EtcdClient {
     }
 
     pub async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
-        let is_reconnected = self.channel.is_none();
         let session = self.open_session().await?;
-        self.continuity.collect_channels();
+        self.continuity.standby_connections.collect_channels();
         let call = session.call(TXN_METHOD, self.key_space.encode_transaction(transaction));
         let response = timeout(self.request_timeout, call).await.ok();
         let response =
             response.with_context(|| format!("etcd did not answer within {:?}", self.request_timeout))?;
         let response = response.inspect_err(|status| {
             if is_request_error(status) {
-                self.token = None;
+                // The member works. A new selection could return to one that does not.
+                (self.token, self.channel) = (None, Some(session.channel.clone()));
             }
         });
         let result = self.key_space.decode_result(response.map_err(describe_status)?)?;
         if result.succeeded && !transaction.writes.is_empty() {
             self.start_compaction(&session, result.revision);
         }
-        self.continuity.record_result(&session, is_reconnected).await;
-        self.refresh_standby_connections();
+        self.continuity.record_result(&session, std::mem::take(&mut self.is_reconnected)).await;
         self.channel = Some(session.channel);
         Ok(result)
     }
@@ -104,33 +107,12 @@ impl EtcdClient {
         self.compaction_failure_count.load(Ordering::Relaxed)
     }
 
-    /// Runs only after a result, so that the standby connections stay idle during an outage.
-    fn refresh_standby_connections(&mut self) {
-        for (index, address) in self.addresses.iter().enumerate() {
-            if self.continuity.is_refresh_due(index) {
-                self.continuity.start_refresh(index, self.load_endpoint(address));
-            }
-        }
+    pub fn is_history_unproven(&self) -> bool {
+        self.continuity.is_history_unproven()
     }
 
-    /// Runs `read` on another thread, so that a slow file system does not stop the membership thread.
-    fn read_files<T, F>(&self, read: F) -> impl Future<Output = Result<T>> + use<T, F>
-    where
-        T: Send + 'static,
-        F: FnOnce(&EtcdOptions) -> Result<T> + Send + 'static,
-    {
-        let (options, request_timeout) = (self.options.clone(), self.request_timeout);
-        async move {
-            let result = timeout(request_timeout, spawn_blocking(move || read(&options))).await.ok();
-            result.with_context(|| {
-                format!("cannot read the etcd credential files within {request_timeout:?}")
-            })??
-        }
-    }
-
-    fn load_endpoint(&self, address: &str) -> impl Future<Output = Result<Endpoint>> + use<> {
-        let address = address.to_owned();
-        self.read_files(move |options| options.create_endpoint(&address))
+    pub fn commit_history_id(&mut self) {
+        self.continuity.commit_history_id();
     }
 
     /// Takes the connection out of `self`, so that any failure leads to a new selection.
@@ -141,48 +123,21 @@ impl EtcdClient {
         };
         let mut session = Session { channel, token: self.token.clone().flatten() };
         if self.token.is_none() {
-            if let Some(credentials) = self.read_files(EtcdOptions::read_credentials).await? {
-                let token = timeout(AUTHENTICATION_TIMEOUT, session.fetch_token(credentials)).await;
-                session.token = token.context("etcd did not answer the authentication request")??;
-            }
+            self.connector.authenticate_session(&mut session).await?;
             self.token = Some(session.token.clone());
         }
         Ok(session)
     }
 
-    /// Returns the first member that answers a local read while it has a leader. Trying members in
-    /// sequence would spend a whole timeout on a paused one.
     async fn select_member(&mut self) -> Result<Channel> {
-        let probe = build_probe(&self.key_space);
-        let mut attempts = JoinSet::new();
-        for (index, address) in self.addresses.iter().enumerate() {
-            let (endpoint, probe) = (self.load_endpoint(address), probe.clone());
-            // The member that failed may answer local reads and still be unable to commit.
-            let is_delayed = self.selected_index == Some(index) && self.addresses.len() > 1;
-            let delay = if is_delayed { self.request_timeout / 8 } else { Duration::ZERO };
-            let attempt = timeout(self.request_timeout, async move {
-                sleep(delay).await;
-                MemberConnection::open(endpoint.await?, probe).await.map(|connection| connection.channel)
-            });
-            attempts.spawn(async move { (index, attempt.await.context("no answer").flatten()) });
-        }
-        let mut causes = Vec::new();
-        while let Some(attempt) = attempts.join_next().await {
-            match attempt? {
-                (index, Ok(channel)) => {
-                    self.selected_index = Some(index);
-                    return Ok(channel);
-                }
-                (index, Err(error)) => {
-                    causes.push(format!("{}: {}", self.addresses[index], error.root_cause()))
-                }
-            }
-        }
-        bail!("no etcd member is available ({})", causes.join("; "))
+        let member_count = self.continuity.standby_connections.get_member_count();
+        let connection = self.connector.select_member(self.selected_target, member_count).await?;
+        (self.selected_target, self.is_reconnected) = (Some(connection.target), true);
+        Ok(connection.channel)
     }
 
     fn start_compaction(&mut self, session: &Session, revision: u64) {
-        let mode = self.options.etcd_compaction;
+        let mode = self.connector.options.etcd_compaction;
         let is_due = revision > COMPACTION_INTERVAL_REVISIONS
             && revision.is_multiple_of(COMPACTION_INTERVAL_REVISIONS);
         if mode == CompactionMode::Never || !is_due {

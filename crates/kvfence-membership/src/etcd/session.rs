@@ -2,11 +2,14 @@
 
 use std::future::ready;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use hyper_util::rt::TokioIo;
 use prost::Message;
+use socket2::{SockRef, TcpKeepalive};
 use tokio_util::io::InspectReader;
 use tonic::client::Grpc;
 use tonic::metadata::AsciiMetadataValue;
@@ -18,6 +21,12 @@ use super::wire::{AUTHENTICATE_METHOD, AuthenticateRequest, AuthenticateResponse
 
 /// Above the member list of the largest ring with the longest names.
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
+/// Keeps an idle connection in the tables of firewalls, and lets it outlast a partition of an hour. Linux permits
+/// no more probes.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(30))
+    .with_interval(Duration::from_secs(30))
+    .with_retries(127);
 
 #[derive(Clone)]
 pub struct Session {
@@ -43,11 +52,11 @@ impl Session {
         Ok(client.unary(request, path, ProstCodec::default()).await?.into_inner())
     }
 
-    /// Returns a token, which every member accepts, or `None` if etcd has authentication disabled.
+    /// Returns a token, or `None` if etcd has authentication disabled. Each member expires a token separately.
     pub async fn fetch_token(&self, credentials: AuthenticateRequest) -> Result<Option<AsciiMetadataValue>> {
         match self.call::<AuthenticateResponse>(AUTHENTICATE_METHOD, credentials).await {
             Ok(response) => Ok(Some(response.token.parse()?)),
-            Err(status) if status.code() == Code::FailedPrecondition => Ok(None),
+            Err(status) if status.message().contains("authentication is not enabled") => Ok(None),
             Err(status) => Err(describe_status(status)),
         }
     }
@@ -55,17 +64,19 @@ impl Session {
 
 /// A channel that fails once its TCP connection ends. By default a channel reconnects silently, which
 /// would hide a restart of etcd from the protocol.
+#[derive(Clone)]
 pub struct MemberConnection {
     pub channel: Channel,
+    pub target: SocketAddr,
     /// Owned by the stream, which the HTTP/2 task drops when the connection ends.
     stream_guard: Weak<()>,
 }
 
 impl MemberConnection {
     /// Connects, and checks that the member answers `probe`.
-    pub async fn open(endpoint: Endpoint, probe: KeyRange) -> Result<Self> {
-        let authority = endpoint.uri().authority().context("the etcd address has no host")?;
-        let stream = kvfence_net::connect_stream(authority.as_str()).await?;
+    pub async fn open(endpoint: Endpoint, target: SocketAddr, probe: KeyRange) -> Result<Self> {
+        let stream = kvfence_net::connect_stream(&target.to_string()).await?;
+        SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
         let guard = Arc::new(());
         let stream_guard = Arc::downgrade(&guard);
         let mut stream =
@@ -75,7 +86,7 @@ impl MemberConnection {
         });
         let channel = endpoint.connect_with_connector(connector).await?;
         probe_member(channel.clone(), probe).await?;
-        Ok(Self { channel, stream_guard })
+        Ok(Self { channel, target, stream_guard })
     }
 
     /// Whether the connection has not ended. This sends nothing.
@@ -98,6 +109,7 @@ pub async fn probe_member(channel: Channel, range: KeyRange) -> Result<()> {
 pub fn is_request_error(status: &Status) -> bool {
     matches!(status.code(), Code::InvalidArgument | Code::Unauthenticated | Code::PermissionDenied)
         || status.message().contains("auth store")
+        || status.message().contains("auth: revision in header is old")
 }
 
 pub fn describe_status(status: Status) -> anyhow::Error {

@@ -5,6 +5,7 @@ use prost::{Message, Oneof};
 pub const RANGE_METHOD: &str = "/etcdserverpb.KV/Range";
 pub const TXN_METHOD: &str = "/etcdserverpb.KV/Txn";
 pub const COMPACT_METHOD: &str = "/etcdserverpb.KV/Compact";
+pub const MEMBER_LIST_METHOD: &str = "/etcdserverpb.Cluster/MemberList";
 pub const AUTHENTICATE_METHOD: &str = "/etcdserverpb.Auth/Authenticate";
 
 /// Values of [`Compare::target`].
@@ -13,6 +14,8 @@ pub const TARGET_VALUE: i32 = 3;
 
 #[derive(Clone, PartialEq, Message)]
 pub struct ResponseHeader {
+    #[prost(uint64, tag = "2")]
+    pub member_id: u64,
     #[prost(int64, tag = "3")]
     pub revision: i64,
 }
@@ -132,4 +135,18 @@ pub struct AuthenticateRequest {
 pub struct AuthenticateResponse {
     #[prost(string, tag = "2")]
     pub token: String,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Member {
+    #[prost(bool, tag = "5")]
+    pub is_learner: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct MemberListResponse {
+    #[prost(message, optional, tag = "1")]
+    pub header: Option<ResponseHeader>,
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<Member>,
 }

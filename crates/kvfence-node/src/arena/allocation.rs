@@ -91,8 +91,13 @@ impl Allocation {
 
     /// Records that every byte has been written, and erases the padding after the last one.
     pub fn finish_writing(&mut self) {
+        self.erase_stale_bytes(self.byte_count());
+    }
+
+    /// Erases what a previous owner has left behind the first `written_bytes`.
+    pub fn erase_stale_bytes(&mut self, written_bytes: usize) {
         if std::mem::take(&mut self.has_stale_bytes) {
-            self.erase_from(self.byte_count());
+            self.erase_from(written_bytes);
         }
     }
 

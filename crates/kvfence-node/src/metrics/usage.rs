@@ -1,4 +1,4 @@
-//! Counts by tenant and by model version, in tables of bounded size.
+//! Counts by tenant and by model version, in a table of bounded size.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::status::PrefixStatus;
 
-/// The most rows of each table. Further names are counted under [`OVERFLOW_LABEL`].
+/// The most rows of the table. Further names are counted under [`OVERFLOW_LABEL`].
 pub(crate) const MAX_ROW_COUNT: usize = 256;
 /// The most rows of one tenant in the table of prefixes, so that it cannot displace the others.
 const MAX_TENANT_ROW_COUNT: usize = 16;
@@ -49,7 +49,6 @@ impl<K: Ord, V: Default> Table<K, V> {
 #[derive(Default)]
 pub(crate) struct UsageTable {
     prefixes: Mutex<Table<PrefixKey, PrefixStatus>>,
-    sent_bytes: Mutex<Table<Arc<str>, u64>>,
 }
 
 impl UsageTable {
@@ -87,12 +86,6 @@ impl UsageTable {
         row.host_cache_blocks = row.host_cache_blocks.wrapping_add(host_cache_blocks);
     }
 
-    pub(crate) fn record_sent(&self, tenant: &Arc<str>, byte_count: u64, now: Timestamp) {
-        *self.sent_bytes.lock().get_row(tenant.clone(), now, |table, tenant| {
-            if table.0.len() < MAX_ROW_COUNT { tenant } else { OVERFLOW_LABEL.into() }
-        }) += byte_count;
-    }
-
     pub(crate) fn list_prefixes(&self) -> Vec<PrefixStatus> {
         let table = self.prefixes.lock();
         let rows = table.0.iter().map(|((tenant, model_version), (row, _))| PrefixStatus {
@@ -101,14 +94,5 @@ impl UsageTable {
             ..*row
         });
         rows.collect()
-    }
-
-    pub(crate) fn list_sent_bytes(&self) -> BTreeMap<Arc<str>, u64> {
-        self.sent_bytes
-            .lock()
-            .0
-            .iter()
-            .map(|(tenant, &(byte_count, _))| (tenant.clone(), byte_count))
-            .collect()
     }
 }

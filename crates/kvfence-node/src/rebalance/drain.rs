@@ -43,11 +43,15 @@ impl Drain {
         progress: Progress,
         now: Timestamp,
     ) -> Option<DrainEnd> {
-        let Some(grant) = grant else { return Some(DrainEnd::NoLease) };
+        if progress.is_drained {
+            return Some(DrainEnd::Complete);
+        }
+        let Some(grant) = grant else {
+            // While the epoch lasts, the lease returns with the membership store.
+            return (!progress.is_draining || now >= self.deadline).then_some(DrainEnd::NoLease);
+        };
         if !ring.members.iter().any(|member| member.epoch == grant.epoch && member.weight == 0) {
             (now >= self.mark_deadline).then_some(DrainEnd::NotMarked)
-        } else if progress.is_drained {
-            Some(DrainEnd::Complete)
         } else {
             (now >= self.deadline).then_some(DrainEnd::TimedOut)
         }

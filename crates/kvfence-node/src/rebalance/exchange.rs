@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvfence_core::frame::FrameError;
 use kvfence_core::lease::Lease;
 use kvfence_core::message::moves::{MoveRequest, Receipt};
 use kvfence_core::message::{Rejection, Reply, Request};
@@ -112,8 +113,11 @@ impl Exchange {
     /// Handles the message of a frame. Request id 0 marks one that answers no request.
     pub fn handle_reply(&mut self, request_id: u64, reply: Reply) {
         let outcome = match (&mut self.state, reply) {
-            // The other node could not decode the request, and closes the connection.
-            (_, Reply::Rejected(Rejection::Invalid(_))) if request_id == 0 => Outcome::Unsupported,
+            // The other node closes the connection. Only an intact frame can have a malformed message.
+            (_, Reply::Rejected(Rejection::Invalid(cause))) if request_id == 0 => {
+                let is_unknown_request = cause.starts_with(&FrameError::Malformed(String::new()).to_string());
+                if is_unknown_request { Outcome::Unsupported } else { Outcome::Failed }
+            }
             _ if request_id == 0 => return,
             (_, Reply::Rejected(Rejection::Expired)) | (State::Waiting(_), Reply::Offer(None)) => {
                 Outcome::Postponed
@@ -160,8 +164,7 @@ impl Exchange {
         if self.is_pull {
             self.rebalancer.incoming.lock().finish_pull(self.peer.epoch, outcome, now);
         } else {
-            let is_unsupported = matches!(outcome, Outcome::Unsupported);
-            self.rebalancer.outgoing.lock().finish_announcement(self.peer.epoch, is_unsupported);
+            self.rebalancer.outgoing.lock().finish_announcement(self.peer.epoch, outcome);
         }
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use kvfence_core::acceptance::LeaseEvidence;
 use kvfence_core::lease::{Lease, LeaseGrant};
-use kvfence_core::message::moves::{Offer, Receipt};
-use kvfence_core::message::{Admission, Batch, Commit, CommitOutcome, Reply};
+use kvfence_core::message::moves::{Offer, OfferedBlock, Receipt};
+use kvfence_core::message::{Admission, Batch, Commit, CommitOutcome, Purpose, Refusal, Reply};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 
@@ -45,6 +45,8 @@ pub(super) struct Fetch {
     is_awaiting_admission: bool,
     /// Whether the sender had no time for a block, so that the offer must be repeated.
     is_incomplete: bool,
+    /// Whether a block has a put in progress here. That may be aborted, so the offer must be repeated.
+    has_open_put: bool,
 }
 
 impl Fetch {
@@ -58,6 +60,7 @@ impl Fetch {
             get_sent_at: Timestamp::ZERO,
             is_awaiting_admission: false,
             is_incomplete: false,
+            has_open_put: false,
         }
     }
 
@@ -87,7 +90,12 @@ impl Fetch {
                     Some(rebalancer.store.reserve_moved(name, block.metadata, self.listed_at, now))
                 }
             };
-            self.is_held.push(matches!(result, Some(Err(NotReserved::AlreadyPresent))));
+            let is_present = matches!(result, Some(Err(NotReserved::AlreadyPresent)));
+            if is_present {
+                retain_copy(rebalancer, block, now)?;
+            }
+            self.is_held.push(is_present);
+            self.has_open_put |= matches!(result, Some(Err(NotReserved::InProgress)));
             let Some(Ok(reservation)) = result else { continue };
             let batch = batch.get_or_insert_with(|| Batch {
                 epoch: self.sender,
@@ -99,6 +107,9 @@ impl Fetch {
             let get_index = batch.keys.len() as u32;
             self.requested.push_back(RequestedBlock { get_index, offer_index, reservation, header: None });
             batch.keys.push(block.key);
+        }
+        if batch.is_none() && self.has_open_put {
+            return Err(Outcome::Postponed);
         }
         (self.get_sent_at, self.is_awaiting_admission) = (now, true);
         Ok(batch)
@@ -171,6 +182,11 @@ impl Fetch {
         // The checksum is the writer's, and is bound to the key that this node reserved.
         let outcome = reservation.commit(commit.checksum, now);
         rebalancer.counters.received_blocks.inc_by((outcome == CommitOutcome::Committed).into());
+        if outcome == CommitOutcome::Refused(Refusal::ChecksumMismatch)
+            && rebalancer.incoming.lock().record_damage(self.sender, commit.id)
+        {
+            return Err(Outcome::Failed);
+        }
         self.is_held[offer_index] = !matches!(outcome, CommitOutcome::Refused(_));
         Ok(())
     }
@@ -178,6 +194,14 @@ impl Fetch {
     pub(super) fn take_receipt(&mut self) -> Receipt {
         Receipt { offer_id: self.offer.id, is_held: std::mem::take(&mut self.is_held) }
     }
+}
+
+/// Keeps this node's own moves from removing its copy of `block`. It fails if one just did.
+fn retain_copy(rebalancer: &Rebalancer, block: &OfferedBlock, now: Timestamp) -> Result<(), Outcome> {
+    let mut outgoing = rebalancer.outgoing.lock();
+    let commit = rebalancer.store.probe(&block.namespace, &block.key, Purpose::Recheck, now);
+    outgoing.retain_commit(commit.ok_or(Outcome::Postponed)?.id);
+    Ok(())
 }
 
 fn is_full(batch: &Batch) -> bool {

@@ -1,9 +1,10 @@
 //! The receiver's side: which members to pull from, and whether a new member has its blocks.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvfence_core::message::CommitId;
 use kvfence_core::message::moves::Receipt;
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
@@ -36,6 +37,8 @@ struct Source {
     is_announced: bool,
     /// Whether the member was in the ring at this node's join, and has not yet run out of blocks.
     is_initial: bool,
+    /// The member's commits that have arrived with a wrong checksum.
+    damaged_commits: HashSet<CommitId>,
 }
 
 impl Source {
@@ -49,6 +52,7 @@ impl Source {
             is_running: false,
             is_announced: false,
             is_initial,
+            damaged_commits: HashSet::new(),
         }
     }
 
@@ -140,6 +144,11 @@ impl Incoming {
         if block_count > 0 {
             self.extend_sample();
         }
+    }
+
+    /// Returns whether to read the commit again. A second failure suggests damage in the memory of `sender`.
+    pub(super) fn record_damage(&mut self, sender: Epoch, commit_id: CommitId) -> bool {
+        self.find_index(sender).is_some_and(|index| self.sources[index].damaged_commits.insert(commit_id))
     }
 
     pub(super) fn finish_pull(&mut self, sender: Epoch, outcome: Outcome, now: Timestamp) {

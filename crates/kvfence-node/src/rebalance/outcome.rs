@@ -7,7 +7,8 @@ pub(super) enum Outcome {
     Complete,
     /// The sender may have more blocks, and does not have the receipt yet.
     Yielded(Receipt),
-    /// The sender is busy, or one node has yet to read the other's ring or purge.
+    /// The sender is busy or has yet to reach the receiver, a put is in progress, or one node has yet to read the
+    /// other's ring or purge.
     Postponed,
     /// The other node runs a release without moves.
     Unsupported,

@@ -3,19 +3,24 @@
 //! A ring change moves the blocks that a new member owns, or all blocks of a draining node. A later commit of a
 //! block that this node does not own comes from a client with an older ring, or from one that avoids the owner.
 //! Such a block is copied, and the local copy is left to eviction, because that client may still read it here.
-//! If its owner is lost, it is copied to the next one.
+//! If its owner drains or is lost, it is copied to the next one.
+//!
+//! Blocks are offered only to a member that this node has reached at its address. A copy is removed only while the
+//! member that confirmed it is its owner, and never if this node has meanwhile confirmed it to another member.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::membership::PurgePosition;
+use kvfence_core::message::CommitId;
 use kvfence_core::message::moves::{Offer, OfferedBlock, Receipt};
 use kvfence_core::placement::Placement;
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use super::MoveCounters;
+use super::outcome::Outcome;
 use super::plan::{Entry, Plan};
 use crate::store::{BlockHandle, BlockStore};
 
@@ -48,6 +53,8 @@ struct Destination {
     next_announcement_at: Timestamp,
     /// Whether the member runs a release without moves.
     is_unsupported: bool,
+    /// Whether the member has answered an announcement. Its pulls do not show that readers can connect to it.
+    is_reachable: bool,
 }
 
 impl Destination {
@@ -64,8 +71,10 @@ pub(super) struct Outgoing {
     placement: Placement,
     /// One for each member of `ring`.
     destinations: Vec<Destination>,
-    /// The moved blocks, each with the end of its grace period.
-    removals: VecDeque<(Timestamp, BlockHandle)>,
+    /// The moved blocks, each with the end of its grace period and the member that confirmed it.
+    removals: VecDeque<(Timestamp, Epoch, BlockHandle)>,
+    /// The commits that this node has confirmed to a sender while it had moves of its own in progress.
+    retained_commits: HashSet<CommitId>,
     /// When this node saw its weight of 0, and the end of the last grace period that the drain waits for.
     marked_at: Timestamp,
     grace_end: Timestamp,
@@ -82,6 +91,7 @@ impl Outgoing {
             placement: Placement::default(),
             destinations: Vec::new(),
             removals: VecDeque::new(),
+            retained_commits: HashSet::new(),
             marked_at: Timestamp::ZERO,
             grace_end: Timestamp::ZERO,
             last_offer_id: 0,
@@ -89,7 +99,7 @@ impl Outgoing {
         }
     }
 
-    fn is_draining(&self) -> bool {
+    pub(super) fn is_draining(&self) -> bool {
         self.ring.members.get(self.own_index).is_some_and(|member| member.weight == 0)
     }
 
@@ -118,8 +128,9 @@ impl Outgoing {
             };
             (is_affected && index != own_index && member.weight > 0).then(VecDeque::new)
         });
-        let is_lost =
-            |(_, member): &(usize, &Member)| member.weight > 0 && !ring.contains_epoch(&member.epoch);
+        let owners: HashSet<_> =
+            ring.members.iter().filter(|member| member.weight > 0).map(|member| member.epoch).collect();
+        let is_lost = |(_, member): &(usize, &Member)| member.weight > 0 && !owners.contains(&member.epoch);
         Some(Plan {
             ring: ring.clone(),
             own_index,
@@ -140,8 +151,9 @@ impl Outgoing {
             let known = previous.remove(&member.epoch).filter(|_| member.weight > 0);
             self.destinations.push(match queue {
                 Some(queue) => {
-                    let joined_at = known.map_or(Some(now), |known| known.joined_at);
-                    Destination { joined_at, queue, ..Destination::default() }
+                    let (joined_at, is_reachable) =
+                        known.map_or((Some(now), false), |known| (known.joined_at, known.is_reachable));
+                    Destination { joined_at, queue, is_reachable, ..Destination::default() }
                 }
                 None => {
                     let mut destination = known.unwrap_or_default();
@@ -179,16 +191,35 @@ impl Outgoing {
         }
     }
 
-    /// Returns the next moved blocks to remove, or `None` if no grace period has ended. A block stays if the ring
-    /// has given it back, or if the node drains.
-    pub(super) fn take_due_removals(&mut self, now: Timestamp) -> Option<Vec<BlockHandle>> {
-        let due_count = self.removals.partition_point(|&(time, _)| time <= now).min(MAX_BATCH_BLOCKS);
-        let mut handles: Vec<_> = self.removals.drain(..due_count).map(|(_, handle)| handle).collect();
-        handles.retain(|handle| !self.is_draining() && self.find_other_owner(handle).is_some());
-        if self.removals.is_empty() {
-            self.removals = VecDeque::new();
+    /// Keeps the moves in progress from removing a commit. The caller has found it in the store under this lock.
+    pub(super) fn retain_commit(&mut self, commit_id: CommitId) {
+        if self.has_moves_in_progress() {
+            self.retained_commits.insert(commit_id);
         }
-        (due_count > 0).then_some(handles)
+    }
+
+    fn has_moves_in_progress(&self) -> bool {
+        !self.removals.is_empty() || self.count_pending_blocks() > 0
+    }
+
+    /// Removes the next moved blocks from `store`. Returns `false` if no grace period has ended. A draining node
+    /// keeps all blocks.
+    pub(super) fn remove_due_blocks(&mut self, store: &BlockStore, now: Timestamp) -> bool {
+        let due_count = self.removals.partition_point(|&(time, ..)| time <= now).min(MAX_BATCH_BLOCKS);
+        for &(_, receiver, handle) in self.removals.range(..due_count) {
+            let owner = self.find_other_owner(&handle).map(|index| self.ring.members[index].epoch);
+            if owner == Some(receiver)
+                && !self.is_draining()
+                && !self.retained_commits.contains(&handle.commit_id)
+            {
+                store.remove_block(handle);
+            }
+        }
+        self.removals.drain(..due_count);
+        if !self.has_moves_in_progress() {
+            (self.removals, self.retained_commits) = Default::default();
+        }
+        due_count > 0
     }
 
     /// Returns the members to announce to, each with its block count. [`Self::finish_announcement`] must follow.
@@ -214,12 +245,14 @@ impl Outgoing {
         announcements
     }
 
-    pub(super) fn finish_announcement(&mut self, receiver: Epoch, is_unsupported: bool) {
+    pub(super) fn finish_announcement(&mut self, receiver: Epoch, outcome: Outcome) {
         self.running_announcement_count -= 1;
-        if let Some(index) = self.find_index(receiver).filter(|_| is_unsupported) {
-            let destination = &mut self.destinations[index];
+        let Some(index) = self.find_index(receiver) else { return };
+        let destination = &mut self.destinations[index];
+        destination.is_reachable |= matches!(outcome, Outcome::Complete);
+        if matches!(outcome, Outcome::Unsupported) {
             self.counters.declined_blocks.inc_by(destination.count_pending_blocks());
-            *destination = Destination { is_unsupported, ..Destination::default() };
+            *destination = Destination { is_unsupported: true, ..Destination::default() };
         }
     }
 
@@ -237,6 +270,11 @@ impl Outgoing {
             self.apply_receipt(index, &receipt, now);
         }
         let destination = &mut self.destinations[index];
+        if !destination.is_reachable && destination.count_pending_blocks() > 0 {
+            // The last announcement may have preceded the receiver's first lease.
+            destination.next_announcement_at = now;
+            return None;
+        }
         destination.offered.drain(..).rev().for_each(|entry| destination.queue.push_front(entry));
         let mut blocks = Vec::new();
         while blocks.len() < MAX_BATCH_BLOCKS
@@ -256,6 +294,7 @@ impl Outgoing {
     }
 
     fn apply_receipt(&mut self, index: usize, receipt: &Receipt, now: Timestamp) {
+        let receiver = self.ring.members[index].epoch;
         for (entry, &is_held) in self.destinations[index].offered.drain(..).zip(&receipt.is_held) {
             if !is_held {
                 self.counters.declined_blocks.inc();
@@ -266,7 +305,7 @@ impl Outgoing {
             if entry.is_removable || now < self.marked_at + RING_PROPAGATION_TIME {
                 self.grace_end = now + GRACE_PERIOD;
             }
-            self.removals.extend(entry.is_removable.then_some((now + GRACE_PERIOD, entry.handle)));
+            self.removals.extend(entry.is_removable.then_some((now + GRACE_PERIOD, receiver, entry.handle)));
         }
     }
 

@@ -23,7 +23,7 @@ pub(super) struct Plan {
     /// For each member, its new queue, or `None` if it keeps its queue.
     pub(super) queues: Vec<Option<VecDeque<Entry>>>,
     pub(super) previous_placement: Placement,
-    /// The indexes in the previous ring of the members that left without a drain.
+    /// The indexes in the previous ring of the members that have begun to drain, or left without a drain.
     pub(super) lost_indexes: Vec<usize>,
     /// For each member that keeps its queue, this node's copies of the lost members' blocks that it now owns.
     pub(super) inherited_entries: Vec<Vec<Entry>>,

@@ -1,6 +1,7 @@
 //! Rebalancers of several nodes on one clock, connected by function calls.
 
 mod cluster;
+mod interruptions;
 mod safety;
 
 use std::time::Duration;
@@ -142,7 +143,7 @@ fn first_offer_has_the_most_valuable_runs_and_keeps_each_together() {
     let runs: Vec<_> = (0..40).map(|index| cluster.put_run(0, 8 * index..8 * index + 8)).collect();
     (0..5).for_each(|_| cluster.record_reads(0, &runs[17]));
     cluster.start_drain(0);
-    cluster.poll_node(0);
+    cluster.run_exchange(0, cluster.poll_node(0).remove(0));
     let offer = cluster.nodes[0].rebalancer.create_offer(cluster.get_epoch(1), None, cluster.now).unwrap();
     let keys: Vec<_> = offer.blocks.iter().map(|block| block.key).collect();
     assert!(keys.chunks(8).all(|chunk| runs.iter().any(|run| run == chunk)));

@@ -34,6 +34,8 @@ pub(super) fn run_moves(node: Arc<Node>) -> anyhow::Result<impl Future<Output = 
 /// Gives the node weight 0, and returns when it should leave.
 pub(super) async fn drain_node(node: &Node, membership: &Membership, drain: Drain) {
     tracing::info!("draining; a second signal stops the node at once");
+    let declined_blocks = &node.state.move_counters.declined_blocks;
+    let initial_declined_count = declined_blocks.get();
     membership.start_drain().await;
     let end = loop {
         let (state, now) = (&node.state, read_clock());
@@ -42,11 +44,27 @@ pub(super) async fn drain_node(node: &Node, membership: &Membership, drain: Drai
             None => sleep(POLL_INTERVAL / 4).await,
         }
     };
-    let pending_count = node.state.get_move_progress(read_clock()).outgoing_count;
+    let progress = node.state.get_move_progress(read_clock());
+    let declined_count = declined_blocks.get() - initial_declined_count;
+    let block_count = node.state.get_store().map_or(0, |store| store.get_usage().block_count);
+    let has_receiver = node.state.get_ring().members.iter().any(|member| member.weight > 0);
+    // No block is queued before the node has weight 0.
+    let pending_count = if progress.is_draining { progress.outgoing_count } else { block_count as u64 };
     match end {
+        DrainEnd::Complete if !has_receiver && block_count > 0 => {
+            tracing::info!(block_count, "the drain ended because all members stop; the blocks are lost")
+        }
+        DrainEnd::Complete if declined_count > 0 => {
+            tracing::warn!(declined_count, "the drain ended; the blocks that their owners declined are lost")
+        }
         DrainEnd::Complete => tracing::info!("the drain is complete"),
         cause => {
-            tracing::warn!(?cause, pending_count, "the drain ended early; the remaining blocks are lost")
+            tracing::warn!(
+                ?cause,
+                pending_count,
+                declined_count,
+                "the drain ended early; the remaining blocks are lost"
+            )
         }
     }
 }

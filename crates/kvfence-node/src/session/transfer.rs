@@ -138,14 +138,13 @@ impl Get {
             };
             let end = self.block_bytes.min(start + max_bytes);
             self.open_block = (end < self.block_bytes).then(|| (block.clone(), end));
+            if !self.is_move {
+                block.record_sent(end - start);
+            }
             emit(reply, Some(Payload::Block(block, start..end)));
             byte_count += end - start;
         }
-        if self.is_move {
-            node.metrics.counters.sent_bytes.inc_by(byte_count as u64);
-        } else {
-            node.metrics.record_sent(&self.batch.namespace.tenant, byte_count as u64, now);
-        }
+        node.metrics.counters.sent_bytes.inc_by(byte_count as u64);
         byte_count
     }
 

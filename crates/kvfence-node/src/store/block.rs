@@ -1,6 +1,7 @@
 //! A committed block.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
@@ -57,6 +58,11 @@ impl CommittedBlock {
     /// The writer's checksum.
     pub fn checksum(&self) -> Checksum {
         self.checksum
+    }
+
+    /// Adds `byte_count` to the payload that the block's tenant has been sent.
+    pub fn record_sent(&self, byte_count: usize) {
+        self.partition.tenant_sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
     }
 
     pub(super) fn record_restore(&self, now: Timestamp) {

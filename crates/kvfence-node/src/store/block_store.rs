@@ -193,6 +193,11 @@ impl BlockStore {
         self.state.lock().index.get_total_usage()
     }
 
+    /// Returns the payload sent to the clients of `tenant` since it last held no memory.
+    pub fn get_sent_bytes(&self, tenant: &str) -> u64 {
+        self.state.lock().index.get_sent_bytes(tenant)
+    }
+
     /// Returns the tenants that hold memory, sorted by name.
     pub fn list_tenants(&self) -> Vec<(Arc<str>, Usage)> {
         self.state.lock().index.list_tenants()

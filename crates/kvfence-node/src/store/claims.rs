@@ -22,6 +22,8 @@ const EXCLUSIVE_PERIOD: Duration = Duration::from_millis(900);
 /// The holder of an open put, which another thread can abort.
 pub(super) trait Abortable: Send + Sync {
     fn abort(&self);
+    /// Erases the bytes of removed blocks that the writer has not overwritten yet.
+    fn erase_stale_bytes(&self);
 }
 
 pub(super) type PutHandle = Weak<dyn Abortable>;
@@ -133,6 +135,12 @@ impl ClaimTable {
             self.0.remove(&id);
         }
         Some(state)
+    }
+
+    /// Returns the slots of the claims that are at least `min_age` old.
+    pub(super) fn list_slots(&self, min_age: Duration, now: Timestamp) -> Vec<PutHandle> {
+        let claims = self.0.values().flat_map(|entry| &entry.claims);
+        claims.filter(|claim| now >= claim.created_at + min_age).map(|claim| claim.slot.clone()).collect()
     }
 
     /// Removes the claims of purged partitions.

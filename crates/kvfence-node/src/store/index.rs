@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use kvfence_core::eviction::{BlockId, HitDensityPolicy, PutContext, UseHistory, UseKind};
 use kvfence_core::identity::Namespace;
@@ -36,6 +37,7 @@ impl Usage {
 #[derive(Default)]
 struct Tenant {
     usage: Usage,
+    sent_bytes: Arc<AtomicU64>,
     /// The partitions that are not purged, by model version and block size.
     partitions: BTreeMap<(Arc<str>, usize), PartitionId>,
     purged_partitions: BTreeSet<PartitionId>,
@@ -88,6 +90,10 @@ impl Index {
         self.tenants.get(tenant).map(|tenant| tenant.usage).unwrap_or_default()
     }
 
+    pub(super) fn get_sent_bytes(&self, tenant: &str) -> u64 {
+        self.tenants.get(tenant).map_or(0, |tenant| tenant.sent_bytes.load(Ordering::Relaxed))
+    }
+
     pub(super) fn get_policy(&self) -> &HitDensityPolicy<Arc<CommittedBlock>> {
         &self.blocks
     }
@@ -116,7 +122,12 @@ impl Index {
         let name = (namespace.model_version.clone(), namespace.block_bytes);
         let id = *tenant.partitions.entry(name).or_insert(new_id);
         let blocks = self.partitions.entry(id).or_insert_with(|| {
-            PartitionBlocks::new(id, namespace.clone(), context.compute_version_id(namespace))
+            PartitionBlocks::new(
+                id,
+                namespace.clone(),
+                context.compute_version_id(namespace),
+                tenant.sent_bytes.clone(),
+            )
         });
         blocks.reservation_count += 1;
         let partition = blocks.partition.clone();

@@ -15,7 +15,7 @@ pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 
 impl BlockStore {
     /// Releases purged and expired blocks and purged reservations, applies changed quotas, and erases
-    /// free memory.
+    /// free memory and the unwritten memory of slow puts.
     pub fn run_maintenance(&self, now: Timestamp) {
         self.release_purged();
         let mut last_id = 0;
@@ -24,6 +24,8 @@ impl BlockStore {
             self.release_expired(&partition, now);
             self.apply_quota(&partition);
         }
+        let slots = self.state.lock().claims.list_slots(MAINTENANCE_INTERVAL, now);
+        slots.iter().filter_map(|slot| slot.upgrade()).for_each(|slot| slot.erase_stale_bytes());
         self.context.arena.erase_free_memory();
     }
 

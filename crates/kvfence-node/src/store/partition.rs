@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use kvfence_core::eviction::{BlockId, VersionId};
 use kvfence_core::identity::Namespace;
@@ -20,6 +20,8 @@ pub(super) struct Partition {
     pub(super) version: VersionId,
     /// The arena bytes of each block.
     pub(super) footprint: usize,
+    /// The payload sent to clients. All partitions of a tenant share it.
+    pub(super) tenant_sent_bytes: Arc<AtomicU64>,
     /// Changes only under the store's lock.
     is_purged: AtomicBool,
 }
@@ -43,9 +45,21 @@ pub(super) struct PartitionBlocks {
 }
 
 impl PartitionBlocks {
-    pub(super) fn new(id: PartitionId, namespace: Namespace, version: VersionId) -> Self {
+    pub(super) fn new(
+        id: PartitionId,
+        namespace: Namespace,
+        version: VersionId,
+        tenant_sent_bytes: Arc<AtomicU64>,
+    ) -> Self {
         let footprint = compute_footprint(namespace.block_bytes);
-        let partition = Arc::new(Partition { id, namespace, version, footprint, is_purged: false.into() });
+        let partition = Arc::new(Partition {
+            id,
+            namespace,
+            version,
+            footprint,
+            tenant_sent_bytes,
+            is_purged: false.into(),
+        });
         Self { partition, by_age: BTreeSet::new(), reservation_count: 0 }
     }
 }

@@ -135,7 +135,7 @@ impl BlockStore {
                 self.claim_key(name, &source, Arc::<PutSlot>::downgrade(&slot), now).and_then(|claim| {
                     let memory = self.allocate(name.namespace.block_bytes, name.id, source.get_history());
                     let memory = memory.ok_or(NotReserved::Refused(Refusal::OutOfMemory))?;
-                    Ok(Reservation::new(slot, OpenPut { memory, claim }, source, now))
+                    Ok(Reservation::new(slot, OpenPut { memory, claim, written_bytes: 0 }, source, now))
                 });
             if matches!(result, Ok(_) | Err(NotReserved::AlreadyPresent)) {
                 return result;

@@ -74,6 +74,7 @@ pub(super) struct OpenPut {
     // Fields drop in this order, so the memory is free before the store stops counting it.
     pub(super) memory: Allocation,
     pub(super) claim: ClaimGuard,
+    pub(super) written_bytes: usize,
 }
 
 /// Holds an [`OpenPut`] until its commit or abort. A write holds the lock while it copies, so an
@@ -84,6 +85,12 @@ impl Abortable for PutSlot {
     fn abort(&self) {
         let put = self.lock().take();
         drop(put);
+    }
+
+    fn erase_stale_bytes(&self) {
+        if let Some(put) = &mut *self.lock() {
+            put.memory.erase_stale_bytes(put.written_bytes);
+        }
     }
 }
 
@@ -132,9 +139,12 @@ impl Reservation {
         self.hasher.take_if(|hasher| hasher.byte_count() + bytes.len() > self.byte_count);
         let Some(hasher) = &mut self.hasher else { return };
         match &mut *self.slot.lock() {
-            Some(put) => put.memory.write_with(hasher.byte_count(), bytes, |destination, source| {
-                copy_and_hash(destination, source, hasher)
-            }),
+            Some(put) => {
+                put.memory.write_with(put.written_bytes, bytes, |destination, source| {
+                    copy_and_hash(destination, source, hasher)
+                });
+                put.written_bytes += bytes.len();
+            }
             // Discarded bytes count too, so that `count_missing_bytes` reaches 0 after an abort.
             None => hasher.update(bytes),
         }
@@ -153,7 +163,7 @@ impl Reservation {
     /// Makes the block readable if it is complete, matches `checksum` and is the key's first commit.
     /// The caller checks the lease first.
     pub fn commit(self, checksum: Checksum, now: Timestamp) -> CommitOutcome {
-        let Some(OpenPut { mut memory, mut claim }) = self.slot.lock().take() else {
+        let Some(OpenPut { mut memory, mut claim, .. }) = self.slot.lock().take() else {
             return CommitOutcome::Refused(Refusal::UnknownReservation);
         };
         match self.hasher.filter(|hasher| hasher.byte_count() == self.byte_count) {

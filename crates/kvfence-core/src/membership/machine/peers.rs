@@ -2,6 +2,7 @@
 
 use super::{Machine, Output};
 use crate::membership::promise::{PeerCall, PeerReply, PeerRequest};
+use crate::ring::Ring;
 use crate::time::Timestamp;
 
 impl Machine {
@@ -89,6 +90,20 @@ impl Machine {
     pub fn handle_peer_error(&mut self, call: &PeerCall, cause: &str) {
         if let PeerRequest::CheckAddress { incarnation } = call.request {
             self.address_checks.record_cause(incarnation, cause);
+        }
+    }
+
+    /// Ends the epoch if a peer's `ring` shows that the node was removed. A node that cannot reach the store would
+    /// otherwise keep the bytes of blocks that have been purged since.
+    pub fn handle_peer_ring(&mut self, ring: &Ring, now: Timestamp) {
+        let is_removed = self.registration.as_ref().is_some_and(|own| {
+            now >= own.lease_end
+                && ring.version.generation == own.epoch.generation
+                && ring.version.revision > own.epoch.revision
+                && !ring.contains_epoch(&own.epoch)
+        });
+        if is_removed {
+            self.end_epoch();
         }
     }
 

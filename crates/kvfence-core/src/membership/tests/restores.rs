@@ -1,8 +1,9 @@
 //! Timers and join attempts must not span a possible restore of the store.
 
 use super::driver::Driver;
-use crate::membership::records::build_new_cluster_transaction;
-use crate::membership::store::MemoryStore;
+use crate::membership::Output;
+use crate::membership::records::{build_new_cluster_transaction, delete_member};
+use crate::membership::store::{MemoryStore, Transaction};
 use crate::ring::Generation;
 
 fn create_open_store() -> MemoryStore {
@@ -53,5 +54,24 @@ fn new_history_id_abandons_a_join_without_a_result() {
         driver.history_id.0 += history_change_count;
         driver.run_until(3);
         assert_eq!(driver.count_epochs(), expected_count);
+    }
+}
+
+#[test]
+fn fenced_node_ends_its_epoch_only_for_a_later_ring_without_it() {
+    let mut driver = Driver::new("cache-0", create_open_store(), 1);
+    let earlier_ring = driver.read_store().build_ring();
+    driver.run_until(1);
+    let own_ring = driver.read_store().build_ring();
+    driver.store.execute(&Transaction {
+        conditions: vec![],
+        writes: delete_member("cache-0"),
+        reads: vec![],
+    });
+    let later_ring = driver.read_store().build_ring();
+    for (ring, is_ended) in [(earlier_ring, false), (own_ring, false), (later_ring, true)] {
+        driver.machine.handle_peer_ring(&ring, driver.now + super::MEMBER_TIMEOUT);
+        let mut outputs = std::iter::from_fn(|| driver.machine.pop_output());
+        assert_eq!(outputs.any(|output| output == Output::EndEpoch), is_ended);
     }
 }

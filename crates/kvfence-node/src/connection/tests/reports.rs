@@ -73,3 +73,17 @@ async fn prefix_rows_are_bounded_and_lose_no_count() {
     assert_eq!(prefixes.iter().map(|row| row.restore_requested_blocks).sum::<u64>(), 2000);
     assert!(prefixes.iter().any(|row| row.tenant == "tenant-10"));
 }
+
+#[tokio::test]
+async fn sent_bytes_are_counted_for_a_large_tenant_after_many_small_ones() {
+    let node = TestNode::start(4 * MIB).await;
+    let mut client = node.connect().await;
+    let small_tenants = (0..MAX_ROW_COUNT).map(|index| create_namespace(&format!("tenant-{index}"), 1));
+    for namespace in small_tenants.chain([create_namespace("acme", 20_000)]) {
+        client.put(&namespace, 1).await;
+        client.begin_get(&namespace, &[1]).await;
+        client.expect_block(&namespace, 1).await;
+    }
+    let tenants = NodeStatus::collect(&node.node, &Claims::UNRESTRICTED).tenants;
+    assert_eq!((tenants[0].name.as_str(), tenants[0].sent_bytes), ("acme", 20_000));
+}

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
+use kvfence_core::frame::FrameError;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::lease::Lease;
@@ -28,7 +29,11 @@ pub struct TestNode {
     pub store: Arc<BlockStore>,
     pub rebalancer: Arc<Rebalancer>,
     pub is_silent: bool,
+    /// Whether only the connections that the node opens work.
+    pub is_unreachable: bool,
     pub is_earlier_release: bool,
+    /// The ring that the node has instead of the cluster's.
+    pub stale_ring: Option<Arc<Ring>>,
 }
 
 pub struct Cluster {
@@ -69,7 +74,14 @@ impl Cluster {
         let epoch = Epoch { revision: index as u64, ..EPOCH };
         let store = BlockStore::new(epoch, create_context(8 * MIB, Policies::default()));
         let rebalancer = Rebalancer::new(store.clone(), PurgePosition::default(), self.counters.clone());
-        self.nodes.push(TestNode { store, rebalancer, is_silent: false, is_earlier_release: false });
+        self.nodes.push(TestNode {
+            store,
+            rebalancer,
+            is_silent: false,
+            is_unreachable: false,
+            is_earlier_release: false,
+            stale_ring: None,
+        });
         let name = Arc::<str>::from(index.to_string());
         Arc::make_mut(&mut self.ring).members.push(Member { address: name.clone(), name, epoch, weight: 1 });
         index
@@ -154,7 +166,8 @@ impl Cluster {
     }
 
     pub fn poll_node(&self, index: usize) -> Vec<Exchange> {
-        self.nodes[index].rebalancer.poll(&self.ring, self.now)
+        let node = &self.nodes[index];
+        node.rebalancer.poll(node.stale_ring.as_ref().unwrap_or(&self.ring), self.now)
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -164,14 +177,19 @@ impl Cluster {
                 if self.nodes[index].is_earlier_release {
                     continue;
                 }
-                for mut exchange in self.poll_node(index) {
+                for exchange in self.poll_node(index) {
                     self.exchange_count += 1;
-                    while !self.nodes[index].is_silent && self.run_request(index, &mut exchange) {}
-                    exchange.finish(self.now);
+                    self.run_exchange(index, exchange);
                 }
             }
             self.now += POLL_INTERVAL;
         }
+    }
+
+    /// Runs an exchange of the node with `index` to its end.
+    pub fn run_exchange(&self, index: usize, mut exchange: Exchange) {
+        while !self.nodes[index].is_silent && self.run_request(index, &mut exchange) {}
+        exchange.finish(self.now);
     }
 
     /// Sends the next request of the node with `index`, and delivers its replies. Returns whether it had one.
@@ -179,8 +197,9 @@ impl Cluster {
         let Some(request) = exchange.poll_request(self.now) else { return false };
         let peer = &self.nodes[exchange.address().parse::<usize>().unwrap()];
         if peer.is_earlier_release {
-            exchange.handle_reply(0, Reply::Rejected(Rejection::Invalid("unknown variant".into())));
-        } else if !peer.is_silent {
+            let cause = FrameError::Malformed("unknown variant".into()).to_string();
+            exchange.handle_reply(0, Reply::Rejected(Rejection::Invalid(cause)));
+        } else if !peer.is_silent && !peer.is_unreachable {
             self.deliver_replies(
                 exchange,
                 self.answer_request(exchange, request),

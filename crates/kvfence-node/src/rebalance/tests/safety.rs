@@ -9,16 +9,16 @@ use kvfence_core::message::Reply;
 use super::cluster::{Cluster, LEASE_DURATION};
 use crate::rebalance::Exchange;
 
-const SENDER: usize = 0;
-const RECEIVER: usize = 1;
+pub const SENDER: usize = 0;
+pub const RECEIVER: usize = 1;
 
 /// Returns a cluster in which the sender drains one block, and the receiver's pull before its first request.
-fn start_pull() -> (Cluster, Exchange) {
+pub fn start_pull() -> (Cluster, Exchange) {
     let mut cluster = Cluster::new(2);
     cluster.put_block(SENDER, 0);
     cluster.now += Duration::from_secs(100);
     cluster.start_drain(SENDER);
-    cluster.run_request(SENDER, &mut cluster.poll_node(SENDER).remove(0));
+    cluster.run_exchange(SENDER, cluster.poll_node(SENDER).remove(0));
     let pull = cluster.poll_node(RECEIVER).remove(0);
     (cluster, pull)
 }

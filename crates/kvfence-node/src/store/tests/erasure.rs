@@ -64,6 +64,19 @@ fn a_series_of_aborted_puts_does_not_preserve_an_evicted_block() {
 }
 
 #[test]
+fn a_slow_put_does_not_preserve_an_evicted_block_and_keeps_its_own_bytes() {
+    let (store, namespace) = (create_marked_store(), create_namespace("other", 8 * MIB));
+    let (key, bytes) = (create_key(0), vec![2; namespace.block_bytes]);
+    let mut reservation = store.reserve(&namespace, &key, START).unwrap();
+    reservation.write(&bytes[..1001]);
+    store.run_maintenance(get_time(500));
+    assert_eq!(store.context.arena.count_bytes(MARKER), 0);
+    reservation.write(&bytes[1001..]);
+    assert_eq!(reservation.commit(Checksum::compute(&key, &bytes), get_time(500)), CommitOutcome::Committed);
+    assert_eq!(store.context.arena.count_bytes(2), bytes.len());
+}
+
+#[test]
 fn a_block_that_is_being_sent_is_erased_after_its_release() {
     let (store, namespace) = (create_marked_store(), create_namespace("acme", 3 * MIB));
     let (block, _) = store.get(&namespace, &create_key(0), START).unwrap();

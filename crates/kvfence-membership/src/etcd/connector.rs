@@ -1,0 +1,145 @@
+//! Opens and authenticates connections to etcd's members.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use prost::Message;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tonic::transport::Endpoint;
+
+use super::options::EtcdOptions;
+use super::session::{MemberConnection, Session, describe_status, is_request_error};
+use super::wire::{KeyRange, RANGE_METHOD};
+
+/// etcd checks passwords with bcrypt, which is slow when many nodes start together.
+pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Connector {
+    /// The entries of `--membership`. Each may lead to several members, as a DNS name or a TCP proxy does.
+    pub addresses: Vec<String>,
+    pub options: EtcdOptions,
+    /// A linearizable read that returns no data.
+    pub probe: KeyRange,
+    pub request_timeout: Duration,
+}
+
+impl Connector {
+    /// Returns the connection settings for `address`, and the socket addresses that it resolves to.
+    pub async fn resolve_targets(&self, address: &str) -> Result<(Endpoint, Vec<SocketAddr>)> {
+        let owned_address = address.to_owned();
+        let endpoint = self.read_files(move |options| options.create_endpoint(&owned_address)).await?;
+        Ok((endpoint, kvfence_net::resolve_address(address).await?))
+    }
+
+    /// Whether a socket address may lead to several members, if its entry resolves to `target_count` of them.
+    pub fn may_be_proxy(&self, target_count: usize, member_count: usize) -> bool {
+        self.addresses.len().max(target_count) < member_count
+    }
+
+    /// Returns the first member that answers while it has a leader. Trying members in sequence would spend a
+    /// whole timeout on a paused one.
+    pub async fn select_member(
+        self: &Arc<Self>,
+        failed_target: Option<SocketAddr>,
+        member_count: usize,
+    ) -> Result<MemberConnection> {
+        let attempts = self.addresses.iter().cloned().map(|address| {
+            let connector = self.clone();
+            async move {
+                let attempt = connector.select_target(&address, failed_target, member_count);
+                let result = timeout(connector.request_timeout * 5 / 4, attempt).await;
+                let result = result.ok().context("no answer").flatten();
+                result.or_else(|error| bail!("{address}: {}", error.root_cause()))
+            }
+        });
+        let result = find_first_success(attempts.collect()).await;
+        result.or_else(|error| bail!("no etcd member is available ({error})"))
+    }
+
+    async fn select_target(
+        &self,
+        address: &str,
+        failed_target: Option<SocketAddr>,
+        member_count: usize,
+    ) -> Result<MemberConnection> {
+        let (endpoint, mut targets) = self.resolve_targets(address).await?;
+        let has_alternative = self.addresses.len() > 1 || targets.len() > 1;
+        if self.may_be_proxy(targets.len(), member_count) {
+            targets = targets.repeat(member_count);
+        }
+        let attempts = targets.into_iter().map(|target| {
+            let (endpoint, probe, request_timeout) =
+                (endpoint.clone(), self.probe.clone(), self.request_timeout);
+            async move {
+                if has_alternative && failed_target == Some(target) {
+                    sleep(request_timeout / 8).await;
+                }
+                let connection = MemberConnection::open(endpoint, target, probe.clone()).await?;
+                // A member with a stalled disk answers local reads only, so this lets the other members win.
+                let session = Session { channel: connection.channel.clone(), token: None };
+                _ = timeout(request_timeout / 4, session.call::<()>(RANGE_METHOD, probe)).await;
+                Ok(connection)
+            }
+        });
+        find_first_success(attempts.collect()).await
+    }
+
+    /// Gives `session` a new token, if the node has an etcd user.
+    pub async fn authenticate_session(&self, session: &mut Session) -> Result<()> {
+        session.token = None;
+        if let Some(credentials) = self.read_files(EtcdOptions::read_credentials).await? {
+            let token = timeout(AUTHENTICATION_TIMEOUT, session.fetch_token(credentials)).await;
+            session.token = token.context("etcd did not answer the authentication request")??;
+        }
+        Ok(())
+    }
+
+    /// Performs a read-only call, and repeats it with a new token if the member refuses that of `session`.
+    pub async fn call_authenticated<R: Message + Default + 'static>(
+        &self,
+        session: &mut Session,
+        method: &'static str,
+        message: impl Message + Clone + 'static,
+    ) -> Result<R> {
+        match session.call(method, message.clone()).await {
+            Err(status) if is_request_error(&status) => self.authenticate_session(session).await?,
+            result => return result.map_err(describe_status),
+        }
+        session.call(method, message).await.map_err(describe_status)
+    }
+
+    /// Runs `read` on another thread, so that a slow file system does not stop the membership thread. At the
+    /// thread limit it runs on this one, because the node needs the connection to keep its lease.
+    async fn read_files<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&EtcdOptions) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        let (options, thread_read) = (self.options.clone(), read.clone());
+        if kvfence_net::spawn_thread("kvfence-etcd", move || _ = sender.send(thread_read(&options))).is_err()
+        {
+            return read(&self.options);
+        }
+        let result = timeout(self.request_timeout, receiver).await.ok();
+        result.with_context(|| {
+            format!("cannot read the etcd credential files within {:?}", self.request_timeout)
+        })??
+    }
+}
+
+/// Returns the first success of `attempts`, or an error with all their causes.
+async fn find_first_success<T: 'static>(mut attempts: JoinSet<Result<T>>) -> Result<T> {
+    let mut causes = Vec::new();
+    while let Some(attempt) = attempts.join_next().await {
+        match attempt? {
+            Ok(value) => return Ok(value),
+            Err(error) => causes.push(error.root_cause().to_string()),
+        }
+    }
+    causes.dedup();
+    bail!("{}", causes.join("; "))
+}

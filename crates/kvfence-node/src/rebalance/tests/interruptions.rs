@@ -1,0 +1,119 @@
+//! Moves that another ring change, a concurrent put or a network fault interrupts. None may lose a block.
+
+use kvfence_core::frame::FrameError;
+use kvfence_core::message::{Rejection, Reply};
+
+use super::SECOND;
+use super::cluster::{BLOCK_COUNT, Cluster};
+use super::safety::{RECEIVER, SENDER, start_pull};
+use crate::rebalance::outgoing::{GRACE_PERIOD, SUBSTITUTE_IDLE_TIME};
+use crate::rebalance::{Drain, DrainEnd, Exchange, Progress};
+use crate::test_support::create_key;
+
+#[test]
+fn previous_owner_with_an_old_ring_keeps_the_copies_that_it_confirms_to_a_draining_joiner() {
+    let mut cluster = Cluster::with_blocks(1);
+    let joiner = cluster.add_node();
+    cluster.run_for(SECOND);
+    cluster.nodes[0].stale_ring = Some(cluster.ring.clone());
+    cluster.start_drain(joiner);
+    cluster.run_for(2 * GRACE_PERIOD);
+    assert!(cluster.get_progress(joiner).is_drained);
+    assert_eq!(cluster.count_blocks(0), BLOCK_COUNT);
+}
+
+#[test]
+fn receipt_of_a_lost_joiner_removes_no_block_that_its_next_owner_lacks() {
+    let mut cluster = Cluster::with_blocks(1);
+    let next_owner = cluster.add_node();
+    cluster.nodes[next_owner].is_silent = true;
+    cluster.add_node();
+    cluster.run_for(SECOND);
+    cluster.remove_last_node();
+    cluster.run_for(2 * GRACE_PERIOD);
+    cluster.nodes[next_owner].is_silent = false;
+    cluster.run_for(2 * GRACE_PERIOD);
+    assert_eq!(cluster.count_owned_blocks(), BLOCK_COUNT);
+}
+
+#[test]
+fn unreachable_joiner_takes_no_block() {
+    let mut cluster = Cluster::with_blocks(2);
+    let joiner = cluster.add_node();
+    cluster.nodes[joiner].is_unreachable = true;
+    cluster.run_for(10 * SECOND);
+    cluster.remove_last_node();
+    assert_eq!(cluster.count_owned_blocks(), BLOCK_COUNT);
+}
+
+#[test]
+fn substitutes_copies_go_to_the_next_owner_if_their_owner_drains() {
+    let mut cluster = Cluster::new(3);
+    (0..BLOCK_COUNT as u64).for_each(|number| cluster.put_block(cluster.find_owner(number) % 2, number));
+    cluster.run_for(SECOND);
+    cluster.start_drain(2);
+    cluster.run_for(2 * GRACE_PERIOD);
+    cluster.remove_last_node();
+    cluster.run_for(2 * SUBSTITUTE_IDLE_TIME);
+    assert_eq!(cluster.count_owned_blocks(), BLOCK_COUNT);
+}
+
+#[test]
+fn announcement_is_repeated_after_a_damaged_frame() {
+    let mut cluster = Cluster::with_blocks(2);
+    cluster.start_drain(SENDER);
+    let mut announcement = cluster.poll_node(SENDER).remove(0);
+    announcement.poll_request(cluster.now);
+    let cause = FrameError::ChecksumMismatch("message").to_string();
+    announcement.handle_reply(0, Reply::Rejected(Rejection::Invalid(cause)));
+    announcement.finish(cluster.now);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.count_blocks(RECEIVER), BLOCK_COUNT);
+}
+
+/// Runs `pull` to its end, with one flipped bit in the payload of its first get.
+fn run_damaged_pull(cluster: &Cluster, mut pull: Exchange) {
+    cluster.run_request(RECEIVER, &mut pull);
+    let get = pull.poll_request(cluster.now).unwrap();
+    let mut replies = cluster.answer_request(&pull, get);
+    replies[1].1[0] ^= 1;
+    cluster.deliver_replies(&mut pull, replies, Some(cluster.get_lease(RECEIVER)));
+    cluster.run_exchange(RECEIVER, pull);
+}
+
+#[test]
+fn block_is_read_again_after_a_damaged_payload() {
+    let (mut cluster, pull) = start_pull();
+    run_damaged_pull(&cluster, pull);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.count_blocks(RECEIVER), 1);
+}
+
+#[test]
+fn block_that_is_damaged_twice_is_declined() {
+    let (mut cluster, pull) = start_pull();
+    run_damaged_pull(&cluster, pull);
+    cluster.now += 2 * SECOND;
+    run_damaged_pull(&cluster, cluster.poll_node(RECEIVER).remove(0));
+    assert_eq!((cluster.counters.declined_blocks.get(), cluster.get_progress(SENDER).outgoing_count), (1, 0));
+}
+
+#[test]
+fn block_moves_after_a_put_of_its_key_on_the_receiver_is_aborted() {
+    let (mut cluster, pull) = start_pull();
+    let put = cluster.nodes[RECEIVER].store.reserve(&cluster.namespace, &create_key(0), cluster.now).unwrap();
+    cluster.run_exchange(RECEIVER, pull);
+    drop(put);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.count_blocks(RECEIVER), 1);
+}
+
+#[test]
+fn drain_waits_for_a_new_lease_until_its_timeout_or_the_end_of_the_epoch() {
+    let (cluster, _) = start_pull();
+    let (drain, progress) = (Drain::new(45 * SECOND, 6 * SECOND, cluster.now), cluster.get_progress(SENDER));
+    let find_end =
+        |progress, seconds| drain.find_end(None, &cluster.ring, progress, cluster.now + SECOND * seconds);
+    assert_eq!([find_end(progress, 44), find_end(progress, 45)], [None, Some(DrainEnd::NoLease)]);
+    assert_eq!(find_end(Progress::default(), 1), Some(DrainEnd::NoLease));
+}
