@@ -4,13 +4,28 @@ Found by an independent tester (a model). Slow disks, latency, a partition of 65
 
 | Cause | Fix |
 |---|---|
-| A timeout on an open standby connection counted as a restore | The history stays unproven. A fenced node treats results as store errors until a standby connection answers, all have closed, or a new connection has worked for 15 s. |
+| A timeout on an open standby connection counted as a restore | The history stays unproven. A fenced node treats a result that could resume its epoch as a store error, until a standby connection answers, all have closed, or a new connection has worked for 15 s. |
 | One standby connection for each entry of `--membership` | One for each member id, found with `MemberList` |
 | The node's keepalive closed idle connections after 60 s | It permits about an hour |
 
-The proof is unchanged: a linearizable read on a connection from before the outage. Without it, dropping the blocks remains right ([etcd-restore.md](etcd-restore.md)).
+The proof is unchanged: a linearizable read on a connection from before the outage.
 
-Tests: `crates/kvfence-membership/tests/continuity.rs`. They pass, but were not run without the fix. The tester's six scripts lost no block, in one run each.
-The model and the simulation were not extended.
+**Tests.** `continuity.rs` in `kvfence-membership` runs a late answer, a restore and a wipe of a real etcd behind silent connections, and one address for
+three members. `kernel_keeps_an_idle_connection_through_a_partition_of_an_hour` reads the socket's settings. The model (`restore_model.rs`) and the
+simulation (`store_history.rs`) have unproven results, and both find hits after a removal and after a purge if a node trusts one.
 
-Cost, not measured: after a restore whose old hosts are silent, nodes stay fenced 15 s longer. Behind a proxy, a node opens extra connections while a member is missing.
+**Cost.** After a restore that the data does not show and whose old hosts are silent, nodes stay fenced 15 s longer. Behind a proxy, a node opens
+extra connections while a member is missing.
+
+## Where dropping the blocks remains right
+
+The manual said without a condition that nodes keep their blocks through an outage, and elsewhere that a restart of all members empties them. The
+stronger statement cannot hold together with fencing. Take two runs in which a node is cut off for longer than its lease:
+
+1. All members stop, and start again on their disks.
+2. The disks are copied. Other nodes remove this one and complete a purge. All members stop, and start on the copies.
+
+The node gets the same bytes in both, so if it resumes in the first run, it serves purged blocks in the second. The model's defects `IgnoreHistoryId` and
+`TrustKnownPeers` are that run ([etcd-restore.md](etcd-restore.md)). The same holds once etcd's own TCP keepalive, after minutes of a partition, or a proxy
+has closed the standby connections. And a connection that stays silent must count as closed at some time, or a restore on other hosts would fence the
+nodes for good. `nodes_keep_their_blocks_through_a_long_restart_of_the_store` is the expected failure.

@@ -1,5 +1,18 @@
 # Purged bytes stayed on a node that was cut off from the store
 
-Found by an independent tester (a model). The node learned of its removal only from the store. A fenced node now asks up to 8 peers for their ring every 3 s,
-and ends its epoch if a later ring lacks it. A time limit would instead empty the cache in a long outage of the store, so a node that reaches nobody
-still keeps the bytes. The tester's script found none of 21 blocks in memory, in one run. Test: `fenced_node_ends_its_epoch_only_for_a_later_ring_without_it`.
+Found by an independent tester (a model). The blocks were never hits, but their bytes stayed in the node's memory.
+
+**Cause.** The node learned of its removal only from the store.
+
+**Fix.** A fenced node asks up to 8 peers for their ring every 3 s, and ends its epoch if a later ring lacks it. A purge returns 6 s after the removal.
+
+**Tests.** `fenced_node_ends_its_epoch_only_for_a_later_ring_without_it`, and `node_that_is_cut_off_from_the_store_drops_its_blocks_before_a_purge_returns`
+in the simulation.
+
+**Cost.** One more connection to each of those peers every 3 s while a node is fenced.
+
+## Still open
+
+A node that reaches neither the store nor a peer with a later ring keeps the bytes until it does. It has the same inputs as in an outage of the store
+or of the whole network, after which it must resume with its blocks. A time limit that meets the promise of erasure would be 12 s, and would empty the
+cache in every longer outage. `isolated_node_drops_its_blocks_before_a_purge_returns` is the expected failure.

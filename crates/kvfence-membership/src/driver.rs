@@ -153,11 +153,9 @@ impl Driver {
             Completion::Transaction(store, result) => {
                 self.compaction_failure_count = store.count_compaction_failures();
                 let store = self.store.insert(store);
-                // A new history id costs a fenced node its blocks, so it discards results until the history is known.
-                let is_fenced = self.machine.get_statistics(now).phase == Phase::Fenced;
                 let result = result.and_then(|result| {
                     ensure!(
-                        !(is_fenced && store.is_history_unproven()),
+                        !(store.is_history_unproven() && self.machine.needs_history_proof(&result, now)),
                         "no standby connection has shown yet that etcd was not restored"
                     );
                     Ok(result)

@@ -40,7 +40,7 @@ impl StoreClient {
                     addresses,
                     &options.etcd,
                     cluster_name,
-                    request_timeout,
+                    options.get_timing(),
                 )?))
             }
         }))

@@ -117,3 +117,16 @@ async fn any_surviving_member_behind_one_address_keeps_the_epoch() {
         assert_eq!(cluster.list_epochs(), epochs);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wipe_behind_silent_standby_connections_starts_a_new_generation() {
+    let mut etcd = EtcdCluster::start(EtcdConfig { member_count: 1, tls: None }).unwrap();
+    let proxy = Proxy::start(etcd.get_addresses()).await;
+    let cluster = start_nodes(&proxy).await;
+    let old_epoch = cluster.nodes[0].get_epoch().unwrap();
+    etcd.pause_all().unwrap();
+    proxy.is_suspended.send_replace(true);
+    wait_until_fenced(&cluster).await;
+    etcd.wipe().unwrap();
+    cluster.wait_for_new_generation(old_epoch).await;
+}

@@ -13,6 +13,7 @@ use kvfence_membership::StoreClient;
 use kvfence_net::ClientSecurity;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use support::{LONG_TIMEOUT_FLAGS, TestCluster, TestNode, create_store_client, wait_until};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
 fn start_single_member(tls: Option<EtcdTlsFiles>) -> EtcdCluster {
@@ -323,4 +324,53 @@ async fn blocked_password_file_fails_the_transaction_and_does_not_block_the_thre
     let error = store.execute(&build_put("key")).await.unwrap_err();
     drop(writer);
     assert!(error.to_string().contains("cannot read the etcd credential files"), "{error}");
+}
+
+fn connect_as_user(url: &str, password_file: &Path) -> StoreClient {
+    fs::write(password_file, "cache-password").unwrap();
+    let user_flags = ["--etcd-user", "cache", "--etcd-password-file", password_file.to_str().unwrap()];
+    let security = ClientSecurity { cluster_name: "cache".into(), ..ClientSecurity::default() };
+    create_store_client(url, &[&LONG_TIMEOUT_FLAGS[..], &user_flags].concat(), security)
+}
+
+#[tokio::test]
+async fn refused_token_is_renewed_on_the_same_connection() {
+    let (etcd, password_file) = (start_with_authentication(), tempfile::NamedTempFile::new().unwrap());
+    let listener = TcpListener::bind((EtcdCluster::get_host(), 0)).await.unwrap();
+    let (url, target) =
+        (format!("etcd://{}", listener.local_addr().unwrap()), etcd.get_addresses().remove(0));
+    // The proxy forwards one connection, so the client cannot select a member again.
+    tokio::spawn(async move {
+        let (mut client, _) = listener.accept().await.unwrap();
+        drop(listener);
+        tokio::io::copy_bidirectional(&mut client, &mut TcpStream::connect(target).await.unwrap()).await
+    });
+    let mut store = connect_as_user(&url, password_file.path());
+    store.execute(&build_put("key")).await.unwrap();
+    for command in ["user delete cache", "user add cache:cache-password", "user grant-role cache cache"] {
+        etcd.run_etcdctl(0, &Vec::from_iter(command.split(' ').chain(["--user=root:root-password"])))
+            .unwrap();
+    }
+    assert!(store.execute(&build_put("key")).await.is_err());
+    store.execute(&build_put("key")).await.unwrap();
+}
+
+#[tokio::test]
+async fn transaction_succeeds_in_a_process_that_cannot_start_threads() {
+    const URL_VARIABLE: &str = "KVFENCE_TEST_ETCD_URL";
+    if let Ok(url) = std::env::var(URL_VARIABLE) {
+        assert!(std::thread::Builder::new().spawn(|| ()).is_err());
+        let password_file = tempfile::NamedTempFile::new().unwrap();
+        let mut store = connect_as_user(&url, password_file.path());
+        store.execute(&build_put("key")).await.unwrap();
+        return;
+    }
+    let etcd = start_with_authentication();
+    // No thread can map a stack of this size. Unlike `RLIMIT_NPROC`, that also applies to root.
+    let output = Command::new(std::env::current_exe().unwrap())
+        .args(["--exact", "transaction_succeeds_in_a_process_that_cannot_start_threads", "--test-threads=1"])
+        .envs([(URL_VARIABLE, etcd.get_membership_url()), ("RUST_MIN_STACK", (1_u64 << 60).to_string())])
+        .output()
+        .unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
 }

@@ -77,8 +77,8 @@ pub async fn run_reloadable_node(
 
     let thread_count = config.threads.unwrap_or_else(get_default_thread_count);
     let connection_limit = raise_descriptor_limit(thread_count).min(config.max_connections);
-    let arena = tokio::task::spawn_blocking(move || Arena::new(config.memory)).await??;
     let workers = WorkerPool::new("kvfence-io", thread_count).context("cannot start the I/O threads")?;
+    let arena = workers.spawn(async move { Arena::new(config.memory) }).await??;
     let memory_bytes = arena.capacity_bytes();
     policies.log_limits();
     let context = StoreContext::new(arena, policies, rand::random());

@@ -46,6 +46,8 @@ pub struct Settings {
     pub run_layout: RunLayout,
     /// Every node's timing.
     pub timing: Timing,
+    /// The time from a node's reconnection to the store until its standby connections answer or close.
+    pub standby_delay: Duration,
     /// Whether the store starts with a generation, as with `kvfence coordinator --new-cluster`.
     pub is_new_cluster: bool,
     /// A deliberate bug.
@@ -68,6 +70,7 @@ impl Settings {
             max_age: None,
             run_layout: RunLayout::default(),
             timing: Timing::default(),
+            standby_delay: Duration::ZERO,
             is_new_cluster: true,
             defect: None,
         }

@@ -90,6 +90,8 @@ pub enum Defect {
     DeleteUnconditionally,
     /// The store's clients report one history id across its restarts and restores.
     IgnoreStoreRestart,
+    /// A fenced node resumes while its standby connections are open but silent.
+    TrustUnprovenHistory,
     /// Clocks drift by 15%.
     ExceedDriftMargin,
 }

@@ -24,6 +24,6 @@ pub use context::Settings;
 pub use experiment::{Figures, Report, Scenario, Setup};
 pub use fault::{Defect, Fault};
 pub use network::{HostId, Link, STORE_HOST};
-pub use random_run::{Summary, run_fuzzed_seed, run_seed, run_seeds};
+pub use random_run::{Summary, run_fuzzed_seed, run_seed, run_seeds, run_slow_standby_seed};
 pub use workload::{CallRecord, Workload};
 pub use world::World;

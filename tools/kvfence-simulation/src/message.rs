@@ -1,12 +1,14 @@
 //! Everything that the event queue delivers to a process, and the frames of a connection.
 
+use std::sync::Arc;
+
 use kvfence_client::KeyChain;
 use kvfence_client::state::{CallId, ConnectionId};
 use kvfence_core::acceptance::LeaseEvidence;
-use kvfence_core::membership::store::{HistoryId, Transaction, TransactionResult};
+use kvfence_core::membership::store::{Transaction, TransactionResult};
 use kvfence_core::membership::{PeerCall, PeerReply, PurgeScope};
 use kvfence_core::message::{Commit, Request, ReservationId, Response};
-use kvfence_core::ring::Epoch;
+use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 
 use crate::checker::Payload;
@@ -30,7 +32,7 @@ pub enum NodeMessage {
     /// `result` is `None` if the connection was reset.
     StoreResult {
         transaction_id: u64,
-        result: Option<(TransactionResult, HistoryId)>,
+        result: Option<TransactionResult>,
     },
     PeerRequest {
         sender: HostId,
@@ -41,6 +43,8 @@ pub enum NodeMessage {
         process_id: u64,
         call: PeerCall,
         reply: PeerReply,
+        /// The peer's ring, which a fenced node fetches with each address check.
+        ring: Option<Arc<Ring>>,
     },
     Purge(PurgeScope),
     Drain,

@@ -61,6 +61,14 @@ pub fn run_seed(seed: u64, defect: Option<Defect>) -> Summary {
     run_schedule(seed, defect, |_, _, _| {})
 }
 
+/// Runs one random schedule in which standby connections to the store answer or close late, or never.
+pub fn run_slow_standby_seed(seed: u64, defect: Option<Defect>) -> Summary {
+    run_schedule(seed, defect, |settings, _, random| {
+        settings.standby_delay =
+            Duration::from_millis(*[500, 4000, 12_000, 3_600_000].choose(random).expect("not empty"));
+    })
+}
+
 /// Runs one random schedule with long chains, many concurrent calls and nodes that misdirect responses.
 pub fn run_fuzzed_seed(seed: u64) -> Summary {
     run_schedule(seed, None, |settings, noise, random| {

@@ -9,9 +9,7 @@ use kvfence_client::{KeyChain, Operation};
 use kvfence_core::membership::records::{
     MEMBER_PREFIX, Snapshot, VERSION_KEY, build_new_cluster_transaction,
 };
-use kvfence_core::membership::store::{
-    HistoryId, MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, Write,
-};
+use kvfence_core::membership::store::{MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, Write};
 use kvfence_core::membership::{PeerReply, Statistics};
 use kvfence_core::ring::{Epoch, Generation, Ring};
 use kvfence_node::arena::Arena;
@@ -272,6 +270,11 @@ impl World {
         self.nodes.get(&host)?.state.get_grant(self.context.network.read_clock(host)).map(|grant| grant.epoch)
     }
 
+    /// Whether the running node at `host` has an epoch, and so may hold blocks.
+    pub fn has_block_store(&self, host: HostId) -> bool {
+        self.nodes[&host].state.get_store().is_some()
+    }
+
     /// Returns the membership statistics of the running node at `host`.
     pub fn get_statistics(&self, host: HostId) -> Statistics {
         self.nodes[&host].machine.get_statistics(self.context.network.read_clock(host))
@@ -327,7 +330,8 @@ impl World {
                 }
             }
             (None, NodeMessage::PeerRequest { sender, process_id, call }) => {
-                let refusal = NodeMessage::PeerReply { process_id, call, reply: PeerReply::Absent };
+                let refusal =
+                    NodeMessage::PeerReply { process_id, call, reply: PeerReply::Absent, ring: None };
                 self.context.send_to_node(host, sender, refusal);
             }
             (None, NodeMessage::Ready(socket)) => {
@@ -353,12 +357,10 @@ impl World {
         }
         self.context.checker.counters.transaction_count += 1;
         self.context.checker.counters.entry_read_count += result.entries.len() as u64;
-        let is_restart_ignored = self.context.has_defect(Defect::IgnoreStoreRestart);
-        let history_id = HistoryId(if is_restart_ignored { 0 } else { self.context.restart_count });
         self.context.send_to_node(
             STORE_HOST,
             sender,
-            NodeMessage::StoreResult { transaction_id, result: Some((result, history_id)) },
+            NodeMessage::StoreResult { transaction_id, result: Some(result) },
         );
     }
 

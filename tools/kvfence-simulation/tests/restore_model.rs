@@ -19,6 +19,10 @@ enum Defect {
     IgnoreHistoryId,
     /// The node resumes if no peer that it knows has removed it.
     TrustKnownPeers,
+    /// A node without a lease resumes while its standby connections are open but silent.
+    TrustUnprovenHistory,
+    /// A result that the node discards for lack of a proof also replaces the standby connections.
+    RefreshUnprovenStandbys,
     KeepRemovalTimer,
     IgnorePurgeNonce,
     KeepPurgeWait,
@@ -85,6 +89,12 @@ enum Action {
     ReceiveResult {
         reads_log: bool,
     },
+    /// No standby connection answers or closes in time. A node without a lease discards the result, unless the
+    /// proof has timed out.
+    ReceiveUnprovenResult {
+        reads_log: bool,
+        is_proof_timed_out: bool,
+    },
     RemoveNode {
         is_known_peer: bool,
     },
@@ -123,6 +133,19 @@ impl Protocol {
             Action::ReceiveResult { reads_log } => {
                 let result = state.result.take()?;
                 self.handle_result(state, result, reads_log);
+            }
+            Action::ReceiveUnprovenResult { reads_log, is_proof_timed_out } => {
+                let result = state.result.take()?;
+                let is_trusted = self.has_defect(Defect::TrustUnprovenHistory);
+                if state.lease_ticks > 0 || is_proof_timed_out || is_trusted {
+                    self.handle_result(
+                        state,
+                        HeartbeatResult { has_new_history_id: !is_trusted, ..result },
+                        reads_log,
+                    );
+                } else if self.has_defect(Defect::RefreshUnprovenStandbys) {
+                    state.has_store_restarted = result.has_store_restarted;
+                }
             }
             Action::RemoveNode { is_known_peer } => {
                 require(state.store.has_key && state.silent_ticks >= TIMEOUT)?;
@@ -217,6 +240,10 @@ impl Model for Protocol {
             actions.extend([ReceiveResult { reads_log: flag }, RemoveNode { is_known_peer: flag }]);
             actions.extend([RecordPurge(index), ReadMembers(index), CompletePurge(index)]);
             actions.push(RestartStore(Some(index)));
+            actions.extend(
+                [false, true]
+                    .map(|is_proof_timed_out| ReceiveUnprovenResult { reads_log: flag, is_proof_timed_out }),
+            );
         }
     }
 
@@ -272,6 +299,9 @@ fn each_defect_has_a_counterexample() {
         (Defect::IgnoreHistoryId, PURGE),
         (Defect::TrustKnownPeers, FENCING),
         (Defect::TrustKnownPeers, PURGE),
+        (Defect::TrustUnprovenHistory, FENCING),
+        (Defect::TrustUnprovenHistory, PURGE),
+        (Defect::RefreshUnprovenStandbys, FENCING),
         (Defect::KeepRemovalTimer, FENCING),
         (Defect::IgnorePurgeNonce, PURGE),
         (Defect::KeepPurgeWait, PURGE),

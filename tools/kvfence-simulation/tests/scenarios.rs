@@ -3,7 +3,7 @@
 mod support;
 
 use kvfence_core::membership::Phase;
-use kvfence_simulation::{Defect, Fault, STORE_HOST, Settings, Violation, World};
+use kvfence_simulation::{Defect, Fault, HostId, STORE_HOST, Settings, Violation, World};
 use support::{Cluster, HOUR, SECOND, create_outage_settings, start_clusters, start_clusters_with};
 
 #[test]
@@ -24,6 +24,19 @@ fn paused_node_leaves_the_ring_and_returns_under_a_new_epoch() {
         cluster.assert_convergence(SECOND * 2);
         assert_ne!(cluster.list_serving_epochs()[0], epochs[0]);
         assert_eq!(cluster.list_serving_epochs()[1..], epochs[1..]);
+    }
+}
+
+#[test]
+fn lost_node_is_removed_after_five_to_nine_seconds() {
+    let create_faults: [fn(HostId) -> Fault; 3] =
+        [Fault::Kill, |host| Fault::Pause(host, HOUR), |host| Fault::Isolate(vec![host], HOUR)];
+    for (mut cluster, create_fault) in start_clusters(&[2, 4, 12]).zip(create_faults.iter().cycle()) {
+        let node_count = cluster.hosts.len();
+        cluster.world.inject_fault(create_fault(cluster.hosts[0]));
+        let duration =
+            cluster.world.run_until(SECOND * 9, |world| world.read_ring().members.len() < node_count);
+        assert!(duration.is_some_and(|duration| duration >= SECOND * 5), "{duration:?}");
     }
 }
 

@@ -34,6 +34,11 @@ impl Timing {
         self.member_timeout / 2
     }
 
+    /// The time for which a working connection to the store waits for a proof that the store was not restored.
+    pub fn proof_timeout(&self) -> Duration {
+        self.request_timeout() * 15
+    }
+
     /// The time between attempts after an error, and between reads while waiting to join.
     pub fn retry_interval(&self) -> Duration {
         self.member_timeout / 30

@@ -9,7 +9,7 @@
 //! A timeout proves nothing. The history stays unproven until a standby connection answers or all have closed.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kvfence_core::membership::store::HistoryId;
 use tokio::task::JoinSet;
@@ -19,10 +19,6 @@ use super::connector::Connector;
 use super::session::{MemberConnection, Session};
 use super::standby::StandbyConnections;
 use super::wire::RANGE_METHOD;
-
-/// Open standby connections count as lost if they stay silent for this many request timeouts in which another
-/// connection works without an error. Their hosts may be gone for good.
-const PROOF_TIMEOUT_FACTOR: u32 = 15;
 
 /// The reads that can show that the working connection continues the previous history.
 struct PendingProof {
@@ -35,14 +31,23 @@ struct PendingProof {
 pub struct Continuity {
     connector: Arc<Connector>,
     history_id: HistoryId,
+    /// Open standby connections count as lost if they stay silent for this long while another connection works
+    /// without an error. Their hosts may be gone for good.
+    proof_timeout: Duration,
     pending_proof: Option<PendingProof>,
     pub standby_connections: StandbyConnections,
 }
 
 impl Continuity {
-    pub fn new(connector: Arc<Connector>) -> Self {
+    pub fn new(connector: Arc<Connector>, proof_timeout: Duration) -> Self {
         let standby_connections = StandbyConnections::new(connector.clone());
-        Self { connector, history_id: HistoryId::default(), pending_proof: None, standby_connections }
+        Self {
+            connector,
+            history_id: HistoryId::default(),
+            proof_timeout,
+            pending_proof: None,
+            standby_connections,
+        }
     }
 
     /// An unproven history has a new id.
@@ -75,7 +80,7 @@ impl Continuity {
             let request_timeout = self.connector.request_timeout;
             match timeout(request_timeout / 2, has_surviving_member(&mut proof.reads)).await {
                 Ok(true) => self.pending_proof = None,
-                Err(_) if proof.started_at.elapsed() < request_timeout * PROOF_TIMEOUT_FACTOR => return,
+                Err(_) if proof.started_at.elapsed() < self.proof_timeout => return,
                 _ => {
                     if self.history_id != HistoryId::default() {
                         tracing::warn!(

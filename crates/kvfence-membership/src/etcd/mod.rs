@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use kvfence_core::membership::Timing;
 use kvfence_core::membership::records::GENERATION_KEY;
 use kvfence_core::membership::store::{HistoryId, Selector, Transaction, TransactionResult};
 use tokio::time::timeout;
@@ -55,8 +56,9 @@ impl EtcdClient {
         addresses: &[String],
         options: &EtcdOptions,
         cluster_name: &str,
-        request_timeout: Duration,
+        timing: Timing,
     ) -> Result<Self> {
+        let request_timeout = timing.request_timeout();
         for address in addresses {
             options.create_endpoint(address).with_context(|| format!("cannot use etcd at {address}"))?;
         }
@@ -65,7 +67,7 @@ impl EtcdClient {
         let (addresses, options, probe) = (addresses.to_vec(), options.clone(), build_probe(&key_space));
         let connector = Arc::new(Connector { addresses, options, probe, request_timeout });
         Ok(Self {
-            continuity: Continuity::new(connector.clone()),
+            continuity: Continuity::new(connector.clone(), timing.proof_timeout()),
             connector,
             key_space,
             request_timeout,

@@ -10,6 +10,7 @@ use anyhow::{Result, anyhow};
 use hyper_util::rt::TokioIo;
 use prost::Message;
 use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
 use tokio_util::io::InspectReader;
 use tonic::client::Grpc;
 use tonic::metadata::AsciiMetadataValue;
@@ -75,8 +76,7 @@ pub struct MemberConnection {
 impl MemberConnection {
     /// Connects, and checks that the member answers `probe`.
     pub async fn open(endpoint: Endpoint, target: SocketAddr, probe: KeyRange) -> Result<Self> {
-        let stream = kvfence_net::connect_stream(&target.to_string()).await?;
-        SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+        let stream = open_stream(target).await?;
         let guard = Arc::new(());
         let stream_guard = Arc::downgrade(&guard);
         let mut stream =
@@ -93,6 +93,12 @@ impl MemberConnection {
     pub fn is_open(&self) -> bool {
         self.stream_guard.strong_count() > 0
     }
+}
+
+async fn open_stream(target: SocketAddr) -> Result<TcpStream> {
+    let stream = kvfence_net::connect_stream(&target.to_string()).await?;
+    SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+    Ok(stream)
 }
 
 /// Checks that the member answers a local read of `range` while it has a leader.
@@ -115,4 +121,28 @@ pub fn is_request_error(status: &Status) -> bool {
 pub fn describe_status(status: Status) -> anyhow::Error {
     let causes = anyhow::Chain::new(&status).skip(1).map(|cause| format!(": {cause}"));
     anyhow!("{}{}", status.message(), causes.collect::<String>())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn kernel_keeps_an_idle_connection_through_a_partition_of_an_hour() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = open_stream(listener.local_addr().unwrap()).await.unwrap();
+        let socket = SockRef::from(&stream);
+        let timeout = socket.tcp_keepalive_interval().unwrap() * socket.tcp_keepalive_retries().unwrap();
+        assert!(timeout >= Duration::from_secs(3600), "{timeout:?}");
+        assert_eq!(socket.tcp_user_timeout().unwrap(), None);
+    }
+
+    #[test]
+    fn outdated_json_web_token_is_a_request_error() {
+        // etcd 3.4.16 and 3.5.0 send the first message, and later releases the second.
+        for message in ["auth: revision in header is old", "etcdserver: revision of auth store is old"] {
+            assert!(is_request_error(&Status::unknown(message)), "{message}");
+        }
+        assert!(!is_request_error(&Status::unknown("transport error")));
+    }
 }

@@ -78,15 +78,19 @@ fn prefault(memory: &mut [u8]) {
     let thread_count =
         memory.len().div_ceil(PREFAULT_BYTES_PER_THREAD).min(kvfence_net::get_default_thread_count());
     let share_bytes = memory.len().div_ceil(thread_count).next_multiple_of(PAGE_BYTES);
-    std::thread::scope(|scope| {
-        for share in memory.chunks_mut(share_bytes) {
-            scope.spawn(|| {
-                for byte in share.iter_mut().step_by(BASE_PAGE_BYTES) {
-                    // SAFETY: `byte` is a valid reference. The write is volatile so that it is kept.
-                    unsafe { ptr::write_volatile(byte, 0) };
-                }
-            });
+    let shares = std::sync::Mutex::new(memory.chunks_mut(share_bytes));
+    let take_share = || shares.lock().expect("no holder panics").next();
+    let touch_shares = || {
+        for byte in std::iter::from_fn(take_share).flat_map(|share| share.iter_mut().step_by(BASE_PAGE_BYTES))
+        {
+            // SAFETY: `byte` is a valid reference. The write is volatile so that it is kept.
+            unsafe { ptr::write_volatile(byte, 0) };
         }
+    };
+    std::thread::scope(|scope| {
+        // At the thread limit, the other threads take the remaining shares.
+        (1..thread_count).for_each(|_| _ = std::thread::Builder::new().spawn_scoped(scope, touch_shares));
+        touch_shares();
     });
 }
 

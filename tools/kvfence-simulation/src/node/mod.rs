@@ -1,6 +1,7 @@
 //! A node process: the driver of the production membership machine, sessions and rebalancer.
 
 mod connections;
+mod history;
 mod moves;
 
 use std::collections::BTreeMap;
@@ -8,12 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use connections::{Connection, WakeQueue};
+use history::History;
 use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::lease::Lease;
-use kvfence_core::membership::store::{HistoryId, TransactionResult};
+use kvfence_core::membership::store::TransactionResult;
 use kvfence_core::membership::{
-    Config, Machine, Output, PeerCall, PeerReply, PeerRequest, PurgePosition, PurgeScope,
+    Config, Machine, Output, PeerCall, PeerReply, PeerRequest, Phase, PurgePosition, PurgeScope,
 };
 use kvfence_core::message::Request;
 use kvfence_core::time::Timestamp;
@@ -48,6 +50,7 @@ pub struct Node {
     transaction: Option<(u64, Duration)>,
     /// The store's restart count when the current connection to it was opened.
     connection: Option<u64>,
+    history: History,
     /// The true time of the earliest scheduled wake.
     wake_at: Duration,
     /// Whether the machine's last input was a peer's reply.
@@ -80,6 +83,7 @@ impl Node {
             last_purge: PurgePosition::default(),
             transaction: None,
             connection: None,
+            history: History::default(),
             wake_at: Duration::ZERO,
             is_handling_peer_reply: false,
             purges: BTreeMap::new(),
@@ -210,22 +214,31 @@ impl Node {
             NodeMessage::Wake
                 if self.transaction.is_some_and(|(_, timeout_at)| timeout_at <= context.network.now) =>
             {
-                self.finish_transaction(None, now);
+                self.finish_transaction(None, now, context);
             }
             NodeMessage::StoreResult { transaction_id, result }
                 if self.transaction.is_some_and(|(id, _)| id == transaction_id) =>
             {
-                self.finish_transaction(result, now);
+                self.finish_transaction(result, now, context);
             }
             NodeMessage::PeerRequest { sender, process_id, call } => {
                 let mut reply = self.machine.handle_peer_request(&call.request, now);
                 if reply == PeerReply::Declined && context.has_defect(Defect::TreatDeclineAsPromise) {
                     reply = PeerReply::Promised;
                 }
-                context.send_to_node(self.host, sender, NodeMessage::PeerReply { process_id, call, reply });
+                let ring =
+                    matches!(call.request, PeerRequest::CheckAddress { .. }).then(|| self.state.get_ring());
+                context.send_to_node(
+                    self.host,
+                    sender,
+                    NodeMessage::PeerReply { process_id, call, reply, ring },
+                );
             }
-            NodeMessage::PeerReply { process_id, call, reply } if process_id == self.process_id => {
+            NodeMessage::PeerReply { process_id, call, reply, ring } if process_id == self.process_id => {
                 self.machine.handle_peer_reply(&call, reply, now);
+                if let Some(ring) = ring.filter(|_| self.machine.get_statistics(now).phase == Phase::Fenced) {
+                    self.machine.handle_peer_ring(&ring, now);
+                }
             }
             NodeMessage::Purge(scope) => {
                 let id = context.network.allocate_id();
@@ -241,16 +254,20 @@ impl Node {
         }
     }
 
-    fn finish_transaction(&mut self, result: Option<(TransactionResult, HistoryId)>, now: Timestamp) {
+    fn finish_transaction(&mut self, result: Option<TransactionResult>, now: Timestamp, context: &Context) {
         self.transaction = None;
-        match result {
-            Some((result, history_id)) => {
-                self.machine.handle_result(&result, history_id, now).expect("the store holds valid records")
-            }
-            None => {
-                self.connection = None;
-                self.machine.handle_store_error(now);
-            }
+        let Some((result, restart_count)) = result.zip(self.connection) else {
+            self.connection = None;
+            self.history.record_error();
+            return self.machine.handle_store_error(now);
+        };
+        match self.history.record_result(
+            restart_count,
+            self.machine.needs_history_proof(&result, now),
+            context,
+        ) {
+            Some(id) => self.machine.handle_result(&result, id, now).expect("the store holds valid records"),
+            None => self.machine.handle_store_error(now),
         }
     }
 
@@ -326,7 +343,7 @@ impl Node {
         let (sender, process_id) = (self.host, self.process_id);
         if matches!(call.request, PeerRequest::Probe { .. }) && context.has_defect(Defect::TreatSilenceAsExit)
         {
-            let reply = NodeMessage::PeerReply { process_id, call, reply: PeerReply::Absent };
+            let reply = NodeMessage::PeerReply { process_id, call, reply: PeerReply::Absent, ring: None };
             return context.network.schedule(sender, Duration::from_secs(1), Message::Node(reply));
         }
         context.send_to_node(

@@ -58,6 +58,20 @@ impl Machine {
         Ok(())
     }
 
+    /// Whether `result` would resume a fenced epoch under the current history id, and end it under a new one. While the
+    /// id is undecided, the driver reports such a result as a store error.
+    pub fn needs_history_proof(&self, result: &TransactionResult, now: Timestamp) -> bool {
+        let Some(own) = self.registration.as_ref().filter(|own| !self.is_leaving && now >= own.lease_end)
+        else {
+            return false;
+        };
+        Snapshot::decode(&result.entries).is_ok_and(|snapshot| {
+            let stored = snapshot.members.get(&self.config.name).zip(snapshot.generation);
+            stored.is_some_and(|(member, generation)| member.get_epoch(generation) == own.epoch)
+                && !self.has_lost_writes(&snapshot, result.revision)
+        })
+    }
+
     /// Whether the store has not answered for longer than the time between heartbeats explains.
     pub(super) fn has_missed_results(&self, now: Timestamp) -> bool {
         now.duration_since(self.last_result_at) > self.config.timing.heartbeat_interval() * 3 / 2
@@ -80,16 +94,20 @@ impl Machine {
             }
             self.view = View { generation: snapshot.generation, ..View::default() };
         }
+        if self.has_lost_writes(snapshot, revision) {
+            self.view.is_rolled_back = true;
+            self.end_epoch();
+        }
+        self.view.highest_revision = self.view.highest_revision.max(revision);
+    }
+
+    fn has_lost_writes(&self, snapshot: &Snapshot, revision: u64) -> bool {
         // The revision alone can miss a restore if other users of the store write quickly.
         let stored = snapshot.members.get(&self.config.name).map(|member| &member.record);
         let is_record_older = self.registration.as_ref().zip(stored).is_some_and(|(own, stored)| {
             stored.incarnation == own.record.incarnation && stored.sequence < own.record.sequence
         });
-        if revision < self.view.highest_revision || is_record_older {
-            self.view.is_rolled_back = true;
-            self.end_epoch();
-        }
-        self.view.highest_revision = self.view.highest_revision.max(revision);
+        revision < self.view.highest_revision || is_record_older
     }
 
     /// Discards what a restore could have invalidated without leaving a trace in the store's contents.

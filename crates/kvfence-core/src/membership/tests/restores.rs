@@ -75,3 +75,24 @@ fn fenced_node_ends_its_epoch_only_for_a_later_ring_without_it() {
         assert_eq!(outputs.any(|output| output == Output::EndEpoch), is_ended);
     }
 }
+
+#[test]
+fn only_a_result_that_could_resume_a_fenced_epoch_needs_a_proof() {
+    let mut driver = Driver::new("cache-0", create_open_store(), 1);
+    driver.run_until(1);
+    let older_store = driver.store.clone();
+    driver.run_until(3);
+    let mut store_without_member = driver.store.clone();
+    store_without_member.execute(&Transaction { writes: delete_member("cache-0"), ..Transaction::default() });
+    let heartbeat = driver.take_transaction();
+    for (mut store, expected) in [
+        (driver.store.clone(), true),
+        (older_store, false),
+        (store_without_member, false),
+        (MemoryStore::default(), false),
+    ] {
+        let result = store.execute(&heartbeat);
+        assert!(!driver.machine.needs_history_proof(&result, driver.now));
+        assert_eq!(driver.machine.needs_history_proof(&result, driver.now + super::MEMBER_TIMEOUT), expected);
+    }
+}

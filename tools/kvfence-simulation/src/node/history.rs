@@ -1,0 +1,49 @@
+//! What a node's standby connections prove about the history of the store.
+
+use std::time::Duration;
+
+use kvfence_core::membership::store::HistoryId;
+
+use crate::context::Context;
+use crate::fault::Defect;
+
+#[derive(Default)]
+pub(super) struct History {
+    id: HistoryId,
+    /// The store's restart count when the standby connections were opened.
+    standby_restart_count: u64,
+    /// The store's restart count in the last result, unless an error followed it.
+    working_restart_count: Option<u64>,
+    /// The true time of the first result on the working connection, while no standby connection has answered or closed.
+    unproven_since: Option<Duration>,
+}
+
+impl History {
+    pub fn record_error(&mut self) {
+        self.working_restart_count = None;
+    }
+
+    /// Returns the id for a result from the store's process with `restart_count`, or `None` if the result
+    /// must wait for a proof.
+    pub fn record_result(
+        &mut self,
+        restart_count: u64,
+        needs_proof: bool,
+        context: &Context,
+    ) -> Option<HistoryId> {
+        let (now, settings) = (context.network.now, &context.settings);
+        if self.working_restart_count.replace(restart_count).is_none() {
+            self.unproven_since = Some(now);
+        }
+        if let Some(unproven_since) = self.unproven_since {
+            let is_decided = now >= unproven_since + settings.standby_delay;
+            if !is_decided && needs_proof && now < unproven_since + settings.timing.proof_timeout() {
+                return context.has_defect(Defect::TrustUnprovenHistory).then_some(self.id);
+            }
+            let is_proven = is_decided && restart_count == self.standby_restart_count;
+            self.id.0 += u64::from(!is_proven && !context.has_defect(Defect::IgnoreStoreRestart));
+            (self.standby_restart_count, self.unproven_since) = (restart_count, None);
+        }
+        Some(self.id)
+    }
+}
