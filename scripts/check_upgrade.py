@@ -83,6 +83,7 @@ class Cluster:
 
     def start_load(self, release: Path, name: str, duration_seconds: float) -> subprocess.Popen[bytes]:
         command = [f"{release}/kvfence-bench", "faults", self.seed_flag, "--min-hit-rate=0", "--prompts=100"]
+        command += [f"--name={name}"]
         command += [f"--duration={duration_seconds:.0f}s", f"--output-directory={self.directory / name}"]
         return self.start_process(name, command)
 
@@ -131,7 +132,7 @@ def run_upgrade(cluster: Cluster, old: Path, new: Path) -> bool:
     new_report, joint_report = (cluster.check_histories(new, names) for names in (["new"], ["old", "new"]))
     # Loads of 0.2.0 record no checksums, so the moves of their puts cannot be traced.
     violation_count = sum(violations["count"] for violations in joint_report["violations"].values())
-    is_joint_valid = violation_count == joint_report["untraced_violation_count"]
+    is_joint_valid = violation_count == joint_report["untraced_violation_counts_by_writer"].get("old", 0)
     return exit_codes == [0, 0] and not new_report["violations"] and is_joint_valid
 
 

@@ -13,33 +13,47 @@ const TIMER_INTERVAL: Duration = Duration::from_secs(1);
 /// A thread that has neither fired its timer nor taken another request for this long is stuck. Under overload, the
 /// timer alone can wait longer, behind the tasks of thousands of connections.
 const STUCK_TIMEOUT: Duration = Duration::from_secs(5);
+/// A thread that takes requests but has not fired its timer for this long is stuck too.
+const TIMER_STUCK_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Watchdog {
-    /// The time of the last request, while a timer is running.
-    last_request_at: Mutex<Option<Timestamp>>,
+    /// The times of the first and the last request, while a timer is running.
+    request_times: Mutex<Option<(Timestamp, Timestamp)>>,
 }
 
 impl Watchdog {
     /// Must run on the watched thread, before each request is handled.
     pub(crate) fn record_request(self: &Arc<Self>, now: Timestamp) {
-        if self.last_request_at.lock().replace(now).is_none() {
+        let mut request_times = self.request_times.lock();
+        let first_request_at = request_times.map_or(now, |(first, _)| first);
+        if request_times.replace((first_request_at, now)).is_none() {
             let watchdog = self.clone();
             tokio::spawn(async move {
                 tokio::time::sleep(TIMER_INTERVAL).await;
-                *watchdog.last_request_at.lock() = None;
+                *watchdog.request_times.lock() = None;
             });
         }
     }
 
     pub(crate) fn is_stuck(&self, now: Timestamp) -> bool {
-        self.last_request_at.lock().is_some_and(|time| now >= time + STUCK_TIMEOUT)
+        self.request_times
+            .lock()
+            .is_some_and(|(first, last)| now >= last + STUCK_TIMEOUT || now >= first + TIMER_STUCK_TIMEOUT)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn thread_that_takes_requests_but_runs_no_timer_is_stuck() {
+        let (watchdog, end) = (Arc::<Watchdog>::default(), Timestamp::ZERO + TIMER_STUCK_TIMEOUT);
+        watchdog.record_request(Timestamp::ZERO);
+        watchdog.record_request(end);
+        assert!(watchdog.is_stuck(end));
+    }
 
     #[tokio::test]
     async fn only_a_thread_that_has_not_run_since_a_request_is_stuck() {

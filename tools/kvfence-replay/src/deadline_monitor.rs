@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::stalls::{SAMPLE_INTERVAL, Stall, StallSampler};
+use crate::stalls::{AWAITED_THREAD_NAMES, SAMPLE_INTERVAL, Stall, StallSampler};
 
 /// A call that returns later than this after its deadline is a violation.
 const DEADLINE_TOLERANCE: Duration = Duration::from_millis(50);
@@ -67,7 +67,7 @@ impl DeadlineMonitor {
             let is_last_sample = state.sampling_thread != Some(thread::current().id());
             drop(state);
             if is_near && !was_near {
-                sampler.scan_threads();
+                sampler.scan_threads(AWAITED_THREAD_NAMES);
             }
             // A stall may have ended with the last late call, after the previous sample.
             let interval = if is_near || was_near { SAMPLE_INTERVAL } else { IDLE_SAMPLE_INTERVAL };

@@ -10,6 +10,10 @@ use std::time::{Duration, Instant};
 
 /// Names the threads that record their own delay, which a [`StallSampler`] skips.
 pub const CALLER_THREAD_NAME: &str = "caller";
+/// The threads that a blocking call waits for: it cannot end during a copy to or from its buffer.
+pub const COPYING_THREAD_NAMES: &[&str] = &["kvfence-io"];
+/// The threads that an awaited call waits for.
+pub(crate) const AWAITED_THREAD_NAMES: &[&str] = &["kvfence-io", "kvfence-control", "replay", "peer-client"];
 /// The interval of the samples that a late call is judged by.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 const MIN_STALL_DELAY: Duration = Duration::from_millis(3);
@@ -44,25 +48,33 @@ pub struct Stall {
     pub delay: Duration,
 }
 
-/// Samples the lateness of its own thread, and the [`RunQueueClock`] of each thread that it has scanned.
+/// Samples how long the process was stopped, and the [`RunQueueClock`] of each thread that it has scanned.
 pub struct StallSampler {
     /// By thread id, each with its last reading.
     clocks: HashMap<OsString, (u64, RunQueueClock)>,
     sampled_at: Instant,
+    own_clock: RunQueueClock,
+    own_delay: u64,
 }
 
 impl Default for StallSampler {
     fn default() -> Self {
-        Self { clocks: HashMap::new(), sampled_at: Instant::now() }
+        let own_clock = RunQueueClock::for_current_thread();
+        Self {
+            clocks: HashMap::new(),
+            sampled_at: Instant::now(),
+            own_delay: own_clock.read_delay(),
+            own_clock,
+        }
     }
 }
 
 impl StallSampler {
-    /// Adds the threads that the process has now.
-    pub fn scan_threads(&mut self) {
+    /// Adds the threads that now have one of `names`.
+    pub fn scan_threads(&mut self, names: &[&str]) {
         for task in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
             let name = fs::read_to_string(task.path().join("comm")).unwrap_or_default();
-            if name.trim_end() == CALLER_THREAD_NAME {
+            if !names.contains(&name.trim_end()) {
                 self.clocks.remove(&task.file_name());
             } else {
                 let clock = RunQueueClock::open(&task.path());
@@ -86,8 +98,29 @@ impl StallSampler {
         let thread_delay = Duration::from_micros(thread_delays.max().unwrap_or(0));
         let end = Instant::now();
         let previous_end = std::mem::replace(&mut self.sampled_at, end);
-        let delay = thread_delay.max((end - previous_end).saturating_sub(interval));
+        // This thread's own wait for a core delays no call.
+        let previous_own_delay = std::mem::replace(&mut self.own_delay, self.own_clock.read_delay());
+        let own_wait = Duration::from_micros(self.own_delay.saturating_sub(previous_own_delay));
+        let delay = thread_delay.max((end - previous_end).saturating_sub(interval + own_wait));
         // The kernel adds a wait to the total when the wait ends, so it may predate the last sample.
         (delay >= MIN_STALL_DELAY).then(|| Stall { start: previous_end - thread_delay, end, delay })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_threads_that_a_call_waits_for_are_sampled() {
+        let count_clocks = |name: &str| {
+            let scan_threads = || {
+                let mut sampler = StallSampler::default();
+                sampler.scan_threads(&["related"]);
+                sampler.clocks.len()
+            };
+            thread::Builder::new().name(name.into()).spawn(scan_threads).unwrap().join().unwrap()
+        };
+        assert_eq!([count_clocks("unrelated"), count_clocks("related")], [0, 1]);
     }
 }

@@ -11,7 +11,7 @@ use kvfence_core::message::ReservationId;
 use kvfence_core::ring::Epoch;
 use kvfence_node::store::CommittedBlock;
 
-use crate::network::SocketId;
+use crate::network::{HostId, SocketId};
 
 /// The real bytes of every block. Links are charged the block size of its workload.
 pub const PAYLOAD_BYTES: usize = 48;
@@ -133,6 +133,8 @@ impl Attempt {
 #[derive(Default)]
 struct EpochHistory {
     has_begun: bool,
+    /// The node's clock has stopped once, so its leases and ages may be too long.
+    has_frozen_clock: bool,
     heartbeat_lease_end: Duration,
     promise_lease_end: Duration,
     /// No grant of the epoch is valid from this time on.
@@ -155,8 +157,9 @@ pub struct Checker {
     pub attempts: Vec<Attempt>,
     /// The attempt of each reservation, by the node's socket.
     pub attempt_ids: BTreeMap<(SocketId, u64), usize>,
-    /// The invariants on time do not hold once a clock has stopped.
-    pub has_frozen_clock: bool,
+    /// The latest epoch of each node.
+    latest_epochs: BTreeMap<HostId, Epoch>,
+    frozen_hosts: BTreeSet<HostId>,
     epochs: BTreeMap<Epoch, EpochHistory>,
     stored_epochs: BTreeSet<Epoch>,
     /// Whether the store's generation admits members.
@@ -235,15 +238,30 @@ impl Checker {
         let has_crossed_epoch = !attempt.has_reached(sender);
         attempt.receivers.push(receiver);
         self.report_if(has_crossed_epoch, Violation::CrossedEpoch);
-        self.report_if(self.is_fenced(sender) || self.is_fenced(receiver), Violation::MovedAfterRemoval);
+        // The receiver times the sender's lease.
+        let has_frozen_clock = self.has_frozen_clock(sender) || self.has_frozen_clock(receiver);
+        let is_fenced = self.is_fenced(sender) || self.is_fenced(receiver);
+        self.report_if(is_fenced && !self.has_frozen_clock(receiver), Violation::MovedAfterRemoval);
         let has_lease_ended = now >= self.epochs[&sender].latest_lease_end;
-        self.report_if(has_lease_ended && !self.has_frozen_clock, Violation::MovedAfterLease);
+        self.report_if(has_lease_ended && !has_frozen_clock, Violation::MovedAfterLease);
     }
 
     /// Whether no response under `epoch` may pass a final check any more.
     fn is_fenced(&self, epoch: Epoch) -> bool {
         let history = &self.epochs[&epoch];
-        history.is_removed && !history.is_split && !self.has_frozen_clock
+        history.is_removed && !history.is_split && !history.has_frozen_clock
+    }
+
+    fn has_frozen_clock(&self, epoch: Epoch) -> bool {
+        self.epochs[&epoch].has_frozen_clock
+    }
+
+    /// Exempts `host` from the invariants on time. That includes later epochs, because a join may be under way.
+    pub fn record_frozen_clock(&mut self, host: HostId) {
+        self.frozen_hosts.insert(host);
+        if let Some(&epoch) = self.latest_epochs.get(&host) {
+            self.epochs.entry(epoch).or_default().has_frozen_clock = true;
+        }
     }
 
     /// Checks bytes that reach the memory of a call for `namespace`, whether or not they become a hit.
@@ -253,7 +271,9 @@ impl Checker {
         self.report_if(is_foreign, Violation::ForeignBytes);
     }
 
-    pub fn record_epoch_begin(&mut self, epoch: Epoch) {
+    pub fn record_epoch_begin(&mut self, host: HostId, epoch: Epoch) {
+        self.latest_epochs.insert(host, epoch);
+        self.epochs.entry(epoch).or_default().has_frozen_clock = self.frozen_hosts.contains(&host);
         let has_begun = std::mem::replace(&mut self.epochs.entry(epoch).or_default().has_begun, true);
         self.report_if(has_begun, Violation::EpochIssuedTwice);
     }
@@ -341,17 +361,20 @@ impl Checker {
         let is_committed = attempt.is_commit_possible && attempt.is_committed;
         let is_expired = attempt.expires_at.is_some_and(|time| now >= time);
         let has_crossed_epoch = !attempt.has_reached(epoch);
+        // A block keeps the age that each of its holders measured.
+        let has_frozen_clock =
+            attempt.receivers.iter().chain([&attempt.epoch]).any(|&holder| self.has_frozen_clock(holder));
         self.counters.moved_hit_count += u64::from(attempt.epoch != epoch);
         let history = self.epochs.get_mut(&epoch).expect("the epoch has begun");
         if is_purged && history.has_missed_purge && history.has_outlived_store && !history.is_split {
             history.is_split = true;
             self.counters.split_epoch_count += 1;
         }
-        let is_exempt = self.has_frozen_clock || history.is_split;
+        let is_exempt = history.has_frozen_clock || history.is_split;
         for (is_violated, violation) in [
             (!is_committed, Violation::UncommittedHit),
             (has_crossed_epoch, Violation::CrossedEpoch),
-            (is_expired && !self.has_frozen_clock, Violation::ExpiredHit),
+            (is_expired && !has_frozen_clock, Violation::ExpiredHit),
             (is_purged && !is_exempt, Violation::PurgedHit),
         ] {
             self.report_if(is_violated, violation);
@@ -364,7 +387,7 @@ impl Checker {
 
     fn check_lease(&mut self, epoch: Epoch, now: Duration) {
         let history = self.epochs.entry(epoch).or_default();
-        if !history.is_removed || self.has_frozen_clock {
+        if !history.is_removed || history.has_frozen_clock {
             return;
         }
         if now < history.promise_lease_end && history.has_lost_store && !history.is_split {
@@ -383,4 +406,25 @@ fn list_epochs(snapshot: &Snapshot) -> BTreeSet<Epoch> {
         .values()
         .map(|member| member.get_epoch(snapshot.generation.unwrap_or_default()))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frozen_clock_exempts_only_its_node() {
+        let mut checker = Checker::default();
+        let epochs =
+            [1, 2].map(|revision| Epoch { generation: Default::default(), revision, incarnation: 0 });
+        for (host, epoch) in epochs.into_iter().enumerate() {
+            checker.record_epoch_begin(host, epoch);
+            checker.epochs.get_mut(&epoch).unwrap().is_removed = true;
+        }
+        checker.record_frozen_clock(0);
+        checker.check_acceptance(epochs[0]);
+        assert!(checker.violations.is_empty());
+        checker.check_acceptance(epochs[1]);
+        assert_eq!(checker.violations, [Violation::AcceptedAfterRemoval].into());
+    }
 }

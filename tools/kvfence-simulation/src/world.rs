@@ -199,7 +199,7 @@ impl World {
         match fault {
             Fault::Pause(host, duration) => network.pause_host(host, duration, false),
             Fault::Freeze(host, duration) => {
-                self.context.checker.has_frozen_clock = true;
+                self.context.checker.record_frozen_clock(host);
                 network.pause_host(host, duration, true);
             }
             Fault::CutOneWay(senders, receivers, duration) => {

@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 pub use kvfence_replay::stalls::{CALLER_THREAD_NAME, RunQueueClock};
-use kvfence_replay::stalls::{SAMPLE_INTERVAL, Stall, StallSampler};
+use kvfence_replay::stalls::{COPYING_THREAD_NAMES, SAMPLE_INTERVAL, Stall, StallSampler};
 
 use super::history::{HistoryWriter, Record, Span, Usage, read_time, to_micros};
 
@@ -17,7 +17,7 @@ pub fn monitor_scheduling(history: &HistoryWriter, is_done: impl Fn() -> bool) {
     let mut sampler = StallSampler::default();
     for sample_index in 0.. {
         if sample_index % SAMPLES_PER_THREAD_SCAN == 0 {
-            sampler.scan_threads();
+            sampler.scan_threads(COPYING_THREAD_NAMES);
         }
         let is_last_sample = is_done();
         if let Some(Stall { start, end, delay }) = sampler.take_sample(SAMPLE_INTERVAL) {

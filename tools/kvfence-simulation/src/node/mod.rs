@@ -295,7 +295,7 @@ impl Node {
             }
             Output::CallPeer(call) => self.call_peer(call, context),
             Output::BeginEpoch(epoch, last_purge) => {
-                context.checker.record_epoch_begin(epoch);
+                context.checker.record_epoch_begin(self.host, epoch);
                 // Only a defect leaves a store here.
                 let previous = self.state.end_epoch();
                 let member_timeout = context.settings.timing.member_timeout;

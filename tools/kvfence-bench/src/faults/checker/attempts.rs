@@ -160,6 +160,9 @@ fn check_hits(
                     format!("no recorded moves under live leases lead there from epoch {epoch} of its put");
                 report.add_violation(Check::I3, || describe(untraced, &problem));
                 report.untraced_violation_count += 1;
+                let writer = facts.processes.iter().find(|process| process.id == id.process_id);
+                let writer_name = writer.map(|process| process.name.to_string()).unwrap_or_default();
+                *report.untraced_violation_counts_by_writer.entry(writer_name).or_default() += 1;
             }
         }
     }

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use super::facts::Facts;
 use super::hits::{HitTimes, Hits, iterate_positions};
 use super::report::{Check, Report};
-use crate::faults::history::{Call, Micros, Span, Status};
+use crate::faults::history::{Call, Micros, Span, Status, TextIndex};
 
 /// A node that is slow to answer counts as reachable again within this time.
 const CATCH_UP_TIME: Micros = 500_000;
@@ -17,6 +17,8 @@ struct Lifetime {
     put: Span,
     /// The start of the last call that hit it.
     readable_at: Micros,
+    /// The nodes that have held it.
+    nodes: Vec<TextIndex>,
 }
 
 /// The committed blocks of tenants with a maximum age, by the prompt's digest and the position.
@@ -34,10 +36,14 @@ impl Lifetimes {
     pub fn add_store(&mut self, store: &Call, hits: &[Hits], facts: &Facts) {
         for position in list_committed(store, facts) {
             let readable_at = HitTimes::merge_epochs(hits, position).latest_start;
-            self.0
-                .entry((store.digest, position))
-                .or_default()
-                .push(Lifetime { put: store.span, readable_at });
+            let holders = hits.iter().filter_map(|hits| facts.nodes.get(&hits.epoch).copied());
+            let writers = store.iterate_runs().filter(|(_, positions)| positions >> position & 1 == 1);
+            let nodes = holders.chain(writers.map(|(run, _)| run.node)).collect();
+            self.0.entry((store.digest, position)).or_default().push(Lifetime {
+                put: store.span,
+                readable_at,
+                nodes,
+            });
         }
     }
 
@@ -48,12 +54,14 @@ impl Lifetimes {
             start: store.span.start.saturating_sub(CATCH_UP_TIME),
             end: store.span.end + CATCH_UP_TIME,
         };
-        if facts.silences.iter().any(|(_, span)| span.overlaps(&inquiry)) {
-            return;
-        }
+        let is_silent = |node: &TextIndex| {
+            facts.silences.iter().any(|(silent, span)| silent == node && span.overlaps(&inquiry))
+        };
         for position in list_committed(store, facts) {
             let copies = self.0[&(store.digest, position)].iter().filter(|copy| {
-                copy.put.end + skew < store.span.start && copy.readable_at > inquiry.end + skew
+                copy.put.end + skew < store.span.start
+                    && copy.readable_at > inquiry.end + skew
+                    && !copy.nodes.iter().any(is_silent)
             });
             let Some(put) = copies.map(|copy| copy.put).min_by_key(|put| put.end) else { continue };
             report.duplicate_block_count += 1;

@@ -80,6 +80,8 @@ pub struct Report {
     pub moved_block_count: u64,
     /// The violations of I3 by a hit under another epoch than its put's, to which no recorded moves lead.
     pub untraced_violation_count: u64,
+    /// The same, by the name of the process that made the put.
+    pub untraced_violation_counts_by_writer: BTreeMap<String, u64>,
     /// Blocks of tenants with a maximum age that were committed beside a readable copy.
     pub duplicate_block_count: u64,
     pub purge_count: u64,

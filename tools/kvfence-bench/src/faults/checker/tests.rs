@@ -292,11 +292,14 @@ fn hit_on_a_duplicate_put_after_the_age_of_a_readable_copy_is_a_violation() {
             history.records.push(Record::MinDuplicateCount(min_count));
         });
     }
-    assert_violations(&[], |history| {
-        add_duplicate(history, put_start, expiry_time + 1);
-        let silence = Record::Silence { node: "node".into(), span: create_span(put_start, 1000) };
-        history.records.extend([Record::MinDuplicateCount(0), silence]);
-    });
+    // Only the silence of the first copy's node starts a new age.
+    for (node, expected) in [("node", &[][..]), ("other", &[Check::DuplicatePut])] {
+        assert_violations(expected, |history| {
+            add_duplicate(history, put_start, expiry_time + 1);
+            let silence = Record::Silence { node: node.into(), span: create_span(put_start, 1000) };
+            history.records.extend([Record::MinDuplicateCount(0), silence]);
+        });
+    }
 }
 
 #[test]
