@@ -14,6 +14,12 @@ secretName: ""
 # etcd://HOST:PORT,HOST:PORT. If empty, the chart runs one embedded coordinator.
 membershipUrl: ""
 
+# The peers of a NetworkPolicy that may reach the admin port, which shows tenant names. Empty permits nobody. For example:
+# [{namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: monitoring}}}]
+adminPeers: []
+# The same for the data port, which needs a token. Empty permits everybody. A list must include the nodes' own pods.
+dataPeers: []
+
 tls:
   # A Secret with tls.crt, tls.key and ca.crt, as cert-manager writes it. Enables TLS.
   secretName: ""

@@ -1,0 +1,65 @@
+"""The shipped systemd files, and files that are incomplete when a node first reads them."""
+
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+
+import pytest
+from support import LONG_TIMEOUT, store_prompt, wait_until
+
+import kvfence
+from kvfence.testing import LocalCluster, find_executable
+
+SYSTEMD_DIRECTORY = Path(__file__).parents[2] / "deploy" / "systemd"
+OLD_SECRET, NEW_SECRET = "the-old-secret-of-this-test", "the-new-secret-of-this-test"
+
+
+def is_accepted(cluster, secret, identity):
+    command = [find_executable(), "token", "--secret-file", "/dev/stdin", "--all-tenants"]
+    token = subprocess.check_output(command, input=secret, text=True)
+    with kvfence.Client(cluster.seeds, token) as client:
+        return client.lookup_blocks(identity.derive_keys(range(256)), LONG_TIMEOUT).statuses != ["denied"]
+
+
+def test_secret_that_is_removed_under_the_unit_stops_working(tmp_path, identity):
+    unit = (SYSTEMD_DIRECTORY / "kvfence-node.service").read_text()
+    assert "BindReadOnlyPaths=%t/kvfence-credentials/files:%t/kvfence\n" in unit
+    assert "KVFENCE_SECRET_FILE=%t/kvfence/secret " in unit
+    copies = tmp_path / "copies"
+    copies.mkdir()
+
+    def install_secrets(text):
+        (tmp_path / "secret").write_text(text)
+        subprocess.run([SYSTEMD_DIRECTORY / "kvfence-copy-credentials", tmp_path, copies], check=True)
+
+    install_secrets(f"{NEW_SECRET}\n{OLD_SECRET}\n")
+    with LocalCluster(1, "64MiB", ["--secret-file", str(copies / "secret")]) as cluster:
+        assert is_accepted(cluster, OLD_SECRET, identity)
+        install_secrets(f"{NEW_SECRET}\n")
+        wait_until(lambda: not is_accepted(cluster, OLD_SECRET, identity))
+        assert is_accepted(cluster, NEW_SECRET, identity)
+
+
+def test_sample_configuration_shows_tenant_names_only_on_loopback():
+    assert tomllib.loads((SYSTEMD_DIRECTORY / "node.toml").read_text())["admin_listen"] == "127.0.0.1:7501"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a part of a valid file is a valid file")
+def test_configuration_that_is_truncated_at_the_start_keeps_its_maximum_age(tmp_path, identity):
+    text = f"weight = 1\n[tenant_max_age]\n{identity.tenant} = '1s'\n"
+    (tmp_path / "node.toml").write_text(text[: text.index("[")])
+    with (
+        LocalCluster(1, "64MiB", ["--", "--config", str(tmp_path / "node.toml")]) as cluster,
+        kvfence.Client(cluster.seeds) as client,
+    ):
+        keys, _ = store_prompt(client, identity, 1)
+        time.sleep(1)
+        assert client.lookup(keys, LONG_TIMEOUT) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a note without a space is a valid secret")
+def test_note_without_a_space_is_not_a_secret(tmp_path, identity):
+    (tmp_path / "secret").write_text(f"{NEW_SECRET}\nrotated-in-January\n")
+    with LocalCluster(1, "64MiB", ["--secret-file", str(tmp_path / "secret")]) as cluster:
+        assert not is_accepted(cluster, "rotated-in-January", identity)
