@@ -45,10 +45,10 @@ fn list_content_lines(text: &str) -> Vec<(usize, &str)> {
 }
 
 /// Whether `line` may be a comment in another syntax, a separator or a label. Anyone can guess those.
-fn may_be_comment(line: &str, is_beside_generated_secret: bool) -> bool {
+fn may_be_comment(line: &str, is_beside_other_line: bool) -> bool {
     let has_marker = !line.starts_with(char::is_alphanumeric);
     let has_words = line.contains(char::is_whitespace);
-    !line.contains(char::is_alphanumeric) || (has_words && (has_marker || is_beside_generated_secret))
+    !line.contains(char::is_alphanumeric) || (has_words && (has_marker || is_beside_other_line))
 }
 
 /// What a credential may do. Each level includes the earlier ones.
@@ -95,13 +95,10 @@ impl FromStr for Secrets {
     /// order mark are ignored.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let lines = list_content_lines(text);
-        let has_generated_secret = lines
-            .iter()
-            .any(|(_, line)| line.starts_with(LITERAL_PREFIX) || !line.contains(char::is_whitespace));
         let keys = lines.iter().map(|&(line_number, line)| {
             let secret = match line.strip_prefix(LITERAL_PREFIX) {
                 Some(secret) => secret.trim_start(),
-                None if may_be_comment(line, has_generated_secret) => {
+                None if may_be_comment(line, lines.len() > 1) => {
                     return Err(CredentialError::AmbiguousLine(line_number));
                 }
                 None => line,
@@ -256,6 +253,10 @@ mod tests {
         }
         let text = format!("{SECRET}\n\nrotated in January\n");
         assert_eq!(parse_keys(&text), Err(CredentialError::AmbiguousLine(3)));
+        let passphrase = "four words of a passphrase";
+        let text = format!("{passphrase}\nrotated in January\n");
+        assert_eq!(parse_keys(&text), Err(CredentialError::AmbiguousLine(1)));
+        assert_eq!(parse_keys(&format!("literal:{passphrase}")).unwrap(), parse_keys(passphrase).unwrap());
     }
 
     #[test]

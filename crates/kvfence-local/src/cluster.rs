@@ -232,6 +232,13 @@ impl LocalCluster {
     fn create_command(&self, name: &str, subcommand: &str) -> Result<Command> {
         let mut command = Command::new(&self.config.executable);
         command.arg(subcommand).stdin(Stdio::null()).stdout(Stdio::piped());
+        if !self.config.inherits_settings {
+            let names = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+            for name in names.filter(|name| name.starts_with("KVFENCE_") && !name.starts_with("KVFENCE_LOG"))
+            {
+                command.env_remove(name);
+            }
+        }
         if let Some(secret_file) = &self.config.secret_file {
             command.arg("--secret-file").arg(secret_file);
         }

@@ -33,6 +33,8 @@ pub struct ClusterConfig {
     pub log_directory: Option<PathBuf>,
     /// The log filter of the processes, unless `KVFENCE_LOG` is set.
     pub log_filter: String,
+    /// Whether the processes inherit the `KVFENCE_*` variables, apart from those of the log.
+    pub inherits_settings: bool,
 }
 
 /// The command line of one node.
@@ -65,6 +67,7 @@ impl ClusterConfig {
             node_arguments: Vec::new(),
             log_directory: None,
             log_filter: "warn".into(),
+            inherits_settings: true,
         }
     }
 

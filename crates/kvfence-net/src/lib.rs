@@ -1,10 +1,12 @@
 //! Framed, authenticated connections, and the threads that drive them.
 
 mod arrival;
+mod certificate_check;
 pub mod clock;
 pub mod copy;
 mod dial;
 mod error;
+mod file_creations;
 #[cfg(target_arch = "x86_64")]
 mod fold;
 mod handshake;
@@ -29,6 +31,7 @@ mod token_file;
 mod watched;
 mod workers;
 
+pub use certificate_check::CertificateCheck;
 pub use dial::connect_stream;
 pub use error::{HandshakeRefusal, NetError};
 pub use handshake::{Handshake, accept, connect, refuse};
@@ -41,7 +44,7 @@ pub use sender::Sender;
 pub use socket::{Connection, bind_listener, is_retransmission_timeout_refused, raise_descriptor_limit};
 pub use splice::count_fallback_bytes;
 pub use threads::{request_short_time_slice, run_with_blocked_signals, spawn_thread};
-pub use tls::{ClientTls, ServerTls};
+pub use tls::{ClientTls, ServerTls, extract_host};
 pub use token_file::TokenFile;
 pub use watched::{Watched, count_unusable_files, describe_truncation, read_text_file};
 pub use workers::{WorkerPool, get_default_thread_count};

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt, io};
 
 use rustls::client::UnbufferedClientConnection;
@@ -9,6 +10,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::UnbufferedServerConnection;
 
+use crate::certificate_check::CertificateCheck;
 use crate::tls_endpoint::{Endpoint, Side};
 use crate::watched::{Watched, describe_truncation, read_file};
 
@@ -42,15 +44,19 @@ fn create_provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(provider)
 }
 
-fn load_client_config(authority_file: &Path) -> io::Result<rustls::ClientConfig> {
+fn load_authorities(authority_file: &Path) -> io::Result<rustls::RootCertStore> {
     let mut roots = rustls::RootCertStore::empty();
     for certificate in load_certificates(authority_file)? {
         roots.add(certificate).map_err(|error| describe_error(authority_file, error))?;
     }
+    Ok(roots)
+}
+
+fn load_client_config(authority_file: &Path) -> io::Result<rustls::ClientConfig> {
     Ok(rustls::ClientConfig::builder_with_provider(create_provider())
-        .with_safe_default_protocol_versions()
+        .with_protocol_versions(&[&rustls::version::TLS13])
         .map_err(io::Error::other)?
-        .with_root_certificates(roots)
+        .with_root_certificates(load_authorities(authority_file)?)
         .with_no_client_auth())
 }
 
@@ -74,7 +80,7 @@ fn load_server_config(
     let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_file)?);
     let key = key.map_err(|error| describe_error(key_file, error))?;
     let config = rustls::ServerConfig::builder_with_provider(create_provider())
-        .with_safe_default_protocol_versions()
+        .with_protocol_versions(&[&rustls::version::TLS13])
         .map_err(io::Error::other)?
         .with_no_client_auth()
         .with_single_cert(chain, key)
@@ -94,17 +100,21 @@ impl ClientTls {
     /// must be valid for `server_name` or, without one, for the host of its address.
     pub fn load(authority_file: &Path, server_name: Option<&str>) -> io::Result<Self> {
         // A file that ends after any certificate is accepted, because the removal of an authority must not wait.
-        let config = Watched::load(&[authority_file], |paths, _| load_client_config(&paths[0]))?;
+        let config = Watched::load_without_truncation_check(authority_file, load_client_config)?;
         Ok(Self { config, server_name: server_name.map(parse_server_name).transpose()? })
     }
 
     pub(crate) fn create_endpoint(&self, address: &str) -> io::Result<Endpoint> {
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-        let name = self.server_name.clone().map_or_else(|| parse_server_name(host), Ok)?;
+        let name = self.server_name.clone().map_or_else(|| parse_server_name(extract_host(address)), Ok)?;
         let connection =
             UnbufferedClientConnection::new(self.config.get(), name).map_err(io::Error::other)?;
         Ok(Endpoint::new(Side::Client(connection)))
     }
+}
+
+/// Returns the host of `HOST:PORT`, without brackets.
+pub fn extract_host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }
 
 fn parse_server_name(name: &str) -> io::Result<ServerName<'static>> {
@@ -120,8 +130,29 @@ pub struct ServerTls(Watched<ServerConfig>);
 impl ServerTls {
     /// Loads a certificate chain and its private key, and keeps following both files.
     pub fn load(certificate_file: &Path, key_file: &Path) -> io::Result<Self> {
-        Watched::load(&[certificate_file, key_file], |paths, previous| {
-            load_server_config(&paths[0], &paths[1], previous)
+        Self::load_with_check(certificate_file, key_file, CertificateCheck::default())
+    }
+
+    /// As [`Self::load`]. A certificate that fails `check` does not replace the current one.
+    pub fn load_with_check(
+        certificate_file: &Path,
+        key_file: &Path,
+        check: CertificateCheck,
+    ) -> io::Result<Self> {
+        let is_loaded = AtomicBool::new(false);
+        Watched::load(&[certificate_file, key_file], move |paths, previous| {
+            let config = load_server_config(&paths[0], &paths[1], previous)?;
+            if is_loaded.swap(true, Relaxed) {
+                let roots = check
+                    .authority_file
+                    .as_deref()
+                    .map_or(Ok(rustls::RootCertStore::empty()), load_authorities)?;
+                let result = check.verify_chain(&load_certificates(&paths[0])?, &roots);
+                result.map_err(|error| {
+                    describe_error(&paths[0], format_args!("clients would reject it: {error}"))
+                })?;
+            }
+            Ok(config)
         })
         .map(Self)
     }

@@ -12,11 +12,13 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fmt, thread};
 
 use arc_swap::ArcSwap;
 use tokio::sync::Notify;
+
+use crate::file_creations::FileCreations;
 
 /// Contents are used once two polls have seen them, so that a file in the middle of a write is not.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -32,8 +34,8 @@ pub fn count_unusable_files() -> u64 {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct FileState {
-    /// The device and the inode.
-    file_id: (u64, u64),
+    /// The device, the inode and the creation time. A file system may reuse an inode at once.
+    file_id: (u64, u64, Option<SystemTime>),
     hash: blake3::Hash,
     is_empty: bool,
 }
@@ -69,7 +71,7 @@ fn compute_fingerprint(paths: &[PathBuf]) -> Fingerprint {
         // Reading a pipe would consume it, so a pipe is loaded once.
         let metadata = path.metadata().ok().filter(Metadata::is_file)?;
         let bytes = read_file(path).ok()?;
-        let file_id = (metadata.dev(), metadata.ino());
+        let file_id = (metadata.dev(), metadata.ino(), metadata.created().ok());
         Some(FileState { file_id, hash: blake3::hash(&bytes), is_empty: bytes.is_empty() })
     };
     paths.iter().map(read_state).collect()
@@ -88,6 +90,8 @@ struct Snapshot<T> {
 struct Shared<T> {
     paths: Vec<PathBuf>,
     load: Box<Loader<T>>,
+    /// Whether `load` uses its second argument.
+    has_truncation_check: bool,
     current: ArcSwap<Snapshot<T>>,
     /// The process in which the polling thread runs, or 0. A forked child starts its own.
     polling_process_id: AtomicU32,
@@ -105,12 +109,25 @@ impl<T: Send + Sync + 'static> Watched<T> {
         paths: &[&Path],
         load: impl Fn(&[PathBuf], Option<&T>) -> io::Result<T> + Send + Sync + 'static,
     ) -> io::Result<Self> {
+        Self::start(paths, Box::new(load), true)
+    }
+
+    /// Follows a file of which every valid part is acceptable. Keeps no descriptor open.
+    pub(crate) fn load_without_truncation_check(
+        path: &Path,
+        load: fn(&Path) -> io::Result<T>,
+    ) -> io::Result<Self> {
+        Self::start(&[path], Box::new(move |paths, _| load(&paths[0])), false)
+    }
+
+    fn start(paths: &[&Path], load: Box<Loader<T>>, has_truncation_check: bool) -> io::Result<Self> {
         let paths = paths.iter().map(std::path::absolute).collect::<io::Result<Vec<_>>>()?;
         let fingerprint = compute_fingerprint(&paths);
         let snapshot = Snapshot { value: Arc::new(load(&paths, None)?), fingerprint, version: 0 };
         let watched = Self(Arc::new(Shared {
             paths,
-            load: Box::new(load),
+            load,
+            has_truncation_check,
             current: ArcSwap::from_pointee(snapshot),
             polling_process_id: AtomicU32::new(0),
             changed: Notify::new(),
@@ -160,13 +177,24 @@ struct Poller {
     previous_fingerprint: Fingerprint,
     /// For each file, whether its last change since the current value was a write in place.
     is_rewritten: Vec<bool>,
+    creations: Option<FileCreations>,
     reported_error: Option<String>,
 }
 
 impl Poller {
     fn new<T>(shared: &Shared<T>) -> Self {
         let previous_fingerprint = shared.current.load().fingerprint.clone();
-        Self { previous_fingerprint, is_rewritten: vec![false; shared.paths.len()], reported_error: None }
+        let creations = shared.has_truncation_check.then(|| FileCreations::start(&shared.paths)).transpose();
+        let creations = creations.unwrap_or_else(|error| {
+            tracing::warn!(%error, files = ?shared.paths, "without inotify, a recreated file counts as renamed");
+            None
+        });
+        Self {
+            previous_fingerprint,
+            is_rewritten: vec![false; shared.paths.len()],
+            creations,
+            reported_error: None,
+        }
     }
 
     fn set_error(&mut self, error: Option<String>) {
@@ -180,6 +208,7 @@ impl Poller {
 
     fn poll_files<T>(&mut self, shared: &Shared<T>) {
         let (fingerprint, current) = (compute_fingerprint(&shared.paths), shared.current.load_full());
+        self.creations.iter_mut().for_each(|creations| creations.read_events(&shared.paths));
         if fingerprint != self.previous_fingerprint {
             let changes = self.previous_fingerprint.iter().zip(&fingerprint).zip(&mut self.is_rewritten);
             for ((old, new), is_rewritten) in changes.filter(|((old, new), _)| old != new) {
@@ -194,8 +223,9 @@ impl Poller {
             return;
         }
         // A failure is retried at each poll, because its cause may lie outside the files.
-        let result =
-            (shared.load)(&shared.paths, self.is_rewritten.contains(&true).then_some(&current.value));
+        let may_be_incomplete = self.is_rewritten.contains(&true)
+            || self.creations.as_ref().is_some_and(FileCreations::has_created_file);
+        let result = (shared.load)(&shared.paths, may_be_incomplete.then_some(&current.value));
         if compute_fingerprint(&shared.paths) != fingerprint {
             return;
         }
@@ -204,6 +234,7 @@ impl Poller {
                 let snapshot = Snapshot { value: Arc::new(value), fingerprint, version: current.version + 1 };
                 shared.current.store(Arc::new(snapshot));
                 self.is_rewritten.fill(false);
+                self.creations.iter_mut().for_each(FileCreations::clear);
                 shared.changed.notify_one();
                 self.set_error(None);
                 tracing::info!(files = ?shared.paths, "reloaded changed files");
@@ -251,7 +282,14 @@ mod tests {
             (compute_fingerprint(&paths), Arc::new(load_number(&paths, None).unwrap()));
         let current = ArcSwap::from_pointee(Snapshot { value, fingerprint, version: 0 });
         let (load, polling_process_id) = (Box::new(load_number), AtomicU32::new(0));
-        Shared { paths, load, current, polling_process_id, changed: Notify::new() }
+        Shared {
+            paths,
+            load,
+            has_truncation_check: true,
+            current,
+            polling_process_id,
+            changed: Notify::new(),
+        }
     }
 
     #[test]
@@ -298,6 +336,34 @@ mod tests {
         assert_eq!(poll_value(), 123);
         fs::write(&path, "1").unwrap();
         assert_eq!(poll_value(), 123);
+    }
+
+    #[test]
+    fn two_changes_between_polls_are_judged_by_the_last() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, other_path, link_path] =
+            ["value", "other", "link"].map(|name| directory.path().join(name));
+        fs::write(&path, "123456789").unwrap();
+        let shared = create_unpolled(&path);
+        let mut poller = Poller::new(&shared);
+        let mut poll_value = || {
+            (0..2).for_each(|_| poller.poll_files(&shared));
+            *shared.current.load().value
+        };
+        // The link keeps the inode, so that the new file has another.
+        fs::hard_link(&path, &link_path).unwrap();
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, "12").unwrap();
+        assert_eq!(poll_value(), 123456789);
+        for expected in [12345678, 1234567, 123456, 12345, 1234] {
+            // Creation times have the resolution of the kernel's tick.
+            thread::sleep(Duration::from_millis(20));
+            for _ in 0..2 {
+                fs::write(&other_path, expected.to_string()).unwrap();
+                fs::rename(&other_path, &path).unwrap();
+            }
+            assert_eq!(poll_value(), expected);
+        }
     }
 
     #[test]

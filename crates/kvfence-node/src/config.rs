@@ -8,7 +8,9 @@ use bytesize::ByteSize;
 use clap::builder::RangedU64ValueParser;
 use kvfence_core::credential::{Claims, Secrets};
 use kvfence_membership::MembershipOptions;
-use kvfence_net::{ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, ServerSecurity, ServerTls};
+use kvfence_net::{
+    CertificateCheck, ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, ServerSecurity, ServerTls,
+};
 
 use crate::policy_options::{PolicyOptions, parse_name};
 
@@ -16,7 +18,7 @@ use crate::policy_options::{PolicyOptions, parse_name};
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeConfig {
     /// TOML file whose keys are these flags; flags and the environment override it
-    #[arg(long, env = "KVFENCE_CONFIG", value_name = "FILE")]
+    #[arg(long, env = "KVFENCE_CONFIG", value_name = "FILE", action = clap::ArgAction::Append)]
     pub config: Option<PathBuf>,
 
     /// Name that is unique in the cluster and stable across restarts; placement hashes it
@@ -76,6 +78,15 @@ pub struct NodeConfig {
     pub membership: MembershipOptions,
 }
 
+impl NodeConfig {
+    /// Returns the security flags, with the name that peers expect in this node's certificate.
+    pub(crate) fn resolve_server_name(&self) -> SecurityOptions {
+        let host = kvfence_net::extract_host(self.advertise.as_ref().unwrap_or(&self.listen));
+        let tls_server_name = self.security.tls_server_name.clone().or_else(|| Some(host.to_owned()));
+        SecurityOptions { tls_server_name, ..self.security.clone() }
+    }
+}
+
 /// The security flags of a node or coordinator.
 #[derive(Clone, Debug, clap::Args)]
 pub struct SecurityOptions {
@@ -109,7 +120,13 @@ impl SecurityOptions {
     /// Reads the files for accepting connections.
     pub fn load_server_security(&self) -> anyhow::Result<ServerSecurity> {
         let tls = match (&self.tls_certificate_file, &self.tls_key_file) {
-            (Some(certificate_file), Some(key_file)) => Some(ServerTls::load(certificate_file, key_file)?),
+            (Some(certificate_file), Some(key_file)) => {
+                let check = CertificateCheck {
+                    authority_file: self.tls_authority_file.clone(),
+                    server_name: self.tls_server_name.clone(),
+                };
+                Some(ServerTls::load_with_check(certificate_file, key_file, check)?)
+            }
             (None, None) => None,
             _ => anyhow::bail!("--tls-certificate-file and --tls-key-file must be given together"),
         };

@@ -1,16 +1,17 @@
 //! Turns a TOML file into default values of flags, so that one parser validates all three sources.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::Command;
 use kvfence_net::{Watched, describe_truncation, read_text_file};
 use toml::{Table, Value};
 
 use crate::config::NodeConfig;
+use crate::policy_options::LITERAL_PREFIX;
 use crate::store::{Policies, TenantLimits};
 
 /// A running node applies the keys with these endings.
@@ -85,10 +86,10 @@ pub fn apply_config_file(
     // Required flags may be missing until the file is read. The caller's parse reports all errors.
     let matches = command.clone().ignore_errors(true).try_get_matches_from(arguments).ok();
     let matches = matches.as_ref().and_then(|matches| matches.subcommand_matches(subcommand_name));
-    let (Some(path), Some(subcommand)) = (
-        matches.and_then(|matches| matches.get_one::<PathBuf>("config")),
-        command.find_subcommand(subcommand_name),
-    ) else {
+    let paths = matches.and_then(|matches| matches.get_many::<PathBuf>("config"));
+    let paths: BTreeSet<_> = paths.into_iter().flatten().collect();
+    ensure!(paths.len() <= 1, "--config names the files {paths:?}; expected one");
+    let (Some(path), Some(subcommand)) = (paths.first(), command.find_subcommand(subcommand_name)) else {
         return Ok(command);
     };
     let subcommand = set_defaults(subcommand.clone(), path)
@@ -97,27 +98,48 @@ pub fn apply_config_file(
 }
 
 fn set_defaults(mut command: Command, path: &Path) -> anyhow::Result<Command> {
+    // A key may occur once with hyphens and once with underscores.
+    let mut defaults = BTreeMap::<clap::Id, Vec<String>>::new();
     for (key, value) in read_table(path)? {
-        let flag = key.replace('_', "-");
-        let argument = command.get_arguments().find(|argument| argument.get_long() == Some(&flag));
-        let Some(argument) = argument.filter(|_| flag != "config") else {
+        let Some(argument) = find_argument(&command, &key) else {
             bail!("unknown key {key:?}; the keys are the flags of `{}`", command.get_name());
         };
-        let values = match value {
-            Value::Table(table) => table
-                .iter()
-                .map(|(name, value)| Ok(format!("{name}={}", format_scalar(&key, value)?)))
-                .collect(),
+        let values = defaults.entry(argument.get_id().clone()).or_default();
+        values.extend(match value {
+            Value::Table(table) => {
+                table.iter().map(|(name, value)| format_entry(&command, &key, name, value)).collect()
+            }
             Value::Array(array) => array.iter().map(|value| format_scalar(&key, value)).collect(),
             value => format_scalar(&key, &value).map(|text| vec![text]),
-        }?;
+        }?);
         if values.len() != 1 && !matches!(argument.get_action(), clap::ArgAction::Append) {
             bail!("key {key:?} has {} values; expected one", values.len());
         }
-        let id = argument.get_id().clone();
+    }
+    for (id, values) in defaults {
         command = command.mut_arg(id, |argument| argument.required(false).default_values(values));
     }
     Ok(command)
+}
+
+fn find_argument<'a>(command: &'a Command, key: &str) -> Option<&'a clap::Arg> {
+    let flag = key.replace('_', "-");
+    command.get_arguments().find(|argument| argument.get_long() == Some(&flag) && flag != "config")
+}
+
+/// Returns the entry `name` of the table `key` in the form of a flag's value.
+fn format_entry(command: &Command, key: &str, name: &str, value: &Value) -> anyhow::Result<String> {
+    // A tenant may be called `log` or `name`. Only a number is both a limit and the value of such a setting.
+    let may_be_setting = name.contains(['_', '-']) || value.is_integer();
+    ensure!(
+        !may_be_setting || find_argument(command, name).is_none(),
+        "the setting {name:?} is in the table {key:?}; move it above the first table, or write `{LITERAL_PREFIX}` before a tenant of this name"
+    );
+    ensure!(
+        name.trim() == name && !name.contains(','),
+        "tenant {name:?} of {key:?} has a comma or outer white space; write `{LITERAL_PREFIX}` before exactly this name, and percent-encode those characters"
+    );
+    Ok(format!("{name}={}", format_scalar(key, value)?))
 }
 
 fn format_scalar(key: &str, value: &Value) -> anyhow::Result<String> {

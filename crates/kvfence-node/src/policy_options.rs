@@ -11,6 +11,8 @@ use crate::store::{Policies, TenantLimits};
 
 /// A shorter maximum age would end before a restore does.
 const MIN_MAX_AGE: Duration = Duration::from_secs(1);
+/// Marks the rest of a tenant's name as exact, apart from percent-encoding.
+pub(crate) const LITERAL_PREFIX: &str = "literal:";
 
 /// The settings that can change while a node runs.
 #[derive(Clone, Debug, clap::Args)]
@@ -64,7 +66,32 @@ fn parse_tenant_limit<T>(
     parse_limit: fn(&str) -> anyhow::Result<T>,
 ) -> anyhow::Result<(String, T)> {
     let (tenant, limit) = text.rsplit_once('=').context("expected a tenant, '=' and a value")?;
-    Ok((parse_name(tenant.trim())?, parse_limit(limit.trim())?))
+    Ok((parse_tenant(tenant.trim())?, parse_limit(limit.trim())?))
+}
+
+/// Returns the tenants of a list of maximum ages in the form of `--tenant-max-age`.
+pub fn list_max_age_tenants(text: &str) -> anyhow::Result<Vec<String>> {
+    let entries = text.split(',').filter(|entry| !entry.trim().is_empty());
+    entries.map(|entry| Ok(parse_tenant_limit(entry, |_| Ok(()))?.0)).collect()
+}
+
+fn parse_tenant(text: &str) -> anyhow::Result<String> {
+    // In a list with another separator, the first entries would be part of the last tenant's name.
+    let may_be_list = text.split_once('=').is_some_and(|(_, rest)| {
+        rest.contains(|character: char| character.is_whitespace() || ";|:/&+".contains(character))
+    });
+    ensure!(
+        !may_be_list,
+        "tenant {text:?} may be a list; separate entries with commas, or percent-encode its '=' behind `{LITERAL_PREFIX}`"
+    );
+    if let Some(name) = text.strip_prefix(LITERAL_PREFIX) {
+        return Ok(parse_name(&percent_encoding::percent_decode_str(name).decode_utf8()?)?);
+    }
+    ensure!(
+        !text.contains('*') && !text.starts_with(['"', '\'', '{', '[']),
+        "tenant {text:?} may be a pattern or have quotes; set a default for all tenants, or write `{LITERAL_PREFIX}` before exactly this name"
+    );
+    Ok(parse_name(text)?)
 }
 
 pub(crate) fn parse_name(text: &str) -> Result<String, RangeError> {

@@ -62,7 +62,7 @@ pub async fn run_reloadable_node(
     // Log rotation and reload commands send SIGHUP, which would otherwise end the process.
     let _hangups = signal(SignalKind::hangup())?;
     let policies = config.policies.collect_policies()?;
-    let security_files = SecurityFiles::load(&config.security)?;
+    let security_files = SecurityFiles::load(&config.resolve_server_name())?;
     let security = security_files.get_security();
     let client_security = config.security.load_client_security(&security)?;
     let listener = open_listener(&config.listen, &security)?;

@@ -41,6 +41,18 @@ fn a_named_tenant_has_its_own_maximum_age() {
 }
 
 #[test]
+fn every_tenant_name_can_have_a_limit_in_either_spelling_of_the_table() {
+    let text = format!(
+        "{REQUIRED_KEYS}[tenant_max_age]\n'literal:*' = '1s'\n'literal:%20Acme%2C Inc' = '2s'\n\
+         [tenant-max-age]\n'Acme Corp' = '3s'\nlog = '4s'"
+    );
+    let max_ages = parse_config(&text, &[]).unwrap().policies.collect_policies().unwrap().max_ages;
+    let seconds =
+        ["*", " Acme, Inc", "Acme Corp", "log"].map(|tenant| max_ages.get_limit(tenant).unwrap().as_secs());
+    assert_eq!(seconds, [1, 2, 3, 4]);
+}
+
+#[test]
 fn a_link_rate_needs_an_unambiguous_unit() {
     let parse_rate =
         |text| parse_config(REQUIRED_KEYS, &["--link-rate", text]).map(|config| config.link_rate);
@@ -62,6 +74,14 @@ fn an_error_in_the_file_names_its_cause() {
         ("advertise = 'host'", "expected HOST:PORT"),
         ("tenant_max_age = { acme = 60 }", "time unit needed"),
         ("default_tenant_max_age = '0s'", "expected at least 1s"),
+        ("tenant_max_age = 'acme=2s globex=2s'", "may be a list"),
+        ("tenant_max_age = \"acme=2s\\nglobex=2s\"", "may be a list"),
+        ("tenant_quota = 'acme=1MiB;globex=1MiB'", "may be a list"),
+        ("tenant_max_age = { '*' = '2s' }", "may be a pattern"),
+        ("tenant_max_age = { ' acme' = '2s' }", "outer white space"),
+        ("[tenant_max_age]\ndefault_tenant_max_age = '2s'", "above the first table"),
+        ("[tenant_quota]\nweight = 2", "above the first table"),
+        ("run_length = 1\nrun-length = 2", "expected one"),
         ("run_length = 0", "--run-length"),
         ("weight = ", "line 4"),
     ] {

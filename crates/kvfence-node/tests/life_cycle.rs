@@ -18,8 +18,8 @@ use rustix::process::{Signal, getpid, kill_process};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
-const OLD_SECRET: &str = "the old secret of the cluster";
-const NEW_SECRET: &str = "the new secret of the cluster";
+const OLD_SECRET: &str = "the-old-secret-of-the-cluster";
+const NEW_SECRET: &str = "the-new-secret-of-the-cluster";
 
 #[derive(Parser)]
 struct Arguments {

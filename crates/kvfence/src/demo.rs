@@ -41,6 +41,7 @@ pub fn run_demo() -> Result<()> {
     print_line(format_args!("[1/5] Starting {NODE_COUNT} nodes with {NODE_MEMORY} each"))?;
     let mut cluster = start_cluster(ClusterConfig {
         log_filter: "error".into(),
+        inherits_settings: false,
         ..ClusterConfig::new(std::env::current_exe()?, NODE_COUNT, NODE_MEMORY.0)
     })?;
     // A host cache would keep gigabytes of stand-in blocks in shared memory after the demo has ended.

@@ -103,10 +103,10 @@ fn run_command(command: Command, log_queue: &LogQueue) -> Result<()> {
     result
 }
 
-/// Lets a later flag override an earlier one, except in `purge`, which would then spare blocks that it was given.
+/// Refuses a repeated flag, except for servers, whose launchers let a user's flags override their own.
 fn create_command() -> clap::Command {
     Arguments::command().mut_subcommands(|command| {
-        let may_override = command.get_name() != "purge";
+        let may_override = matches!(command.get_name(), "node" | "coordinator");
         command.args_override_self(may_override)
     })
 }

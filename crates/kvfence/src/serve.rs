@@ -22,20 +22,27 @@ pub struct CoordinatorConfig {
 
 /// Prints from another thread, so that a server keeps running if its standard output is closed or full.
 fn announce_server(announcement: impl serde::Serialize + Send + 'static) {
-    tokio::task::spawn_blocking(move || print_json(&announcement));
+    if let Err(error) = kvfence_net::spawn_thread("kvfence-announce", move || _ = print_json(&announcement)) {
+        tracing::warn!(%error, "cannot start the thread that prints the server's address");
+    }
 }
 
-/// Fails if `config` lacks a tenant's maximum age that the configuration file has. The file's values are the
-/// defaults in `definition`, and a flag replaces all of them.
+/// Fails if `config` lacks a tenant's maximum age that the environment or the configuration file has. The
+/// file's values are the defaults in `definition`, and a flag replaces all of them.
 pub fn check_max_ages(config: &NodeConfig, definition: &clap::Command) -> Result<()> {
-    let arguments = definition.get_arguments().filter(|argument| argument.get_id() == "tenant_max_age");
-    let values = arguments.flat_map(clap::Arg::get_default_values).filter_map(|value| value.to_str());
-    for (tenant, _) in values.flat_map(|value| value.split(',')).filter_map(|entry| entry.rsplit_once('=')) {
-        ensure!(
-            config.policies.tenant_max_age.iter().any(|(name, _)| name == tenant.trim()),
-            "--tenant-max-age or KVFENCE_TENANT_MAX_AGE replaces the configuration file's table, but omits its \
-             tenant {tenant:?}; set all maximum ages in one of them"
-        );
+    for argument in definition.get_arguments().filter(|argument| argument.get_id() == "tenant_max_age") {
+        let variable = argument.get_env().and_then(std::env::var_os);
+        for list in
+            argument.get_default_values().iter().map(|value| value.as_os_str()).chain(variable.as_deref())
+        {
+            for tenant in kvfence_node::list_max_age_tenants(&list.to_string_lossy())? {
+                ensure!(
+                    config.policies.tenant_max_age.iter().any(|(name, _)| *name == tenant),
+                    "--tenant-max-age replaces KVFENCE_TENANT_MAX_AGE, and either replaces the configuration file's table, but omits its \
+                     tenant {tenant:?}; set all maximum ages in one of them"
+                );
+            }
+        }
     }
     Ok(())
 }

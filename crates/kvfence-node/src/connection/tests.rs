@@ -32,7 +32,7 @@ use crate::status::NodeStatus;
 use crate::store::Policies;
 use crate::test_support::*;
 
-const SECRET: &str = "the first secret of the cluster";
+const SECRET: &str = "the-first-secret-of-the-cluster";
 const CONNECTION_LIMIT: usize = 8;
 /// A test node then closes its connections, so that a test fails instead of waiting for a reply without end.
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -493,7 +493,7 @@ async fn a_ring_change_during_the_handshake_is_announced() {
 
 #[tokio::test]
 async fn adding_a_secret_keeps_connections_and_removing_one_closes_them() {
-    const NEW_SECRET: &str = "the second secret of the cluster";
+    const NEW_SECRET: &str = "the-second-secret-of-the-cluster";
     let node = TestNode::start(2 * MIB).await;
     let mut client = node.connect().await;
     node.node.set_security(create_security(&format!("{NEW_SECRET}\n{SECRET}")));

@@ -2,7 +2,7 @@ use crate::support::{create_command, expect_success};
 
 #[test]
 fn demo_reports_each_phase_and_the_fenced_node() {
-    let output = expect_success(&mut create_command("demo"));
+    let output = expect_success(create_command("demo").env("KVFENCE_CLUSTER_NAME", "production"));
     let mut remaining = output.as_str();
     for expected in [
         "all nodes serving",

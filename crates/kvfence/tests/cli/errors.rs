@@ -29,6 +29,8 @@ fn invalid_flags_are_named() {
         (format!("{node} --tls-key-file key.pem"), "--tls-certificate-file"),
         (format!("{node} --log a=b=c"), "not a valid filter"),
         (format!("{node} --log warning"), "in place of \"warning\""),
+        (format!("{node} --config a.toml --config b.toml"), "\"a.toml\", \"b.toml\"}; expected one"),
+        ("token --tenant a --secret-file a --secret-file b".into(), "'--secret-file <FILE>' cannot"),
         ("coordinator --listen 0.0.0.0:0".into(), "--secret-file"),
         ("status".into(), "--seeds"),
         ("status --seeds localhost".into(), "localhost"),
@@ -52,6 +54,8 @@ fn invalid_flags_are_named() {
         create_command(&format!("status --seeds {address}")).env("KVFENCE_TOKEN", "x"),
         "KVFENCE_TOKEN",
     );
+    let mut command = create_command(&format!("{node} --memory 1PiB --tenant-max-age globex=1h"));
+    expect_error(command.env("KVFENCE_TENANT_MAX_AGE", "acme=2s"), "omits its tenant \"acme\"");
 }
 
 #[test]

@@ -81,8 +81,10 @@ fn certificates_and_authorities_follow_their_files() {
     copy("old.pem", "node.pem");
     copy("old.key", "node.key");
     copy("old.pem", "authority.pem");
+    let [old, new] = ["old.pem", "new.pem"].map(|name| fs::read_to_string(join(name)).unwrap());
+    fs::write(join("peers.pem"), format!("{new}{old}")).unwrap();
     let mut up = create_command(&format!(
-        "{UP} --tls-certificate-file node.pem --tls-key-file node.key --tls-authority-file authority.pem"
+        "{UP} --tls-certificate-file node.pem --tls-key-file node.key --tls-authority-file peers.pem"
     ));
     up.current_dir(&directory);
     let (_process, announcement) = spawn_server(up);
@@ -100,9 +102,47 @@ fn certificates_and_authorities_follow_their_files() {
     assert!(!can_connect(&old_security) && !can_connect(&file_security));
 
     // The byte order mark must not hide the first certificate.
-    let [old, new] = ["old.pem", "new.pem"].map(|name| fs::read_to_string(join(name)).unwrap());
     fs::write(join("authority.pem"), format!("\u{feff}{new}{old}")).unwrap();
     wait_until("the client trusts the new authority", || can_connect(&file_security));
+}
+
+#[test]
+fn certificate_that_clients_would_reject_does_not_replace_a_valid_one() {
+    let (directory, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+    let join = |name: &str| directory.path().join(name);
+    let key = rcgen::KeyPair::generate().unwrap();
+    let certificates = [
+        ("valid", "127.0.0.1", 4000),
+        ("expired", "127.0.0.1", 2001),
+        ("misnamed", "other", 4000),
+        ("untrusted", "127.0.0.1", 4000),
+    ];
+    let [valid, expired, misnamed, untrusted] = certificates.map(|(subject, name, last_year)| {
+        let mut parameters = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
+        parameters.distinguished_name.push(rcgen::DnType::CommonName, subject);
+        parameters.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+        parameters.self_signed(&key).unwrap().pem()
+    });
+    fs::write(join("node.key"), key.serialize_pem()).unwrap();
+    fs::write(join("node.pem"), &valid).unwrap();
+    fs::write(join("authority.pem"), format!("{valid}{expired}{misnamed}")).unwrap();
+    let mut up = create_command(&format!(
+        "{UP} --tls-certificate-file node.pem --tls-key-file node.key --tls-authority-file authority.pem"
+    ));
+    up.current_dir(&directory);
+    let (_process, announcement) = spawn_server(up);
+    let tls = Some(ClientTls::load(&join("authority.pem"), None).unwrap());
+    let security = ClientSecurity { tls, ..ClientSecurity::default() };
+    for (certificate, expected_cause) in
+        [(expired, "has expired"), (misnamed, "not valid for name"), (untrusted, "UnknownIssuer")]
+    {
+        fs::write(join("node.pem"), certificate).unwrap();
+        wait_for_log(directory.path(), expected_cause);
+        assert!(
+            runtime.block_on(connect(&get_seeds(&announcement)[0], &security)).is_ok(),
+            "{expected_cause}"
+        );
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::support::{
     write_file,
 };
 
-const SECRET: &str = "a secret that only this test uses";
+const SECRET: &str = "a-secret-that-only-this-test-uses";
 const UP: &str = "up --json --base-port 0 --nodes 2 --memory 16MiB --threads 1";
 
 #[test]
@@ -20,11 +20,11 @@ fn secret_file_formats_give_the_same_token() {
     };
     let expected = create_token(SECRET.into());
     for content in
-        [format!("{SECRET}\n"), format!("\u{feff}{SECRET}\r\n\r\n"), format!("{SECRET}\n{SECRET} 2\n")]
+        [format!("{SECRET}\n"), format!("\u{feff}{SECRET}\r\n\r\n"), format!("{SECRET}\n{SECRET}-2\n")]
     {
         assert_eq!(create_token(content), expected);
     }
-    assert_ne!(create_token(format!("{SECRET} 2\n{SECRET}\n")), expected);
+    assert_ne!(create_token(format!("{SECRET}-2\n{SECRET}\n")), expected);
 }
 
 #[test]
@@ -92,12 +92,9 @@ fn tls_and_cluster_name_reach_every_process() {
     for node in status["nodes"].as_array().unwrap() {
         assert_eq!(node["status"]["counters"]["connection_errors"]["io"], 0);
     }
+    expect_error(&mut create_status_command(&client_flags.replace("blue", "green")), "cluster \"blue\"");
     expect_error(
-        &mut create_status_command(&format!("{client_flags} --cluster-name green")),
-        "cluster \"blue\"",
-    );
-    expect_error(
-        &mut create_status_command(&format!("{client_flags} --tls-server-name other.test")),
+        &mut create_status_command(&client_flags.replace("cache.test", "other.test")),
         "not valid for",
     );
     expect_error(&mut create_status_command("--cluster-name blue"), "TLS");

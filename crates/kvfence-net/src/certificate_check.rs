@@ -1,0 +1,43 @@
+//! Checks a server's certificate as its clients will.
+
+use std::path::PathBuf;
+
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::ParsedCertificate;
+use rustls::{CertificateError, RootCertStore};
+
+/// What a server knows of its clients' settings. A certificate's period of validity is always checked.
+#[derive(Clone, Debug, Default)]
+pub struct CertificateCheck {
+    /// The authorities that clients trust.
+    pub authority_file: Option<PathBuf>,
+    /// The name that clients expect.
+    pub server_name: Option<String>,
+}
+
+impl CertificateCheck {
+    /// `chain` is not empty. `roots` has the contents of the authority file.
+    pub(crate) fn verify_chain(
+        &self,
+        chain: &[CertificateDer<'_>],
+        roots: &RootCertStore,
+    ) -> Result<(), Box<dyn std::error::Error>> {
+        let certificate = ParsedCertificate::try_from(&chain[0])?;
+        let algorithms = rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms.all;
+        let now = UnixTime::now();
+        match verify_server_cert_signed_by_trust_anchor(&certificate, roots, &chain[1..], now, algorithms) {
+            // The issuer is checked after the certificate's own properties.
+            Err(rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer)) if roots.is_empty() => {}
+            // These messages name the current time, so each poll would log a new one.
+            Err(rustls::Error::InvalidCertificate(
+                CertificateError::ExpiredContext { .. } | CertificateError::NotValidYetContext { .. },
+            )) => return Err("it has expired, or is not valid yet".into()),
+            result => result?,
+        }
+        if let Some(name) = &self.server_name {
+            verify_server_name(&certificate, &ServerName::try_from(name.as_str())?)?;
+        }
+        Ok(())
+    }
+}

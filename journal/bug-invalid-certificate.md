@@ -1,0 +1,12 @@
+# An invalid certificate replaced a valid one
+
+Found by an independent tester (a model). After an expired or misnamed certificate was installed, every new connection failed, without an alert.
+
+**Cause.** A reload checked only that the key belongs to the certificate.
+
+**Fix.** A reload verifies the chain as a peer would, with the node's authorities and its server name or advertised host. TLS 1.2 is no longer accepted.
+
+**Test.** `certificate_that_clients_would_reject_does_not_replace_a_valid_one`. `certificates_and_authorities_follow_their_files` now gives the node
+the new authority first, as the manual does.
+
+**Cost.** A certificate of a new authority waits until the node's authority file has it.
