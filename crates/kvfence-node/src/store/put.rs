@@ -162,6 +162,8 @@ impl BlockStore {
         let footprint = compute_footprint(name.namespace.block_bytes);
         let capacity_bytes = self.context.arena.capacity_bytes();
         let reserved_limit_bytes = (capacity_bytes / 2).max(MIN_RESERVED_LIMIT_BYTES).min(capacity_bytes);
+        // The rest is left to the other tenants.
+        let tenant_limit_bytes = (reserved_limit_bytes / 4 * 3).max(MIN_RESERVED_LIMIT_BYTES);
         let quota = self.context.get_quota(tenant);
         let exceeds_quota = |byte_count: usize| quota.is_some_and(|quota| byte_count as u64 > quota);
 
@@ -179,6 +181,8 @@ impl BlockStore {
             return Err(NotReserved::Refused(Refusal::OutOfMemory));
         } else if exceeds_quota(index.get_tenant_usage(tenant).reserved_bytes + footprint) {
             return Err(NotReserved::Refused(Refusal::QuotaExceeded));
+        } else if index.get_tenant_usage(tenant).reserved_bytes + footprint > tenant_limit_bytes {
+            return Err(NotReserved::Refused(Refusal::OutOfMemory));
         }
         let partition = index.add_reservation(name.namespace, &self.context);
         // The excess over a lowered quota is left to the maintenance.

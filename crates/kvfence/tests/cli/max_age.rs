@@ -72,20 +72,20 @@ fn a_flag_can_override_a_maximum_age_of_the_file_but_cannot_drop_it() {
 }
 
 /// Sends requests to one node, whether or not it owns their keys.
-struct NodeConnection(Runtime, Connection);
+pub struct NodeConnection(Runtime, Connection);
 
 impl NodeConnection {
-    fn open(address: &str) -> Self {
+    pub fn open(address: &str) -> Self {
         let runtime = Runtime::new().unwrap();
         let connection = runtime.block_on(connect(address, &ClientSecurity::default())).unwrap();
         Self(runtime, connection)
     }
 
-    fn call(&mut self, request: Request) -> Reply {
+    pub fn call(&mut self, request: Request) -> Reply {
         self.0.block_on(self.1.call::<Response>(&request)).unwrap().reply
     }
 
-    fn create_batch(&mut self, key: BlockKey) -> Batch {
+    pub fn create_batch(&mut self, key: BlockKey) -> Batch {
         let Reply::Pong { grant: Some(grant) } = self.call(Request::Ping { payload_bytes: 0 }) else {
             panic!("no lease")
         };
