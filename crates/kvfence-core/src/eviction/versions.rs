@@ -42,6 +42,13 @@ pub(super) struct Versions {
 impl Versions {
     /// Returns the index of `id`, which it assigns if necessary.
     pub fn assign_index(&mut self, id: VersionId) -> usize {
+        if !self.indexes.contains_key(&id) && !self.released.contains_key(&id) {
+            // A new version may replace the last used one, whose earlier idle times then predict nothing.
+            let indexes = self.list_indexes(id.tenant);
+            if let Some(index) = indexes.max_by_key(|&index| self.records[index].1.last_used_at) {
+                self.records[index].1.max_idle_time = 0;
+            }
+        }
         *self.indexes.entry(id).or_insert_with(|| {
             let index = self.free_indexes.pop().unwrap_or(self.records.len());
             self.records.resize(self.records.len().max(index + 1), Default::default());
@@ -69,13 +76,34 @@ impl Versions {
 
     /// Returns the idle time and the index of the least recently used abandoned version of the tenant of `index`.
     pub fn find_least_recent(&self, index: usize, now: u64) -> Option<(u64, usize)> {
-        let tenant = self.records[index].0.tenant;
-        let range = VersionId { tenant, model_version: 0 }..=VersionId { tenant, model_version: u64::MAX };
-        let abandoned = self.indexes.range(range).take(MAX_COMPARED_COUNT).filter_map(|(_, &index)| {
+        let abandoned = self.list_indexes(self.records[index].0.tenant).filter_map(|index| {
             let activity = &self.records[index].1;
             let idle_time = activity.compute_idle_time(now);
             (idle_time / IDLE_TIME_FACTOR > activity.max_idle_time).then_some((idle_time, index))
         });
         abandoned.max()
+    }
+
+    fn list_indexes(&self, tenant: u64) -> impl Iterator<Item = usize> {
+        let range = VersionId { tenant, model_version: 0 }..=VersionId { tenant, model_version: u64::MAX };
+        self.indexes.range(range).take(MAX_COMPARED_COUNT).map(|(_, &index)| index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_version_discards_the_idle_history_only_of_the_last_used_one() {
+        let mut versions = Versions::default();
+        let mut use_version = |model_version, now| {
+            let index = versions.assign_index(VersionId { tenant: 1, model_version });
+            versions.record_use(index, now);
+            index
+        };
+        let uses = [(1, 0), (2, 1), (1, 900), (2, 1000), (3, 1001), (3, 1500)];
+        let [_, replaced, .., successor] = uses.map(|(model_version, now)| use_version(model_version, now));
+        assert_eq!(versions.find_least_recent(successor, 1500), Some((500, replaced)));
     }
 }
