@@ -5,6 +5,7 @@ import functools
 import logging
 import operator
 import threading
+import time
 from collections.abc import Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
@@ -141,6 +142,7 @@ class PrefixCache:
         tokens = _copy_tokens(tokens)
         block_tokens = self.identity.block_tokens
         keys = self.identity.derive_keys(tokens)
+        state_time = time.monotonic()
         if self._is_disabled:
             cache = self._create_cache()
             return Prefill(self._run_model(tokens, cache), cache, keys, 0, (keys[:0], []))
@@ -155,7 +157,7 @@ class PrefixCache:
             cache, restored_blocks = self.restore(restorable_keys, timeout, memory=self._memory)
             for start in range(restored_blocks * block_tokens, len(tokens), block_tokens):
                 logits = self._run_model(tokens[start : start + block_tokens], cache)
-        computed_keys, computed_state = keys[restored_blocks:], []
+        computed_keys, computed_state = keys[restored_blocks:].with_state_time(state_time), []
         if computed_keys:
             # Another thread may have changed the model since the restore.
             self._check_unchanged()

@@ -9,8 +9,10 @@ import pytest
 pytest.importorskip("sglang")
 
 import torch
-from sglang_driver import provide_server, start_controller, write_pages  # noqa: F401
+from sglang.srt.mem_cache.hicache_storage import PoolTransfer
+from sglang_driver import PAGE_TOKENS, provide_server, start_controller  # noqa: F401
 from test_sglang import assert_shared_pages
+from test_sglang_pools import HASHES, allocate_pages, start_hybrid_controller
 
 
 def test_copies_of_a_model_share_pages(server, tmp_path):
@@ -31,8 +33,25 @@ def test_streaming_sessions_are_refused(server):
         pass
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pages are neither zeroed nor checked for NaN")
-def test_page_with_nan_is_not_stored(server, monkeypatch):
-    with start_controller(server) as controller:
-        monkeypatch.setattr(torch, "rand", lambda shape: torch.full(shape, torch.nan))
-        assert len(write_pages(controller)) == 0
+@pytest.mark.parametrize("is_mla", [False, True])
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float8_e4m3fn, torch.float8_e5m2])
+def test_page_with_nan_is_not_stored(server, dtype, is_mla):
+    with start_controller(replace(server, kv_dtype=dtype, is_mla=is_mla)) as controller:
+        pool, backend = controller.mem_pool_host, controller.storage_backend
+        indices = pool.alloc(2 * PAGE_TOKENS)
+        pool.kv_buffer.zero_()
+        page = pool.get_data_page(int(indices[PAGE_TOKENS]), flat=False)
+        page[(-1,) * page.dim()] = torch.tensor([torch.nan]).to(dtype).view(page.dtype)[0]
+        assert backend.batch_set_v1(HASHES[:1], indices[PAGE_TOKENS:]) == [False]
+        assert not backend.exists(HASHES[0])
+        assert backend.batch_set_v1(HASHES[:1], indices[:PAGE_TOKENS]) == [True]
+
+
+def test_mamba_state_with_nan_is_not_stored(server):
+    with start_hybrid_controller(server, ["mamba"]) as controller:
+        pool, indices = controller.mem_pool_host.get_pool("mamba"), allocate_pages(controller, "mamba", 1)
+        transfers = [PoolTransfer("mamba", indices, keys=HASHES[:1])]
+        for value, is_stored in ((torch.nan, False), (0.0, True)):
+            pool.temporal_buffer.zero_()
+            pool.conv_buffer[0].fill_(value)
+            assert controller.storage_backend.batch_set_v2(transfers) == {"mamba": [is_stored]}

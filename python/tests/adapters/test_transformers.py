@@ -7,6 +7,7 @@ from typing import Any
 
 import pytest
 from engine_releases import get_metric, replace_version
+from test_write_start import purge_tenant
 
 import kvfence
 
@@ -53,6 +54,13 @@ def test_restored_prefix_gives_identical_logits(client: kvfence.Client, tenant: 
     assert torch.equal(cold.logits, partial.logits)
     assert torch.equal(cold.logits, warm.logits)
     assert cache.prefill(TOKENS[: 4 * BLOCK_TOKENS]).restored_blocks == 3
+
+
+def test_prefill_from_before_a_purge_is_not_stored(cluster: Any, client: kvfence.Client, tenant: str) -> None:
+    cache = create_cache(client, tenant, create_model())
+    prefill = cache.prefill(TOKENS)
+    purge_tenant(cluster, tenant)
+    assert (cache.store(prefill), cache.store(cache.prefill(TOKENS))) == (0, 4)
 
 
 def test_later_prefill_does_not_change_an_earlier_state(client: kvfence.Client, tenant: str) -> None:

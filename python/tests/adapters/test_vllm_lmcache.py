@@ -45,8 +45,8 @@ class LMCacheEngine(Engine):
 
 
 @contextmanager
-def start_server(cluster, tenant, model_directory):
-    """Yield a server's port and process. It keeps no chunk in L1, so every hit comes from the cluster."""
+def start_server(cluster, tenant, model_directory, store_policy="skip_l1"):
+    """Yield a server's port and process. With `skip_l1`, every hit comes from the cluster."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
     settings = {"seeds": cluster.seeds, "tenant": tenant, "timeout": LONG_TIMEOUT, "model_version": "v1"}
@@ -73,7 +73,7 @@ def start_server(cluster, tenant, model_directory):
         "--l1-size-gb",
         "0.05",
     ]
-    command += ["--no-l1-use-lazy", "--eviction-policy", "LRU", "--l2-store-policy", "skip_l1"]
+    command += ["--no-l1-use-lazy", "--eviction-policy", "LRU", "--l2-store-policy", store_policy]
     command += ["--disable-observability", "--disable-metrics", "--l2-adapter", json.dumps(adapter)]
     with subprocess.Popen(command) as process:
         try:

@@ -22,10 +22,13 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorHandsha
 
 from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import compute_digest, find_caller_variable
+from kvfence.adapters.lmcache.chunk_times import LOAD_OPTION, STATE_TIME_OPTION
 from kvfence.adapters.lmcache.connector import LIBRARY_RELEASES, VLLM_RELEASES
+from kvfence.adapters.lmcache.cutoff import CutoffPoller
 from kvfence.adapters.lmcache.pins import PagePins, PendingTransfers
 from kvfence.adapters.lmcache.plugin import create_key_model_name
 from kvfence.adapters.releases import FATAL_SETTING, VERIFIED_SETTING
+from kvfence.adapters.state_time import PortableTime
 from kvfence.adapters.vllm import groups
 from kvfence.adapters.vllm.acceptance import Coverage, check_configuration
 from kvfence.adapters.vllm.identity import describe_worker
@@ -125,9 +128,12 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         )
         self._sampler = ClientSampler(None, "scheduler", self._scheduler_guard.status)
         self._pins = PagePins(self._kv_cache_manager.block_pool, len(metadata))
+        (client,) = self.scheduler_adapter.req_clients.values()
+        self._cutoff = CutoffPoller(client)
 
     def on_new_request(self, request: Any) -> None:
         self._scheduler_guard.add_request(request, _find_bypass_reason(request))
+        self._cutoff.start_query()
         super().on_new_request(request)
 
     def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
@@ -139,7 +145,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
     def build_connector_meta(self, scheduler_output: Any) -> Any:
         self._scheduler_guard.finish_schedule(scheduler_output.num_scheduled_tokens)
         metadata = super().build_connector_meta(scheduler_output)
-        metadata.requests = [each for each in metadata.requests if not self._is_invalid_store(each)]
+        metadata.requests = [each for each in metadata.requests if self._prepare_transfer(each)]
         if self._is_disabled():
             _invalidate_keys(metadata.requests)
         metadata.previous_forward_count = self._forward_count
@@ -191,12 +197,21 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
     def _is_disabled(self) -> bool:
         return not (self._scheduler_guard.may_load() or self._scheduler_guard.may_store())
 
-    def _is_invalid_store(self, transfer: Any) -> bool:
+    def _prepare_transfer(self, transfer: Any) -> bool:
+        """Add the options that the plugin reads, and return whether the transfer may run."""
+        options = transfer.request_configs = dict(transfer.request_configs or {})
         if transfer.direction != "STORE":
+            options[LOAD_OPTION] = True
+            return True
+        page_times = self._scheduler_guard.page_times
+        state_time = page_times.get_request_time(transfer.request_id)
+        if self._cutoff.is_outdated(state_time):
+            page_times.evict_pages(state_time)
             return False
+        options[STATE_TIME_OPTION] = list(PortableTime.from_state_time(state_time))
         # After a failed load, LMCache still counts the tokens that it expected as computed.
         computed_tokens = self.request_trackers[transfer.request_id].num_engine_computed_tokens
-        return transfer.op.end > computed_tokens or not self._scheduler_guard.may_store()
+        return transfer.op.end <= computed_tokens and self._scheduler_guard.may_store()
 
     # The workers' hooks.
 

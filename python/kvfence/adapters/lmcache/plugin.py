@@ -11,6 +11,7 @@ import itertools
 import logging
 import re
 import threading
+import time
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -21,6 +22,7 @@ from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import STORED_STATUSES, find_caller_variable
 from kvfence.adapters.releases import Releases, find_untested_release
 from kvfence.adapters.settings import Settings
+from kvfence.adapters.state_time import OUTDATED_STATUS, list_statuses
 from kvfence.adapters.status import UNTESTED_RELEASE, ExportedStatus
 from kvfence.prometheus import ClientCollector
 
@@ -69,10 +71,12 @@ class KvfenceConnector:
             _logger.error(self._release_error)
             self._status.record_disabled(UNTESTED_RELEASE)
         else:
-            # An untested release may lack the class that this module imports.
+            # An untested release may lack the classes that these modules import.
+            from kvfence.adapters.lmcache.chunk_times import install_chunk_times
             from kvfence.adapters.lmcache.locks import install_lock_guard
 
             install_lock_guard()
+            self._times = install_chunk_times()
         refusals = Refusals("LMCache")
         refusals.require_one_of(
             "engine_connector",
@@ -114,22 +118,23 @@ class KvfenceConnector:
 
     def submit_batch_get(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
         """Start loading each key into its buffer."""
-        return self._submit_batch(
-            keys,
-            lambda chain: self._client.submit_restore(
-                chain,
-                self._check_buffers(buffers, len(chain)),
-                allow_holes=True,
-                completion_queue=self._queue,
-            ),
-        )
+
+        def submit_restore(chain: kvfence.KeyChain) -> kvfence.Handle:
+            self._check_buffers(buffers, len(chain))
+            self._times.set_time(keys, time.monotonic())
+            return self._client.submit_restore(chain, buffers, allow_holes=True, completion_queue=self._queue)
+
+        return self._submit_batch(keys, submit_restore)
 
     def submit_batch_set(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
         """Start storing the buffers. LMCache keeps them read-locked until the completion."""
         return self._submit_batch(
             keys,
             lambda chain: self._client.submit_background_store(
-                chain, self._check_buffers(buffers, len(chain)), copy=False, completion_queue=self._queue
+                chain.with_state_time(self._times.get_time(keys)),
+                self._check_buffers(buffers, len(chain)),
+                copy=False,
+                completion_queue=self._queue,
             ),
             is_store=True,
         )
@@ -138,6 +143,8 @@ class KvfenceConnector:
         """Return the batches that ended since the last call."""
         with self._lock:
             ended = [(self._batches.pop(handle), handle.result()) for handle in self._queue.drain()]
+        if any(batch.is_store and OUTDATED_STATUS in list_statuses(outcome) for batch, outcome in ended):
+            self._times.record_outdated_store()
         return [_create_completion(batch, outcome) for batch, outcome in ended]
 
     def close(self) -> None:

@@ -26,10 +26,13 @@ class HostPool:
         pool: Any,
         create_identity: Callable[..., kvfence.Identity],
         fields: Mapping[str, str],
+        device_dtype: torch.dtype,
     ) -> None:
         _check_pool(name, pool)
         self._pool = pool
-        if name == "mamba":
+        self._is_mamba = name == "mamba"
+        self._device_dtype = device_dtype
+        if self._is_mamba:
             buffers = [buffer for buffer in pool.get_hybrid_pool_buffer() if buffer.numel()]
             geometry = repr([(buffer.dtype, tuple(buffer.shape[1:])) for buffer in buffers])
         else:
@@ -61,6 +64,28 @@ class HostPool:
                 f"{len(host_indices)} host indices do not match {page_count} pages of {self._pool.page_size}"
             )
         return self._regions.select_addresses(*self._pool.get_page_buffer_meta(host_indices))
+
+    def is_finite(self, host_indices: Any) -> bool:
+        """Return whether the pages hold neither NaN nor infinity.
+
+        SGLang does not zero a page that it reuses. A kernel that multiplies the unwritten slots by 0 passes a
+        NaN from the page's previous request on to the state of the next one.
+        """
+        pool = self._pool
+        return all(
+            self._is_tensor_finite(tensor)
+            for index in host_indices[:: pool.page_size].tolist()
+            for tensor in (
+                pool._iter_page_tensors(index) if self._is_mamba else [pool.get_data_page(index, flat=False)]
+            )
+        )
+
+    def _is_tensor_finite(self, tensor: torch.Tensor) -> bool:
+        if tensor.element_size() == 1:
+            # A host pool holds FP8 as bytes, and PyTorch has no reductions for FP8.
+            tensor = tensor.view(self._device_dtype).to(torch.bfloat16)
+        # Both reductions propagate NaN, and need no temporary tensor.
+        return not tensor.numel() or bool(tensor.amin().isfinite() and tensor.amax().isfinite())
 
     def reduce_statuses(self, statuses: Sequence[str], accepted: frozenset[str]) -> list[bool]:
         """Return for each page whether all its blocks have an `accepted` status."""

@@ -11,6 +11,7 @@ that is rejected.
 import functools
 import inspect
 import re
+import time
 from array import array
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -100,6 +101,7 @@ def install_request_guard() -> None:
         elif fields.get("lora_id") is None and _AMBIGUOUS_END_PATTERN.search(extra_key or ""):
             fields["extra_key"] += "|"
         initialize(request, **fields)
+        request.kvfence_arrival_time = time.monotonic()
         if rejection:
             request.set_finish_with_abort(f"a server with kvfence does not accept this value of {rejection}")
 

@@ -18,13 +18,15 @@ from sglang.srt.mem_cache.hicache_storage import (
 )
 
 import kvfence
-from kvfence.adapters.common import STORED_STATUSES
+from kvfence.adapters.common import STORED_STATUSES, find_caller_variable
 from kvfence.adapters.settings import Settings
 from kvfence.adapters.sglang.chains import ChainIndex, create_chain
 from kvfence.adapters.sglang.pools import HostPool
+from kvfence.adapters.sglang.prefix_times import PrefixTimes, install_insertion_hooks
 from kvfence.adapters.sglang.requests import install_request_guard
 from kvfence.adapters.sglang.server import check_server, describe_server
 from kvfence.adapters.sglang.weights import compute_server_weights_digest, count_weight_updates
+from kvfence.adapters.state_time import OUTDATED_STATUS, list_statuses
 from kvfence.adapters.status import WEIGHTS_CHANGED, ExportedStatus
 
 _logger = logging.getLogger(__name__)
@@ -35,6 +37,7 @@ _HIT_STATUSES = frozenset({"hit"})
 _KV_POOL_NAME = "kv"
 
 install_request_guard()
+install_insertion_hooks()
 
 
 class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
@@ -53,10 +56,12 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         self._pools: dict[str, HostPool] = {}
         self._chains = ChainIndex()
         self._client = settings.create_client()
+        self.prefix_times = PrefixTimes()
 
     def register_mem_pool_host(self, pool: Any) -> None:
         """Register the pool of the full-attention layers, which SGLang passes first."""
         super().register_mem_pool_host(pool)
+        self._device_dtype = find_caller_variable("self", "HiCacheController").mem_pool_device.dtype
         self.register_mem_host_pool_v2(pool, _KV_POOL_NAME)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
@@ -69,7 +74,7 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         )
         fields = self._fields | {"tensor_parallel_rank": f"{rank}/{config.tp_size}"}
         try:
-            self._pools[name] = HostPool(name, host_pool, create_identity, fields)
+            self._pools[name] = HostPool(name, host_pool, create_identity, fields, self._device_dtype)
         except ValueError:
             # A running server reports the refusal of a second pool, but keeps the back end attached.
             self._status.record_disabled("unsupported_pool")
@@ -152,24 +157,43 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
             raise ValueError(f"expected one transfer for each pool, got {[each.name for each in transfers]}")
         if not self._is_enabled():
             return failures
-        find_chain = create_chain if is_store else self._chains.find_chain
         # An error in the arguments must not leave another pool's transfer running.
         arguments = {
             transfer.name: (
-                self._pools[transfer.name].derive_keys(find_chain(transfer.keys, extra_info)),
+                self._derive_keys(transfer, extra_info, is_store),
                 self._pools[transfer.name].select_pages(transfer.host_indices, len(transfer.keys)),
             )
             for transfer in transfers
             if transfer.keys
         }
+        if is_store and not all(
+            self._pools[each.name].is_finite(each.host_indices) for each in transfers if each.keys
+        ):
+            self._status.record_bypass("non_finite_state")
+            return failures
         submit = self._client.submit_store if is_store else self._client.submit_restore
         handles = {name: submit(*each) for name, each in arguments.items()}
         accepted = STORED_STATUSES if is_store else _HIT_STATUSES
-        results = {
-            name: self._pools[name].reduce_statuses(handle.result().statuses, accepted)
-            for name, handle in handles.items()
-        }
+        statuses = {name: list_statuses(handle.result()) for name, handle in handles.items()}
+        if any(OUTDATED_STATUS in each for each in statuses.values()):
+            self._record_outdated_store()
+        results = {name: self._pools[name].reduce_statuses(each, accepted) for name, each in statuses.items()}
         return failures | results if self._is_enabled() else failures
+
+    def _derive_keys(self, transfer: PoolTransfer, extra_info: Any, is_store: bool) -> kvfence.KeyChain:
+        pool = self._pools[transfer.name]
+        if not is_store:
+            return pool.derive_keys(self._chains.find_chain(transfer.keys, extra_info))
+        chain = create_chain(transfer.keys, extra_info)
+        return pool.derive_keys(chain).with_state_time(self.prefix_times.get_time(chain.hashes[0]))
+
+    def _record_outdated_store(self) -> None:
+        if not self._status.bypass_counts[OUTDATED_STATUS]:
+            _logger.warning(
+                "kvfence stores no page whose prefix this server got before a purge; "
+                "/flush_cache makes the server compute those prefixes again"
+            )
+        self._status.record_bypass(OUTDATED_STATUS)
 
     def _is_enabled(self) -> bool:
         if count_weight_updates() != self._weight_update_count and self._status.record_disabled(

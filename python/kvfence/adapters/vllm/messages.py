@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Self
 
 import kvfence
+from kvfence.adapters.state_time import PortableTime
 
 
 class Adapter(NamedTuple):
@@ -41,10 +42,13 @@ class Transfer:
     # because other requests may be reading them.
     skipped_page_count: int = 0
     adapter: Adapter | None = None
+    # Only a store has one.
+    state_time: PortableTime | None = None
 
     def derive_keys(self, identity: kvfence.Identity) -> kvfence.KeyChain:
         """Return the keys of the transferred blocks."""
-        return derive_keys(identity, self.hashes, self.adapter)[self.first_block :]
+        keys = derive_keys(identity, self.hashes, self.adapter)[self.first_block :]
+        return keys.with_state_time(self.state_time.to_state_time()) if self.state_time else keys
 
 
 @dataclass
@@ -75,6 +79,7 @@ class StepReport:
 
     # By store id: the number of workers that no longer read the store's pages.
     ended_stores: Counter[int] = field(default_factory=Counter)
+    outdated_store_ids: set[int] = field(default_factory=set)
     # By request id: the index of the first block that did not load.
     failed_loads: dict[str, int] = field(default_factory=dict)
     status: WorkerStatus = field(default_factory=WorkerStatus)
@@ -82,6 +87,7 @@ class StepReport:
     def aggregate(self, other: "StepReport") -> Self:
         """Add another worker's report."""
         self.ended_stores.update(other.ended_stores)
+        self.outdated_store_ids |= other.outdated_store_ids
         self.status.aggregate(other.status)
         for request_id, block_index in other.failed_loads.items():
             self.failed_loads[request_id] = min(block_index, self.failed_loads.get(request_id, block_index))

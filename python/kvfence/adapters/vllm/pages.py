@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 import kvfence
+from kvfence.adapters.state_time import list_statuses
 from kvfence.adapters.vllm.messages import Transfer
 
 DEFAULT_BLOCK_TOKENS = 256
@@ -135,7 +136,7 @@ class _DirectTransfer:
         return self.handle.done()
 
     def wait_for_statuses(self) -> list[str]:
-        return self.handle.result().statuses
+        return list_statuses(self.handle.result())
 
 
 class DirectPages:

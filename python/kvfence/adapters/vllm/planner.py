@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import kvfence
+from kvfence.adapters.state_time import PortableTime
 from kvfence.adapters.vllm.messages import Adapter, StepPlan, StepReport, Transfer, derive_keys
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard
@@ -57,6 +58,7 @@ class _PendingStore:
     pinned_pages: list[Any]
     byte_count: int
     remaining_workers: int
+    state_time: float
 
 
 class Planner:
@@ -177,6 +179,8 @@ class Planner:
                 admission.cached_blocks = min(admission.cached_blocks, block_index)
         for store_id, worker_count in report.ended_stores.items():
             store = self._pending_stores[store_id]
+            if store_id in report.outdated_store_ids:
+                self._guard.page_times.evict_pages(store.state_time)
             store.remaining_workers -= worker_count
             if store.remaining_workers == 0:
                 del self._pending_stores[store_id]
@@ -219,10 +223,15 @@ class Planner:
         self._pool.touch(pages)
         store_id = next(self._store_ids)
         byte_count = (end_block - first_block) * self._block_bytes
-        self._pending_stores[store_id] = _PendingStore(pages, byte_count, len(self._identities))
+        state_time = self._guard.page_times.get_request_time(request.request_id)
+        self._pending_stores[store_id] = _PendingStore(pages, byte_count, len(self._identities), state_time)
         self._pending_store_bytes += byte_count
         self._plan.stores[store_id] = Transfer(
-            self._list_hashes(request, end_block), first_block, page_ids, adapter=admission.adapter
+            self._list_hashes(request, end_block),
+            first_block,
+            page_ids,
+            adapter=admission.adapter,
+            state_time=PortableTime.from_state_time(state_time),
         )
 
 

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 import kvfence
 from kvfence.adapters.common import STORED_STATUSES
+from kvfence.adapters.state_time import list_statuses
 from kvfence.adapters.vllm.messages import Adapter, derive_keys
 from kvfence.adapters.vllm.pages import MAX_BLOCK_BYTES
 
@@ -59,7 +60,7 @@ class RowCall:
 
     def list_statuses(self) -> list[str]:
         """Wait for the call. Return for each row the status of its first failed part, or else of its last."""
-        parts = self.handle.result().statuses
+        parts = list_statuses(self.handle.result())
         if self.part_count == 1:
             return parts
         statuses = []

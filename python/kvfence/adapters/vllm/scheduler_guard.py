@@ -11,6 +11,7 @@ from kvfence.adapters.status import WEIGHTS_CHANGED, AdapterStatus
 from kvfence.adapters.vllm.content import escape_media_names, name_media_by_content
 from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
 from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.page_times import PageTimes
 from kvfence.adapters.vllm.requests import (
     discard_malformed_options,
     discard_position_delta,
@@ -43,6 +44,7 @@ class SchedulerGuard:
         adapter_name: str = "vllm",
     ) -> None:
         self.status = AdapterStatus(adapter_name)
+        self.page_times = PageTimes(cache_manager)
         self._cache_manager = cache_manager
         self._options = options
         self._may_load = may_load
@@ -71,6 +73,7 @@ class SchedulerGuard:
 
     def add_request(self, request: Any, bypass_reason: str | None = None) -> None:
         """Call it before any other use of `request.block_hashes`. A connector can add its own reason."""
+        self.page_times.add_request(request.request_id)
         if discard_malformed_options(request):
             bypass_reason = "kv_transfer_params"
         if bypass_reason := self._check_request(request, bypass_reason):
@@ -108,6 +111,7 @@ class SchedulerGuard:
 
     def remove_request(self, request_id: str) -> None:
         """Forget a request for which no transfer will start."""
+        self.page_times.remove_request(request_id)
         self._bypassing_request_ids.discard(request_id)
         self._external_token_counts.pop(request_id, None)
 
@@ -178,7 +182,11 @@ class SchedulerGuard:
         if getattr(request, "resumable", False):
             # Streaming input replaces the sampling parameters without passing a connector's hook.
             self._discard_position_delta(request)
-        new_pages = self._allocate_slots(request, *arguments, **keywords)
+        new_pages = self.page_times.allocate_pages(
+            request.request_id,
+            keywords.get("new_computed_blocks"),
+            lambda: self._allocate_slots(request, *arguments, **keywords),
+        )
         if new_pages is not None:
             if token_count := keywords.get("num_external_computed_tokens"):
                 self._external_token_counts[request.request_id] = token_count

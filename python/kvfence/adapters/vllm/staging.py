@@ -13,6 +13,7 @@ import torch
 
 import kvfence
 from kvfence._native import PageRing
+from kvfence.adapters.state_time import list_statuses
 from kvfence.adapters.vllm.messages import Transfer
 from kvfence.adapters.vllm.pages import PageLayout, PendingTransfer
 
@@ -34,7 +35,7 @@ class _StagedTransfer:
     def wait_for_statuses(self) -> list[str]:
         if self.statuses is None:
             outcome = self.ring.take_outcome(self.stream)
-            self.statuses = ["error"] * self.block_count if outcome is None else outcome.statuses
+            self.statuses = ["error"] * self.block_count if outcome is None else list_statuses(outcome)
         return self.statuses
 
 

@@ -30,8 +30,10 @@ from vllm.v1.metrics.cache_hit_source import CacheHitSource
 
 import kvfence
 from kvfence.adapters.common import STORED_STATUSES
+from kvfence.adapters.state_time import OUTDATED_STATUS
 from kvfence.adapters.vllm.metrics import BLOCKS_METRIC
 from kvfence.adapters.vllm.options import Options
+from kvfence.adapters.vllm.row_times import RowTimes
 from kvfence.adapters.vllm.rows import RowCall, RowClient
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard
 
@@ -66,6 +68,8 @@ class _Job:
     # The status of each row for which no call started.
     statuses: dict[bytes, str] = field(default_factory=dict)
     start_time: float = field(default_factory=time.monotonic)
+    # Only a store that has started has one.
+    state_time: float | None = None
 
 
 class KvfenceTier(SecondaryTierManager):
@@ -94,12 +98,13 @@ class KvfenceTier(SecondaryTierManager):
         self._has_events = offloading_spec.kv_events_config.enable_kv_cache_events
         self._requests: dict[str, _RequestState] = {}
         self._jobs: list[_Job] = []
+        self._outdated_times: set[float] = set()
         self._events: list[OffloadingEvent] = []
         self._row_counts: Counter[tuple[str, str]] = Counter()
 
-    def connect(self, rows: RowClient, guard: SchedulerGuard, options: Options) -> None:
+    def connect(self, rows: RowClient, row_times: RowTimes, guard: SchedulerGuard, options: Options) -> None:
         """Start to use the cache. The identity is known only after the workers' handshake."""
-        self._rows, self._guard, self._options = rows, guard, options
+        self._rows, self._row_times, self._guard, self._options = rows, row_times, guard, options
 
     def add_request(self, request: Any) -> None:
         """Start the lookup, so that it usually ends before the request is considered for a step."""
@@ -137,6 +142,8 @@ class KvfenceTier(SecondaryTierManager):
         return LookupResult.HIT if is_present else LookupResult.MISS
 
     def on_schedule_end(self, context: Any) -> None:
+        while self._outdated_times:
+            self._row_times.evict_state(self._outdated_times.pop())
         for state in self._requests.values():
             if names := state.unknown_names:
                 state.unknown_names = []
@@ -223,12 +230,15 @@ class KvfenceTier(SecondaryTierManager):
         timeout = self._options.get_transfer_timeout(len(names) * self.block_size_bytes)
         if transfer.is_promotion:
             timeout = max(0.0, timeout - state.failed_load_seconds)
+        else:
+            job.state_time = self._row_times.get_time([row_ids[name] for name in names])
         try:
             for chain, first_index, run in self._split_runs(state, names):
                 run_row_ids = [row_ids[name] for name in run]
+                keys = chain if job.state_time is None else chain.with_state_time(job.state_time)
                 job.calls.append(
                     self._rows.start_transfer(
-                        chain, first_index, run, run_row_ids, timeout, is_load=transfer.is_promotion
+                        keys, first_index, run, run_row_ids, timeout, is_load=transfer.is_promotion
                     )
                 )
         except Exception:
@@ -259,6 +269,8 @@ class KvfenceTier(SecondaryTierManager):
         transfer, statuses = job.transfer, job.statuses
         for call in job.calls:
             statuses.update(zip(call.names, call.list_statuses(), strict=True))
+        if job.state_time is not None and OUTDATED_STATUS in statuses.values():
+            self._outdated_times.add(job.state_time)
         operation = "load" if transfer.is_promotion else "store"
         self._row_counts.update((operation, status) for status in statuses.values())
         successful_names = [name for name, status in statuses.items() if status in _SUCCESS_STATUSES]

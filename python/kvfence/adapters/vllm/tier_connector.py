@@ -36,6 +36,7 @@ from kvfence.adapters.vllm.metrics import CLIENTS_KEY, ClientSampler, export_cli
 from kvfence.adapters.vllm.offload_limit import install_limit_filter
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import choose_pages_per_block
+from kvfence.adapters.vllm.row_times import RowTimes
 from kvfence.adapters.vllm.rows import RowClient, RowFormat
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard, create_scheduler_guard
 from kvfence.adapters.vllm.siblings import has_consumer_sibling
@@ -165,7 +166,8 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         )
         self._sampler = ClientSampler(self._client, "scheduler", self._scheduler_guard.status)
         rows = RowClient(self._client, identity, row_format, self._tier.buffer)
-        self._tier.connect(rows, self._scheduler_guard, self._options)
+        row_times = RowTimes(self.scheduler.manager.primary_tier, self._scheduler_guard.page_times)
+        self._tier.connect(rows, row_times, self._scheduler_guard, self._options)
 
     def on_new_request(self, request: Any) -> None:
         self._scheduler_guard.add_request(request)

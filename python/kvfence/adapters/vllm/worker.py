@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 import kvfence
+from kvfence.adapters.state_time import OUTDATED_STATUS
 from kvfence.adapters.vllm.messages import Adapter, StepPlan, StepReport, Transfer, WorkerStatus
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import Pages, PendingTransfer
@@ -93,7 +94,10 @@ class Worker:
             if pending.done():
                 del self._stores[store_id]
                 result.report.ended_stores[store_id] = 1
-                result.block_counts.update(f"store_{status}" for status in pending.wait_for_statuses())
+                statuses = pending.wait_for_statuses()
+                result.block_counts.update(f"store_{status}" for status in statuses)
+                if OUTDATED_STATUS in statuses:
+                    result.report.outdated_store_ids.add(store_id)
         return result
 
     def wait_for_transfers(self) -> None:

@@ -1,0 +1,125 @@
+"""The state time of the chunks in an LMCache server.
+
+An engine states the time of a request's own pages, but cannot know that of the chunks that it loaded from L1.
+A new chunk is therefore as old as the oldest chunk that any engine has loaded since that time.
+"""
+
+import bisect
+import functools
+import threading
+import time
+from collections import OrderedDict
+from collections.abc import Iterable
+from typing import Any
+
+from lmcache.v1.distributed.key_codec import encode_storage_key
+from lmcache.v1.distributed.storage_manager import StorageManager
+from lmcache.v1.multiprocess.engine_context import MPCacheServerContext
+from lmcache.v1.multiprocess.modules.lookup import LookupModule
+
+from kvfence.adapters.state_time import PortableTime
+
+STATE_TIME_OPTION = "lmcache.kvfence.state_time"
+"""In the `request_configs` of a store: the fields of a `PortableTime`."""
+LOAD_OPTION = "lmcache.kvfence.is_load"
+CUTOFF_QUERY_ID = "kvfence: cutoff"
+"""The prefetch status of this request id is the Unix time of the cutoff in milliseconds, or 0."""
+
+_MAX_CHUNK_COUNT = 1 << 18
+_MAX_LOAD_COUNT = 1 << 12
+
+
+class ChunkTimes:
+    """State times by LMCache's key string. An unknown chunk is as old as this object.
+
+    The *cutoff* is the time of the last outdated store. L1 and the engines discard the state from before it.
+    """
+
+    def __init__(self) -> None:
+        self._start_time = time.monotonic()
+        self._lock = threading.Lock()
+        self._times: OrderedDict[str, float] = OrderedDict()
+        # Pairs of a load's time and its state time. Both increase.
+        self._loads: list[tuple[float, float]] = []
+        self._cutoff_time = 0.0
+        self.cutoff_unix_milliseconds = 0
+
+    def get_time(self, names: Iterable[str]) -> float:
+        """Return the earliest state time of `names`."""
+        with self._lock:
+            return min((self._times.get(each, self._start_time) for each in names), default=time.monotonic())
+
+    def set_time(self, names: Iterable[str], state_time: float) -> None:
+        """Record that L1 gets new content for `names`."""
+        with self._lock:
+            for name in names:
+                self._times[name] = state_time
+                self._times.move_to_end(name)
+            while len(self._times) > _MAX_CHUNK_COUNT:
+                self._times.popitem(last=False)
+
+    def record_load(self, names: Iterable[str]) -> None:
+        """Record that an engine loads `names` from L1."""
+        state_time = self.get_time(names)
+        with self._lock:
+            while self._loads and self._loads[-1][1] >= state_time:
+                self._loads.pop()
+            self._loads.append((time.monotonic(), state_time))
+            if len(self._loads) > _MAX_LOAD_COUNT:
+                self._loads[:2] = [(self._loads[1][0], self._loads[0][1])]
+
+    def record_store(self, names: Iterable[str], engine_time: PortableTime | None) -> None:
+        """Record that an engine writes `names` to L1."""
+        state_time = engine_time.to_state_time() if engine_time else self._start_time
+        with self._lock:
+            index = bisect.bisect_left(self._loads, (state_time, 0.0))
+            state_time = min([state_time, *(each for _, each in self._loads[index : index + 1])])
+        self.set_time(names, state_time)
+
+    def record_outdated_store(self) -> None:
+        """Move the cutoff to the present, because the time of the purge is not known."""
+        self._cutoff_time, self.cutoff_unix_milliseconds = time.monotonic(), int(time.time() * 1000)
+
+    def delete_outdated_chunks(self, manager: Any, keys: list[Any]) -> None:
+        """Delete those of the `ObjectKey`s `keys` from L1 that precede the cutoff, unless they are locked."""
+        if self._cutoff_time:
+            manager.delete_l1_keys(
+                [key for key in keys if self.get_time([encode_storage_key(key)]) < self._cutoff_time]
+            )
+
+
+@functools.cache
+def install_chunk_times() -> ChunkTimes:
+    """Wrap the methods by which engines use L1. All plugins of a server share the result, as they do L1."""
+    times = ChunkTimes()
+    reserve_write, submit_prefetch = StorageManager.reserve_write, StorageManager.submit_prefetch_task
+    resolve_keys, query_status = MPCacheServerContext.resolve_obj_keys, LookupModule.query_prefetch_status
+
+    def reserve_chunks(manager: Any, keys: list[Any], *arguments: Any, **keywords: Any) -> Any:
+        times.delete_outdated_chunks(manager, keys)
+        chunks = reserve_write(manager, keys, *arguments, **keywords)
+        if chunks:
+            fields = keys[0].extra_attributes.get(STATE_TIME_OPTION)
+            times.record_store(map(encode_storage_key, chunks), fields and PortableTime(*fields))
+        return chunks
+
+    def prefetch_chunks(manager: Any, spec: Any, *arguments: Any, **keywords: Any) -> Any:
+        times.delete_outdated_chunks(manager, [key for group in spec.key_groups for key in group.keys])
+        return submit_prefetch(manager, spec, *arguments, **keywords)
+
+    def resolve_transfer(context: Any, key: Any, *arguments: Any, **keywords: Any) -> Any:
+        groups = resolve_keys(context, key, *arguments, **keywords)
+        if (key.request_configs or {}).get(LOAD_OPTION):
+            times.record_load(encode_storage_key(each) for group in groups for each in group)
+        return groups
+
+    # LMCache registers a handler by its attributes and its signature.
+    @functools.wraps(query_status)
+    def query_status_or_cutoff(module: Any, request_id: str) -> Any:
+        is_cutoff = request_id == CUTOFF_QUERY_ID
+        return times.cutoff_unix_milliseconds if is_cutoff else query_status(module, request_id)
+
+    StorageManager.reserve_write, StorageManager.submit_prefetch_task = reserve_chunks, prefetch_chunks
+    MPCacheServerContext.resolve_obj_keys = resolve_transfer
+    LookupModule.query_prefetch_status = query_status_or_cutoff
+    return times

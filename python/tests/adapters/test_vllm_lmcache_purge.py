@@ -1,0 +1,57 @@
+"""State that an engine or an LMCache server holds from before a purge."""
+
+import pytest
+
+pytest.importorskip("lmcache")
+
+from support import wait_until
+from test_vllm_guards import purge_tenant
+from test_vllm_lmcache import (  # noqa: F401
+    CHUNK_TOKENS,
+    LMCacheEngine,
+    count_hit_tokens,
+    create_config,
+    model_directory,
+    pytestmark,
+    start_server,
+)
+from vllm_simulation import create_prompt
+
+PREFIX = create_prompt(1, 2 * CHUNK_TOKENS)
+PROMPT = PREFIX + create_prompt(2, 2 * CHUNK_TOKENS + 5)
+
+
+def test_only_state_from_after_a_purge_is_stored(cluster, tenant, model_directory):  # noqa: F811
+    with (
+        start_server(cluster, tenant, model_directory, "default") as (port, _),
+        start_server(cluster, tenant, model_directory) as (reader_port, _),
+    ):
+        config, reader_config = (create_config(model_directory, each) for each in (port, reader_port))
+
+        def read_prompt(salt):
+            options = {"kv_transfer_params": {"lmcache.max_offload_tokens": 0}}
+            return count_hit_tokens(reader_config, PROMPT, cache_salt=salt, extra_args=options)
+
+        with LMCacheEngine(config) as engine:
+            engine.run_prompt([*PREFIX, 3], cache_salt="pages")
+            count_hit_tokens(config, [*PREFIX, 3], cache_salt="l1")
+            wait_until(lambda: read_prompt("pages") == read_prompt("l1") == len(PREFIX))
+            purge_tenant(cluster, tenant)
+            for salt in ("pages", "l1"):
+                # With a new prefix in the cluster, a stored continuation would be a hit.
+                count_hit_tokens(reader_config, [*PREFIX, 3], cache_salt=salt)
+            runs = [engine.add_request(PROMPT, cache_salt=salt) for salt in ("pages", "l1")]
+            engine.run_until_idle()
+            assert [run.hit_tokens for run in runs] == [len(PREFIX)] * 2
+            # The server's stores start in order.
+            wait_until(lambda: engine.run_prompt(PROMPT, cache_salt="new") >= 0 and read_prompt("new"))
+            assert read_prompt("pages") == read_prompt("l1") == len(PREFIX)
+            # The engine and the server discard the outdated prefix.
+            for salt in ("pages", "l1"):
+                prompts = (PROMPT[:-5] + create_prompt(seed, CHUNK_TOKENS + 5) for seed in range(1 << 20))
+                wait_until(
+                    lambda salt=salt, prompts=prompts: (
+                        engine.run_prompt(next(prompts), cache_salt=salt) >= 0
+                        and read_prompt(salt) == 4 * CHUNK_TOKENS
+                    )
+                )
