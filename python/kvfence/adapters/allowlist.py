@@ -78,6 +78,15 @@ class Refusals:
         for name, accepted in _ACCEPTED_FIELD_VALUES.items():
             self.require_one_of(name, config.get(name), accepted, "use a causal, decoder-only model")
 
+    def require_token_scales(self, has_batch_scale: object, remedy: str) -> None:
+        """Refuse a quantization that derives one activation scale from all requests of a batch."""
+        self.refuse_if(
+            has_batch_scale,
+            "the quantization uses one activation scale for a whole batch, so an outlier or a NaN in one "
+            "request changes the state of the others",
+            remedy,
+        )
+
     def raise_if_any(self) -> None:
         """Raise `ValueError` with all reasons, if there are any."""
         if self._reasons:

@@ -31,19 +31,36 @@ def get_process_start_time_ns() -> int:
     return time.time_ns() - age_ns
 
 
+def read_file_states(model: str) -> dict[str, tuple[int, ...]] | None:
+    """Return the inode and the ctime of each file of `model`, or `None` unless it is a local path."""
+    try:
+        statuses = {name: path.stat() for name, path in _list_model_files(Path(model).absolute()).items()}
+    except (OSError, ValueError):
+        return None
+    return {name: (each.st_dev, each.st_ino, each.st_ctime_ns) for name, each in statuses.items()}
+
+
 def compute_files_digest(
-    model: str, load_start_time_ns: int, *, revision: str | None = None, hub_directory: str | None = None
+    model: str,
+    load_start_time_ns: int,
+    *,
+    revision: str | None = None,
+    hub_directory: str | None = None,
+    initial_states: object = None,
 ) -> str:
     """Return a digest of the names and all bytes of the files that an engine loaded for `model`.
 
     `model` is a directory, a file, or a Hub repository that is in the local cache (`hub_directory`) at
     `revision`. `load_start_time_ns` is a Unix time before the engine's first access to the weights. Raises
     `ValueError` if a file or its path has changed since then. The digest does not depend on the location.
+
+    `initial_states` is a result of `read_file_states` from before the load. It needs no clock, and also
+    reveals a mount over the path and each renamed directory.
     """
     root = Path(model).absolute()
     if not root.exists():
         root = _find_hub_snapshot(model, revision, hub_directory, load_start_time_ns)
-    files = _list_files(root) if root.is_dir() else _list_shards(root)
+    files = _list_model_files(root)
     sizes = {name: path.stat().st_size for name, path in files.items()}
     chunks = [(files[name], offset) for name, size in sizes.items() for offset in range(0, size, CHUNK_BYTES)]
     content_digest = hash_chunks(chunks, _read_chunk)
@@ -58,6 +75,7 @@ def compute_files_digest(
         _require_unchanged(root, root.stat().st_ctime_ns < load_start_time_ns)
     for path in changeable_paths:
         _check_path(path, load_start_time_ns)
+    _require_unchanged(root, initial_states is None or initial_states == read_file_states(model))
     return compute_digest(sizes, content_digest)
 
 
@@ -82,6 +100,10 @@ def _find_hub_snapshot(name: str, revision: str | None, hub_directory: str | Non
             "load the model from a local directory or from the Hub"
         )
     return snapshot
+
+
+def _list_model_files(root: Path) -> dict[str, Path]:
+    return _list_files(root) if root.is_dir() else _list_shards(root)
 
 
 def _list_files(directory: Path) -> dict[str, Path]:

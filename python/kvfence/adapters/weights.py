@@ -23,6 +23,8 @@ _Chunk = TypeVar("_Chunk")
 CHUNK_BYTES = 8 << 20
 _MAX_THREAD_COUNT = 32
 _SAMPLE_RUN_COUNT, _SAMPLE_RUN_BYTES = 16, 256
+# A prime, so that words of one row or column of a matrix, or of two swapped ones, fall into different sums.
+_SUM_COUNT = 4093
 
 
 def hash_chunks(chunks: Iterable[_Chunk], read_chunk: Callable[[_Chunk], Any]) -> str:
@@ -75,15 +77,18 @@ class WeightsGuard:
     """Detects changes of a model in an engine that has no update hook. Create it before the digest.
 
     It detects every replaced module or tensor and every write that PyTorch counts. Writes through `.data`
-    and to inference tensors are not counted: they are detected only in a sample of 4 KiB of each tensor.
+    and to inference tensors are not counted, so each check also computes a checksum of all bytes. With
+    `is_sampled`, it compares only 4 KiB of each tensor instead.
     """
 
-    def __init__(self, model: Any) -> None:
+    def __init__(self, model: Any, *, is_sampled: bool = False) -> None:
         self._model = model
         self._structure, tensors = self._inspect_model()
         views_by_device: dict[torch.device, list[torch.Tensor]] = {}
+        self._is_sampled = is_sampled
+        select_views = _select_sample if is_sampled else _select_words
         for tensor in tensors:
-            views_by_device.setdefault(tensor.device, []).extend(_select_sample(_flatten_bytes(tensor)))
+            views_by_device.setdefault(tensor.device, []).extend(select_views(_view_span(tensor)))
         # The views keep the memory allocated, so that a new tensor cannot get an old one's address.
         self._view_groups: list[Sequence[torch.Tensor]] = [each for each in views_by_device.values() if each]
         self._samples = self._read_samples()
@@ -99,7 +104,12 @@ class WeightsGuard:
 
     def _read_samples(self) -> list[bytes]:
         # `torch.equal` would wake PyTorch's thread pool and compare one byte at a time.
-        return [torch.cat(views, dim=1).numpy(force=True).tobytes() for views in self._view_groups]
+        return [self._reduce_views(views).numpy(force=True).tobytes() for views in self._view_groups]
+
+    def _reduce_views(self, views: Sequence[torch.Tensor]) -> torch.Tensor:
+        if self._is_sampled:
+            return torch.cat(views, dim=1)
+        return torch.cat([each if each.dim() == 1 else each.sum(dim=0).view(torch.uint8) for each in views])
 
     def _inspect_model(self) -> tuple[list[object], list[torch.Tensor]]:
         # `parameters()` and `buffers()` would each traverse the model again and build every name.
@@ -124,6 +134,22 @@ def _flatten_bytes(tensor: torch.Tensor) -> torch.Tensor:
     """Return the bytes in memory order. Only a tensor with gaps between its elements is copied."""
     order = sorted(range(tensor.dim()), key=tensor.stride, reverse=True)
     return tensor.detach().permute(order).contiguous().view(-1).view(torch.uint8)
+
+
+def _view_span(tensor: torch.Tensor) -> torch.Tensor:
+    """Return the bytes from the first element to the last, without a copy."""
+    last_index = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
+    return tensor.detach().as_strided([last_index + 1 if tensor.numel() else 0], [1]).view(torch.uint8)
+
+
+def _select_words(flat: torch.Tensor) -> list[torch.Tensor]:
+    """Return views that cover `flat`: rows of `_SUM_COUNT` aligned words, and the bytes around them."""
+    start = min(len(flat), -int(flat.storage_offset()) % 8)
+    end = len(flat) - (len(flat) - start) % (8 * _SUM_COUNT)
+    views = [flat[:start], flat[end:]]
+    if start < end:
+        views.append(flat[start:end].view(torch.int64).view(-1, _SUM_COUNT))
+    return [each for each in views if len(each)]
 
 
 def _select_sample(flat: torch.Tensor) -> list[torch.Tensor]:

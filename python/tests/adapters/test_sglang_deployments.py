@@ -1,6 +1,7 @@
 """Deployments that differ in their directories, packages or session settings."""
 
 import importlib.metadata
+import json
 import shutil
 from dataclasses import replace
 
@@ -55,3 +56,26 @@ def test_mamba_state_with_nan_is_not_stored(server):
             pool.temporal_buffer.zero_()
             pool.conv_buffer[0].fill_(value)
             assert controller.storage_backend.batch_set_v2(transfers) == {"mamba": [is_stored]}
+
+
+def test_one_activation_scale_for_a_batch_is_refused(server):
+    def start_server(quantization, **fields):
+        overrides = json.dumps({"quantization_config": quantization, **fields})
+        with start_controller(replace(server, arguments={"json_model_override_args": overrides})):
+            pass
+
+    fp8 = {"quant_method": "fp8", "activation_scheme": "dynamic"}
+    group = {"input_activations": {"dynamic": True, "strategy": "tensor"}}
+    start_server(fp8 | {"weight_block_size": [128, 128]}, num_experts=4)
+    start_server(fp8 | {"activation_scheme": "static"}, num_experts=4)
+    for quantization in (fp8, {"quant_method": "compressed-tensors", "config_groups": {"0": group}}):
+        with pytest.raises(ValueError, match="one activation scale"):
+            start_server(quantization, num_experts=4)
+
+
+def test_client_metrics_reach_the_multiprocess_directory(server, monkeypatch):
+    readers = []
+    monkeypatch.setattr("kvfence._multiprocess.start_export", readers.append)
+    with start_controller(server):
+        (read_families,) = readers
+        assert "kvfence_client_call_duration_seconds" in {family.name for family in read_families()}

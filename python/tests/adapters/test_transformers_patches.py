@@ -43,8 +43,7 @@ def test_each_kernel_selection_has_its_own_identity(client, tenant):
     assert len(identities) == 4
 
 
-@pytest.mark.xfail(strict=True, reason="a write through .data is detected only in a sample of the tensor")
-def test_uncounted_write_outside_the_sample_is_a_change(client, tenant):
+def test_uncounted_write_of_one_element_is_a_change(client, tenant):
     model = create_model()
     cache = create_cache(client, tenant, model)
     model.model.embed_tokens.weight.data[-1, -1] += 1

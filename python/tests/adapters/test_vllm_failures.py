@@ -87,7 +87,7 @@ def test_text_model_reads_no_nan_from_a_reused_page(create_config, route):
 
 
 @setup.requires_offloading
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="the direct connector needs a full-attention layer")
 def test_direct_connector_accepts_a_model_with_only_window_layers(create_config):
-    with Engine(create_config(setup.DIRECT), [["window"]]) as engine:
-        engine.run_prompt(PROMPT)
+    for expected_tokens in (0, 12 * setup.BLOCK_TOKENS):
+        with Engine(create_config(setup.DIRECT), [["window"]]) as engine:
+            assert engine.run_prompt(PROMPT) == expected_tokens

@@ -85,17 +85,20 @@ def test_prefix_cache_reset_stops_loads_and_stores(config):
     )
 
 
-@pytest.mark.parametrize("is_replaced", [False, True], ids=["written", "replaced"])
-def test_direct_write_by_worker_extension_stops_loads_and_stores(config, is_replaced):
+@pytest.mark.parametrize("change", ["written", "replaced", "one element", "declared constant"])
+def test_direct_write_by_worker_extension_stops_loads_and_stores(config, change):
+    config.kv_transfer_config.kv_connector_extra_config["constant_weights"] = change == "declared constant"
     config.parallel_config.worker_extension_cls = "module.Extension"
-    model = torch.nn.Linear(8, 8)
+    model = torch.nn.Linear(128, 128)
 
     def update(engine):
         engine.workers[0]._worker_guard._inspect_worker(
             SimpleNamespace(get_model=lambda: model, get_draft_model=lambda: None)
         )
-        if is_replaced:
+        if change == "replaced":
             model.weight = torch.nn.Parameter(model.weight + 1)
+        elif change == "one element":
+            model.weight.data[77, 99] += 1
         else:
             model.weight.data += 1
 
@@ -205,6 +208,21 @@ def test_evicted_adapter_loads_nothing_because_its_files_may_have_changed(config
         engine.run_prompt([5, 6])
         manager.list_adapters().clear()
         assert run_with_adapter(engine, 1, 0.5) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="vLLM reloads an evicted adapter within a step")
+def test_adapter_replaced_between_the_load_and_the_first_step_reads_no_old_state(config):
+    count_adapter_hit_tokens(config, 1, 0.5)
+    with Engine(config) as engine:
+        manager = AdapterManager()
+        manager.load(1, 0.5)
+        engine.run_prompt([5, 6])
+        engine.add_request(PROMPT, content=0.25, lora_request=LoRARequest("name", 1, "/adapter"))
+        while not engine.scheduler.finished_recving_kv_req_ids:
+            engine.run_step()
+        manager.load(1, 0.25)
+        engine.run_until_idle()
+        assert not engine.wrong_reads
 
 
 def create_image(value, identifier, shape=(3, 8, 8), field=None):

@@ -2,6 +2,7 @@
 
 import dataclasses
 import operator
+import time
 from types import SimpleNamespace
 from unittest import mock
 
@@ -212,7 +213,53 @@ def test_other_attention_is_refused_by_single_spec_release(create_config, change
 
 def test_weights_from_a_second_repository_are_refused():
     with pytest.raises(ValueError, match="second repository"):
-        acceptance.check_loaded_model(SimpleNamespace(secondary_weights=["source"]))
+        acceptance.check_loaded_model(SimpleNamespace(secondary_weights=["source"], modules=list))
+
+
+def test_only_one_dynamic_activation_scale_for_a_batch_is_refused(create_config):
+    from vllm.config import set_current_vllm_config
+    from vllm.model_executor.layers.fused_moe.config import FusedMoEQuantConfig
+    from vllm.model_executor.layers.quantization.input_quant_fp8 import QuantFP8
+    from vllm.model_executor.layers.quantization.utils.quant_utils import GroupShape
+
+    def create_linear(is_static, shape, kernel_name="CutlassKernel"):
+        with set_current_vllm_config(create_config()):
+            return {"fp8_linear": type(kernel_name, (), {"quant_fp8": QuantFP8(is_static, shape)})()}
+
+    def create_experts(dtype=torch.float8_e4m3fn, **fields):
+        return {"moe_quant_config": FusedMoEQuantConfig.make(dtype, **fields)}
+
+    def check_method(fields):
+        layer = torch.nn.Module()
+        layer.quant_method = SimpleNamespace(**fields)
+        acceptance.check_loaded_model(torch.nn.Sequential(layer))
+
+    for fields in (create_linear(False, GroupShape.PER_TENSOR), create_experts()):
+        with pytest.raises(ValueError, match="one activation scale"):
+            check_method(fields)
+    check_method(create_linear(True, GroupShape.PER_TENSOR))
+    check_method(create_linear(False, GroupShape.PER_TOKEN))
+    check_method(create_linear(False, GroupShape.PER_TENSOR, "MarlinKernel"))
+    check_method(create_experts(None))
+    check_method(create_experts(a1_scale=torch.ones(1)))
+    check_method(create_experts(per_act_token_quant=True))
+    check_method(create_experts(block_shape=[128, 128]))
+
+
+def test_model_directory_that_is_replaced_before_the_hash_is_refused(cluster, tmp_path, monkeypatch):
+    """The files and their path look unchanged, as after a mount or with a file server's lagging clock."""
+    model = setup.save_model(tmp_path / "model")
+    config = setup.create_config(model, setup.create_transfer(cluster, "acme", DIRECT))
+    config.instance_id = str(time.time_ns() + 3600 * 10**9)
+    create_connector = setup.create_worker_connector
+
+    def replace_model_and_create_connector(*arguments):
+        setup.save_model(model, seed=2)
+        return create_connector(*arguments)
+
+    monkeypatch.setattr(setup, "create_worker_connector", replace_model_and_create_connector)
+    with pytest.raises(ValueError, match="changed after the engine started"):
+        Engine(config)
 
 
 def test_block_above_the_limit_is_refused(cluster, model_directory):

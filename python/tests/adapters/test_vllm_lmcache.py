@@ -7,7 +7,7 @@ import signal
 import socket
 import subprocess
 import sys
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import pytest
 from support import LONG_TIMEOUT, wait_until
@@ -45,10 +45,13 @@ class LMCacheEngine(Engine):
 
 
 @contextmanager
-def start_server(cluster, tenant, model_directory, store_policy="skip_l1"):
+def start_server(cluster, tenant, model_directory, store_policy="skip_l1", port=0):
     """Yield a server's port and process. With `skip_l1`, every hit comes from the cluster."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
+    # A bound socket that does not listen keeps the kernel from giving the port to another process.
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", port))
+    port = reservation.getsockname()[1]
     settings = {"seeds": cluster.seeds, "tenant": tenant, "timeout": LONG_TIMEOUT, "model_version": "v1"}
     settings |= {"engine_connector": "KvfenceLMCacheConnector", "model_name": str(model_directory)}
     adapter = {"type": "native_plugin", "module_path": "kvfence.adapters.lmcache"}
@@ -75,7 +78,7 @@ def start_server(cluster, tenant, model_directory, store_policy="skip_l1"):
     ]
     command += ["--no-l1-use-lazy", "--eviction-policy", "LRU", "--l2-store-policy", store_policy]
     command += ["--disable-observability", "--disable-metrics", "--l2-adapter", json.dumps(adapter)]
-    with subprocess.Popen(command) as process:
+    with reservation, subprocess.Popen(command) as process:
         try:
             yield port, process
         finally:
@@ -315,6 +318,32 @@ def test_paused_server_does_not_access_reused_pages(cluster, model_directory, te
             wait_until(is_released)
             engine.run_prompt(other_prompts[-2])
         wait_until(lambda: count_hit_tokens(config) >= 2 * CHUNK_TOKENS)
+
+
+def test_pages_of_a_killed_server_are_released_after_its_restart(cluster, model_directory, tenant):
+    settings = {"lmcache.mp.mp_transfer_mode": "lmcache_driven", "lmcache.mp.heartbeat_interval": 1}
+    with (
+        start_server(cluster, tenant, model_directory) as (port, server),
+        # The second server must outlive the engine, which unregisters when it stops.
+        ExitStack() as stack,
+        LMCacheEngine(create_config(model_directory, port, settings), page_count=40) as engine,
+    ):
+        pool, adapter = engine.scheduler.kv_cache_manager.block_pool, engine.workers[0].worker_adapter
+        free_page_count = pool.get_num_free_blocks()
+        engine.run_prompt(PROMPT[:70], cache_salt="other")
+        plan = schedule_first_chunk(engine)
+        server.send_signal(signal.SIGSTOP)
+        os.waitpid(server.pid, os.WUNTRACED)
+        engine.scheduler.update_from_output(plan, engine._execute_plan(plan))
+        engine.run_until_idle()
+        wait_until(lambda: not adapter.is_healthy)
+        server.kill()
+        server.wait()
+        assert pool.get_num_free_blocks() < free_page_count
+        stack.enter_context(start_server(cluster, tenant, model_directory, port=port))
+        assert adapter._health_event.wait(120)
+        engine.run_prompt([3, 4])
+        assert pool.get_num_free_blocks() == free_page_count
 
 
 def test_pages_of_a_cancelled_chunk_are_not_read(model_directory, port):

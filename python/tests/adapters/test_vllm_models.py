@@ -73,6 +73,9 @@ def generate_and_clear(engine, prompt=PROMPT, **arguments):
         pytest.param(OFFLOADING, "gemma3_text", WINDOW, {}, id="window"),
         pytest.param(DIRECT, "gemma3_text", WINDOW, {}, id="direct_window"),
         pytest.param(
+            DIRECT, "mistral", {"sliding_window": WINDOW["sliding_window"]}, {}, id="direct_only_window"
+        ),
+        pytest.param(
             OFFLOADING,
             "qwen3_next",
             {"layer_types": ["linear_attention", "full_attention"], **LINEAR},

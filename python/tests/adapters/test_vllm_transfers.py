@@ -49,6 +49,8 @@ class MockPage:
 
 
 class MockPool:
+    get_new_blocks = None
+
     def __init__(self) -> None:
         self.blocks = [MockPage() for _ in range(PAGE_COUNT)]
         self.peak_pin_count = 0

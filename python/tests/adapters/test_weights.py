@@ -80,6 +80,27 @@ def test_guard_detects_a_change(change_model: Callable[[Any], object]) -> None:
     assert guard.has_changed()
 
 
+@pytest.mark.parametrize(
+    "write_weights",
+    [
+        lambda weights: weights[700, 901].add_(1),
+        lambda weights: weights[-1, -1].add_(1),
+        lambda weights: weights[1:, 902].neg_(),
+        lambda weights: weights[70:72].copy_(weights[70:72].flip(0)),
+    ],
+    ids=["element", "last element", "signs of a column", "swapped rows"],
+)
+@pytest.mark.parametrize("step", [1, 2], ids=["dense", "with gaps"])
+def test_guard_detects_each_uncounted_write(write_weights: Callable[[Any], object], step: int) -> None:
+    model = torch.nn.Module()
+    # The first element is not aligned to a word.
+    model.weight = torch.nn.Parameter(torch.randn(1023, step * 1024 + 1, dtype=torch.bfloat16)[:, 1::step])
+    guard = WeightsGuard(model)
+    assert not guard.has_changed()
+    write_weights(model.weight.data)
+    assert guard.has_changed()
+
+
 def test_guard_detects_a_write_to_inference_tensors() -> None:
     with torch.inference_mode():
         model = create_model()
@@ -214,6 +235,27 @@ def test_new_entries_in_a_shared_temporary_directory_are_accepted(tmp_path: Path
     for name in ("unrelated.log", "job/unrelated.log"):
         (tmp_path / name).touch()
     assert compute_files_digest(str(model), start_time_ns) == expected_digest
+
+
+@pytest.mark.parametrize(
+    "has_initial_states",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="SGLang calls no back end before its load")
+        ),
+    ],
+)
+def test_renamed_directory_with_a_new_entry_is_refused(tmp_path: Path, has_initial_states: bool) -> None:
+    model = str(write_model(tmp_path / "live/model"))
+    write_model(tmp_path / "next/model", b"new")
+    tmp_path.chmod(0o1777)
+    start_time_ns = start_load()
+    states = weight_files.read_file_states(model) if has_initial_states else None
+    compute_files_digest(model, start_time_ns, initial_states=states)
+    swap_parent_and_add_marker(tmp_path)
+    with pytest.raises(ValueError, match="changed after the engine started"):
+        compute_files_digest(model, start_time_ns, initial_states=states)
 
 
 def test_directory_without_weights_is_refused(tmp_path: Path) -> None:

@@ -15,15 +15,13 @@ from typing import Any
 from lmcache.v1.distributed.key_codec import encode_storage_key
 from lmcache.v1.distributed.storage_manager import StorageManager
 from lmcache.v1.multiprocess.engine_context import MPCacheServerContext
-from lmcache.v1.multiprocess.modules.lookup import LookupModule
 
+from kvfence.adapters.lmcache.queries import CUTOFF_QUERY_ID, install_query
 from kvfence.adapters.state_time import PortableTime
 
 STATE_TIME_OPTION = "lmcache.kvfence.state_time"
 """In the `request_configs` of a store: the fields of a `PortableTime`."""
 LOAD_OPTION = "lmcache.kvfence.is_load"
-CUTOFF_QUERY_ID = "kvfence: cutoff"
-"""The prefetch status of this request id is the Unix time of the cutoff in milliseconds, or 0."""
 
 _MAX_CHUNK_COUNT = 1 << 18
 _MAX_LOAD_COUNT = 1 << 12
@@ -69,8 +67,8 @@ class ChunkTimes:
                 self._loads[:2] = [(self._loads[1][0], self._loads[0][1])]
 
     def record_store(self, names: Iterable[str], engine_time: PortableTime | None) -> None:
-        """Record that an engine writes `names` to L1."""
-        state_time = engine_time.to_state_time() if engine_time else self._start_time
+        """Record that an engine writes `names` to L1. The connector of an earlier release states no time."""
+        state_time = engine_time.to_state_time() if engine_time else time.monotonic()
         with self._lock:
             index = bisect.bisect_left(self._loads, (state_time, 0.0))
             state_time = min([state_time, *(each for _, each in self._loads[index : index + 1])])
@@ -93,7 +91,7 @@ def install_chunk_times() -> ChunkTimes:
     """Wrap the methods by which engines use L1. All plugins of a server share the result, as they do L1."""
     times = ChunkTimes()
     reserve_write, submit_prefetch = StorageManager.reserve_write, StorageManager.submit_prefetch_task
-    resolve_keys, query_status = MPCacheServerContext.resolve_obj_keys, LookupModule.query_prefetch_status
+    resolve_keys = MPCacheServerContext.resolve_obj_keys
 
     def reserve_chunks(manager: Any, keys: list[Any], *arguments: Any, **keywords: Any) -> Any:
         times.delete_outdated_chunks(manager, keys)
@@ -113,13 +111,7 @@ def install_chunk_times() -> ChunkTimes:
             times.record_load(encode_storage_key(each) for group in groups for each in group)
         return groups
 
-    # LMCache registers a handler by its attributes and its signature.
-    @functools.wraps(query_status)
-    def query_status_or_cutoff(module: Any, request_id: str) -> Any:
-        is_cutoff = request_id == CUTOFF_QUERY_ID
-        return times.cutoff_unix_milliseconds if is_cutoff else query_status(module, request_id)
-
     StorageManager.reserve_write, StorageManager.submit_prefetch_task = reserve_chunks, prefetch_chunks
     MPCacheServerContext.resolve_obj_keys = resolve_transfer
-    LookupModule.query_prefetch_status = query_status_or_cutoff
+    install_query(CUTOFF_QUERY_ID, lambda: times.cutoff_unix_milliseconds)
     return times

@@ -3,7 +3,7 @@
 import time
 from typing import Any
 
-from kvfence.adapters.lmcache.chunk_times import CUTOFF_QUERY_ID
+from kvfence.adapters.lmcache.queries import CUTOFF_QUERY_ID
 
 
 class CutoffPoller:

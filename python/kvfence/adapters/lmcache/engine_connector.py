@@ -103,8 +103,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         self._loading_request_ids: set[str] = set()
         self._sending_request_ids: set[str] = set()
         if role == KVConnectorRole.WORKER:
-            self._worker_guard = WorkerGuard(vllm_config)
-            self._pending_transfers = PendingTransfers()
+            self._worker_guard = WorkerGuard(vllm_config, constant_weights=self._options.constant_weights)
 
     @classmethod
     def build_prom_metrics(cls, *arguments: Any) -> _Metrics:
@@ -225,6 +224,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         digest = compute_digest(fields, transfer_mode, self.worker_adapter.lmcache_tokens_per_chunk)
         self.worker_adapter.model_name = create_key_model_name(config.model_config.model, digest)
         super().register_kv_caches(kv_caches)
+        self._pending_transfers = PendingTransfers(self.worker_adapter)
 
     def get_handshake_metadata(self) -> _Handshake:
         """vLLM calls this after its warm-up."""
@@ -251,7 +251,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
                 super().wait_for_save()
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> Any:
-        self._pending_transfers.add_transfers(self._get_connector_metadata().requests, self.worker_adapter)
+        self._pending_transfers.add_transfers(self._get_connector_metadata().requests)
         return super().get_transfer_results(finished_req_ids)
 
     def build_connector_worker_meta(self) -> Any:

@@ -1,13 +1,24 @@
-"""Keeps the pages of a transfer allocated until the LMCache server has answered it.
+"""Keeps the pages of a transfer allocated until the LMCache server has answered it or has restarted.
 
 LMCache releases them when the server misses a heartbeat or a timeout. A server that was only paused then
 stores another request's state under the transfer's keys, or loads into another request's pages.
 """
 
+import functools
 import itertools
+import secrets
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
+
+from kvfence.adapters.lmcache.queries import SERVER_QUERY_ID, install_query
+
+
+@functools.cache
+def install_server_id() -> None:
+    """The server's part: it lets a worker tell a restart from a pause."""
+    server_id = 1 + secrets.randbits(48)
+    install_query(SERVER_QUERY_ID, lambda: server_id)
 
 
 @dataclass
@@ -43,23 +54,47 @@ class PagePins:
 
 
 class PendingTransfers:
-    """A worker's half. It keeps the futures that LMCache abandons."""
+    """A worker's half. It keeps the futures that LMCache abandons. Create it after the registration."""
 
-    def __init__(self) -> None:
-        self._futures: dict[str, Any] = {}
+    def __init__(self, worker_adapter: Any) -> None:
+        self._adapter = worker_adapter
+        # By pin id: the future, and the id of the server that got the transfer.
+        self._futures: dict[str, tuple[Any, int | None]] = {}
+        self._server_id = self._query_server_id()
+        self._ended_server_ids: set[int] = set()
+        self._register_again = worker_adapter._reregister_kv_caches_callback
+        worker_adapter._reregister_kv_caches_callback = self._recover_server
 
-    def add_transfers(self, transfers: Iterable[Any], worker_adapter: Any) -> None:
+    def add_transfers(self, transfers: Iterable[Any]) -> None:
         """Record one step's `transfers`, after their submission. One that LMCache dropped has no future."""
         for transfer in transfers:
             if transfer.direction == "STORE":
-                future = worker_adapter.store_futures.get(transfer.request_id)
+                future = self._adapter.store_futures.get(transfer.request_id)
             else:
-                future, _ = worker_adapter.retrieve_futures.get(transfer.request_id, (None, None))
-            self._futures[transfer.pin_id] = future
+                future, _ = self._adapter.retrieve_futures.get(transfer.request_id, (None, None))
+            self._futures[transfer.pin_id] = future, self._server_id
 
     def take_ended_pin_ids(self) -> list[str]:
         """Return the pins of the transfers that have ended since the last call."""
-        pin_ids = [pin_id for pin_id, future in self._futures.items() if future is None or future.query()]
+        pin_ids = [
+            pin_id
+            for pin_id, (future, server_id) in self._futures.items()
+            if future is None or server_id in self._ended_server_ids or future.query()
+        ]
         for pin_id in pin_ids:
             del self._futures[pin_id]
         return pin_ids
+
+    def _recover_server(self) -> bool:
+        """The heartbeat thread calls this when a server answers again. No transfer starts meanwhile."""
+        # A new server cannot access this worker's pages before the registration.
+        server_id = self._query_server_id()
+        if self._server_id and server_id and server_id != self._server_id:
+            self._ended_server_ids.add(self._server_id)
+        is_registered = bool(self._register_again())
+        self._server_id = self._query_server_id()
+        return is_registered
+
+    def _query_server_id(self) -> int | None:
+        future = self._adapter.req_client.query_prefetch_status(SERVER_QUERY_ID)
+        return future.result_ if future.wait(self._adapter._mq_timeout) else None

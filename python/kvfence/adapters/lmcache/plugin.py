@@ -74,8 +74,10 @@ class KvfenceConnector:
             # An untested release may lack the classes that these modules import.
             from kvfence.adapters.lmcache.chunk_times import install_chunk_times
             from kvfence.adapters.lmcache.locks import install_lock_guard
+            from kvfence.adapters.lmcache.pins import install_server_id
 
             install_lock_guard()
+            install_server_id()
             self._times = install_chunk_times()
         refusals = Refusals("LMCache")
         refusals.require_one_of(

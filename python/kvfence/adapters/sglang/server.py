@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from typing import Any
 
 import sglang
+import torch
 from sglang.srt import runtime_context
 from sglang.srt.arg_groups.arg_utils import namespace_of
 from sglang.srt.environ import Envs
@@ -76,6 +77,7 @@ _RESTRICTED_ARGUMENTS: Mapping[str, tuple[tuple[object, ...], str]] = {
         "the weights must come from the model's files",
     ),
 }
+_EXPERT_FIELDS = ("num_experts", "num_local_experts", "n_routed_experts")
 # The packages that supply kernels or model code.
 _KERNEL_PACKAGES = (
     *("torch", "transformers", "triton", "sglang-kernel", "sgl-kernel", "flashinfer-python", "aiter"),
@@ -121,6 +123,9 @@ def check_server(config: Any, verified_model_type: str | None) -> None:
         config.attn_cp_size > 1 or config.dcp_size > 1 or config.kv_sharded_store,
         "context parallelism is enabled",
         "disable it",
+    )
+    refusals.require_token_scales(
+        _has_batch_scale(model), "use a quantization with static, per-token or per-block activation scales"
     )
     plugins = list_plugins(GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
     plugins += filter(None, [os.environ.get("SGLANG_EXTERNAL_MODEL_PACKAGE")])
@@ -184,6 +189,28 @@ def describe_server(config: Any) -> dict[str, str]:
         ),
         "pipeline_parallel_rank": f"{config.pp_rank}/{config.pp_size}",
     }
+
+
+def _has_batch_scale(model: Any) -> bool:
+    """`model` is SGLang's `ModelConfig`."""
+    quantization = model.hf_config.to_dict().get("quantization_config") or {}
+    if model.quantization != "fp8":
+        return _has_dynamic_tensor_scale(quantization)
+    if quantization.get("weight_block_size") or quantization.get("activation_scheme") == "static":
+        return False
+    # Only linear layers outside ROCm then get a scale for each token.
+    return bool(torch.version.hip) or any(getattr(model.hf_text_config, name, 0) for name in _EXPERT_FIELDS)
+
+
+def _has_dynamic_tensor_scale(value: object) -> bool:
+    """Search a configuration of compressed-tensors or Quark."""
+    if not isinstance(value, Mapping):
+        return False
+    return (
+        (value.get("dynamic"), value.get("strategy")) == (True, "tensor")
+        or (value.get("is_dynamic"), value.get("qscheme")) == (True, "per_tensor")
+        or any(map(_has_dynamic_tensor_scale, value.values()))
+    )
 
 
 def _get_namespaces() -> Mapping[str, str]:

@@ -28,6 +28,7 @@ from kvfence.adapters.sglang.server import check_server, describe_server
 from kvfence.adapters.sglang.weights import compute_server_weights_digest, count_weight_updates
 from kvfence.adapters.state_time import OUTDATED_STATUS, list_statuses
 from kvfence.adapters.status import WEIGHTS_CHANGED, ExportedStatus
+from kvfence.prometheus import ClientCollector
 
 _logger = logging.getLogger(__name__)
 
@@ -57,6 +58,8 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         self._chains = ChainIndex()
         self._client = settings.create_client()
         self.prefix_times = PrefixTimes()
+        # With --enable-metrics, it writes to the directory from which the HTTP server reads all processes.
+        self._collector = ClientCollector(self._client, {"client": f"rank-{config.pp_rank}-{config.tp_rank}"})
 
     def register_mem_pool_host(self, pool: Any) -> None:
         """Register the pool of the full-attention layers, which SGLang passes first."""

@@ -6,6 +6,7 @@ identity, or is listed in `identity` as having no effect on the state.
 
 import functools
 import importlib.metadata
+import re
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -76,6 +77,8 @@ _RESTRICTIONS: _Restrictions = {
     "model_share_config": (_UNSET, "unset it: kvfence cannot hash another process's weights"),
     "weight_transfer_config": (_UNSET, _CHANGES_WEIGHTS),
 }
+# These FP8 kernels ignore their activation quantizer: they use 16 bits, or one scale for each token.
+_UNQUANTIZED_INPUT_PATTERN = re.compile(r"CPU|Marlin|Humming|W8A16")
 _USE_OFFLOADING = "use KvfenceOffloadingConnector"
 
 
@@ -181,14 +184,35 @@ def _list_rope_types(model_config: Any) -> set[str]:
 
 
 def check_loaded_model(model: Any) -> None:
-    """Raise `ValueError` if the files of `model` do not determine its weights."""
+    """Raise `ValueError` unless the files of `model` and a request's own input determine the state."""
     refusals = Refusals("vLLM")
     refusals.refuse_if(
         getattr(model, "secondary_weights", None),
         f"{type(model).__name__} loads weights from a second repository, which kvfence does not hash",
         "use a checkpoint that holds all weights",
     )
+    methods = [getattr(each, name, None) for each in model.modules() for name in ("quant_method", "scheme")]
+    refusals.require_token_scales(
+        any(map(_has_batch_scale, methods)),
+        "use a quantization with static, per-token or per-block activation scales; for FP8 experts, "
+        "VLLM_BATCH_INVARIANT=1 selects per-token scales",
+    )
     refusals.raise_if_any()
+
+
+def _has_batch_scale(method: Any) -> bool:
+    """`method` is a layer's quantization method. Its kernel depends on the device and the settings."""
+    if experts := getattr(method, "moe_quant_config", None):
+        # A dtype that is a string names a format with block scales.
+        is_block_format = isinstance(experts.quant_dtype, str)
+        return bool(experts.is_per_tensor and experts.a1_scale is None and not is_block_format)
+    return any(
+        (quantizer := getattr(kernel, "quant_fp8", None))
+        and not quantizer.static
+        and quantizer.group_shape.is_per_tensor()
+        and not _UNQUANTIZED_INPUT_PATTERN.search(type(kernel).__name__)
+        for kernel in getattr(method, "__dict__", {}).values()
+    )
 
 
 def get_setting(config: Any, path: str) -> Any:

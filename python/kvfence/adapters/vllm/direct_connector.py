@@ -82,7 +82,7 @@ class KvfenceConnector(KVConnectorBase_V1):
         (self._group,) = list_groups(kv_cache_config)
         self._sampler = ClientSampler(self._client, "scheduler")
         if role == KVConnectorRole.WORKER:
-            self._worker_guard = WorkerGuard(vllm_config)
+            self._worker_guard = WorkerGuard(vllm_config, constant_weights=self._options.constant_weights)
             self._sampler = ClientSampler(self._client, f"worker-{get_tensor_model_parallel_rank()}")
         self._step_result = StepResult()
 

@@ -18,6 +18,8 @@ from typing import Any
 
 from kvfence.adapters.common import find_caller_variable
 from kvfence.adapters.vllm.siblings import iterate_connectors
+from kvfence.adapters.vllm.window_layers import keep_window_pages
+from kvfence.adapters.weight_files import read_file_states
 
 # vLLM configures handlers only for loggers below its own.
 _logger = logging.getLogger("vllm.kvfence")
@@ -30,14 +32,17 @@ class _Marker:
     """Stored in a `ModelConfig` by the process that built it.
 
     Each process that unpickles it installs the hooks, because vLLM derives the configuration again there.
+    It also records the files of `model`, which that process has not loaded yet.
     """
 
-    def __init__(self, is_restricted: bool) -> None:
+    def __init__(self, is_restricted: bool, model: str) -> None:
         self.is_restricted = is_restricted
+        self.model = model
+        self.file_states = read_file_states(model)
         _install_hooks()
 
-    def __reduce__(self) -> tuple[type, tuple[bool]]:
-        return _Marker, (self.is_restricted,)
+    def __reduce__(self) -> tuple[type, tuple[bool, str]]:
+        return _Marker, (self.is_restricted, self.model)
 
 
 def restrict_front_end() -> None:
@@ -49,7 +54,7 @@ def restrict_front_end() -> None:
     # These two front ends decode a caller's tensors outside the code that the hooks cover.
     is_rust = os.environ.get("VLLM_USE_RUST_FRONTEND", "0") != "0"
     is_grpc = any(frame.f_code.co_name == "serve_grpc" for frame, _ in traceback.walk_stack(None))
-    config.model_config._kvfence_marker = _Marker(not is_rust and not is_grpc)
+    config.model_config._kvfence_marker = _Marker(not is_rust and not is_grpc, config.model_config.model)
     media = getattr(config.model_config, "multimodal_config", None)
     if getattr(media, "allow_missing_mm_embeddings", False) and _has_kvfence_role(config):
         # In a process's first configuration, vLLM has already overwritten the operator's value.
@@ -64,6 +69,12 @@ def is_front_end_restricted(config: Any) -> bool:
     return bool(marker and marker.is_restricted)
 
 
+def find_initial_file_states(config: Any, model: str) -> object:
+    """Return what `read_file_states(model)` returned on this host before the load, or `None` if unknown."""
+    marker = getattr(config.model_config, "_kvfence_marker", None)
+    return marker.file_states if marker and marker.model == model else None
+
+
 def _has_kvfence_role(config: Any) -> bool:
     """An encoder-cache consumer needs embeddings. Only `DisabledConnector` starts in such an engine."""
     transfer = config.kv_transfer_config
@@ -76,7 +87,12 @@ def _has_kvfence_role(config: Any) -> bool:
 
 @functools.cache
 def _install_hooks() -> None:
-    for install_hook in (_ignore_prompt_token_ids, _keep_media_embeddings_setting, _reject_media_features):
+    for install_hook in (
+        _ignore_prompt_token_ids,
+        _keep_media_embeddings_setting,
+        _reject_media_features,
+        keep_window_pages,
+    ):
         try:
             install_hook()
         except (ImportError, AttributeError) as error:

@@ -21,6 +21,7 @@ from kvfence.adapters.allowlist import list_plugins
 from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest
 from kvfence.adapters.processor import describe_processor
 from kvfence.adapters.vllm.acceptance import get_setting
+from kvfence.adapters.vllm.front_end import find_initial_file_states
 from kvfence.adapters.vllm.groups import FULL_ATTENTION, SLIDING_WINDOW, list_groups
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.weight_files import compute_files_digest
@@ -165,7 +166,13 @@ def _hash_weights(config: Any) -> str:
             directory = config.load_config.download_dir
             result = compute_digest(
                 [
-                    compute_files_digest(name, int(start_time[0]), revision=revision, hub_directory=directory)
+                    compute_files_digest(
+                        name,
+                        int(start_time[0]),
+                        revision=revision,
+                        hub_directory=directory,
+                        initial_states=find_initial_file_states(config, name),
+                    )
                     for name, revision in sources
                 ]
             )

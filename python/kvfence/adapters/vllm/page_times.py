@@ -8,7 +8,7 @@ import numpy as np
 
 
 class PageTimes:
-    """A request dates from its arrival or its oldest local hit, and a page from the request that wrote it."""
+    """A request dates from its first allocation or its oldest hit, and a page from its request."""
 
     def __init__(self, cache_manager: Any) -> None:
         self._cache_manager = cache_manager
@@ -20,10 +20,6 @@ class PageTimes:
         self._get_new_blocks = pool.get_new_blocks
         pool.get_new_blocks = self._record_new_pages
 
-    def add_request(self, request_id: str) -> None:
-        """Call it before the request's first lookup."""
-        self._request_times[request_id] = time.monotonic()
-
     def remove_request(self, request_id: str) -> None:
         """Forget a request for which no transfer will start."""
         self._request_times.pop(request_id, None)
@@ -34,7 +30,7 @@ class PageTimes:
 
     def allocate_pages(self, request_id: str, hit_pages: Any, allocate: Callable[[], Any]) -> Any:
         """Return `allocate()`, which is `None` or gives the request `hit_pages`, a `KVCacheBlocks`."""
-        state_time = self.get_request_time(request_id)
+        state_time = self._request_times.get(request_id) or time.monotonic()
         if hit_pages is not None:
             state_time = float(self._page_times[_list_page_ids(hit_pages.blocks)].min(initial=state_time))
         self._allocation_time = state_time
@@ -42,7 +38,7 @@ class PageTimes:
             new_pages = allocate()
         finally:
             self._allocation_time = self._start_time
-        if new_pages is not None and request_id in self._request_times:
+        if new_pages is not None:
             self._request_times[request_id] = state_time
         return new_pages
 

@@ -1,5 +1,6 @@
 """The state time of each row of vLLM's host buffer. `manager` is a `CPUOffloadingManager`."""
 
+import time
 from collections.abc import Sequence
 from typing import Any
 
@@ -9,7 +10,7 @@ from kvfence.adapters.vllm.page_times import PageTimes
 
 
 class RowTimes:
-    """A row dates from the request that filled it, and passes its time to each request that loads it."""
+    """A row dates from its load or the request that filled it, and passes that time to each reader."""
 
     def __init__(self, manager: Any, page_times: PageTimes) -> None:
         self._manager = manager
@@ -23,6 +24,10 @@ class RowTimes:
     def get_time(self, row_ids: Sequence[int]) -> float:
         """Return the earliest state time of `row_ids`."""
         return float(self._row_times[row_ids].min(initial=np.inf))
+
+    def record_promotion(self, row_ids: Sequence[int]) -> None:
+        """Call it before a load from the cache into `row_ids` starts."""
+        self._row_times[row_ids] = time.monotonic()
 
     def evict_state(self, state_time: float) -> None:
         """Remove the rows and the pages of an outdated store. See `PageTimes.evict_pages`."""

@@ -73,7 +73,6 @@ class SchedulerGuard:
 
     def add_request(self, request: Any, bypass_reason: str | None = None) -> None:
         """Call it before any other use of `request.block_hashes`. A connector can add its own reason."""
-        self.page_times.add_request(request.request_id)
         if discard_malformed_options(request):
             bypass_reason = "kv_transfer_params"
         if bypass_reason := self._check_request(request, bypass_reason):

@@ -230,6 +230,7 @@ class KvfenceTier(SecondaryTierManager):
         timeout = self._options.get_transfer_timeout(len(names) * self.block_size_bytes)
         if transfer.is_promotion:
             timeout = max(0.0, timeout - state.failed_load_seconds)
+            self._row_times.record_promotion(list(row_ids.values()))
         else:
             job.state_time = self._row_times.get_time([row_ids[name] for name in names])
         try:

@@ -106,7 +106,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         self._load_adapters: dict[str, Adapter] = {}
         self._failed_request_ids: set[str] = set()
         if role == KVConnectorRole.WORKER:
-            self._worker_guard = WorkerGuard(vllm_config)
+            self._worker_guard = WorkerGuard(vllm_config, constant_weights=self._options.constant_weights)
             self._handshake: _Handshake | None = None
         else:
             install_chunk_filter()

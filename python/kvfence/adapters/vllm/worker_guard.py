@@ -26,11 +26,12 @@ _UPDATE_METHODS = (
 class WorkerGuard:
     """vLLM tells a connector nothing about its weights, so this class wraps the methods that change them."""
 
-    def __init__(self, config: Any) -> None:
+    def __init__(self, config: Any, *, constant_weights: bool) -> None:
         # The base class of the CPU worker too.
         from vllm.v1.worker.gpu_worker import Worker
 
         self._config = config
+        self._constant_weights = constant_weights
         self._worker_class = Worker
         self._updates = CallCounter()
         self._detect_direct_write: Callable[[], bool] = lambda: False
@@ -82,7 +83,7 @@ class WorkerGuard:
             for module in model.modules():
                 if hasattr(module, "load_weights"):
                     self._updates.wrap_method(module, "load_weights")
-        # A sample waits for the device, so it is taken only where a user's code can reach the model.
+        # A check waits for the device, so it runs only where a user's code can reach the model.
         parallel = self._config.parallel_config
         if (
             parallel.worker_extension_cls
@@ -90,7 +91,7 @@ class WorkerGuard:
             or envs.VLLM_ALLOW_INSECURE_SERIALIZATION
             or not envs.VLLM_ENABLE_V1_MULTIPROCESSING
         ):
-            self._detect_direct_write = _watch_parameters(torch.nn.ModuleList(models))
+            self._detect_direct_write = _watch_parameters(torch.nn.ModuleList(models), self._constant_weights)
 
     def _record_adapter(self, manager: Any, adapter: Any) -> None:
         self._adapter_manager = manager
@@ -104,10 +105,10 @@ class WorkerGuard:
         self._unreported_adapters.add(Adapter(adapter.id, digest))
 
 
-def _watch_parameters(model: Any) -> Callable[[], bool]:
+def _watch_parameters(model: Any, is_sampled: bool) -> Callable[[], bool]:
     """Watch the parameters alone: vLLM's models use buffers as scratch memory."""
     parameters = torch.nn.ParameterList(model.parameters())
-    guard = WeightsGuard(parameters)
+    guard = WeightsGuard(parameters, is_sampled=is_sampled)
     return lambda: list(map(id, model.parameters())) != list(map(id, parameters)) or guard.has_changed()
 
 
