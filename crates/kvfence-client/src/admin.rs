@@ -9,7 +9,7 @@ use kvfence_core::message::{Rejection, Reply, Request, Response};
 use kvfence_core::ring::Ring;
 use kvfence_net::clock::read_clock;
 use kvfence_net::{ClientSecurity, NetError, connect};
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 
 use crate::config::ClientConfig;
@@ -144,20 +144,44 @@ pub async fn fetch_status(
 }
 
 /// Removes the blocks of `tenant`, or of one of its model versions. Returns their number once none can be a
-/// hit. If the node fails or stalls, another seed or member repeats the purge. The number then omits what
-/// the other attempt removed, and a stalled node can still run its attempt after this call has returned.
+/// hit. If the node fails or stalls, another seed or member repeats the purge. It takes effect once.
 pub async fn purge(
     config: &ClientConfig,
     tenant: &str,
     model_version: Option<&str>,
     timeout: Duration,
 ) -> Result<u64, AdminError> {
-    let request = Request::Purge { tenant: tenant.into(), model_version: model_version.map(Into::into) };
+    let request = Request::PurgeOnce {
+        tenant: tenant.into(),
+        model_version: model_version.map(Into::into),
+        call_id: rand::random(),
+    };
     let (mut config, started_at) = (config.clone(), Instant::now());
     let seed = find_best_seed(&config, timeout).await?;
-    let members = seed.offer.ring.members.choose_multiple(&mut rand::rng(), EXTRA_SEED_COUNT);
-    config.seeds.extend(members.map(|member| member.address.to_string()));
+    // A draining member has weight 0, and refuses a purge.
+    let members = seed.offer.ring.members.iter().filter(|member| member.weight > 0);
+    let members = members.choose_multiple(&mut rand::rng(), EXTRA_SEED_COUNT);
+    config.seeds.extend(members.iter().map(|member| member.address.to_string()));
     purge_with_failover(seed, config, &request, (started_at, timeout)).await
+}
+
+async fn send_purge(address: &str, security: &ClientSecurity, request: &Request) -> Result<Reply, NetError> {
+    let mut connection = connect(address, security).await?;
+    let request_id = connection.sender.allocate_request_id();
+    connection.sender.queue(request_id, request, 0);
+    connection.sender.flush().await?;
+    loop {
+        let frame = connection.receiver.receive::<Response>().await?;
+        match (frame.message.reply, request) {
+            // A node of an earlier release cannot decode the request, and says so with request id 0.
+            (Reply::Rejected(Rejection::Invalid(_)), Request::PurgeOnce { tenant, model_version, .. }) => {
+                let request = Request::Purge { tenant: tenant.clone(), model_version: model_version.clone() };
+                return send_request(address, security, &request).await;
+            }
+            (reply, _) if frame.request_id == request_id => return Ok(reply),
+            _ => {}
+        }
+    }
 }
 
 /// Sends `request` to `seed`, and then to the best of the other seeds. The first success of either counts.
@@ -170,7 +194,7 @@ async fn purge_with_failover(
     let compute_timeout = || timeout.saturating_sub(started_at.elapsed());
     let security = config.to_security();
     let mut attempt = pin!(async {
-        match limit_time(&address, compute_timeout(), send_request(&address, &security, request)).await? {
+        match limit_time(&address, compute_timeout(), send_purge(&address, &security, request)).await? {
             Reply::Purged { block_count } => Ok(block_count),
             reply => Err(describe_reply(&address, reply)),
         }

@@ -151,6 +151,8 @@ pub enum Request {
     /// A [`Request::Reserve`] whose keys all belong on this node, because they follow a block that it has just
     /// granted to this client. It may overtake the reserves for the blocks in between.
     ReserveUnsplit { batch: Batch, first_position: Option<u32>, store_id: u64 },
+    /// A [`Request::Purge`] that takes effect once, however many nodes get it with the same random `call_id`.
+    PurgeOnce { tenant: Arc<str>, model_version: Option<Arc<str>>, call_id: u64 },
 }
 
 /// A message from a node.

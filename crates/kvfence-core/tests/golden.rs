@@ -71,6 +71,10 @@ fn values_match_the_golden_vectors() {
             "reserve unsplit",
             format_frame(&Request::ReserveUnsplit { batch, first_position: Some(1), store_id: 7 }),
         ),
+        (
+            "purge once",
+            format_frame(&Request::PurgeOnce { tenant: "acme".into(), model_version: None, call_id: 7 }),
+        ),
         ("get link rate", format_frame(&Request::GetLinkRate)),
         ("link rate", format_reply(Reply::LinkRate { bytes_per_second: Some(1 << 33) })),
         ("commit", format_frame(&Request::Commit { reservation: ReservationId(300), checksum })),

@@ -23,7 +23,8 @@ use crate::store::StoreClient;
 
 /// A request from the node, with the channel for its result.
 pub(crate) enum Command {
-    Purge(PurgeScope, oneshot::Sender<Result<u64, PurgeError>>),
+    /// With the id of the call.
+    Purge(u64, PurgeScope, oneshot::Sender<Result<u64, PurgeError>>),
     Drain,
     Leave(oneshot::Sender<()>),
     AnswerPeer(PeerRequest, oneshot::Sender<PeerReply>),
@@ -93,6 +94,7 @@ impl Driver {
             if self.hooks.is_shedding_requests() {
                 self.machine.record_overload(read_clock());
             }
+            self.start_requested_leave();
             let is_polled = self.leave_deadline.is_some() || self.hooks.is_making_progress();
             if is_polled {
                 self.machine.poll(read_clock());
@@ -126,20 +128,28 @@ impl Driver {
         }
     }
 
+    /// A leaving node runs no transactions, so it first finishes its purges, unless it is stuck.
+    fn start_requested_leave(&mut self) {
+        let is_requested = !self.leave_replies.is_empty() && self.leave_deadline.is_none();
+        if is_requested && (self.purge_replies.is_empty() || !self.hooks.is_making_progress()) {
+            self.leave_deadline =
+                Some(read_clock().max(self.lease_end) + self.timing.member_timeout * 7 / 12);
+            self.machine.start_leave();
+        }
+    }
+
     fn handle_command(&mut self, command: Command) {
         let now = read_clock();
         match command {
-            Command::Purge(scope, reply) => {
+            Command::Purge(call_id, scope, reply) => {
                 self.last_purge_id += 1;
                 self.purge_replies.insert(self.last_purge_id, reply);
-                self.machine.start_purge(self.last_purge_id, scope, now);
+                self.machine.start_purge(self.last_purge_id, call_id, scope, now);
             }
             Command::Drain => self.machine.start_drain(),
             Command::Leave(reply) => {
                 self.leave_replies.push(reply);
-                self.leave_deadline
-                    .get_or_insert(now.max(self.lease_end) + self.timing.member_timeout * 7 / 12);
-                self.machine.start_leave();
+                self.machine.start_drain();
             }
             Command::AnswerPeer(request, reply) => {
                 let _ = reply.send(self.machine.handle_peer_request(&request, now));

@@ -61,10 +61,17 @@ impl Membership {
     }
 
     /// Purges the whole cluster. Returns the number of removed blocks, once no matching block can pass a
-    /// client's final check.
-    pub async fn purge(&self, tenant: Arc<str>, model_version: Option<Arc<str>>) -> Result<u64, PurgeError> {
+    /// client's final check. Repetitions with the same `call_id` take effect once.
+    pub async fn purge(
+        &self,
+        tenant: Arc<str>,
+        model_version: Option<Arc<str>>,
+        call_id: u64,
+    ) -> Result<u64, PurgeError> {
         let scope = PurgeScope { tenant, model_version };
-        self.send_command(|reply| Command::Purge(scope, reply)).await.unwrap_or(Err(PurgeError::NotMember))
+        self.send_command(|reply| Command::Purge(call_id, scope, reply))
+            .await
+            .unwrap_or(Err(PurgeError::NotMember))
     }
 
     /// Starts to give the node weight 0 in the ring. It keeps serving, and does not join again.
@@ -72,7 +79,7 @@ impl Membership {
         _ = self.commands.send(Command::Drain).await;
     }
 
-    /// Stops serving, waits out the lease and deletes the registration. Gives up about half a member
+    /// Finishes the running purges, stops serving, waits out the lease and deletes the registration. Gives up about half a member
     /// timeout after the lease, in which case peers remove the node.
     pub async fn leave(&self) {
         self.send_command(Command::Leave).await;

@@ -95,7 +95,7 @@ async fn leave_deletes_the_registration_after_the_lease() {
     node.membership.leave().await;
     assert!(!node.is_serving());
     assert_eq!(node.membership.get_statistics().phase, Phase::Left);
-    assert_eq!(node.membership.purge("acme".into(), None).await, Err(PurgeError::NotMember));
+    assert_eq!(node.membership.purge("acme".into(), None, 1).await, Err(PurgeError::NotMember));
     cluster.add_node("cache-0");
     cluster.wait_until_converged().await;
     assert_eq!(cluster.nodes[0].membership.get_statistics().removal_count, 0);
@@ -106,13 +106,25 @@ async fn purge_reaches_every_node_that_stays_a_member() {
     let coordinator = TestCoordinator::start_new_cluster();
     let cluster = TestCluster::start(&coordinator.url, &[], 4).await;
     cluster.nodes[3].set_paused(true);
-    cluster.nodes[0].membership.purge("acme".into(), Some("v1".into())).await.unwrap();
+    cluster.nodes[0].membership.purge("acme".into(), Some("v1".into()), 1).await.unwrap();
     assert_eq!(cluster.nodes[0].get_ring().members.len(), 3);
     for node in &cluster.nodes[..3] {
         let state = node.hooks.state.lock().unwrap();
         assert_eq!(state.purges, [("acme".into(), Some("v1".into()))]);
         assert!(state.lease.is_some());
     }
+}
+
+#[tokio::test]
+async fn node_finishes_its_purge_before_it_leaves() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let cluster = TestCluster::start(&coordinator.url, &["--member-timeout", "3s"], 2).await;
+    for node in &cluster.nodes {
+        node.hooks.state.lock().unwrap().block_counts.insert("acme".into(), 30);
+    }
+    let membership = &cluster.nodes[0].membership;
+    let (result, ()) = tokio::join!(biased; membership.purge("acme".into(), None, 1), membership.leave());
+    assert_eq!(result, Ok(60));
 }
 
 #[tokio::test]
@@ -126,7 +138,7 @@ async fn concurrent_purges_beyond_the_log_length_end_no_epoch_and_report_their_o
             node.hooks.state.lock().unwrap().block_counts.insert(tenant.clone(), index);
         }
         let membership = cluster.nodes[index as usize % 3].membership.clone();
-        purges.spawn(async move { (index, membership.purge(tenant.into(), None).await) });
+        purges.spawn(async move { (index, membership.purge(tenant.into(), None, index).await) });
     }
     for (index, result) in purges.join_all().await {
         assert_eq!(result, Ok(4 * index));

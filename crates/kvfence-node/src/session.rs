@@ -171,14 +171,21 @@ impl NodeSession {
             }
             Request::Peer(_) => Err(Rejection::Denied),
             Request::Purge { tenant, model_version } => {
-                match authorize_purge(&tenant, model_version.as_deref(), &self.claims) {
-                    Ok(()) => return Ok(Action::Call(NodeCall::Purge { tenant, model_version })),
-                    Err(rejection) => Err(rejection),
-                }
+                return Ok(self.start_purge(tenant, model_version, None));
+            }
+            Request::PurgeOnce { tenant, model_version, call_id } => {
+                return Ok(self.start_purge(tenant, model_version, Some(call_id)));
             }
         };
         let reply = reply.unwrap_or_else(|rejection| Some(Reply::Rejected(rejection)));
         Ok(reply.map_or(Action::None, |reply| Action::Respond(self.node.create_response(reply))))
+    }
+
+    fn start_purge(&self, tenant: Arc<str>, model_version: Option<Arc<str>>, call_id: Option<u64>) -> Action {
+        match authorize_purge(&tenant, model_version.as_deref(), &self.claims) {
+            Ok(()) => Action::Call(NodeCall::Purge { tenant, model_version, call_id }),
+            Err(rejection) => Action::Respond(self.node.create_response(Reply::Rejected(rejection))),
+        }
     }
 
     fn reserve_blocks(

@@ -26,7 +26,7 @@ fn start_working_node() -> MockNode {
 }
 
 fn count_purges(node: &MockNode) -> usize {
-    node.count_requests(|request| matches!(request, Request::Purge { .. }))
+    node.count_requests(|request| matches!(request, Request::PurgeOnce { .. }))
 }
 
 async fn purge_through(seeds: &[&MockNode]) -> Result<u64, AdminError> {
@@ -73,4 +73,31 @@ async fn a_seed_that_stalls_in_the_handshake_fails_only_its_own_status() {
     };
     assert!(matches!(tokio::time::timeout(LONG_TIMEOUT, calls).await, Ok((Ok(_), Ok(7)))));
     assert!(matches!(fetch_status(&address, &config, SHORT_LEASE).await, Err(AdminError::Timeout { .. })));
+}
+
+#[tokio::test]
+async fn a_repetition_has_the_call_id_of_its_purge_and_another_purge_has_not() {
+    let (sender, call_ids) = std::sync::mpsc::channel();
+    let [first, second] = [sender.clone(), sender].map(|sender| {
+        MockNode::start(move |request| {
+            if let Request::PurgeOnce { call_id, .. } = request {
+                sender.send(*call_id).unwrap();
+            }
+            vec![Reply::Rejected(Rejection::Overloaded)]
+        })
+    });
+    for _ in 0..2 {
+        purge_through(&[&first, &second]).await.unwrap_err();
+    }
+    let call_ids = Vec::from_iter(call_ids.try_iter());
+    assert!(matches!(call_ids[..], [a, b, c, d] if a == b && c == d && a != c), "{call_ids:?}");
+}
+
+#[tokio::test]
+async fn a_node_of_an_earlier_release_gets_a_purge_without_a_call_id() {
+    let node = MockNode::start(|request| match request {
+        Request::Purge { .. } => vec![Reply::Purged { block_count: 7 }],
+        _ => vec![Reply::Rejected(Rejection::Invalid("unknown message".into())), Reply::RingChanged],
+    });
+    assert_eq!(purge_through(&[&node]).await.unwrap(), 7);
 }

@@ -3,11 +3,14 @@
 //! A purge is appended to the log. It is complete once every member has reported it as applied or
 //! has been removed, and the lease grants issued before that have run out. The store must keep one history
 //! during that wait, because another history may have other members.
+//!
+//! Several nodes can run the same call. They find it in the log by its id, so it takes effect once.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use super::purge_log::{MAX_PURGE_COUNT, PurgePosition, PurgeScope};
+use super::purge_log::{MAX_PURGE_COUNT, PurgeLog, PurgePosition, PurgeScope};
 use super::records::Snapshot;
 use crate::time::Timestamp;
 
@@ -18,7 +21,7 @@ const PURGE_TIMEOUT_FACTOR: u32 = 5;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum PurgeError {
-    #[error("the node is not a member of the ring, or stopped being one during the purge")]
+    #[error("the node is stopping, is not a member of the ring, or stopped being one during the purge")]
     NotMember,
     #[error("the node already runs {MAX_PURGE_COUNT} purges")]
     TooManyPurges,
@@ -32,13 +35,14 @@ pub enum PurgeError {
 
 #[derive(Clone, Debug)]
 enum Stage {
-    Unrecorded(PurgeScope),
-    Recorded {
-        sequence: u64,
+    Unrecorded {
+        call_id: u64,
+        scope: PurgeScope,
     },
+    Recorded(PurgePosition),
     /// All members have applied the purge, and earlier grants run until `grants_end_at`.
     Applied {
-        sequence: u64,
+        position: PurgePosition,
         grants_end_at: Timestamp,
     },
     Complete,
@@ -48,10 +52,8 @@ enum Stage {
 struct Purge {
     id: u64,
     stage: Stage,
-    /// The nonce of each attempt to record the purge. An attempt without a result may have succeeded.
-    nonces: BTreeSet<u64>,
-    /// The number of blocks that the members have reported as removed.
-    block_count: u64,
+    /// The number of blocks that each member has reported as removed. A member's report is deleted when it leaves.
+    block_counts: BTreeMap<Arc<str>, u64>,
     /// The time by which all members must have applied the purge.
     deadline: Timestamp,
     /// The time that the store has to confirm its history after the grants have ended.
@@ -61,7 +63,7 @@ struct Purge {
 impl Purge {
     fn get_end_time(&self) -> Timestamp {
         match self.stage {
-            Stage::Unrecorded(_) | Stage::Recorded { .. } => self.deadline,
+            Stage::Unrecorded { .. } | Stage::Recorded(_) => self.deadline,
             Stage::Applied { grants_end_at, .. } => {
                 self.deadline.max(grants_end_at + self.confirmation_timeout)
             }
@@ -74,14 +76,15 @@ impl Purge {
 #[derive(Clone, Debug, Default)]
 pub(super) struct RunningPurges {
     purges: Vec<Purge>,
-    /// Whether the log had no room at the last read of all members.
-    is_log_full: bool,
+    /// The room in the log at the last read of all members.
+    free_entry_count: Option<usize>,
 }
 
 impl RunningPurges {
     pub fn start_purge(
         &mut self,
         id: u64,
+        call_id: u64,
         scope: PurgeScope,
         now: Timestamp,
         member_timeout: Duration,
@@ -89,48 +92,45 @@ impl RunningPurges {
         if self.purges.len() >= MAX_PURGE_COUNT {
             return Err(PurgeError::TooManyPurges);
         }
-        let (stage, deadline) = (Stage::Unrecorded(scope), now + member_timeout * PURGE_TIMEOUT_FACTOR);
+        let (stage, deadline) =
+            (Stage::Unrecorded { call_id, scope }, now + member_timeout * PURGE_TIMEOUT_FACTOR);
         self.purges.push(Purge {
             id,
             stage,
-            nonces: BTreeSet::new(),
-            block_count: 0,
+            block_counts: BTreeMap::new(),
             deadline,
             confirmation_timeout: member_timeout,
         });
         Ok(())
     }
 
-    /// Returns the oldest unrecorded purge, if the log has room for it.
-    pub fn find_recordable(&self) -> Option<(u64, PurgeScope)> {
-        self.purges.iter().find_map(|purge| match &purge.stage {
-            Stage::Unrecorded(scope) if !self.is_log_full => Some((purge.id, scope.clone())),
-            _ => None,
-        })
-    }
-
-    pub fn add_attempt(&mut self, id: u64, nonce: u64) {
-        if let Some(purge) = self.purges.iter_mut().find(|purge| purge.id == id) {
-            purge.nonces.insert(nonce);
+    /// Returns `log` with the unrecorded purges that it has room for, if there are any.
+    pub fn extend_log(&self, log: &PurgeLog) -> Option<PurgeLog> {
+        let mut extended: Option<PurgeLog> = None;
+        let mut free_entry_count = self.free_entry_count?;
+        for purge in &self.purges {
+            if let Stage::Unrecorded { call_id, scope } = &purge.stage
+                && free_entry_count > 0
+                && extended.iter().chain([log]).all(|log| log.find_call(*call_id, scope).is_none())
+            {
+                extended.get_or_insert_with(|| log.clone()).append_call(*call_id, scope.clone());
+                free_entry_count -= 1;
+            }
         }
-    }
-
-    pub fn mark_recorded(&mut self, id: u64, sequence: u64) {
-        if let Some(purge) = self.purges.iter_mut().find(|purge| purge.id == id) {
-            purge.stage = Stage::Recorded { sequence };
-        }
+        extended
     }
 
     /// Whether a purge depends on the members' reports, for room in the log or for its completion.
     pub fn is_awaiting_members(&self) -> bool {
-        self.purges.iter().any(|purge| matches!(purge.stage, Stage::Unrecorded(_) | Stage::Recorded { .. }))
+        self.purges.iter().any(|purge| matches!(purge.stage, Stage::Unrecorded { .. } | Stage::Recorded(_)))
     }
 
     /// Advances the purges that every member has applied. `snapshot` must contain all members,
     /// and their purge counts if a purge awaits them.
     pub fn observe_members(&mut self, snapshot: &Snapshot, now: Timestamp) {
         let records = || snapshot.members.values().map(|member| &member.record);
-        self.is_log_full = !snapshot.purges.has_room(records().map(|record| record.last_purge));
+        self.free_entry_count =
+            Some(snapshot.purges.count_free_entries(records().map(|record| record.last_purge)));
         // No lease grant is longer than the member timeout of its node.
         let longest_timeout = records().map(|record| record.member_timeout).max().unwrap_or_default();
         // A position that is not in the log may belong to another history, and confirms nothing.
@@ -139,14 +139,17 @@ impl RunningPurges {
         };
         let applied = records().map(|record| get_applied_sequence(record.last_purge)).min();
         for purge in &mut self.purges {
-            match purge.stage {
-                Stage::Recorded { sequence } if applied.is_none_or(|applied| sequence <= applied) => {
-                    let counts = snapshot.purge_counts.iter().map(|counts| counts.sum_counts(&purge.nonces));
-                    // A wait that is repeated after a possible restore may no longer see all counts.
-                    purge.block_count = purge.block_count.max(counts.sum());
-                    purge.stage = Stage::Applied { sequence, grants_end_at: now + longest_timeout };
-                }
-                _ => {}
+            if let Stage::Unrecorded { call_id, scope } = &purge.stage
+                && let Some(position) = snapshot.purges.find_call(*call_id, scope)
+            {
+                purge.stage = Stage::Recorded(position);
+            }
+            let Stage::Recorded(position) = purge.stage else { continue };
+            let counts =
+                snapshot.purge_counts.iter().map(|(name, counts)| (name.clone(), counts.get_count(position)));
+            purge.block_counts.extend(counts.filter(|(_, count)| *count > 0));
+            if applied.is_none_or(|applied| position.sequence <= applied) {
+                purge.stage = Stage::Applied { position, grants_end_at: now + longest_timeout };
             }
         }
     }
@@ -154,8 +157,8 @@ impl RunningPurges {
     /// Makes every purge wait for the members again, after the store may have been restored.
     pub fn restart_waits(&mut self) {
         for purge in &mut self.purges {
-            if let Stage::Applied { sequence, .. } = purge.stage {
-                purge.stage = Stage::Recorded { sequence };
+            if let Stage::Applied { position, .. } = purge.stage {
+                purge.stage = Stage::Recorded(position);
             }
         }
     }
@@ -186,10 +189,10 @@ impl RunningPurges {
     pub fn take_finished(&mut self, now: Timestamp) -> Vec<(u64, Result<u64, PurgeError>)> {
         let finished = self.purges.extract_if(.., |purge| purge.get_end_time() <= now);
         let to_result = |purge: &Purge| match purge.stage {
-            Stage::Unrecorded(_) if self.is_log_full => Err(PurgeError::LogFull),
-            Stage::Unrecorded(_) | Stage::Applied { .. } => Err(PurgeError::StoreUnavailable),
-            Stage::Recorded { .. } => Err(PurgeError::Unconfirmed),
-            Stage::Complete => Ok(purge.block_count),
+            Stage::Unrecorded { .. } if self.free_entry_count == Some(0) => Err(PurgeError::LogFull),
+            Stage::Unrecorded { .. } | Stage::Applied { .. } => Err(PurgeError::StoreUnavailable),
+            Stage::Recorded(_) => Err(PurgeError::Unconfirmed),
+            Stage::Complete => Ok(purge.block_counts.values().sum()),
         };
         finished.map(|purge| (purge.id, to_result(&purge))).collect()
     }

@@ -3,7 +3,7 @@
 //! The log drops an entry only after every member has reported it, because a member that misses a purge
 //! would have to drop the blocks of all tenants. Further purges wait for room until their timeout.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ pub struct PurgeScope {
 pub struct PurgePosition {
     /// The number of purges up to and including this one.
     pub sequence: u64,
-    /// Random, because a restored store issues sequence numbers again.
+    /// Derived from a random id and the previous nonce, because a restored store issues sequence numbers again.
     pub nonce: u64,
 }
 
@@ -47,10 +47,24 @@ impl PurgeLog {
         }
     }
 
-    /// Whether an append keeps every entry that a member at one of `positions` may still need.
-    pub fn has_room(&self, mut positions: impl Iterator<Item = PurgePosition>) -> bool {
-        self.entries.len() < MAX_PURGE_COUNT
-            || positions.all(|position| self.count_entries_through(position).is_some_and(|count| count > 0))
+    /// Appends the purge that the call `call_id` asks for.
+    pub fn append_call(&mut self, call_id: u64, scope: PurgeScope) {
+        self.append_scope(derive_nonce(self.get_last_position(), call_id), scope);
+    }
+
+    /// Returns the position of the purge that any node has appended for `call_id`.
+    pub fn find_call(&self, call_id: u64, scope: &PurgeScope) -> Option<PurgePosition> {
+        let index = self.entries.iter().enumerate().position(|(index, entry)| {
+            entry.1 == *scope && entry.0 == derive_nonce(self.get_position(index), call_id)
+        });
+        index.map(|index| self.get_position(index + 1))
+    }
+
+    /// Returns the number of appends that keep every entry that a member at one of `positions` may still need.
+    pub fn count_free_entries(&self, positions: impl Iterator<Item = PurgePosition>) -> usize {
+        let applied_counts = positions.map(|position| self.count_entries_through(position).unwrap_or(0));
+        MAX_PURGE_COUNT.saturating_sub(self.entries.len())
+            + applied_counts.min().unwrap_or(self.entries.len())
     }
 
     pub fn get_last_position(&self) -> PurgePosition {
@@ -79,6 +93,12 @@ impl PurgeLog {
     }
 }
 
+/// A call can be appended in two histories of the store. Its position must then differ if the earlier purges do.
+fn derive_nonce(previous: PurgePosition, call_id: u64) -> u64 {
+    let hash = blake3::hash([previous.nonce, call_id].map(u64::to_le_bytes).as_flattened());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
 /// The number of blocks that each recent purge removed on one node. Purges that matched none are omitted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct PurgeCounts(Vec<(PurgePosition, u64)>);
@@ -93,7 +113,7 @@ impl PurgeCounts {
         self.0.extend((block_count > 0).then_some((position, block_count)));
     }
 
-    pub fn sum_counts(&self, nonces: &BTreeSet<u64>) -> u64 {
-        self.0.iter().filter(|(position, _)| nonces.contains(&position.nonce)).map(|(_, count)| count).sum()
+    pub fn get_count(&self, position: PurgePosition) -> u64 {
+        self.0.iter().find(|(other, _)| *other == position).map_or(0, |(_, count)| *count)
     }
 }

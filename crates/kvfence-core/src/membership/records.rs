@@ -103,8 +103,8 @@ pub struct Snapshot {
     pub ring_revision: u64,
     /// The value of [`PURGES_KEY`].
     pub(super) purges: PurgeLog,
-    /// The values under [`PURGE_COUNTS_PREFIX`].
-    pub(super) purge_counts: Vec<PurgeCounts>,
+    /// The values under [`PURGE_COUNTS_PREFIX`], by name.
+    pub(super) purge_counts: BTreeMap<Arc<str>, PurgeCounts>,
     /// The value under [`ADDRESS_REPORT_PREFIX`] that was read.
     pub(super) address_report: Option<AddressReport>,
     /// The members that were read, by name.
@@ -122,7 +122,9 @@ impl Snapshot {
                 VERSION_KEY => snapshot.ring_revision = entry.modify_revision,
                 PURGES_KEY => snapshot.purges = decode_value(entry)?,
                 key if key.starts_with(PURGE_COUNTS_PREFIX) => {
-                    snapshot.purge_counts.push(decode_value(entry)?)
+                    snapshot
+                        .purge_counts
+                        .insert(key[PURGE_COUNTS_PREFIX.len()..].into(), decode_value(entry)?);
                 }
                 key if key.starts_with(ADDRESS_REPORT_PREFIX) => {
                     snapshot.address_report = Some(decode_value(entry)?)

@@ -29,7 +29,7 @@ pub enum Action {
 pub enum NodeCall {
     CollectStatus,
     Peer(PeerRequest),
-    Purge { tenant: Arc<str>, model_version: Option<Arc<str>> },
+    Purge { tenant: Arc<str>, model_version: Option<Arc<str>>, call_id: Option<u64> },
 }
 
 /// A request that ends its connection.

@@ -243,7 +243,7 @@ impl Node {
             NodeMessage::Purge(scope) => {
                 let id = context.network.allocate_id();
                 self.purges.insert(id, (scope.clone(), context.network.now));
-                self.machine.start_purge(id, scope, now);
+                self.machine.start_purge(id, id, scope, now);
             }
             NodeMessage::Drain => {
                 self.drain = Some(Drain::new(DRAIN_TIMEOUT, context.settings.timing.member_timeout, now));

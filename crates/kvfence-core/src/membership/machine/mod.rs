@@ -126,7 +126,7 @@ enum Purpose {
     Join,
     Heartbeat,
     Remove,
-    RecordPurge { id: u64 },
+    RecordPurges,
 }
 
 /// The transaction in flight.
@@ -181,6 +181,8 @@ pub struct Machine {
     next_poll_at: Timestamp,
     /// The time between heartbeats, which is short after a ring change.
     poll_interval: Duration,
+    /// Whether the last transaction was a heartbeat that renewed the lease.
+    has_just_renewed: bool,
     purges: RunningPurges,
     /// Whether the node has stopped serving under its registration, in order to delete it.
     is_leaving: bool,
@@ -209,6 +211,7 @@ impl Machine {
             last_result_at: Timestamp::ZERO,
             history_id: HistoryId::default(),
             next_poll_at: Timestamp::ZERO,
+            has_just_renewed: false,
             purges: RunningPurges::default(),
             is_leaving: false,
             is_stopping: false,
@@ -254,11 +257,12 @@ impl Machine {
             .min()
     }
 
-    /// Starts a cluster-wide purge. [`Output::FinishPurge`] reports its end under `id`.
-    pub fn start_purge(&mut self, id: u64, scope: PurgeScope, now: Timestamp) {
+    /// Starts a cluster-wide purge. [`Output::FinishPurge`] reports its end under `id`. Purges with the same `call_id`
+    /// and `scope` take effect once, on whichever nodes they are started.
+    pub fn start_purge(&mut self, id: u64, call_id: u64, scope: PurgeScope, now: Timestamp) {
         let result = match self.registration {
-            Some(_) if !self.is_leaving => {
-                self.purges.start_purge(id, scope, now, self.config.timing.member_timeout)
+            Some(_) if !self.is_leaving && !self.is_stopping => {
+                self.purges.start_purge(id, call_id, scope, now, self.config.timing.member_timeout)
             }
             _ => Err(PurgeError::NotMember),
         };

@@ -29,11 +29,13 @@ impl Machine {
             (None, true) => None,
             (Some(_), true) if is_due => self.plan_leave(),
             (Some(_), true) => None,
-            (Some(_), false) if is_due => self.plan_heartbeat(),
+            // With a slow store a heartbeat is always due, so it alternates with the other transactions.
+            (Some(_), false) if is_due && !self.has_just_renewed => self.plan_heartbeat(),
             (Some(_), false) if self.is_store_reachable => self
                 .plan_purge_record()
                 .or_else(|| self.plan_removal(now))
-                .or_else(|| self.plan_address_report(now)),
+                .or_else(|| self.plan_address_report(now))
+                .or_else(|| is_due.then(|| self.plan_heartbeat())?),
             (Some(_), false) => None,
             (None, false) => {
                 let step = if self.is_store_reachable { self.plan_join_step(now) } else { None };
@@ -56,7 +58,7 @@ impl Machine {
         conditions.push(require_value(GENERATION_KEY, self.view.generation.as_ref()));
         let reads_all = !self.view.is_ring_current
             || self.purges.is_awaiting_members()
-            || matches!(purpose, Purpose::Join | Purpose::Remove | Purpose::RecordPurge { .. });
+            || matches!(purpose, Purpose::Join | Purpose::Remove | Purpose::RecordPurges);
         let names = (!reads_all).then(|| {
             let mut names = self.list_monitored_names();
             names.insert(self.config.name.clone());
@@ -75,6 +77,7 @@ impl Machine {
         if self.purges.is_awaiting_members() {
             reads.push(Selector::Prefix(PURGE_COUNTS_PREFIX.into()));
         }
+        self.has_just_renewed = false;
         self.pending = Some(Pending { purpose, sent_at: now, names });
         self.outputs.push_back(Output::Transact(Transaction { conditions, writes, reads }));
     }
@@ -209,16 +212,12 @@ impl Machine {
         Some(Plan(Purpose::Other, conditions, delete_member(&self.config.name)))
     }
 
-    fn plan_purge_record(&mut self) -> Option<Plan> {
-        let (id, scope) = self.purges.find_recordable()?;
-        let nonce = u64::from_le_bytes(self.generate_random());
-        self.purges.add_attempt(id, nonce);
+    fn plan_purge_record(&self) -> Option<Plan> {
         let current = &self.view.purges;
-        let mut log = current.clone();
-        log.append_scope(nonce, scope);
+        let log = self.purges.extend_log(current)?;
         let stored = Some(current).filter(|log| log.get_last_position().sequence > 0);
         let conditions = vec![require_value(PURGES_KEY, stored)];
-        Some(Plan(Purpose::RecordPurge { id }, conditions, vec![put_value(PURGES_KEY, &log), bump_version()]))
+        Some(Plan(Purpose::RecordPurges, conditions, vec![put_value(PURGES_KEY, &log), bump_version()]))
     }
 
     /// Reports a member that sends heartbeats and fails its address checks. A silent one is removed instead.

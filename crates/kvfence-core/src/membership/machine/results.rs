@@ -48,7 +48,7 @@ impl Machine {
             self.observe_cluster(&snapshot, &pending, now);
             self.purges.confirm_history(pending.sent_at);
             if result.succeeded {
-                self.complete_purpose(&snapshot, &pending, now);
+                self.complete_purpose(&pending, now);
             }
             self.observe_address_report(&snapshot, now);
         }
@@ -212,14 +212,11 @@ impl Machine {
         self.outputs.extend(purges.into_iter().map(|(position, scope)| Output::ApplyPurge(position, scope)));
     }
 
-    fn complete_purpose(&mut self, snapshot: &Snapshot, pending: &Pending, now: Timestamp) {
+    fn complete_purpose(&mut self, pending: &Pending, now: Timestamp) {
         match pending.purpose {
-            Purpose::Other => {}
+            Purpose::Other | Purpose::RecordPurges => {}
             Purpose::ExtendQuarantine => self.must_extend_quarantine = false,
             Purpose::Remove => self.statistics.removal_count += 1,
-            Purpose::RecordPurge { id } => {
-                self.purges.mark_recorded(id, snapshot.purges.get_last_position().sequence)
-            }
             Purpose::Join | Purpose::Heartbeat => self.complete_heartbeat(pending.sent_at, now),
         }
     }
@@ -240,6 +237,7 @@ impl Machine {
         // A node that was fenced reads the ring and applies the purges before it serves again.
         if self.view.is_ring_current || now < registration.lease_end {
             registration.renew_by_heartbeat(sent_at);
+            self.has_just_renewed = true;
             self.publish_lease();
         }
     }

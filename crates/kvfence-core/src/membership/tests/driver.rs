@@ -15,6 +15,8 @@ pub struct Driver {
     pub store: MemoryStore,
     pub history_id: HistoryId,
     pub now: Timestamp,
+    /// The time that each transaction takes.
+    pub latency: Duration,
     /// All outputs except transactions.
     pub outputs: Vec<Output>,
 }
@@ -24,7 +26,14 @@ impl Driver {
         let (run_layout, timing) = (RunLayout::default(), Timing::default());
         let config = Config { name: name.into(), address: "node:7401".into(), weight: 1, run_layout, timing };
         let machine = Machine::new(config, [seed; 32]);
-        Self { machine, store, history_id: HistoryId(1), now: Timestamp::ZERO, outputs: Vec::new() }
+        Self {
+            machine,
+            store,
+            history_id: HistoryId(1),
+            now: Timestamp::ZERO,
+            latency: Duration::ZERO,
+            outputs: Vec::new(),
+        }
     }
 
     /// Advances the time until the machine sends a transaction.
@@ -44,6 +53,7 @@ impl Driver {
     pub fn execute_transaction(&mut self) {
         let transaction = self.take_transaction();
         let result = self.store.execute(&transaction);
+        self.now += self.latency;
         self.machine.handle_result(&result, self.history_id, self.now).unwrap();
     }
 

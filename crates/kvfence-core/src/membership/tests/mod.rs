@@ -2,6 +2,7 @@
 
 mod drain;
 mod driver;
+mod purges;
 mod restores;
 mod upgrade;
 
@@ -62,7 +63,7 @@ fn purge_log_continues_only_from_its_own_positions() {
 fn full_purge_log_has_room_once_every_member_has_applied_its_oldest_entry() {
     let has_room = |last_nonce: u64, applied: [u64; 2]| {
         let positions = applied.map(|nonce| create_log(1..=nonce).get_last_position());
-        create_log(1..=last_nonce).has_room(positions.into_iter())
+        create_log(1..=last_nonce).count_free_entries(positions.into_iter()) > 0
     };
     assert!(has_room(31, [0, 0]));
     assert!(!has_room(32, [32, 0]));
@@ -74,14 +75,18 @@ fn full_purge_log_has_room_once_every_member_has_applied_its_oldest_entry() {
 
 #[test]
 fn report_of_a_lost_purge_does_not_confirm_one_with_the_same_sequence_number() {
-    for (reported_nonce, is_confirmed) in [(7, true), (8, false)] {
+    let create_call_log = |call_id| {
+        let mut log = PurgeLog::default();
+        log.append_call(call_id, create_scope());
+        log
+    };
+    for (reported_call_id, is_confirmed) in [(7, true), (8, false)] {
         let mut purges = RunningPurges::default();
-        purges.start_purge(1, create_scope(), Timestamp::ZERO, MEMBER_TIMEOUT).unwrap();
-        purges.mark_recorded(1, 1);
-        let member = create_member(1, create_log([reported_nonce]).get_last_position());
+        purges.start_purge(1, 7, create_scope(), Timestamp::ZERO, MEMBER_TIMEOUT).unwrap();
+        let member = create_member(1, create_call_log(reported_call_id).get_last_position());
         let members = [("cache-0".into(), member)].into();
         purges.observe_members(
-            &Snapshot { purges: create_log([7]), members, ..Snapshot::default() },
+            &Snapshot { purges: create_call_log(7), members, ..Snapshot::default() },
             Timestamp::ZERO,
         );
         assert_eq!(purges.is_awaiting_members(), !is_confirmed);

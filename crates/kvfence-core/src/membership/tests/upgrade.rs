@@ -6,7 +6,6 @@
 //! then paused. With 0.2.0, the last two purges removed 133 and 134 blocks, and `cache-3` joined after them with
 //! an advertised address at which nothing listened.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::driver::Driver;
@@ -87,8 +86,7 @@ fn every_field_of_release_0_2_is_decoded() {
         .list_purges_after(PurgePosition { sequence: 2, nonce: SECOND_PURGE_NONCE_0_2 })
         .unwrap();
     let removed_counts = purges[29..].iter().map(|(position, _)| {
-        let nonces = BTreeSet::from([position.nonce]);
-        snapshot.purge_counts.iter().map(|counts| counts.sum_counts(&nonces)).sum::<u64>()
+        snapshot.purge_counts.values().map(|counts| counts.get_count(*position)).sum::<u64>()
     });
     assert_eq!(Vec::from_iter(removed_counts), [0, 133, 134]);
 
@@ -118,7 +116,7 @@ fn decoded_values_encode_to_the_same_bytes() {
         writes.extend(
             snapshot.members.iter().map(|(name, member)| put_value(&format_member_key(name), &member.record)),
         );
-        let purge_counts = snapshot.members.keys().zip(&snapshot.purge_counts);
+        let purge_counts = snapshot.purge_counts.iter();
         writes.extend(purge_counts.map(|(name, counts)| put_value(&format!("purge-counts/{name}"), counts)));
         writes.push(match snapshot.quarantine {
             Some(quarantine) => put_value(QUARANTINE_KEY, &quarantine),
@@ -142,7 +140,7 @@ fn check_replacement_of_members(text: &str) {
     let before = driver.read_store();
     driver.run_until(15);
     let scope = PurgeScope { tenant: "acme".into(), model_version: None };
-    driver.machine.start_purge(1, scope.clone(), driver.now);
+    driver.machine.start_purge(1, 1, scope.clone(), driver.now);
     driver.run_until(25);
 
     assert!(driver.outputs.contains(&Output::FinishPurge(1, Ok(0))));

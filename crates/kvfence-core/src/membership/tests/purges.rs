@@ -1,0 +1,74 @@
+//! Purges that are repeated, concurrent or started on a stopping node.
+
+use std::time::Duration;
+
+use super::create_scope;
+use super::driver::Driver;
+use crate::membership::purge_log::PurgeLog;
+use crate::membership::records::{bump_version, format_member_key, put_value};
+use crate::membership::store::{MemoryStore, Transaction};
+use crate::membership::{Output, PurgeError, PurgePosition};
+
+fn start_member() -> Driver {
+    let mut driver = Driver::new("cache-0", MemoryStore::default(), 1);
+    driver.run_until(10);
+    driver
+}
+
+#[test]
+fn repeated_call_takes_effect_once_and_reports_the_same_count() {
+    let mut driver = start_member();
+    driver.machine.start_purge(1, 7, create_scope(), driver.now);
+    driver.machine.start_purge(2, 7, create_scope(), driver.now);
+    driver.execute_transaction();
+    driver.machine.record_purge_count(driver.read_store().purges.get_last_position(), 60);
+    driver.run_until(20);
+    driver.machine.start_purge(3, 7, create_scope(), driver.now);
+    driver.run_until(30);
+    assert!((1..=3).all(|id| driver.outputs.contains(&Output::FinishPurge(id, Ok(60)))));
+    assert_eq!(driver.machine.get_statistics(driver.now).purge_count, 1);
+}
+
+#[test]
+fn same_call_has_another_position_after_other_purges() {
+    let [first, second] = [1, 2].map(|earlier_call_id| {
+        let mut log = PurgeLog::default();
+        [earlier_call_id, 7].into_iter().for_each(|call_id| log.append_call(call_id, create_scope()));
+        log.find_call(7, &create_scope()).unwrap()
+    });
+    assert!(first.sequence == second.sequence && first != second);
+}
+
+#[test]
+fn draining_node_leaves_a_new_purge_to_other_nodes() {
+    let mut driver = start_member();
+    driver.machine.start_drain();
+    driver.machine.start_purge(1, 7, create_scope(), driver.now);
+    driver.execute_transaction();
+    assert!(driver.outputs.contains(&Output::FinishPurge(1, Err(PurgeError::NotMember))));
+}
+
+#[test]
+fn concurrent_purges_succeed_with_a_slow_store() {
+    for latency in [250, 900].map(Duration::from_millis) {
+        let mut driver = Driver { latency, ..start_member() };
+        (0..32).for_each(|id| driver.machine.start_purge(id, id, create_scope(), driver.now));
+        driver.run_until(24);
+        assert!((0..32).all(|id| driver.outputs.contains(&Output::FinishPurge(id, Ok(0)))), "{latency:?}");
+    }
+}
+
+#[test]
+fn heartbeats_that_are_always_due_delay_no_removal() {
+    let mut driver = Driver { latency: Duration::from_millis(250), ..start_member() };
+    let mut record = super::create_member(1, PurgePosition::default()).record;
+    record.removers.clear();
+    let writes = vec![put_value(&format_member_key("silent"), &record)];
+    driver.store.execute(&Transaction { writes, ..Transaction::default() });
+    // Each new ring shortens the time between heartbeats.
+    for seconds in 11..=19 {
+        driver.store.execute(&Transaction { writes: vec![bump_version()], ..Transaction::default() });
+        driver.run_until(seconds);
+    }
+    assert_eq!(driver.read_store().members.len(), 1);
+}
