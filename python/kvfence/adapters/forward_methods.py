@@ -1,6 +1,7 @@
 """Tells whether the forward pass of a `torch.nn.Module` runs only the code of its class."""
 
 import functools
+from collections.abc import Iterator
 from types import MethodType
 from typing import Any
 
@@ -34,7 +35,12 @@ def _describe_callable(module: Any, forward: Any) -> str | None:
     if forward == MethodType(type(module).forward, module):
         return "eager"
     if hub_kernels.find_forward_package(forward) == "torch":
-        return _describe_callable(module, getattr(forward, "_torchdynamo_orig_callable", None)) and "compiled"
+        original = getattr(forward, "_torchdynamo_orig_callable", None)
+        return (
+            "compiled"
+            if _calls_compiled_child(module, original) or _describe_callable(module, original)
+            else None
+        )
     if (
         isinstance(forward, functools.partial)
         and hub_kernels.find_forward_package(forward.func) == "accelerate"
@@ -43,6 +49,42 @@ def _describe_callable(module: Any, forward: Any) -> str | None:
     ):
         return _describe_callable(module, module._old_forward)
     return None
+
+
+def is_compiled_wrapper(module: Any) -> bool:
+    """Return whether `module` is a result of `torch.compile(child)`."""
+    return f"{type(module).__module__}.{type(module).__name__}" == "torch._dynamo.eval_frame.OptimizedModule"
+
+
+def _calls_compiled_child(module: Any, function: Any) -> bool:
+    if not is_compiled_wrapper(module):
+        return False
+    # PyTorch wraps a child of one of its own classes in a function.
+    is_inlined = hub_kernels.find_forward_package(function) == "torch"
+    child = module._orig_mod
+    return bool(
+        function == child.__call__ or (is_inlined and getattr(function, "__wrapped__", None) is child)
+    )
+
+
+def iterate_function_names(function: Any) -> Iterator[str]:
+    """Yield the dotted name of `function` and of each function that it wraps, apart from those of `kernels`.
+
+    A decorator of PyTorch or transformers says nothing about the code in it.
+    """
+    if isinstance(function, functools.partial):
+        yield from iterate_function_names(function.func)
+        return
+    if hasattr(function, "__globals__"):
+        # `functools.wraps` replaces `__module__` and `__qualname__`, but neither of these.
+        name = f"{function.__globals__.get('__name__', 'unknown')}.{function.__code__.co_qualname}"
+    else:
+        name = f"{getattr(function, '__module__', 'unknown')}.{getattr(function, '__name__', '')}"
+    wrapped = getattr(function, "__wrapped__", None)
+    if wrapped is None or name.partition(".")[0] != hub_kernels.PACKAGE_NAME:
+        yield name
+    if wrapped is not None:
+        yield from iterate_function_names(wrapped)
 
 
 def _is_device_hook(hook: Any) -> bool:

@@ -20,7 +20,12 @@ import kvfence
 from kvfence.adapters import hub_kernels
 from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import STORED_STATUSES, compute_digest
-from kvfence.adapters.forward_methods import describe_forward, has_global_hooks
+from kvfence.adapters.forward_methods import (
+    describe_forward,
+    has_global_hooks,
+    is_compiled_wrapper,
+    iterate_function_names,
+)
 from kvfence.adapters.processor import describe_processor
 from kvfence.adapters.releases import FATAL_SETTING, VERIFIED_SETTING, Releases, find_untested_release
 from kvfence.adapters.state_layout import StateLayout
@@ -122,7 +127,10 @@ class PrefixCache:
                 "kernels": hub_kernels.describe_kernels(self._modules),
                 "weights": compute_weights_digest(model),
                 "modules": compute_digest([type(module) for module in self._modules]),
-                "forward": compute_digest(self._forward_descriptions),
+                "forward": compute_digest(
+                    self._forward_descriptions,
+                    [list(iterate_function_names(each)) for each in self._forward_methods.values()],
+                ),
                 "attributes": compute_digest(
                     [(name, _describe_attribute(value)) for _, name, value in self._attributes]
                 ),
@@ -266,6 +274,7 @@ def _list_attributes(modules: Sequence[torch.nn.Module]) -> list[tuple[dict[str,
     return [
         (vars(module), name, value.copy() if isinstance(value, list) else value)
         for module in modules
+        if not is_compiled_wrapper(module)
         for name, value in sorted(vars(module).items())
         if not name.startswith("_") and name not in ("name_or_path", "forward")
         # Libraries replace methods of the whole model that no forward pass calls, such as `to`.
@@ -284,14 +293,6 @@ def _describe_attribute(value: Any) -> object:
     if isinstance(value, functools.partial):
         return _describe_attribute(value.func), value.args, value.keywords
     return (value.__module__, value.__qualname__) if hasattr(value, "__qualname__") else value
-
-
-def _find_function_package(function: Any) -> str:
-    if isinstance(function, functools.partial):
-        return _find_function_package(function.func)
-    if hasattr(function, "__globals__"):
-        return hub_kernels.find_forward_package(function)
-    return str(getattr(function, "__module__", "unknown")).partition(".")[0]
 
 
 def _describe_precision(device: torch.device) -> str:
@@ -329,11 +330,10 @@ def _check_model(model: Any, verified_model_type: str | None) -> None:
     modules = _list_modules(model)
     # The identity has the versions of these packages. Custom model code is the operator's to verify.
     classes: set[Any] = set(map(type, modules))
-    packages = {hub_kernels.find_forward_package(each.forward) for each in classes}
-    packages |= {each.__module__.partition(".")[0] for each in classes}
-    packages |= {
-        _find_function_package(value) for _, _, value in _list_attributes(modules) if callable(value)
-    }
+    functions = [each.forward for each in classes]
+    functions += [value for _, _, value in _list_attributes(modules) if callable(value)]
+    names = [name for function in functions for name in iterate_function_names(function)]
+    packages = {name.partition(".")[0] for name in (*names, *(each.__module__ for each in classes))}
     packages -= {"torch", "transformers", hub_kernels.PACKAGE_NAME}
     if verified_model_type == config.get("model_type"):
         packages -= {type(model).__module__.partition(".")[0]} - {"peft"}

@@ -1,9 +1,13 @@
 """Changes of a model that resemble the original."""
 
+import functools
 from types import SimpleNamespace
 
 import pytest
 from test_transformers import create_cache, create_model, torch
+
+# isort: split
+from transformers.utils import can_return_tuple
 
 
 @pytest.mark.parametrize(
@@ -49,3 +53,32 @@ def test_uncounted_write_of_one_element_is_a_change(client, tenant):
     model.model.embed_tokens.weight.data[-1, -1] += 1
     with pytest.raises(ValueError, match="the model changed"):
         cache.prefill([1, 2])
+
+
+@pytest.mark.parametrize(
+    "decorate",
+    [torch.no_grad(), lambda function: torch.compile(function, backend="eager"), can_return_tuple],
+    ids=["no_grad", "compile", "transformers"],
+)
+def test_decorated_patch_of_a_class_is_refused(client, tenant, monkeypatch, decorate):
+    model = create_model()
+    norm_class = type(model.model.norm)
+    patch = functools.wraps(norm_class.forward)(lambda _, state: state)
+    monkeypatch.setattr(norm_class, "forward", decorate(patch))
+    with pytest.raises(ValueError, match="patched by such a package"):
+        create_cache(client, tenant, model)
+
+
+def test_forward_of_another_class_changes_the_identity(client, tenant, monkeypatch):
+    model = create_model()
+    identity = create_cache(client, tenant, model).identity
+    monkeypatch.setattr(type(model.model.norm), "forward", torch.nn.Identity.forward)
+    assert create_cache(client, tenant, model).identity != identity
+
+
+def test_compiled_models_share_an_identity(client, tenant):
+    identities = set()
+    for model in (create_model(), create_model()):
+        model.lm_head = torch.compile(model.lm_head, backend="eager")
+        identities.add(create_cache(client, tenant, torch.compile(model, backend="eager")).identity)
+    assert len(identities) == 1

@@ -254,6 +254,18 @@ def test_no_unwritten_page_is_stored_after_a_failed_load(model_directory, port, 
     wait_until(lambda: count_hit_tokens(config, long_prompt, cache_salt=tenant) == 6 * CHUNK_TOKENS)
 
 
+def test_failed_load_keeps_the_pages_of_a_local_hit_within_its_chunk(
+    model_directory, port, tenant, monkeypatch
+):
+    """vLLM zeroes the pages that a failed load reports, and other requests may read these."""
+    config, local_tokens = create_config(model_directory, port), CHUNK_TOKENS + 3 * setup.PAGE_TOKENS
+    store_prompt(config, tenant)
+    with LMCacheEngine(config) as engine:
+        engine.run_prompt(PROMPT[: local_tokens + 1], cache_salt=tenant)
+        monkeypatch.setattr(engine.workers[0]._worker_guard, "may_load", lambda _: False)
+        assert engine.run_prompt(PROMPT, cache_salt=tenant) == local_tokens
+
+
 def schedule_first_chunk(engine, **fields):
     engine.add_request(PROMPT, **fields)
     while not (plan := engine.scheduler.schedule()).kv_connector_metadata.requests:

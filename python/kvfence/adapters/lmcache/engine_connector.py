@@ -96,6 +96,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         check_configuration(vllm_config, kv_cache_config, self._options, _COVERAGE)
         request_page_zeroing(kv_cache_config)
         super().__init__(vllm_config, role, kv_cache_config)
+        self._page_tokens = groups.list_groups(kv_cache_config)[0].page_tokens
         # The forward passes that the scheduler has planned, or that the worker has completed without a gap.
         self._forward_count = 0
         self._sampler = ClientSampler(None, "scheduler")
@@ -103,6 +104,8 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         self._loading_request_ids: set[str] = set()
         self._sending_request_ids: set[str] = set()
         if role == KVConnectorRole.WORKER:
+            # By request id: the pages of a local hit that a running load lists, but does not write.
+            self._skipped_page_ids: dict[str, list[int]] = {}
             self._worker_guard = WorkerGuard(vllm_config, constant_weights=self._options.constant_weights)
 
     @classmethod
@@ -251,8 +254,17 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
                 super().wait_for_save()
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> Any:
-        self._pending_transfers.add_transfers(self._get_connector_metadata().requests)
-        return super().get_transfer_results(finished_req_ids)
+        transfers = self._get_connector_metadata().requests
+        self._pending_transfers.add_transfers(transfers)
+        for transfer in (each for each in transfers if each.direction == "RETRIEVE"):
+            page_count = transfer.op.skip_first_n_tokens // self._page_tokens
+            self._skipped_page_ids[transfer.request_id] = transfer.op.flat_block_ids[:page_count]
+        results = super().get_transfer_results(finished_req_ids)
+        # vLLM zeroes the invalid pages of a failed load, although other requests read the skipped ones.
+        self.worker_adapter.error_block_ids.difference_update(*self._skipped_page_ids.values())
+        for request_id in results.finished_recving:
+            self._skipped_page_ids.pop(request_id, None)
+        return results
 
     def build_connector_worker_meta(self) -> Any:
         metadata = super().build_connector_worker_meta() or LMCacheMPWorkerMetadata({})
