@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use kvfence_core::limits::MAX_NAME_BYTES;
 use kvfence_core::membership::{Config, Machine, PeerReply, PeerRequest, PurgeError, PurgeScope, Statistics};
 use kvfence_core::placement::RunLayout;
-use kvfence_net::{ClientSecurity, Connection, NetError, connect};
+use kvfence_net::{ClientSecurity, Connection, NetError};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::driver::{Command, Driver};
@@ -99,7 +99,7 @@ impl Membership {
     /// sets the timeout.
     pub async fn connect_peer(&self, address: &str) -> Result<Connection, NetError> {
         let security = self.security.borrow().clone();
-        connect(address, &security).await
+        Connection::open_as_node(address, &security).await
     }
 
     /// Returns the phase and the counters.

@@ -18,7 +18,7 @@ pub(crate) async fn call_peer(
 ) -> Result<(PeerReply, Option<Connection>), NetError> {
     let mut connection = match idle {
         Some(connection) => connection,
-        None => match connect(&call.address, security).await {
+        None => match Connection::open_as_node(&call.address, security).await {
             Err(NetError::Io(error)) if proves_exit(error.kind(), &call.address) => {
                 return Ok((PeerReply::Absent, None));
             }
@@ -40,7 +40,8 @@ pub(crate) async fn check_address(call: &PeerCall, security: &ClientSecurity) ->
 
 /// Returns the ring of the node at `address`, if it answers.
 pub(crate) async fn fetch_ring(address: &str, security: &ClientSecurity) -> Option<Arc<Ring>> {
-    match connect(address, security).await.ok()?.call::<Response>(&Request::GetRing).await.ok()?.reply {
+    let mut connection = Connection::open_as_node(address, security).await.ok()?;
+    match connection.call::<Response>(&Request::GetRing).await.ok()?.reply {
         Reply::Ring { ring, .. } => Some(ring),
         _ => None,
     }

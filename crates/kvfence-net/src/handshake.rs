@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use kvfence_core::credential::{Claims, Secrets, Side};
+use kvfence_core::credential::{Claims, Rights, Secrets, Side};
 use kvfence_core::frame::FrameError;
 use kvfence_core::limits::MAX_RESPONSE_BYTES;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,8 @@ pub enum Handshake {
     Refused(HandshakeRefusal),
 }
 
+/// The request id of a node's `Hello`. A client's is 0, and earlier releases ignore it.
+const NODE_HELLO_ID: u64 = 1;
 const UNEXPECTED_MESSAGE: NetError = NetError::Protocol("unexpected handshake message");
 
 async fn send(connection: &mut Connection, message: &Handshake) -> Result<(), NetError> {
@@ -42,6 +44,10 @@ async fn send(connection: &mut Connection, message: &Handshake) -> Result<(), Ne
 
 async fn exchange(connection: &mut Connection, message: &Handshake) -> Result<Handshake, NetError> {
     send(connection, message).await?;
+    receive_answer(connection).await
+}
+
+async fn receive_answer(connection: &mut Connection) -> Result<Handshake, NetError> {
     match connection.receiver.receive().await?.message {
         Handshake::Refused(refusal) => Err(refusal.into()),
         message => Ok(message),
@@ -53,13 +59,22 @@ async fn exchange(connection: &mut Connection, message: &Handshake) -> Result<Ha
 /// If the host has several addresses, the first one to complete the handshake is used, because a paused
 /// node still accepts TCP connections. A name lookup that outlasts the timeout serves the next call.
 pub async fn connect(address: &str, security: &ClientSecurity) -> Result<Connection, NetError> {
-    try_addresses(address, |target| connect_target(target, address.to_owned(), security.clone())).await
+    try_addresses(address, |target| connect_target(target, address.to_owned(), security.clone(), 0)).await
+}
+
+impl Connection {
+    /// Like [`connect`], for a node. Another node accepts it above its connection limit.
+    pub async fn open_as_node(address: &str, security: &ClientSecurity) -> Result<Self, NetError> {
+        let attempt = |target| connect_target(target, address.to_owned(), security.clone(), NODE_HELLO_ID);
+        try_addresses(address, attempt).await
+    }
 }
 
 async fn connect_target(
     target: SocketAddr,
     address: String,
     security: ClientSecurity,
+    hello_id: u64,
 ) -> Result<Connection, NetError> {
     let stream = open_stream(target).await?;
     limit_same_host_send_buffer(&stream)?;
@@ -75,7 +90,9 @@ async fn connect_target(
     let (client_nonce, token) = (rand::random(), security.get_token());
     let claims = token.as_ref().map(|token| token.claims().clone());
     let hello = Handshake::Hello { cluster_name: security.cluster_name.clone(), claims, nonce: client_nonce };
-    let answer = exchange(&mut connection, &hello).await.map_err(|error| match error {
+    connection.sender.queue(hello_id, &hello, 0);
+    connection.sender.flush().await?;
+    let answer = receive_answer(&mut connection).await.map_err(|error| match error {
         NetError::Closed if security.tls.is_none() => io::Error::new(
             io::ErrorKind::ConnectionAborted,
             "the server closed the connection in the handshake; it may require TLS",
@@ -132,16 +149,18 @@ pub async fn refuse(
 /// Completes the handshake of an accepted stream and returns the client's verified claims. The
 /// caller sets the timeout.
 pub async fn accept(stream: TcpStream, security: &ServerSecurity) -> Result<(Connection, Claims), NetError> {
-    accept_with_secrets(stream, security).await.map(|(connection, claims, _)| (connection, claims))
+    accept_with_secrets(stream, security, false).await.map(|(connection, claims, _)| (connection, claims))
 }
 
-/// Like [`accept`], and also returns the secrets that authenticated the client.
+/// Like [`accept`], and also returns the secrets that authenticated the client. With `is_above_limit`, it
+/// accepts only a node.
 pub(crate) async fn accept_with_secrets(
     stream: TcpStream,
     security: &ServerSecurity,
+    is_above_limit: bool,
 ) -> Result<(Connection, Claims, Option<Secrets>), NetError> {
     let mut connection = open_accepted_stream(stream, security).await?;
-    let error = match authenticate_client(&mut connection, security).await {
+    let error = match authenticate_client(&mut connection, security, is_above_limit).await {
         Ok((claims, secrets)) => return Ok((connection, claims, secrets)),
         Err(error) => error,
     };
@@ -158,11 +177,16 @@ pub(crate) async fn accept_with_secrets(
 async fn authenticate_client(
     connection: &mut Connection,
     security: &ServerSecurity,
+    is_above_limit: bool,
 ) -> Result<(Claims, Option<Secrets>), NetError> {
-    let Handshake::Hello { cluster_name, claims, nonce } = connection.receiver.receive().await?.message
-    else {
+    let frame = connection.receiver.receive().await?;
+    let Handshake::Hello { cluster_name, claims, nonce } = frame.message else {
         return Err(UNEXPECTED_MESSAGE);
     };
+    let has_member_rights = claims.as_ref().is_none_or(|claims| claims.rights >= Rights::Member);
+    if is_above_limit && !(frame.request_id == NODE_HELLO_ID && has_member_rights) {
+        return Err(HandshakeRefusal::ConnectionLimit.into());
+    }
     if cluster_name != security.cluster_name {
         let server = security.cluster_name.clone();
         return Err(HandshakeRefusal::ClusterMismatch { server, client: cluster_name }.into());
@@ -205,7 +229,7 @@ mod tests {
             let (stream, _) = tokio::net::TcpListener::from_std(live).unwrap().accept().await.unwrap();
             accept(stream, &ServerSecurity::default()).await
         };
-        let attempt = |target| connect_target(target, "cache.test:1".into(), ClientSecurity::default());
+        let attempt = |target| connect_target(target, "cache.test:1".into(), ClientSecurity::default(), 0);
         let both = async { tokio::join!(race_targets(targets.into(), attempt), server) };
         let (client, server) = tokio::time::timeout(Duration::from_secs(30), both).await.unwrap();
         assert!(client.is_ok() && server.is_ok());

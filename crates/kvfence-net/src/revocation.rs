@@ -15,18 +15,21 @@ pub struct Access {
     security: watch::Receiver<ServerSecurity>,
     /// The secrets whose keys the client has proven to hold.
     proven_secrets: OnceLock<Secrets>,
+    /// Whether the connection exceeds the server's limit, so that only a node may use it.
+    pub is_above_limit: bool,
 }
 
 impl Access {
     /// Follows `security`.
     pub fn new(security: watch::Receiver<ServerSecurity>) -> Self {
-        Self { security, proven_secrets: OnceLock::new() }
+        Self { security, proven_secrets: OnceLock::new(), is_above_limit: false }
     }
 
     /// Like [`accept`](crate::accept), with the current settings.
     pub async fn accept(&self, stream: TcpStream) -> Result<(Connection, Claims), NetError> {
         let security = self.security.borrow().clone();
-        let (connection, claims, secrets) = accept_with_secrets(stream, &security).await?;
+        let (connection, claims, secrets) =
+            accept_with_secrets(stream, &security, self.is_above_limit).await?;
         if let Some(secrets) = secrets {
             _ = self.proven_secrets.set(secrets);
         }

@@ -60,9 +60,10 @@ fn create_response(node: &Node, method: &Method, path: &str) -> Response<String>
             (StatusCode::SERVICE_UNAVAILABLE, "the node has no lease")
         }
         "/readyz" if node.is_draining() => (StatusCode::SERVICE_UNAVAILABLE, "the node drains"),
-        "/readyz" if node.state.get_move_progress(read_clock()).is_filling => {
-            (StatusCode::SERVICE_UNAVAILABLE, "the node still receives its blocks from other members")
-        }
+        "/readyz" if node.state.get_move_progress(read_clock()).is_filling => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the node waits for other members to reach it and to send its blocks",
+        ),
         "/healthz" | "/readyz" => (StatusCode::OK, "ok"),
         _ => (StatusCode::NOT_FOUND, "expected /metrics, /healthz or /readyz"),
     };

@@ -40,8 +40,10 @@ pub(crate) async fn serve_connection(
     stream: TcpStream,
     node: &Node,
     thread_index: usize,
+    is_above_limit: bool,
 ) -> Result<(), ConnectionError> {
-    let access = Access::new(node.security.subscribe());
+    let mut access = Access::new(node.security.subscribe());
+    access.is_above_limit = is_above_limit;
     let result = tokio::select! {
         biased;
         () = access.wait_for_revocation() => Ok(()),

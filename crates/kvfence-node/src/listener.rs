@@ -1,4 +1,4 @@
-//! Accepts connections up to a limit and distributes them over the I/O threads.
+//! Accepts connections up to a limit, and those of other nodes above it, and distributes them over the I/O threads.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -18,13 +18,23 @@ const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 const DESCRIPTORS_PER_THREAD: usize = 12;
 /// A connection has its socket, and both ends of a pipe while a zero-copy send waits for the client.
 const DESCRIPTORS_PER_CONNECTION: usize = 3;
+/// Above the connection limit, other nodes may open this many connections for each member of the ring: a pull, an
+/// announcement, two for block ages and two for membership.
+const PEER_CONNECTIONS_PER_MEMBER: usize = 6;
+/// One in this many of the connections that the descriptors permit is reserved for other nodes.
+const PEER_RESERVE_DIVISOR: usize = 8;
 /// The pause after a failed accept, which otherwise would fail again at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// The time that an excess connection gets for its handshake, however many others wait.
 const MIN_REFUSAL_TIME: Duration = Duration::from_millis(50);
 
-/// Raises the soft descriptor limit to the hard one, and returns the connections that it permits.
+/// Raises the soft descriptor limit to the hard one, and returns the client connections that it permits.
 pub(crate) fn raise_descriptor_limit(thread_count: usize) -> usize {
+    let connection_count = compute_connection_capacity(thread_count);
+    connection_count - connection_count / PEER_RESERVE_DIVISOR
+}
+
+fn compute_connection_capacity(thread_count: usize) -> usize {
     let limit = kvfence_net::raise_descriptor_limit();
     let available_count =
         limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_THREAD * thread_count);
@@ -50,12 +60,22 @@ pub(crate) async fn serve_clients(
     connection_limit: usize,
 ) -> Infallible {
     let permits = Arc::new(Semaphore::new(connection_limit));
+    let reserve_count = compute_connection_capacity(workers.thread_count()).saturating_sub(connection_limit);
+    let reserve_count = reserve_count.min(Semaphore::MAX_PERMITS);
+    let peer_permits = Arc::new(Semaphore::new(reserve_count));
+    let acquire_peer_permit = || {
+        let used_count = reserve_count - peer_permits.available_permits();
+        let has_room = used_count < PEER_CONNECTIONS_PER_MEMBER * node.peers.borrow().len();
+        has_room.then(|| peer_permits.clone().try_acquire_owned().ok())?
+    };
     let mut refusals = TaskWindow::new(MIN_REFUSAL_TIME);
     let mut thread_index = 0;
     loop {
         let stream = accept_stream(&listener, &node).await;
         let peer = stream.peer_addr().ok();
-        let Ok(permit) = permits.clone().try_acquire_owned() else {
+        let permit = permits.clone().try_acquire_owned().ok();
+        let is_above_limit = permit.is_none();
+        let Some(permit) = permit.or_else(acquire_peer_permit) else {
             let cause = format!("the node is at its limit of {connection_limit} connections");
             node.state.metrics.record_connection_error("connection_limit", peer, &cause);
             let security = node.security.borrow().clone();
@@ -70,7 +90,7 @@ pub(crate) async fn serve_clients(
             node.state.metrics.connections.inc();
             let serve = async {
                 let stream = TcpStream::from_std(stream?)?;
-                serve_connection(stream, &node, thread_index).await
+                serve_connection(stream, &node, thread_index, is_above_limit).await
             };
             if let Err(error) = serve.await {
                 node.state.metrics.record_connection_error(error.get_label(), peer, &error);

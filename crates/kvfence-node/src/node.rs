@@ -1,6 +1,7 @@
 //! Connects the node's state to the clock, the membership protocol and the security settings.
 
 use std::collections::HashSet;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ pub(crate) struct Node {
     pub(crate) watchdogs: Vec<Arc<Watchdog>>,
     pub(crate) security: watch::Sender<ServerSecurity>,
     pub(crate) lease_granted: Notify,
+    /// Set at the start of the drain.
+    pub(crate) is_stopping: AtomicBool,
     /// The members with another name.
     pub(crate) peers: watch::Sender<Vec<Member>>,
     member_timeout: Duration,
@@ -52,6 +55,7 @@ impl Node {
             watchdogs: (0..thread_count).map(|_| Arc::default()).collect(),
             security: watch::Sender::new(security),
             lease_granted: Notify::new(),
+            is_stopping: AtomicBool::new(false),
             peers: watch::Sender::default(),
             member_timeout,
             membership: OnceLock::new(),

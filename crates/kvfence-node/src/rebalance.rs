@@ -53,6 +53,8 @@ pub struct MoveCounters {
 /// The moves that are still to come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
+    /// Whether the node has an epoch. Without one it has no blocks.
+    pub has_epoch: bool,
     /// The blocks that wait for their owners.
     pub outgoing_count: u64,
     /// The blocks that other nodes have announced or offered.
@@ -131,8 +133,8 @@ impl Rebalancer {
         self.incoming.lock().handle_announcement(sender, block_count);
     }
 
-    /// Answers `MoveRequest::List`, or returns `None` until `receiver` is in the ring and, if blocks wait for it, has
-    /// answered an announcement. The caller checks the lease.
+    /// Answers `MoveRequest::List`, or returns `None` until `receiver` is in the ring and has answered the
+    /// announcement that it needs, if any. The caller checks the lease.
     pub fn create_offer(&self, receiver: Epoch, receipt: Option<Receipt>, now: Timestamp) -> Option<Offer> {
         let last_purge = self.purges.lock().get_last_position();
         self.outgoing.lock().create_offer(&self.store, receiver, receipt, last_purge, now)
@@ -142,6 +144,7 @@ impl Rebalancer {
     pub fn get_progress(&self, now: Timestamp) -> Progress {
         let (outgoing, incoming) = (self.outgoing.lock(), self.incoming.lock());
         Progress {
+            has_epoch: true,
             outgoing_count: outgoing.count_pending_blocks(),
             incoming_count: incoming.count_pending_blocks(),
             is_filling: incoming.is_filling(now),

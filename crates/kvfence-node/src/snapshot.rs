@@ -30,6 +30,7 @@ impl NodeStatus {
             uptime_seconds: read_clock().duration_since(node.started_at).as_secs_f64(),
             epoch: store.map(|store| store.epoch().to_string()),
             is_serving: grant.is_some(),
+            is_stopping: node.is_stopping.load(std::sync::atomic::Ordering::Relaxed),
             lease_remaining_seconds: grant.map(|grant| grant.remaining.as_secs_f64()),
             ring_revision: ring.version.revision,
             member_count: ring.members.len() as u64,

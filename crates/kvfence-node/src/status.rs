@@ -22,6 +22,8 @@ declare_status! {
         epoch: Option<String>,
         /// Whether the node has a lease.
         is_serving: bool => Gauge("serving"),
+        /// Whether the node has received a signal to stop.
+        is_stopping: bool,
         /// The lease time left; `None` while the node is fenced.
         lease_remaining_seconds: Option<f64>,
         /// The revision of the node's ring.

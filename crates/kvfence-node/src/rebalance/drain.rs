@@ -19,6 +19,8 @@ pub enum DrainEnd {
     NoLease,
     /// The membership store has not confirmed the weight of 0.
     NotMarked,
+    /// The membership store is unavailable, and no other member keeps running.
+    NoReceiver,
 }
 
 /// The deadlines of a drain.
@@ -46,14 +48,22 @@ impl Drain {
         if progress.is_drained {
             return Some(DrainEnd::Complete);
         }
-        let Some(grant) = grant else {
-            // While the epoch lasts, the lease returns with the membership store.
-            return (!progress.is_draining || now >= self.deadline).then_some(DrainEnd::NoLease);
+        // While the epoch lasts, the lease and the weight of 0 follow the end of a store outage.
+        let (end, deadline) = match grant {
+            None if !progress.has_epoch => (DrainEnd::NoLease, now),
+            None => (DrainEnd::NoLease, self.deadline),
+            Some(grant) if is_marked(grant, ring) => (DrainEnd::TimedOut, self.deadline),
+            Some(_) => (DrainEnd::NotMarked, self.deadline.max(self.mark_deadline)),
         };
-        if !ring.members.iter().any(|member| member.epoch == grant.epoch && member.weight == 0) {
-            (now >= self.mark_deadline).then_some(DrainEnd::NotMarked)
-        } else {
-            (now >= self.deadline).then_some(DrainEnd::TimedOut)
-        }
+        (now >= deadline).then_some(end)
     }
+
+    /// Whether the drain waits for the membership store. That saves blocks only if another member keeps running.
+    pub fn is_awaiting_store(&self, grant: Option<LeaseGrant>, ring: &Ring, now: Timestamp) -> bool {
+        grant.is_none_or(|grant| !is_marked(grant, ring) && now >= self.mark_deadline)
+    }
+}
+
+fn is_marked(grant: LeaseGrant, ring: &Ring) -> bool {
+    ring.members.iter().any(|member| member.epoch == grant.epoch && member.weight == 0)
 }

@@ -119,7 +119,9 @@ impl Exchange {
                 if is_unknown_request { Outcome::Unsupported } else { Outcome::Failed }
             }
             _ if request_id == 0 => return,
-            (_, Reply::Rejected(Rejection::Expired)) | (State::Waiting(_), Reply::Offer(None)) => {
+            (_, Reply::Rejected(Rejection::Expired)) => Outcome::Postponed,
+            (State::Waiting(_), Reply::Offer(None)) => {
+                self.rebalancer.incoming.lock().record_withheld_offer(self.peer.epoch);
                 Outcome::Postponed
             }
             (State::Waiting(_), Reply::Pong { .. }) if !self.is_pull => Outcome::Complete,

@@ -14,7 +14,8 @@ use super::outcome::Outcome;
 
 /// Each pull has one get outstanding. Two keep the link busy, and bound the queue before this node's ingress.
 pub(crate) const MAX_RUNNING_PULLS: usize = 2;
-/// A new member counts as filled after this time, even if a member still has blocks for it.
+/// A new member counts as filled after this time, even if a member still has blocks for it, unless it is
+/// unreachable.
 pub(super) const FILL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A new member asks this many members, and the others only once one has a block for it. A cold start would
 /// otherwise open a connection between every two nodes.
@@ -37,6 +38,8 @@ struct Source {
     is_announced: bool,
     /// Whether the member was in the ring at this node's join, and has not yet run out of blocks.
     is_initial: bool,
+    /// Whether the member has answered the last request for an offer without one.
+    is_offer_withheld: bool,
     /// The member's commits that have arrived with a wrong checksum.
     damaged_commits: HashSet<CommitId>,
 }
@@ -52,6 +55,7 @@ impl Source {
             is_running: false,
             is_announced: false,
             is_initial,
+            is_offer_withheld: false,
             damaged_commits: HashSet::new(),
         }
     }
@@ -73,6 +77,8 @@ pub(super) struct Incoming {
     /// `None` before the first ring.
     fill_deadline: Option<Timestamp>,
     is_draining: bool,
+    /// Whether an announcement has arrived, which shows that the node's advertised address is reachable.
+    is_reached: bool,
 }
 
 impl Incoming {
@@ -98,7 +104,10 @@ impl Incoming {
 
     /// An announcement from outside the ring is ignored. Its sender repeats it.
     pub(super) fn handle_announcement(&mut self, sender: Epoch, block_count: u64) {
-        self.extend_sample();
+        self.is_reached = true;
+        if block_count > 0 {
+            self.extend_sample();
+        }
         let member = self.ring.members.iter().find(|member| member.epoch == sender);
         let Some(member) = member.filter(|_| !self.is_draining) else { return };
         let index = self.find_index(sender).unwrap_or_else(|| {
@@ -139,10 +148,19 @@ impl Incoming {
     /// Records that `sender` has `block_count` blocks left, including those of its offer.
     pub(super) fn record_offer(&mut self, sender: Epoch, block_count: u64) {
         if let Some(index) = self.find_index(sender) {
-            (self.sources[index].pending_count, self.sources[index].backoff_exponent) = (block_count, 0);
+            let source = &mut self.sources[index];
+            (source.pending_count, source.backoff_exponent, source.is_offer_withheld) =
+                (block_count, 0, false);
         }
         if block_count > 0 {
             self.extend_sample();
+        }
+    }
+
+    /// Records that `sender` has not reached this node, or does not have it in its ring.
+    pub(super) fn record_withheld_offer(&mut self, sender: Epoch) {
+        if let Some(index) = self.find_index(sender) {
+            self.sources[index].is_offer_withheld = true;
         }
     }
 
@@ -172,7 +190,10 @@ impl Incoming {
     }
 
     pub(super) fn is_filling(&self, now: Timestamp) -> bool {
+        let is_awaited = |source: &Source, deadline| {
+            source.is_initial && (now < deadline || (source.is_offer_withheld && !self.is_reached))
+        };
         self.fill_deadline
-            .is_none_or(|deadline| now < deadline && self.sources.iter().any(|source| source.is_initial))
+            .is_none_or(|deadline| self.sources.iter().any(|source| is_awaited(source, deadline)))
     }
 }

@@ -5,8 +5,9 @@
 //! Such a block is copied, and the local copy is left to eviction, because that client may still read it here.
 //! If its owner drains or is lost, it is copied to the next one.
 //!
-//! Blocks are offered only to a member that this node has reached at its address. A copy is removed only while the
-//! member that confirmed it is its owner, and never if this node has meanwhile confirmed it to another member.
+//! Blocks are offered only to a member that this node has reached at its address, so an unreachable joiner is not ready.
+//! A copy is removed only while the member that confirmed it is its owner, and never if this node has meanwhile
+//! confirmed it to another member.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
@@ -55,6 +56,8 @@ struct Destination {
     is_unsupported: bool,
     /// Whether the member has answered an announcement. Its pulls do not show that readers can connect to it.
     is_reachable: bool,
+    /// Whether the member waits for an announcement before its first offer, even if that will be empty.
+    is_announcement_requested: bool,
 }
 
 impl Destination {
@@ -234,9 +237,12 @@ impl Outgoing {
             if block_count == 0 {
                 destination.joined_at.take_if(|time| now >= *time + RING_PROPAGATION_TIME);
                 (destination.queue, destination.next_announcement_at) = (VecDeque::new(), Timestamp::ZERO);
-            } else if now >= destination.next_announcement_at
+            }
+            let is_due = block_count > 0 && now >= destination.next_announcement_at;
+            if (is_due || destination.is_announcement_requested)
                 && self.running_announcement_count < MAX_RUNNING_ANNOUNCEMENTS
             {
+                destination.is_announcement_requested = false;
                 destination.next_announcement_at = now + ANNOUNCEMENT_INTERVAL;
                 self.running_announcement_count += 1;
                 announcements.push((member.clone(), block_count));
@@ -270,9 +276,11 @@ impl Outgoing {
             self.apply_receipt(index, &receipt, now);
         }
         let destination = &mut self.destinations[index];
-        if !destination.is_reachable && destination.count_pending_blocks() > 0 {
+        // A joiner always asks its successor in the ring, which checks its address even without a block for it.
+        let is_successor = (index + 1) % self.ring.members.len() == self.own_index;
+        if !destination.is_reachable && (is_successor || destination.count_pending_blocks() > 0) {
             // The last announcement may have preceded the receiver's first lease.
-            destination.next_announcement_at = now;
+            destination.is_announcement_requested = true;
             return None;
         }
         destination.offered.drain(..).rev().for_each(|entry| destination.queue.push_front(entry));

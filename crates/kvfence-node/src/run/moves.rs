@@ -2,26 +2,35 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use anyhow::Context;
-use kvfence_core::message::Response;
+use anyhow::{Context, bail};
+use kvfence_core::message::{Reply, Request, Response};
 use kvfence_membership::Membership;
 use kvfence_net::clock::read_clock;
 use kvfence_net::{Connection, WorkerPool, erase_scratch_buffer};
 use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
+use crate::node_state::NodeState;
 use crate::rebalance::{Drain, DrainEnd, Exchange, MAX_RUNNING_PULLS, POLL_INTERVAL};
+use crate::status::NodeStatus;
+
+/// The timeout of a status request to another member, and the interval between two such requests.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Moves blocks until the future is dropped. Scans and transfers have their own threads, so they delay no client.
 pub(super) fn run_moves(node: Arc<Node>) -> anyhow::Result<impl Future<Output = Infallible>> {
     let workers =
         WorkerPool::new("kvfence-move", MAX_RUNNING_PULLS).context("cannot start the move threads")?;
+    // `spawn_blocking` would panic at the process's thread limit.
+    let scanner = WorkerPool::new("kvfence-scan", 1).context("cannot start the scan thread")?;
     Ok(async move {
         loop {
             if let Some(rebalancer) = node.state.get_rebalancer() {
                 let ring = node.state.get_ring();
-                let exchanges = tokio::task::spawn_blocking(move || rebalancer.poll(&ring, read_clock()));
+                let exchanges = scanner.spawn(async move { rebalancer.poll(&ring, read_clock()) });
                 for exchange in exchanges.await.expect("the rebalancer does not panic") {
                     workers.spawn(run_exchange(exchange, node.clone()));
                 }
@@ -36,13 +45,12 @@ pub(super) async fn drain_node(node: &Node, membership: &Membership, drain: Drai
     tracing::info!("draining; a second signal stops the node at once");
     let declined_blocks = &node.state.move_counters.declined_blocks;
     let initial_declined_count = declined_blocks.get();
+    node.is_stopping.store(true, Ordering::Relaxed);
     membership.start_drain().await;
-    let end = loop {
-        let (state, now) = (&node.state, read_clock());
-        match drain.find_end(state.get_grant(now), &state.get_ring(), state.get_move_progress(now), now) {
-            Some(end) => break end,
-            None => sleep(POLL_INTERVAL / 4).await,
-        }
+    let end = tokio::select! {
+        biased;
+        end = wait_for_drain_end(&node.state, drain) => end,
+        () = wait_until_no_receiver(node, membership, drain) => DrainEnd::NoReceiver,
     };
     let progress = node.state.get_move_progress(read_clock());
     let declined_count = declined_blocks.get() - initial_declined_count;
@@ -66,6 +74,48 @@ pub(super) async fn drain_node(node: &Node, membership: &Membership, drain: Drai
                 "the drain ended early; the remaining blocks are lost"
             )
         }
+    }
+}
+
+async fn wait_for_drain_end(state: &NodeState, drain: Drain) -> DrainEnd {
+    loop {
+        let now = read_clock();
+        match drain.find_end(state.get_grant(now), &state.get_ring(), state.get_move_progress(now), now) {
+            Some(end) => return end,
+            None => sleep(POLL_INTERVAL / 4).await,
+        }
+    }
+}
+
+/// Returns once the drain waits for the membership store in vain. Without the store, the ring does not show
+/// which members stop, so this asks them.
+async fn wait_until_no_receiver(node: &Node, membership: &Membership, drain: Drain) {
+    let is_awaiting_store = || {
+        let now = read_clock();
+        drain.is_awaiting_store(node.state.get_grant(now), &node.state.get_ring(), now)
+    };
+    while !is_awaiting_store() || has_running_peer(node, membership).await || !is_awaiting_store() {
+        sleep(STATUS_TIMEOUT).await;
+    }
+}
+
+async fn has_running_peer(node: &Node, membership: &Membership) -> bool {
+    let peers = node.peers.borrow().clone();
+    for peer in peers {
+        match timeout(STATUS_TIMEOUT, fetch_status(membership, &peer.address)).await {
+            Ok(Ok(status)) if status.is_stopping => {}
+            Ok(Err(error)) => tracing::debug!(address = %peer.address, %error, "a status request failed"),
+            // A member that does not answer within `STATUS_TIMEOUT` may only be overloaded.
+            Ok(Ok(_)) | Err(_) => return true,
+        }
+    }
+    false
+}
+
+async fn fetch_status(membership: &Membership, address: &str) -> anyhow::Result<NodeStatus> {
+    match membership.connect_peer(address).await?.call::<Response>(&Request::GetStatus).await?.reply {
+        Reply::Status { json } => Ok(serde_json::from_str(&json)?),
+        reply => bail!("expected a status, found {reply:?}"),
     }
 }
 
@@ -99,5 +149,26 @@ async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result
         })
         .await??;
         exchange.finish_frame(&node.state.get_ring(), node.state.get_lease(), read_clock());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfence_net::ServerSecurity;
+
+    use super::*;
+    use crate::store::Policies;
+    use crate::test_support::{EPOCH, MIB, create_context};
+
+    #[test]
+    fn moves_run_while_the_runtime_cannot_start_a_thread() {
+        // The kernel refuses a thread with this stack size, as it does any thread at `pids.max`.
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().thread_stack_size(1 << 60).enable_all().build();
+        let context = create_context(2 * MIB, Policies::default());
+        let node = Node::new("a".into(), context, ServerSecurity::default(), 1, None, Duration::ZERO);
+        node.state.begin_epoch(EPOCH, Default::default(), Duration::ZERO, read_clock());
+        let moves = run_moves(node).unwrap();
+        assert!(runtime.unwrap().block_on(async { timeout(2 * POLL_INTERVAL, moves).await }).is_err());
     }
 }

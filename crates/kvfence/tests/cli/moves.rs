@@ -7,7 +7,7 @@ use kvfence_core::credential::{Claims, Rights, Secrets};
 use kvfence_core::message::moves::MoveRequest;
 use kvfence_core::message::{Batch, Rejection, Reply, Request, Response};
 use kvfence_local::{ClusterConfig, LocalCluster, fetch_metric, fetch_page};
-use kvfence_net::{ClientSecurity, connect};
+use kvfence_net::{ClientSecurity, HandshakeRefusal, NetError, connect};
 
 use crate::support::{
     BLOCK_BYTES, EXECUTABLE, PROMPT_BLOCKS, SHORT_MEMBER_TIMEOUT, TIMEOUT, create_certificate, create_client,
@@ -166,6 +166,42 @@ fn whole_cluster_stops_without_the_drain_timeout() {
         cluster.nodes.iter_mut().for_each(|node| node.process.request_termination().unwrap());
         assert!(cluster.nodes.iter_mut().all(|node| node.process.wait_for_exit(TIMEOUT).unwrap().success()));
     }
+}
+
+#[test]
+fn drain_that_begins_during_a_store_outage_moves_the_blocks_after_it() {
+    let mut cluster = start_cluster(2);
+    store_chains(&connect_client(&cluster));
+    cluster.get_coordinator_process().unwrap().pause().unwrap();
+    let address = cluster.nodes[0].admin_address.clone();
+    wait_until("the node is fenced", || fetch_metric(&address, "kvfence_serving").unwrap() == 0.0);
+    cluster.nodes[0].process.request_termination().unwrap();
+    // The outage outlasts the member timeout, counted from the signal.
+    std::thread::sleep(Duration::from_secs(3));
+    cluster.get_coordinator_process().unwrap().resume().unwrap();
+    assert!(cluster.nodes[0].process.wait_for_exit(TIMEOUT).unwrap().success());
+    assert_eq!(restore_chains(&connect_client(&cluster)), BLOCK_COUNT);
+}
+
+#[test]
+fn node_at_its_connection_limit_refuses_clients_and_drains() {
+    let mut cluster = start_cluster_with_flags(2, "--max-connections=16 --drain-timeout=10s");
+    store_chains(&connect_client(&cluster));
+    let address = cluster.nodes[0].address.clone();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut connections = Vec::new();
+    // The permit of a closed connection can become free late.
+    wait_until("idle clients hold all permits", || {
+        match runtime.block_on(connect(&address, &ClientSecurity::default())) {
+            Ok(connection) => connections.push(connection),
+            Err(error) => assert!(matches!(error, NetError::Refused(HandshakeRefusal::ConnectionLimit))),
+        }
+        connections.len() == 16
+    });
+    let error = runtime.block_on(connect(&address, &ClientSecurity::default())).err().unwrap();
+    assert!(matches!(error, NetError::Refused(HandshakeRefusal::ConnectionLimit)), "{error}");
+    assert!(cluster.terminate_node(0).unwrap().success());
+    assert_eq!(restore_chains(&connect_client(&cluster)), BLOCK_COUNT);
 }
 
 #[test]

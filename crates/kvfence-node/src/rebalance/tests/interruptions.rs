@@ -6,6 +6,7 @@ use kvfence_core::message::{Rejection, Reply};
 use super::SECOND;
 use super::cluster::{BLOCK_COUNT, Cluster};
 use super::safety::{RECEIVER, SENDER, start_pull};
+use crate::rebalance::incoming::FILL_TIMEOUT;
 use crate::rebalance::outgoing::{GRACE_PERIOD, SUBSTITUTE_IDLE_TIME};
 use crate::rebalance::{Drain, DrainEnd, Exchange, Progress};
 use crate::test_support::create_key;
@@ -116,4 +117,30 @@ fn drain_waits_for_a_new_lease_until_its_timeout_or_the_end_of_the_epoch() {
         |progress, seconds| drain.find_end(None, &cluster.ring, progress, cluster.now + SECOND * seconds);
     assert_eq!([find_end(progress, 44), find_end(progress, 45)], [None, Some(DrainEnd::NoLease)]);
     assert_eq!(find_end(Progress::default(), 1), Some(DrainEnd::NoLease));
+}
+
+#[test]
+fn drain_waits_for_its_weight_of_zero_until_its_timeout() {
+    let cluster = Cluster::with_blocks(2);
+    let (drain, progress) = (Drain::new(45 * SECOND, 6 * SECOND, cluster.now), cluster.get_progress(SENDER));
+    for (grant, expected_end) in
+        [(None, DrainEnd::NoLease), (cluster.get_lease(SENDER).check(cluster.now), DrainEnd::NotMarked)]
+    {
+        let find_end =
+            |seconds| drain.find_end(grant, &cluster.ring, progress, cluster.now + SECOND * seconds);
+        assert_eq!([find_end(44), find_end(45)], [None, Some(expected_end)]);
+    }
+}
+
+#[test]
+fn unreachable_joiner_is_not_filled_until_a_member_reaches_it() {
+    for mut cluster in [Cluster::new(2), Cluster::with_blocks(2)] {
+        let joiner = cluster.add_node();
+        cluster.nodes[joiner].is_unreachable = true;
+        cluster.run_for(FILL_TIMEOUT + SECOND);
+        assert!(cluster.get_progress(joiner).is_filling);
+        cluster.nodes[joiner].is_unreachable = false;
+        cluster.run_for(2 * SECOND);
+        assert!(!cluster.get_progress(joiner).is_filling);
+    }
 }

@@ -1,0 +1,23 @@
+# Moves were abandoned
+
+Found by three independent testers (models), in five scripts. Each case lost blocks in a planned change.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| The receiver drains | Its queue was dropped, and only a loss or a join caused a scan | A drain of another member causes one too |
+| One damaged frame | Any rejection was taken for a release without moves | Only a malformed message in an intact frame is. A damaged payload is read once more. |
+| A put of the same key on the receiver | The block counted as declined, although the put could abort | The offer is repeated |
+| A store outage during a drain, or before it | The drain ended at the first moment without a lease, or after a member timeout without weight 0 | It waits until `--drain-timeout`, while its epoch lasts |
+| The connection limit | Clients held all permits | Other nodes have 6 connections for each member above the limit |
+
+Without the store, the ring does not show that the whole cluster stops. A waiting node therefore asks the others for their status each second, and leaves once
+each is stopping or refuses the connection.
+
+A node marks its `Hello` with request id 1. A new message would have made earlier releases close the connection, and the claims are absent without a secret.
+With a secret, the mark counts only with member rights. Promises and age inquiries use it too.
+
+**Test.** `rebalance/tests/interruptions.rs`, and `drain_that_begins_during_a_store_outage_moves_the_blocks_after_it` and
+`node_at_its_connection_limit_refuses_clients_and_drains` in `tests/cli/moves.rs`.
+
+**Cost.** A stop during a store outage can take the whole `--drain-timeout`. If descriptors set the connection limit, clients get an eighth fewer connections.
+Nodes of the previous release are still refused at the limit, and connections that never send a `Hello` can hold the reserve for 5 s each.
