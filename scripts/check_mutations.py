@@ -154,7 +154,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
     ],
     "age-inquiry": [
         skip_statement(
-            "node/src/age_inquirer.rs", "store.limit_remaining_age(namespace, key, remaining_age, sent_at);"
+            "node/src/age_probe.rs", "store.limit_remaining_age(namespace, key, remaining_age, sent_at);"
         )
     ],
     "move-lease": [skip_statement(FETCH, "evidence.accept(ring, now).map_err(|_| Outcome::Failed)?;")],

@@ -7,34 +7,36 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
-use kvfence_core::message::{Batch, Purpose, Reply, Request, Response};
 use kvfence_core::ring::Member;
+use kvfence_core::time::Timestamp;
 use kvfence_net::Connection;
 use kvfence_net::clock::read_clock;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::age_inquiries::Round;
+use crate::age_probe::{ANSWER_TIMEOUT, ROUND_TIMEOUT, probe_ages};
+use crate::age_reporter::report_ages;
 use crate::node::Node;
 
-/// Commits stop waiting for a peer whose round takes this long. It is also the time between attempts.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
-/// A round is abandoned after this time, and repeated on a new connection.
-const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least time between two rounds of one peer is this for each member. A node thus starts at most 5,000 rounds
 /// a second, and answers as many, in a ring of any size.
 const ROUND_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(200);
 
-/// Runs a task for each of [`Node::peers`].
+/// Runs a task for each of [`Node::peers`], which also sends it the age reports.
 pub(crate) async fn run_inquirer(node: Arc<Node>) -> Infallible {
     let (mut peers, mut tasks) = (node.peers.subscribe(), JoinSet::new());
     let mut handles = HashMap::<Member, AbortHandle>::new();
     loop {
         let mut previous = std::mem::take(&mut handles);
         for member in peers.borrow_and_update().iter() {
-            let start_task = || tasks.spawn(follow_peer(node.clone(), member.clone()));
+            let start_task = || {
+                let inquiries = follow_peer(node.clone(), member.clone());
+                let reports = report_ages(node.clone(), member.clone());
+                tasks.spawn(async { tokio::join!(inquiries, reports) })
+            };
             handles.insert(member.clone(), previous.remove(member).unwrap_or_else(start_task));
         }
         previous.values().for_each(AbortHandle::abort);
@@ -43,10 +45,32 @@ pub(crate) async fn run_inquirer(node: Arc<Node>) -> Infallible {
     }
 }
 
+/// Decides whether commits wait for a peer. A key that is reserved during a round waits for that and the next one.
+struct Responsiveness {
+    previous_round_at: Timestamp,
+    is_responsive: bool,
+}
+
+impl Responsiveness {
+    /// Returns the time at which commits stop waiting for the round that begins at `now`. A backlog of more than two
+    /// rounds is no fault of the peer, and `AgeInquiries::is_full` bounds it.
+    fn begin_round(&mut self, first_reserved_at: Timestamp, now: Timestamp) -> Timestamp {
+        first_reserved_at.max(std::mem::replace(&mut self.previous_round_at, now)) + ANSWER_TIMEOUT
+    }
+
+    /// Returns whether commits wait for the peer. After a timeout, two rounds must fit into [`ANSWER_TIMEOUT`].
+    fn finish_round(&mut self, now: Timestamp) -> bool {
+        self.is_responsive |= 2 * now.duration_since(self.previous_round_at) < ANSWER_TIMEOUT;
+        self.is_responsive
+    }
+}
+
 async fn follow_peer(node: Arc<Node>, peer: Member) -> Infallible {
     let inquiries = &node.state.age_inquiries;
     let (mut key_signal, mut connection) = (inquiries.key_signal.subscribe(), None);
-    let mark_unresponsive = |cause: &dyn std::fmt::Display| {
+    let mut responsiveness = Responsiveness { previous_round_at: read_clock(), is_responsive: true };
+    let mark_unresponsive = |responsiveness: &mut Responsiveness, cause: &dyn std::fmt::Display| {
+        responsiveness.is_responsive = false;
         if inquiries.mark_unresponsive(peer.epoch) {
             tracing::info!(node = ?peer.name, %cause, "puts no longer wait for the ages of a member's blocks");
         }
@@ -57,13 +81,14 @@ async fn follow_peer(node: Arc<Node>, peer: Member) -> Infallible {
             continue;
         };
         let (started_at, is_reused) = (Instant::now(), connection.is_some());
+        let answer_deadline = responsiveness.begin_round(round.first_reserved_at, read_clock());
         let result = {
             let mut probing =
                 pin!(timeout(ROUND_TIMEOUT, probe_peer(&node, &peer, connection.take(), &round)));
-            match timeout(ANSWER_TIMEOUT, &mut probing).await {
+            match timeout(answer_deadline.duration_since(read_clock()), &mut probing).await {
                 Ok(result) => result,
                 Err(error) => {
-                    mark_unresponsive(&error);
+                    mark_unresponsive(&mut responsiveness, &error);
                     probing.await
                 }
             }
@@ -71,7 +96,7 @@ async fn follow_peer(node: Arc<Node>, peer: Member) -> Infallible {
         match result.context("the probe timed out").flatten() {
             Ok(idle) => {
                 connection = Some(idle);
-                inquiries.finish_round(peer.epoch, &round, started_at.elapsed() < ANSWER_TIMEOUT);
+                inquiries.finish_round(peer.epoch, &round, responsiveness.finish_round(read_clock()));
                 let next_round_at = started_at + ROUND_INTERVAL_PER_MEMBER * node.peers.borrow().len() as u32;
                 if Instant::now() < next_round_at {
                     sleep_until(next_round_at).await;
@@ -80,7 +105,7 @@ async fn follow_peer(node: Arc<Node>, peer: Member) -> Infallible {
             // The peer may have closed the idle connection, as after a rotation of the secret.
             Err(_) if is_reused => {}
             Err(error) => {
-                mark_unresponsive(&error);
+                mark_unresponsive(&mut responsiveness, &error);
                 sleep(ANSWER_TIMEOUT).await;
             }
         }
@@ -100,27 +125,39 @@ async fn probe_peer(
     };
     for (namespace, all_keys) in &round.keys {
         for keys in all_keys.chunks(MAX_REQUEST_BLOCKS) {
-            let batch = Batch {
-                epoch: peer.epoch,
-                namespace: namespace.clone(),
-                keys: keys.to_vec(),
-                context_count: 0,
-                timeout: ROUND_TIMEOUT,
-            };
-            let (request, sent_at) = (Request::Probe { batch, purpose: Purpose::Recheck }, read_clock());
-            let commits = match connection.call::<Response>(&request).await?.reply {
-                Reply::Probed { commits, .. } => commits,
-                Reply::Rejected(rejection) => bail!(rejection),
-                _ => bail!("the reply does not answer a probe"),
-            };
-            for (key, commit) in keys.iter().zip(commits) {
-                if let Some(remaining_age) = commit.and_then(|commit| commit.remaining_age)
-                    && let Some(store) = node.state.get_store()
-                {
-                    store.limit_remaining_age(namespace, key, remaining_age, sent_at);
-                }
-            }
+            probe_ages(node, peer, &mut connection, namespace, keys).await?;
         }
     }
     Ok(connection)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_time(milliseconds: u64) -> Timestamp {
+        Timestamp::from_origin(Duration::from_millis(milliseconds))
+    }
+
+    #[test]
+    fn key_that_is_reserved_during_a_round_waits_for_one_answer_timeout_in_total() {
+        let mut peer = Responsiveness { previous_round_at: get_time(0), is_responsive: true };
+        assert_eq!(peer.begin_round(get_time(1000), get_time(1000)), get_time(1250));
+        assert!(peer.finish_round(get_time(1200)));
+        assert_eq!(peer.begin_round(get_time(1010), get_time(1200)), get_time(1260));
+    }
+
+    #[test]
+    fn commits_wait_for_a_late_peer_again_once_two_of_its_rounds_fit_into_the_timeout() {
+        let mut peer = Responsiveness { previous_round_at: get_time(0), is_responsive: false };
+        assert!(!peer.finish_round(get_time(200)));
+        peer.begin_round(get_time(0), get_time(200));
+        assert!(peer.finish_round(get_time(320)));
+    }
+
+    #[test]
+    fn new_peer_has_the_whole_timeout_for_earlier_keys() {
+        let mut peer = Responsiveness { previous_round_at: get_time(9000), is_responsive: true };
+        assert_eq!(peer.begin_round(get_time(0), get_time(9000)), get_time(9250));
+    }
 }

@@ -32,6 +32,8 @@ pub(crate) struct LogPosition(u64);
 /// The next keys that one peer is asked about.
 pub(crate) struct Round {
     pub(crate) keys: HashMap<Namespace, Vec<BlockKey>>,
+    /// When the first of the keys was reserved.
+    pub(crate) first_reserved_at: Timestamp,
     end: LogPosition,
 }
 
@@ -141,14 +143,14 @@ impl AgeInquiries {
         let start = log.start;
         let peer = log.peers.get_mut(&peer)?;
         peer.cursor = peer.cursor.max(start);
-        let mut round = Round { keys: HashMap::new(), end: peer.cursor };
-        for (namespace, key, _) in
-            log.entries.range((peer.cursor.0 - start.0) as usize..).take(MAX_ROUND_KEY_COUNT)
-        {
+        let first_index = (peer.cursor.0 - start.0) as usize;
+        let &(_, _, first_reserved_at) = log.entries.get(first_index)?;
+        let mut round = Round { keys: HashMap::new(), first_reserved_at, end: peer.cursor };
+        for (namespace, key, _) in log.entries.range(first_index..).take(MAX_ROUND_KEY_COUNT) {
             round.keys.entry(namespace.clone()).or_default().push(*key);
             round.end.0 += 1;
         }
-        Some(round).filter(|round| !round.keys.is_empty())
+        Some(round)
     }
 
     /// Records that the answers of `peer` for `round` are in the block store.

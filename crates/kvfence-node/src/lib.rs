@@ -8,6 +8,9 @@
 mod admin;
 mod age_inquirer;
 mod age_inquiries;
+mod age_probe;
+mod age_report_queue;
+mod age_reporter;
 pub mod arena;
 mod config;
 mod config_file;

@@ -15,6 +15,7 @@ use kvfence_net::ServerSecurity;
 use kvfence_net::clock::read_clock;
 use tokio::sync::{Notify, watch};
 
+use crate::age_report_queue::ReportQueue;
 use crate::node_state::NodeState;
 use crate::store::{MAINTENANCE_INTERVAL, Policies, StoreContext};
 use crate::watchdog::Watchdog;
@@ -34,6 +35,8 @@ pub(crate) struct Node {
     pub(crate) is_stopping: AtomicBool,
     /// The members with another name.
     pub(crate) peers: watch::Sender<Vec<Member>>,
+    /// The maintenance thread shares it.
+    pub(crate) age_reports: Arc<ReportQueue>,
     member_timeout: Duration,
     /// Weak, because the membership thread holds this node and runs until its handle is dropped.
     membership: OnceLock<Weak<Membership>>,
@@ -57,6 +60,7 @@ impl Node {
             lease_granted: Notify::new(),
             is_stopping: AtomicBool::new(false),
             peers: watch::Sender::default(),
+            age_reports: Arc::new(ReportQueue::new()),
             member_timeout,
             membership: OnceLock::new(),
         })
@@ -65,10 +69,11 @@ impl Node {
     /// Starts the thread that releases and erases memory. It ends after the node is dropped.
     pub(crate) fn start_maintenance(self: &Arc<Self>) -> std::io::Result<()> {
         let (node, arena) = (Arc::downgrade(self), self.state.store_context.arena.clone());
+        let age_reports = self.age_reports.clone();
         let run_maintenance = move || {
             while let Some(store) = node.upgrade().map(|node| node.state.get_store()) {
                 match store {
-                    Some(store) => store.run_maintenance(read_clock()),
+                    Some(store) => age_reports.add_reports(store.run_maintenance(read_clock()), None),
                     None => arena.erase_free_memory(),
                 }
                 std::thread::sleep(MAINTENANCE_INTERVAL);

@@ -21,6 +21,7 @@ use std::time::Duration;
 
 pub use drain::{Drain, DrainEnd};
 pub use exchange::Exchange;
+pub(crate) use exchange::is_unknown_request;
 use incoming::Incoming;
 pub(crate) use incoming::MAX_RUNNING_PULLS;
 use kvfence_core::membership::{PurgePosition, PurgeScope};

@@ -4,6 +4,7 @@
 //! is written and read outside the store's lock, and memory is released outside it.
 
 mod age;
+mod age_report;
 mod block;
 mod block_store;
 mod claims;
@@ -21,6 +22,7 @@ mod reservation_table;
 #[cfg(test)]
 mod tests;
 
+pub use age_report::AgeReport;
 pub use block::{BlockHandle, CommittedBlock};
 pub use block_store::BlockStore;
 pub use context::{StoreContext, StoreCounters};

@@ -1,6 +1,8 @@
 //! The messages with which a node takes over blocks from another. The receiver sends all requests but the
 //! announcement, so it controls its own ingress and checks the sender's lease as a client does.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, CommitId};
@@ -21,6 +23,9 @@ pub enum MoveRequest {
     List { sender: Epoch, receiver: Epoch, receipt: Option<Receipt> },
     /// Answered like `Request::Get`. It is no use of the blocks, and waits for the gets of all clients.
     Get(Batch),
+    /// Makes the receiver's copies of at most [`MAX_REQUEST_BLOCKS`](crate::limits::MAX_REQUEST_BLOCKS) keys at
+    /// least as old as the given ages. Answered by `Reply::Pong`, also by a fenced node.
+    ReportAges { namespace: Namespace, blocks: Vec<(BlockKey, Duration)> },
 }
 
 /// Blocks that the receiver may get.

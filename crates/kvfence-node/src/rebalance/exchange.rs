@@ -7,17 +7,24 @@ use kvfence_core::frame::FrameError;
 use kvfence_core::lease::Lease;
 use kvfence_core::message::moves::{MoveRequest, Receipt};
 use kvfence_core::message::{Rejection, Reply, Request};
-use kvfence_core::ring::{Member, Ring};
+use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
 use super::Rebalancer;
 use super::fetch::{Fetch, GET_TIMEOUT};
 use super::outcome::Outcome;
+use crate::store::AgeReport;
 
 /// The time for the connection, and for each reply without payload.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this time, a pull lets the next sender have its turn at the end of an offer.
 const PULL_DURATION: Duration = Duration::from_millis(500);
+
+/// Whether `rejection` comes from a release that lacks the request. Only an intact frame can have a malformed message.
+pub(crate) fn is_unknown_request(rejection: &Rejection) -> bool {
+    let prefix = FrameError::Malformed(String::new()).to_string();
+    matches!(rejection, Rejection::Invalid(cause) if cause.starts_with(&prefix))
+}
 
 enum State {
     /// The request is not sent yet.
@@ -38,6 +45,8 @@ pub struct Exchange {
     state: State,
     started_at: Timestamp,
     deadline: Timestamp,
+    /// The ages of all offered blocks.
+    age_reports: Vec<AgeReport>,
 }
 
 impl Exchange {
@@ -64,7 +73,15 @@ impl Exchange {
 
     fn new(rebalancer: Arc<Rebalancer>, peer: Member, request: MoveRequest, now: Timestamp) -> Self {
         let (is_pull, state) = (matches!(request, MoveRequest::List { .. }), State::Starting(request));
-        Self { rebalancer, peer, is_pull, state, started_at: now, deadline: now + REPLY_TIMEOUT }
+        Self {
+            rebalancer,
+            peer,
+            is_pull,
+            state,
+            started_at: now,
+            deadline: now + REPLY_TIMEOUT,
+            age_reports: Vec::new(),
+        }
     }
 
     /// The other node's address.
@@ -113,10 +130,13 @@ impl Exchange {
     /// Handles the message of a frame. Request id 0 marks one that answers no request.
     pub fn handle_reply(&mut self, request_id: u64, reply: Reply) {
         let outcome = match (&mut self.state, reply) {
-            // The other node closes the connection. Only an intact frame can have a malformed message.
-            (_, Reply::Rejected(Rejection::Invalid(cause))) if request_id == 0 => {
-                let is_unknown_request = cause.starts_with(&FrameError::Malformed(String::new()).to_string());
-                if is_unknown_request { Outcome::Unsupported } else { Outcome::Failed }
+            // The other node closes the connection.
+            (_, Reply::Rejected(rejection @ Rejection::Invalid(_))) if request_id == 0 => {
+                if is_unknown_request(&rejection) {
+                    Outcome::Unsupported
+                } else {
+                    Outcome::Failed
+                }
             }
             _ if request_id == 0 => return,
             (_, Reply::Rejected(Rejection::Expired)) => Outcome::Postponed,
@@ -127,6 +147,13 @@ impl Exchange {
             (State::Waiting(_), Reply::Pong { .. }) if !self.is_pull => Outcome::Complete,
             (&mut State::Waiting(listed_at), Reply::Offer(Some(offer))) if self.is_pull => {
                 self.rebalancer.incoming.lock().record_offer(self.peer.epoch, offer.pending_count);
+                for blocks in offer.blocks.chunk_by(|first, second| first.namespace == second.namespace) {
+                    self.age_reports.push(AgeReport {
+                        namespace: blocks[0].namespace.clone(),
+                        blocks: blocks.iter().map(|block| (block.key, block.metadata.age)).collect(),
+                        measured_at: listed_at,
+                    });
+                }
                 if !offer.blocks.is_empty() {
                     self.state = State::Fetching(Fetch::new(self.peer.epoch, offer, listed_at));
                     return;
@@ -157,6 +184,11 @@ impl Exchange {
         {
             self.state = State::Finished(outcome);
         }
+    }
+
+    /// Returns the other node's epoch, and the ages of the blocks that it has offered.
+    pub(crate) fn take_age_reports(&mut self) -> (Epoch, Vec<AgeReport>) {
+        (self.peer.epoch, std::mem::take(&mut self.age_reports))
     }
 
     /// Ends the exchange, and aborts its reservations. Call [`Rebalancer::poll`] afterwards.

@@ -124,6 +124,9 @@ async fn run_exchange(mut exchange: Exchange, node: Arc<Node>) {
         tracing::debug!(address = %exchange.address(), error = format!("{error:#}"), "a move failed");
     }
     erase_scratch_buffer();
+    let (sender, mut reports) = exchange.take_age_reports();
+    reports.retain(|report| node.state.store_context.get_max_age(&report.namespace.tenant).is_some());
+    node.age_reports.add_reports(reports, Some(sender));
     exchange.finish(read_clock());
     node.state.moves_changed.notify_one();
 }

@@ -1,4 +1,4 @@
-//! Answers the requests with which another node takes over blocks.
+//! Answers the requests with which another node takes over blocks or reports their ages.
 
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use kvfence_core::time::Timestamp;
 
 use super::NodeSession;
 use super::reads::{GetRequest, admit_get};
+use crate::store::AgeReport;
 
 impl NodeSession {
     pub(super) fn handle_move_request(
@@ -34,6 +35,11 @@ impl NodeSession {
             }
             MoveRequest::List { sender, receiver, receipt } => {
                 Ok(Reply::Offer(get_rebalancer(sender)?.create_offer(receiver, receipt, now)))
+            }
+            MoveRequest::ReportAges { namespace, blocks } => {
+                let report = AgeReport { namespace, blocks, measured_at: now };
+                node.get_store().inspect(|store| store.raise_ages(&report));
+                Ok(Reply::Pong { grant: node.get_grant(now) })
             }
             MoveRequest::Get(mut batch) => {
                 let (block_bytes, max_wait) =

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use kvfence_core::eviction::{BlockId, HitDensityPolicy, PutContext, UseHistory, UseKind};
 use kvfence_core::identity::Namespace;
@@ -127,6 +128,7 @@ impl Index {
                 namespace.clone(),
                 context.compute_version_id(namespace),
                 tenant.sent_bytes.clone(),
+                context.get_max_age(&namespace.tenant),
             )
         });
         blocks.reservation_count += 1;
@@ -255,6 +257,26 @@ impl Index {
     /// Returns the oldest block of a partition.
     pub(super) fn find_oldest(&self, partition_id: PartitionId) -> Option<BlockId> {
         self.partitions.get(&partition_id)?.by_age.first().map(|&(_, id)| id)
+    }
+
+    /// Returns the blocks of a partition that follow `cursor`, oldest first.
+    pub(super) fn list_by_age(
+        &self,
+        partition_id: PartitionId,
+        cursor: Option<(AgeOrigin, BlockId)>,
+    ) -> impl Iterator<Item = (AgeOrigin, BlockId)> {
+        let range = (cursor.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        self.partitions
+            .get(&partition_id)
+            .into_iter()
+            .flat_map(move |blocks| blocks.by_age.range(range))
+            .copied()
+    }
+
+    /// Records the maximum age of a partition's tenant, and returns whether it has changed.
+    pub(super) fn update_max_age(&mut self, partition_id: PartitionId, max_age: Option<Duration>) -> bool {
+        let blocks = self.partitions.get_mut(&partition_id);
+        blocks.is_some_and(|blocks| std::mem::replace(&mut blocks.max_age, max_age) != max_age)
     }
 
     /// Returns the partition with the lowest id above `partition_id`.

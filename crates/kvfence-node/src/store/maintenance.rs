@@ -5,6 +5,7 @@ use std::time::Duration;
 use kvfence_core::time::Timestamp;
 use parking_lot::MutexGuard;
 
+use super::age_report::AgeReport;
 use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK};
 use super::claims::abort_put;
 use super::index::Index;
@@ -15,18 +16,26 @@ pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 
 impl BlockStore {
     /// Releases purged and expired blocks and purged reservations, applies changed quotas, and erases
-    /// free memory and the unwritten memory of slow puts.
-    pub fn run_maintenance(&self, now: Timestamp) {
+    /// free memory and the unwritten memory of slow puts. Returns the ages of the tenants whose maximum age has
+    /// changed, because their copies on other nodes may not have inherited them.
+    pub fn run_maintenance(&self, now: Timestamp) -> Vec<AgeReport> {
         self.release_purged();
-        let mut last_id = 0;
+        let (mut last_id, mut reports) = (0, Vec::new());
         while let Some(partition) = { self.state.lock().index.find_next_partition(last_id) } {
             last_id = partition.id;
-            self.release_expired(&partition, now);
+            let max_age = self.context.get_max_age(&partition.namespace.tenant);
+            let has_changed = self.state.lock().index.update_max_age(partition.id, max_age);
+            if let Some(max_age) = max_age.filter(|_| !partition.is_purged()) {
+                // The report precedes the release, because an expired block may have a younger copy.
+                reports.extend(has_changed.then(|| self.list_ages(&partition, now)));
+                self.release_expired(&partition, max_age, now);
+            }
             self.apply_quota(&partition);
         }
         let slots = self.state.lock().claims.list_slots(MAINTENANCE_INTERVAL, now);
         slots.iter().filter_map(|slot| slot.upgrade()).for_each(|slot| slot.erase_stale_bytes());
         self.context.arena.erase_free_memory();
+        reports
     }
 
     /// Ends the epoch: removes and erases all blocks, and refuses every later reservation and commit.
@@ -51,8 +60,7 @@ impl BlockStore {
         self.run_in_batches(Index::remove_purged);
     }
 
-    fn release_expired(&self, partition: &Partition, now: Timestamp) {
-        let Some(max_age) = self.context.get_max_age(&partition.namespace.tenant) else { return };
+    fn release_expired(&self, partition: &Partition, max_age: Duration, now: Timestamp) {
         let block_count = self.run_in_batches(|index| {
             let id = index.find_oldest(partition.id).filter(|_| !partition.is_purged())?;
             index.get(id)?.is_expired(Some(max_age), now).then(|| index.remove(id))

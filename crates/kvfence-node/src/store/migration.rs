@@ -18,7 +18,7 @@ use super::put::NotReserved;
 use super::reservation::{BlockSource, Reservation};
 
 /// The most blocks listed in one hold of the lock.
-const MAX_LISTED_PER_LOCK: usize = 512;
+pub(super) const MAX_LISTED_PER_LOCK: usize = 512;
 const MAX_RECENT_COMMIT_COUNT: usize = 1 << 14;
 
 impl State {

@@ -8,7 +8,11 @@ use kvfence_client::{ClientConfig, Identity};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::{Batch, CommitOutcome, Purpose, Reply, Request, ReserveOutcome, Response};
+use kvfence_core::message::{
+    Batch, Commit, CommitOutcome, Purpose, Reply, Request, ReserveOutcome, Response,
+};
+use kvfence_core::placement::Placement;
+use kvfence_local::LocalCluster;
 use kvfence_net::{ClientSecurity, Connection, connect};
 use tokio::runtime::Runtime;
 
@@ -93,9 +97,27 @@ impl NodeConnection {
         Batch { epoch: grant.epoch, namespace, keys: vec![key], context_count: 0, timeout: TIMEOUT }
     }
 
+    /// Returns keys that this node owns, so that it moves none of them while the ring is stable.
+    fn list_owned_keys<const N: usize>(&mut self) -> [BlockKey; N] {
+        let Reply::Ring { ring, grant: Some(grant) } = self.call(Request::GetRing) else {
+            panic!("no lease")
+        };
+        let placement = Placement::new(&ring);
+        let mut keys = (0..=u8::MAX).map(|value| BlockKey([value; 32])).filter(|key| {
+            ring.members[placement.find_owner(key.to_short_hash()).unwrap()].epoch == grant.epoch
+        });
+        std::array::from_fn(|_| keys.next().unwrap())
+    }
+
     fn put_block(&mut self, key: BlockKey) {
-        let batch = self.create_batch(key);
-        let reply = self.call(Request::Reserve { batch, first_position: None, store_id: 0 });
+        self.put_block_after(None, key);
+    }
+
+    /// With a `parent`, that key determines the block's owner.
+    fn put_block_after(&mut self, parent: Option<BlockKey>, key: BlockKey) {
+        let (keys, context_count) = (parent.into_iter().chain([key]).collect(), parent.is_some().into());
+        let batch = Batch { keys, context_count, ..self.create_batch(key) };
+        let reply = self.call(Request::ReserveUnsplit { batch, first_position: None, store_id: 0 });
         let Reply::Reserved { outcomes, .. } = reply else { panic!("{reply:?}") };
         let [ReserveOutcome::Granted(reservation)] = outcomes[..] else { panic!("{outcomes:?}") };
         self.1.sender.queue(0, &Request::Data { reservation }, 1);
@@ -107,9 +129,18 @@ impl NodeConnection {
     /// Returns the time until which a client that asks now may use the block.
     fn fetch_expiry_time(&mut self, key: BlockKey) -> Instant {
         let (batch, sent_at) = (self.create_batch(key), Instant::now());
+        sent_at + self.fetch_commit(batch).unwrap().remaining_age.unwrap()
+    }
+
+    fn fetch_commit(&mut self, batch: Batch) -> Option<Commit> {
         let reply = self.call(Request::Probe { batch, purpose: Purpose::Recheck });
         let Reply::Probed { commits, .. } = reply else { panic!("{reply:?}") };
-        sent_at + commits[0].unwrap().remaining_age.unwrap()
+        commits[0]
+    }
+
+    fn has_block(&mut self, key: BlockKey) -> bool {
+        let batch = self.create_batch(key);
+        self.fetch_commit(batch).is_some()
     }
 }
 
@@ -132,4 +163,60 @@ fn a_duplicate_put_on_another_node_inherits_the_age_also_from_a_node_that_was_pa
     joined.put_block(late_key);
     cluster.resume_node(0).unwrap();
     wait_until("the late answer applies", || joined.fetch_expiry_time(late_key) < expiry_time);
+}
+
+fn add_node_with_flags(cluster: &mut LocalCluster, flags: &str) -> NodeConnection {
+    let index = cluster.nodes.len();
+    let mut spec = cluster.create_node_spec(index).unwrap();
+    // A paused node stays in the ring, and no node loses its lease on a busy machine.
+    spec.arguments.extend(flags.split_whitespace().chain(["--member-timeout=600s"]).map(str::to_owned));
+    cluster.add_nodes(vec![spec]).unwrap();
+    cluster.wait_for_complete_rings().unwrap();
+    NodeConnection::open(&cluster.nodes[index].address)
+}
+
+#[test]
+fn a_maximum_age_that_is_set_later_counts_from_the_first_copy_even_if_that_expires_at_once() {
+    let (mut cluster, directory) = (start_cluster(0), tempfile::tempdir().unwrap());
+    let path = write_file(directory.path(), "node.toml", "# No limit.\n");
+    let mut first = add_node_with_flags(&mut cluster, &format!("--config {path}"));
+    let second_path = write_file(directory.path(), "second.toml", "# No limit.\n");
+    let mut second = add_node_with_flags(&mut cluster, &format!("--config {second_path}"));
+    let set_limit = |path: &str, limit: &str| {
+        let text = format!("default_tenant_max_age = '{limit}'\n");
+        std::fs::rename(write_file(directory.path(), "new.toml", &text), path).unwrap();
+    };
+    let ([parent], [key, new_key]) = (first.list_owned_keys(), second.list_owned_keys());
+    first.put_block_after(Some(parent), key);
+    std::thread::sleep(Duration::from_secs(1));
+    [new_key, key].into_iter().for_each(|key| second.put_block(key));
+
+    set_limit(&path, "1s");
+    wait_until("the first copy has expired", || !first.has_block(key));
+    set_limit(&second_path, "1h");
+    wait_until("the second node has its limit", || {
+        let batch = second.create_batch(key);
+        second.fetch_commit(batch).unwrap().remaining_age.is_some()
+    });
+    wait_until("the duplicate is older than a block that was stored before it", || {
+        second.fetch_expiry_time(key) + Duration::from_millis(500) < second.fetch_expiry_time(new_key)
+    });
+}
+
+#[test]
+fn a_duplicate_that_moves_before_a_paused_node_answers_inherits_the_age() {
+    let mut cluster = start_cluster(0);
+    let [mut first, mut substitute, mut receiver] =
+        [(); 3].map(|()| add_node_with_flags(&mut cluster, "--tenant-max-age acme=1h"));
+    let ([parent], [key]) = (first.list_owned_keys(), receiver.list_owned_keys());
+    first.put_block_after(Some(parent), key);
+    let expiry_time = first.fetch_expiry_time(key);
+    std::thread::sleep(Duration::from_secs(1));
+
+    cluster.pause_node(0).unwrap();
+    substitute.put_block(key);
+    cluster.nodes[1].process.request_termination().unwrap();
+    wait_until("the duplicate has moved", || receiver.has_block(key));
+    cluster.resume_node(0).unwrap();
+    wait_until("the late answer applies", || receiver.fetch_expiry_time(key) < expiry_time);
 }

@@ -1,0 +1,118 @@
+//! Reconciles the ages of committed blocks with the other members, after a move or a change of a maximum age.
+//!
+//! This node reports its ages, because its copy may be the older one and may expire before anyone asks about it.
+//! It also probes for the keys, because its copy may be the younger one. No commit waits for either.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use kvfence_core::identity::Namespace;
+use kvfence_core::keys::BlockKey;
+use kvfence_core::limits::MAX_REQUEST_BLOCKS;
+use kvfence_core::message::moves::MoveRequest;
+use kvfence_core::message::{Reply, Request, Response};
+use kvfence_core::ring::Member;
+use kvfence_core::time::Timestamp;
+use kvfence_net::Connection;
+use kvfence_net::clock::read_clock;
+use tokio::sync::broadcast::error::RecvError;
+use tokio::time::{sleep, timeout};
+
+use crate::age_probe::{ANSWER_TIMEOUT, ROUND_TIMEOUT, probe_ages};
+use crate::age_report_queue::ReportBatch;
+use crate::node::Node;
+use crate::rebalance::is_unknown_request;
+use crate::store::AgeReport;
+
+/// The connection to a peer is closed after this time without a report.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Sends `peer` all reports that are queued after this call, until the future is dropped.
+pub(crate) fn report_ages(node: Arc<Node>, peer: Member) -> impl Future<Output = Infallible> {
+    let mut batches = node.age_reports.subscribe();
+    let mut reporter = Reporter { node, peer, connection: None, is_earlier_release: false };
+    async move {
+        loop {
+            match timeout(IDLE_TIMEOUT, batches.recv()).await {
+                Ok(Ok(batch)) if batch.source == Some(reporter.peer.epoch) => {}
+                Ok(Ok(batch)) => reporter.send_batch(&batch).await,
+                Ok(Err(RecvError::Lagged(batch_count))) => {
+                    tracing::warn!(node = ?reporter.peer.name, batch_count, "a member missed age reports");
+                }
+                Ok(Err(RecvError::Closed)) => unreachable!("the node holds the sender"),
+                Err(_) => reporter.connection = None,
+            }
+        }
+    }
+}
+
+struct Reporter {
+    node: Arc<Node>,
+    peer: Member,
+    connection: Option<Connection>,
+    /// Whether the peer closes the connection on a report. It still answers probes.
+    is_earlier_release: bool,
+}
+
+impl Reporter {
+    async fn send_batch(&mut self, batch: &ReportBatch) {
+        for AgeReport { namespace, blocks, measured_at } in &batch.reports {
+            for blocks in blocks.chunks(MAX_REQUEST_BLOCKS) {
+                while let Err(error) =
+                    timeout(ROUND_TIMEOUT, self.exchange_ages(namespace, blocks, *measured_at))
+                        .await
+                        .context("the exchange timed out")
+                        .flatten()
+                {
+                    tracing::debug!(node = ?self.peer.name, %error, "an age report failed");
+                    sleep(ANSWER_TIMEOUT).await;
+                }
+            }
+        }
+    }
+
+    async fn exchange_ages(
+        &mut self,
+        namespace: &Namespace,
+        blocks: &[(BlockKey, Duration)],
+        measured_at: Timestamp,
+    ) -> anyhow::Result<()> {
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => self.node.get_membership()?.connect_peer(&self.peer.address).await?,
+        };
+        if !self.is_earlier_release {
+            // The peer counts from the arrival. A report that takes longer than `ROUND_TIMEOUT` is repeated.
+            let added_age = read_clock().duration_since(measured_at) + ROUND_TIMEOUT;
+            let blocks = blocks.iter().map(|&(key, age)| (key, age.saturating_add(added_age))).collect();
+            self.send_report(
+                &mut connection,
+                MoveRequest::ReportAges { namespace: namespace.clone(), blocks },
+            )
+            .await?;
+        }
+        let keys = blocks.iter().map(|&(key, _)| key).collect::<Vec<_>>();
+        probe_ages(&self.node, &self.peer, &mut connection, namespace, &keys).await?;
+        self.connection = Some(connection);
+        Ok(())
+    }
+
+    async fn send_report(&mut self, connection: &mut Connection, report: MoveRequest) -> anyhow::Result<()> {
+        let request_id = connection.sender.allocate_request_id();
+        connection.sender.queue(request_id, &Request::Move(report), 0);
+        connection.sender.flush().await?;
+        // `Connection::call` would skip the rejection of an unknown request, which has request id 0.
+        loop {
+            match connection.receiver.receive::<Response>().await?.message.reply {
+                Reply::Pong { .. } => return Ok(()),
+                Reply::Rejected(rejection) => {
+                    self.is_earlier_release = is_unknown_request(&rejection);
+                    bail!(rejection)
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The ages that nodes report to each other, so that all copies of a key have the age of the oldest.
+
+use std::time::Duration;
+
+use kvfence_core::identity::Namespace;
+use kvfence_core::keys::BlockKey;
+use kvfence_core::time::Timestamp;
+use parking_lot::MutexGuard;
+
+use super::age::AgeOrigin;
+use super::block_store::BlockStore;
+use super::migration::MAX_LISTED_PER_LOCK;
+use super::partition::Partition;
+
+/// Blocks of one namespace that may have a copy with another age on any member.
+#[derive(Debug, PartialEq, Eq)]
+pub struct AgeReport {
+    /// The namespace of all `blocks`.
+    pub namespace: Namespace,
+    /// Each key with its age at `measured_at`.
+    pub blocks: Vec<(BlockKey, Duration)>,
+    /// A time on this node's clock.
+    pub measured_at: Timestamp,
+}
+
+impl BlockStore {
+    /// Makes each block of `report` that is present or being written at least as old as `report` says.
+    pub fn raise_ages(&self, report: &AgeReport) {
+        let create_name = self.prepare_names(&report.namespace);
+        for (key, age) in &report.blocks {
+            self.state.lock().raise_age(&create_name(key), AgeOrigin::new(*age, report.measured_at));
+        }
+    }
+
+    /// Returns the ages of all blocks of `partition`, including the expired ones.
+    pub(super) fn list_ages(&self, partition: &Partition, now: Timestamp) -> AgeReport {
+        let (mut blocks, mut cursor) = (Vec::new(), None);
+        loop {
+            let (state, previous_count) = (self.state.lock(), blocks.len());
+            for (origin, id) in state.index.list_by_age(partition.id, cursor).take(MAX_LISTED_PER_LOCK) {
+                blocks.extend(state.index.get(id).map(|block| (block.key, origin.compute_age(now))));
+                cursor = Some((origin, id));
+            }
+            MutexGuard::unlock_fair(state);
+            if blocks.len() < previous_count + MAX_LISTED_PER_LOCK {
+                return AgeReport { namespace: partition.namespace.clone(), blocks, measured_at: now };
+            }
+        }
+    }
+}

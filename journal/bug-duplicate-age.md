@@ -1,0 +1,36 @@
+# A duplicate outlived the maximum age
+
+Found by three independent testers (models), in four scripts. Blocks that were stored twice were hits up to 6 s after their maximum age, when the scripts stopped looking.
+
+## Cause
+
+Only a reservation for a tenant with a maximum age asked the other nodes about their copies, and only that node used the answers.
+
+- The duplicate moved on before a paused node answered.
+- The tenant got its maximum age after both puts.
+- The node with the first copy refused the question at its connection limit. [That fix](bug-abandoned-moves.md) covers it.
+
+## Fix
+
+A node exchanges ages with all other members after each pull of a tenant with a maximum age, and for all of a tenant's blocks when its maximum age changes
+(`age_reporter.rs`). It probes, as for a put, and it sends its own ages in the new `ReportAges`. A probe alone is not enough: the first copy can expire at the moment
+when the limit is set, and a node that has yet to read the limit answers without an age. The maintenance therefore lists the ages before it releases a block, and a node
+applies a report whether or not it has the limit. A report is repeated until the peer confirms it or leaves the ring.
+
+| Other option | Verdict |
+|---|---|
+| Ask on every put of every tenant | Connects all pairs of nodes in clusters that never set a limit |
+| Drop a tenant's blocks when it gets a limit | Loses confirmed blocks that the limit does not cover |
+
+## Test
+
+`a_maximum_age_that_is_set_later_counts_from_the_first_copy_even_if_that_expires_at_once` and `a_duplicate_that_moves_before_a_paused_node_answers_inherits_the_age`
+in `tests/cli/max_age.rs`.
+
+## Cost and limits
+
+By calculation, each such block sends about 75 bytes to each other member, and takes 48 bytes of memory until the slowest has it. A reported age includes 2 s for its
+transit, so a duplicate can expire that much earlier. A node of the previous release closes one connection from each new node, and gets no reports.
+
+A new limit covers duplicates once the reports have arrived, and not if the first copy was evicted before. By reading, a duplicate that is in transit between two nodes
+at that moment keeps its age if the first copy has expired by the end of that pull.
