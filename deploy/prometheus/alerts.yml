@@ -49,8 +49,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot be reached at its advertised address."
 
+      # Nodes are scraped at different times, so their samples differ for as long as the ring keeps changing.
       - alert: KvfenceRingDisagreement
-        expr: max by (job) (kvfence_ring_revision) != min by (job) (kvfence_ring_revision and kvfence_serving == 1)
+        expr: min by (job) (kvfence_ring_revision and kvfence_serving == 1) < max by (job) (kvfence_ring_revision offset 2m)
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -64,6 +64,24 @@ tests:
           - exp_labels: {severity: warning, job: kvfence}
             exp_annotations: {summary: Serving nodes have different rings.}
 
+  - name: KvfenceRingDisagreement in a rolling restart
+    interval: 15s
+    input_series:
+      # The samples of b are one scrape interval older. c stops following the ring after 10 minutes.
+      - {series: 'kvfence_ring_revision{job="kvfence", instance="a"}', values: 10+3x80}
+      - {series: 'kvfence_ring_revision{job="kvfence", instance="b"}', values: 7+3x80}
+      - {series: 'kvfence_ring_revision{job="kvfence", instance="c"}', values: 10+3x40 130x39}
+      - {series: 'kvfence_serving{job="kvfence", instance="a"}', values: 1x80}
+      - {series: 'kvfence_serving{job="kvfence", instance="b"}', values: 1x80}
+      - {series: 'kvfence_serving{job="kvfence", instance="c"}', values: 1x80}
+    alert_rule_test:
+      - {alertname: KvfenceRingDisagreement, eval_time: 10m, exp_alerts: []}
+      - alertname: KvfenceRingDisagreement
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence}
+            exp_annotations: {summary: Serving nodes have different rings.}
+
   - name: KvfenceEpochChurn
     interval: 1m
     input_series:
