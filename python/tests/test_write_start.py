@@ -1,8 +1,11 @@
 """A purge and a maximum age count from the start of a write."""
 
+import copy
+import pickle
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from support import LONG_TIMEOUT, create_prompt
@@ -42,9 +45,17 @@ def test_purge_covers_a_later_store_of_earlier_state(cluster, client, identity, 
     keys, state = create_prompt(identity, 2)
     earlier_keys = keys.with_state_time(time.monotonic())
     purge_tenant(cluster, tenant)
-    for each in (earlier_keys, earlier_keys[:2], earlier_keys.with_state_time(time.monotonic())):
+    copies = copy.copy(earlier_keys), copy.deepcopy(earlier_keys), pickle.loads(pickle.dumps(earlier_keys))
+    for each in (earlier_keys, earlier_keys[:2], earlier_keys.with_state_time(time.monotonic()), *copies):
         assert [block.reason for block in client.store(each, state).blocks] == ["reservation_expired"] * 2
     assert client.store(keys.with_state_time(time.monotonic()), state).statuses == ["committed"] * 2
+
+
+def test_state_time_of_another_machine_is_rejected(identity):
+    pickled_keys = pickle.dumps(create_prompt(identity, 1)[0].with_state_time(time.monotonic()))
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_bytes()
+    with pytest.raises(ValueError, match="another machine"):
+        pickle.loads(pickled_keys.replace(boot_id, boot_id[::-1]))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block's age starts at its reservation")

@@ -131,6 +131,11 @@ impl KeyChain {
         Self { state_time: Some(self.limit_to_state_time(time)), ..self.clone() }
     }
 
+    /// The time of [`Self::with_state_time`]. [`Self::to_parts`] omits it.
+    pub fn state_time(&self) -> Option<Timestamp> {
+        self.state_time
+    }
+
     /// Returns the earlier of `time` and the time of [`Self::with_state_time`].
     pub fn limit_to_state_time(&self, time: Timestamp) -> Timestamp {
         self.state_time.map_or(time, |state_time| state_time.min(time))

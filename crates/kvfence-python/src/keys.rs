@@ -1,9 +1,11 @@
 //! `Identity` and `KeyChain`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kvfence_core::identity::{self, DEFAULT_BLOCK_BYTES, DEFAULT_BLOCK_TOKENS};
 use kvfence_core::keys::{self, BlockKey, HashOrder};
+use kvfence_core::time::Timestamp;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBytes, PyMapping, PySlice, PyTuple, PyType};
@@ -136,6 +138,12 @@ fn select_order(from_first_block: bool) -> HashOrder {
     if from_first_block { HashOrder::FromFirstBlock } else { HashOrder::Unknown }
 }
 
+/// Identifies the origin of `time.monotonic()`: the boot, and the offsets of the time namespace.
+fn read_clock_id() -> PyResult<String> {
+    let offsets = std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+    Ok(std::fs::read_to_string("/proc/sys/kernel/random/boot_id")? + &offsets)
+}
+
 /// The keys of consecutive blocks. A slice keeps its position in the chain.
 #[pyclass(module = "kvfence", frozen)]
 pub(crate) struct KeyChain(pub(crate) keys::KeyChain);
@@ -154,11 +162,11 @@ impl KeyChain {
 
     /// Return these keys for state that dates from `seconds` of `time.monotonic()`. A later purge covers its stores.
     fn with_state_time(&self, seconds: f64) -> PyResult<Self> {
-        let time = std::time::Duration::try_from_secs_f64(seconds).map_err(|_| {
+        let time = Duration::try_from_secs_f64(seconds).map_err(|_| {
             create_value_error(format!("seconds is {seconds}; expected a value of time.monotonic()"))
         })?;
         // The client's clock is ahead by the machine's suspensions, which only makes the state older.
-        Ok(Self(self.0.with_state_time(kvfence_core::time::Timestamp::from_origin(time))))
+        Ok(Self(self.0.with_state_time(Timestamp::from_origin(time))))
     }
 
     /// Return the 32-byte key of each block.
@@ -190,12 +198,17 @@ impl KeyChain {
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, Bound<'py, PyTuple>)> {
         let (whole, range, order) = self.0.to_parts();
         let packed_keys = PyBytes::new(py, &whole.iter().flat_map(|key| key.0).collect::<Vec<u8>>());
-        let state =
-            (self.identity(), packed_keys, range.start, range.end, order == HashOrder::FromFirstBlock);
+        let state_time = match self.0.state_time() {
+            Some(time) => Some((time.duration_since(Timestamp::ZERO).as_secs_f64(), read_clock_id()?)),
+            None => None,
+        };
+        let from_first_block = order == HashOrder::FromFirstBlock;
+        let state = (self.identity(), packed_keys, range.start, range.end, from_first_block, state_time);
         Ok((py.get_type::<Self>().getattr("_unpickle")?, state.into_pyobject(py)?))
     }
 
     #[classmethod]
+    #[pyo3(signature = (identity, packed_keys, start, end, from_first_block, state_time = None))]
     fn _unpickle(
         _class: &Bound<'_, PyType>,
         identity: &Identity,
@@ -203,6 +216,7 @@ impl KeyChain {
         start: usize,
         end: usize,
         from_first_block: bool,
+        state_time: Option<(f64, String)>,
     ) -> PyResult<Self> {
         let (keys, remainder) = packed_keys.as_chunks();
         if !remainder.is_empty() || keys.get(start..end).is_none() {
@@ -210,6 +224,14 @@ impl KeyChain {
         }
         let whole = keys.iter().copied().map(BlockKey).collect();
         let chain = keys::KeyChain::from_parts(identity.0.clone(), whole, select_order(from_first_block));
-        Ok(Self(chain.slice(start..end)))
+        let chain = Self(chain.slice(start..end));
+        match state_time {
+            None => Ok(chain),
+            Some((seconds, clock_id)) if clock_id == read_clock_id()? => chain.with_state_time(seconds),
+            Some(_) => Err(create_value_error(
+                "the pickled KeyChain has a state time of another machine's clock; \
+                 call with_state_time on the machine that stores",
+            )),
+        }
     }
 }
