@@ -58,13 +58,15 @@ def test_state_time_of_another_machine_is_rejected(identity):
         pickle.loads(pickled_keys.replace(boot_id, boot_id[::-1]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a block's age starts at its reservation")
-def test_age_of_a_streamed_block_starts_at_submit(client):
-    keys, state = create_prompt(kvfence.Identity("limited", "v1", "layout", block_bytes=4096), 1)
+@pytest.mark.parametrize("release_delay", [1.0, 2.1])
+def test_age_of_a_streamed_block_starts_at_submit(client, release_delay):
+    keys, state = create_prompt(kvfence.Identity("limited", str(release_delay), "layout", block_bytes=4096), 1)
     ring = kvfence.SlotRing(client, "store", bytearray(state), len(state))
     ring.submit(keys, LONG_TIMEOUT)
     [(_, slot_index, _, _)], _ = ring.receive(LONG_TIMEOUT)
-    time.sleep(2.1)
+    time.sleep(release_delay)
     ring.release([slot_index])
-    ring.receive(LONG_TIMEOUT)
+    _, [(_, outcome)] = ring.receive(LONG_TIMEOUT)
+    assert release_delay < 2 or outcome.blocks[0].reason == "reservation_expired"
+    time.sleep(2.1 - release_delay)
     assert client.lookup(keys) == 0

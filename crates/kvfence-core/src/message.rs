@@ -42,6 +42,11 @@ pub struct Batch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReservationId(pub u64);
 
+impl ReservationId {
+    /// Only a node that knows [`Request::SetWriteStart`] issues ids from this one on.
+    pub const MIN_WITH_WRITE_START: Self = Self(1 << 62);
+}
+
 /// Identifies one commit within its epoch. A key that is removed and stored again gets another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CommitId(pub u64);
@@ -153,6 +158,9 @@ pub enum Request {
     ReserveUnsplit { batch: Batch, first_position: Option<u32>, store_id: u64 },
     /// A [`Request::Purge`] that takes effect once, however many nodes get it with the same random `call_id`.
     PurgeOnce { tenant: Arc<str>, model_version: Option<Arc<str>>, call_id: u64 },
+    /// Says that the write began at most `age` before the reservation. With `ring_version`, the node releases the
+    /// reservation if a purge of its namespace may be later than that version. No answer.
+    SetWriteStart { reservation: ReservationId, age: Duration, ring_version: Option<RingVersion> },
 }
 
 /// A message from a node.
@@ -192,7 +200,7 @@ pub enum Reply {
     /// context. The next key belongs on its own owner, which decides about the later ones.
     ///
     /// A call that is older than `time_since_purge` may have begun before the node's last purge of the batch's
-    /// namespace, and must not commit these reservations.
+    /// namespace, and must not commit these reservations without a [`Request::SetWriteStart`] that has a ring version.
     Reserved {
         grant: LeaseGrant,
         accepted_count: u32,

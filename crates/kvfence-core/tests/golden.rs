@@ -75,6 +75,14 @@ fn values_match_the_golden_vectors() {
             "purge once",
             format_frame(&Request::PurgeOnce { tenant: "acme".into(), model_version: None, call_id: 7 }),
         ),
+        (
+            "set write start",
+            format_frame(&Request::SetWriteStart {
+                reservation: ReservationId::MIN_WITH_WRITE_START,
+                age: wait,
+                ring_version: Some(Default::default()),
+            }),
+        ),
         ("get link rate", format_frame(&Request::GetLinkRate)),
         ("link rate", format_reply(Reply::LinkRate { bytes_per_second: Some(1 << 33) })),
         ("commit", format_frame(&Request::Commit { reservation: ReservationId(300), checksum })),

@@ -16,6 +16,8 @@ pub trait NodeHooks: Send + Sync {
     fn end_epoch(&self);
     /// Makes the matching blocks and reservations unusable, and returns the number of those blocks.
     fn apply_purge(&self, position: PurgePosition, scope: &PurgeScope) -> u64;
+    /// Records that no purge so far, applied or from before the epoch, has a later store revision than `revision`.
+    fn set_purge_revision(&self, _revision: u64) {}
     /// Replaces the lease.
     fn set_lease(&self, lease: Option<Lease>);
     /// Replaces the ring.

@@ -140,6 +140,10 @@ impl NodeHooks for Node {
         block_count
     }
 
+    fn set_purge_revision(&self, revision: u64) {
+        self.state.set_purge_revision(revision);
+    }
+
     fn set_lease(&self, lease: Option<Lease>) {
         self.state.set_lease(lease);
         if lease.is_some() {

@@ -167,6 +167,11 @@ impl NodeState {
         block_count as u64
     }
 
+    /// Records that no purge so far, applied or from before the epoch, has a later store revision than `revision`.
+    pub fn set_purge_revision(&self, revision: u64) {
+        self.store_context.set_purge_revision(revision);
+    }
+
     /// Replaces the lease.
     pub fn set_lease(&self, lease: Option<Lease>) {
         self.registration.write().lease = lease;

@@ -100,6 +100,10 @@ impl NodeSession {
                 self.puts.abort(node, reservation);
                 Ok(None)
             }
+            Request::SetWriteStart { reservation, age, ring_version } => {
+                self.puts.set_write_start(reservation, age, ring_version);
+                Ok(None)
+            }
             Request::Cancel { request_id } => {
                 self.transfers.cancel(node, request_id, now);
                 Ok(None)

@@ -12,6 +12,7 @@ use kvfence_core::membership::records::{
 use kvfence_core::membership::store::{MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, Write};
 use kvfence_core::membership::{PeerReply, Statistics};
 use kvfence_core::ring::{Epoch, Generation, Ring};
+use kvfence_core::time::Timestamp;
 use kvfence_node::arena::Arena;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -132,6 +133,12 @@ impl World {
             self.run_for(Duration::from_micros(100));
         }
         self.get_records(group_index)[record_index]
+    }
+
+    /// Returns the time on the clock of the client that [`Self::run_call`] uses.
+    pub fn read_client_clock(&self, group_index: usize) -> Timestamp {
+        let client = self.clients.iter().find(|client| client.group_index == group_index);
+        self.context.network.read_clock(client.expect("the group has a client").host)
     }
 
     /// Returns the ended calls of a group.

@@ -26,6 +26,7 @@ use super::pool::ConnectionPool;
 use super::reports::PrefixReports;
 use super::request::Pending;
 use super::restore::{Restore, RestoreOptions};
+use super::ring_history::RingHistory;
 use super::router::Router;
 use super::store::find_upload_room;
 use crate::outcome::{Reason, Status};
@@ -49,6 +50,7 @@ pub struct State {
     random: SmallRng,
     is_closed: bool,
     discovery: Discovery,
+    ring_history: RingHistory,
     pool: ConnectionPool,
     router: Router,
     reports: PrefixReports,
@@ -73,6 +75,7 @@ impl State {
             now,
             is_closed: false,
             discovery: Discovery::new(settings.seed_count, random.random(), now),
+            ring_history: RingHistory::default(),
             pool: ConnectionPool::new(settings.clone(), random.random()),
             router: Router::new(&settings),
             reports: PrefixReports::default(),
@@ -173,6 +176,7 @@ impl State {
             if let Err((reason, _)) = answer {
                 state.notify(Notice::ConnectionFailed(reason));
             }
+            answer.iter().for_each(|offer| state.ring_history.record_offer(offer, now));
             let answer = answer.map_err(|(reason, text)| (reason, Some(text)));
             state.discovery.handle_answer(attempt_id, answer, true, now);
         });

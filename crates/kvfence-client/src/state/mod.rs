@@ -10,6 +10,7 @@
 //! |---|---|
 //! | `ConnectionPool` | Which connection carries a request, when it is silent, and when it is replaced |
 //! | `Discovery` | Which ring is current |
+//! | `RingHistory` | Which ring version existed at a past time |
 //! | `CircuitBreaker` | Whether calls use one node, and when it is pinged |
 //! | `Router` | Which members a run goes to, given the ring and the breakers |
 //! | `Restore` | Whom a restore or lookup asks, where its prefix ends, and its window |
@@ -32,6 +33,7 @@ mod reports;
 mod request;
 mod request_table;
 mod restore;
+mod ring_history;
 mod router;
 mod scan;
 mod store;

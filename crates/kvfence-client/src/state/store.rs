@@ -10,7 +10,9 @@ use kvfence_core::acceptance::LeaseEvidence;
 use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
+use kvfence_core::membership::subtract_drift_margin;
 use kvfence_core::message::{Request, ReservationId, ReserveOutcome};
+use kvfence_core::ring::RingVersion;
 use kvfence_core::time::Timestamp;
 
 use super::action::{ConnectionId, NodeId};
@@ -30,6 +32,8 @@ const STREAM_BYTES_PER_SECOND: f64 = 4e9;
 const SPREAD_PIECE_BYTES: usize = 1 << 20;
 /// A block takes at least this much of the window, which bounds the number of small blocks in it.
 const MIN_BLOCK_CHARGE: usize = 16 << 10;
+/// A node is not told a shorter age of a write. Its margin on the least maximum age exceeds the clock drift by 45 ms.
+const MIN_REPORTED_AGE: Duration = Duration::from_millis(10);
 
 /// Returns a connection of the node whose upload window has room, and the bytes to reserve on it.
 pub(super) fn find_upload_room(
@@ -50,6 +54,8 @@ pub(super) struct Reserved {
     pub(super) accepted_count: usize,
     pub(super) outcomes: Vec<ReserveOutcome>,
     pub(super) time_since_purge: Option<Duration>,
+    /// The ring version at the state time, if the node can compare its purges with it.
+    pub(super) state_version: Option<RingVersion>,
 }
 
 /// Where the rest of a run goes.
@@ -192,16 +198,20 @@ impl Store {
         &mut self,
         connection: ConnectionId,
         Reserve { call, indexes, context_count, charge }: Reserve,
-        Reserved { evidence, accepted_count, outcomes, time_since_purge }: Reserved,
+        Reserved { evidence, accepted_count, outcomes, time_since_purge, state_version }: Reserved,
         context: &mut Context,
     ) {
         let (blocks, answered_count) = (&mut self.blocks, outcomes.len());
         let request = blocks.request();
-        let call_age = context.now.duration_since(request.keys.limit_to_state_time(request.started_at));
+        let [age, state_age] =
+            [request.started_at, request.get_state_time()].map(|time| context.now.duration_since(time));
         // The node's clock may run faster than this one.
-        let may_precede_purge = time_since_purge.is_some_and(|age| call_age >= age - age / 12);
+        let may_precede_purge = |age| time_since_purge.is_some_and(|time| age >= subtract_drift_margin(time));
+        // The node decides about earlier state by the ring version.
+        let ring_version = state_version.filter(|_| may_precede_purge(state_age) && !may_precede_purge(age));
         for (&index, outcome) in indexes.iter().zip(outcomes) {
-            if may_precede_purge {
+            let is_old_node = matches!(outcome, ReserveOutcome::Granted(id) if id.0 < ReservationId::MIN_WITH_WRITE_START.0);
+            if may_precede_purge(state_age) && (ring_version.is_none() || is_old_node) {
                 blocks.settle(index, Reason::ReservationExpired);
             }
             let reason = match outcome {
@@ -210,6 +220,12 @@ impl Store {
                     continue;
                 }
                 ReserveOutcome::Granted(reservation) => {
+                    if !is_old_node && (age >= MIN_REPORTED_AGE || ring_version.is_some()) {
+                        context.pool.send_message(
+                            connection,
+                            Request::SetWriteStart { reservation, age, ring_version },
+                        );
+                    }
                     blocks.set_step(index, Step::Uploading);
                     let (upload, slice_index) =
                         (Upload { call, index, charge }, index - blocks.context_count());

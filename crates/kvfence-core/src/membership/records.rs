@@ -103,6 +103,8 @@ pub struct Snapshot {
     pub ring_revision: u64,
     /// The value of [`PURGES_KEY`].
     pub(super) purges: PurgeLog,
+    /// The revision of [`PURGES_KEY`].
+    pub(super) purge_revision: u64,
     /// The values under [`PURGE_COUNTS_PREFIX`], by name.
     pub(super) purge_counts: BTreeMap<Arc<str>, PurgeCounts>,
     /// The value under [`ADDRESS_REPORT_PREFIX`] that was read.
@@ -120,7 +122,9 @@ impl Snapshot {
                 GENERATION_KEY => snapshot.generation = Some(decode_value(entry)?),
                 QUARANTINE_KEY => snapshot.quarantine = Some(decode_value(entry)?),
                 VERSION_KEY => snapshot.ring_revision = entry.modify_revision,
-                PURGES_KEY => snapshot.purges = decode_value(entry)?,
+                PURGES_KEY => {
+                    (snapshot.purges, snapshot.purge_revision) = (decode_value(entry)?, entry.modify_revision)
+                }
                 key if key.starts_with(PURGE_COUNTS_PREFIX) => {
                     snapshot
                         .purge_counts

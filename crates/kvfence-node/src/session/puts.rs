@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
 use kvfence_core::message::{Batch, CommitOutcome, Refusal, Rejection, Reply, ReservationId, ReserveOutcome};
+use kvfence_core::ring::RingVersion;
 use kvfence_core::time::Timestamp;
 
 use crate::age_inquiries::LogPosition;
@@ -87,6 +88,21 @@ impl OpenPuts {
         // `now` shows as zero.
         let time_since_purge = store.get_time_since_purge(&batch.namespace, now);
         Ok(Reply::Reserved { grant, accepted_count: run.accepted_count, outcomes, time_since_purge })
+    }
+
+    /// Carries out a `Request::SetWriteStart`.
+    pub(super) fn set_write_start(
+        &mut self,
+        id: ReservationId,
+        age: Duration,
+        ring_version: Option<RingVersion>,
+    ) {
+        self.reservations.raise_age(id, age);
+        if let Some((reservation, version)) = self.reservations.get(id).zip(ring_version)
+            && reservation.may_be_purged_after(version)
+        {
+            self.reservations.remove(id);
+        }
     }
 
     pub(super) fn receive_data(&mut self, node: &NodeState, id: ReservationId, bytes: &[u8], now: Timestamp) {

@@ -156,7 +156,7 @@ impl BlockStore {
     /// Returns the time since this node's last purge that covers `namespace`, in any epoch. Call it after
     /// [`Self::reserve_run`].
     pub fn get_time_since_purge(&self, namespace: &Namespace, now: Timestamp) -> Option<Duration> {
-        self.context.get_purge_time(namespace).map(|purged_at| now.duration_since(purged_at))
+        self.context.get_last_purge(namespace).map(|purge| now.duration_since(purge.time))
     }
 
     /// Makes the key's block, or the one that is being written, expire no later than `remaining_age` after `time`.

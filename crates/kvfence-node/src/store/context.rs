@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use prometheus_client::metrics::counter::Counter;
 
 use super::policies::Policies;
-use super::purge_log::PurgeLog;
+use super::purge_log::{PurgeBound, PurgeLog};
 use crate::arena::Arena;
 
 /// Counts what the stores of all epochs removed or moved.
@@ -77,11 +77,16 @@ impl StoreContext {
         self.purge_log.write().record_unknown_purge(time);
     }
 
-    pub(super) fn get_purge_time(&self, namespace: &Namespace) -> Option<Timestamp> {
+    /// Records that no purge so far has a later store revision than `revision`.
+    pub fn set_purge_revision(&self, revision: u64) {
+        self.purge_log.write().set_revision(revision);
+    }
+
+    pub(super) fn get_last_purge(&self, namespace: &Namespace) -> Option<PurgeBound> {
         let scopes = [None, Some(&*namespace.model_version)]
             .map(|model_version| self.compute_hash((&*namespace.tenant, model_version)));
         let purge_log = self.purge_log.read();
-        scopes.into_iter().filter_map(|scope| purge_log.get_purge_time(scope)).max()
+        scopes.into_iter().filter_map(|scope| purge_log.get_last_purge(scope)).reduce(PurgeBound::merge)
     }
 
     pub(super) fn compute_version_id(&self, namespace: &Namespace) -> VersionId {

@@ -6,40 +6,76 @@ use kvfence_core::time::Timestamp;
 
 /// The log remembers this many different scopes.
 pub(super) const MAX_SCOPE_COUNT: usize = 1 << 16;
+/// The revision of a purge until [`PurgeLog::set_revision`].
+const UNKNOWN_REVISION: u64 = u64::MAX;
+
+/// A time, and a revision of the current epoch's membership store, that are no earlier than a purge.
+#[derive(Clone, Copy)]
+pub(super) struct PurgeBound {
+    pub(super) time: Timestamp,
+    pub(super) revision: u64,
+}
+
+impl PurgeBound {
+    /// Returns the bound of both purges.
+    pub(super) fn merge(self, other: Self) -> Self {
+        Self { time: self.time.max(other.time), revision: self.revision.max(other.revision) }
+    }
+}
 
 /// A scope is the keyed hash of a tenant and an optional model version.
 #[derive(Default)]
 pub(super) struct PurgeLog {
-    /// The sequence number and the time of each scope's last purge.
-    last_purges: HashMap<u64, (u64, Timestamp)>,
+    /// The sequence number and the bound of each scope's last purge.
+    last_purges: HashMap<u64, (u64, PurgeBound)>,
     scopes_by_sequence: BTreeMap<u64, u64>,
     last_sequence: u64,
-    /// A time that is no earlier than any purge that this node has forgotten or never seen. It stands in for
-    /// every scope.
-    forgotten_at: Option<Timestamp>,
+    /// The purges through this sequence number have a revision.
+    last_sequence_with_revision: u64,
+    /// The bound of all purges that this node has forgotten or never seen. It stands in for every scope.
+    forgotten: Option<PurgeBound>,
 }
 
 impl PurgeLog {
     pub(super) fn record_purge(&mut self, scope: u64, now: Timestamp) {
         self.last_sequence += 1;
         self.scopes_by_sequence.insert(self.last_sequence, scope);
-        let purged_at = self.get_purge_time(scope).map_or(now, |time| time.max(now));
-        if let Some((sequence, _)) = self.last_purges.insert(scope, (self.last_sequence, purged_at)) {
+        let bound = create_bound(self.get_last_purge(scope), now);
+        if let Some((sequence, _)) = self.last_purges.insert(scope, (self.last_sequence, bound)) {
             self.scopes_by_sequence.remove(&sequence);
         } else if self.last_purges.len() > MAX_SCOPE_COUNT
             && let Some((_, oldest_scope)) = self.scopes_by_sequence.pop_first()
         {
-            self.forgotten_at = self.get_purge_time(oldest_scope);
+            self.forgotten = self.get_last_purge(oldest_scope);
             self.last_purges.remove(&oldest_scope);
         }
     }
 
+    /// Call this when an epoch begins. Its store may have another history, so all revisions are set again.
     pub(super) fn record_unknown_purge(&mut self, time: Timestamp) {
-        self.forgotten_at = self.forgotten_at.max(Some(time));
+        self.forgotten = Some(create_bound(self.forgotten, time));
+        self.last_sequence_with_revision = 0;
     }
 
-    /// Returns a time that is no earlier than the last purge of `scope`.
-    pub(super) fn get_purge_time(&self, scope: u64) -> Option<Timestamp> {
-        self.last_purges.get(&scope).map(|&(_, time)| time).max(self.forgotten_at)
+    /// Gives `revision` to the purges that have none.
+    pub(super) fn set_revision(&mut self, revision: u64) {
+        let first_sequence = std::mem::replace(&mut self.last_sequence_with_revision, self.last_sequence) + 1;
+        for (_, scope) in self.scopes_by_sequence.range(first_sequence..) {
+            self.last_purges.entry(*scope).and_modify(|(_, bound)| bound.revision = revision);
+        }
+        if let Some(bound) = self.forgotten.as_mut().filter(|bound| bound.revision == UNKNOWN_REVISION) {
+            bound.revision = revision;
+        }
     }
+
+    /// Returns the bound of the last purge of `scope`.
+    pub(super) fn get_last_purge(&self, scope: u64) -> Option<PurgeBound> {
+        let bound = self.last_purges.get(&scope).map(|&(_, bound)| bound);
+        bound.into_iter().chain(self.forgotten).reduce(PurgeBound::merge)
+    }
+}
+
+/// Returns the bound of the `previous` purges and of one at `time`.
+fn create_bound(previous: Option<PurgeBound>, time: Timestamp) -> PurgeBound {
+    previous.into_iter().fold(PurgeBound { time, revision: UNKNOWN_REVISION }, PurgeBound::merge)
 }

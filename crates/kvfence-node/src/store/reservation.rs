@@ -9,7 +9,7 @@ use kvfence_core::eviction::{BlockId, PutContext, UseHistory, UseKind};
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{CommitId, CommitOutcome, Refusal};
 use kvfence_core::popularity::Popularity;
-use kvfence_core::ring::Epoch;
+use kvfence_core::ring::{Epoch, RingVersion};
 use kvfence_core::time::Timestamp;
 use kvfence_net::copy::copy_and_hash;
 use parking_lot::Mutex;
@@ -104,9 +104,9 @@ pub struct Reservation {
     epoch: Epoch,
     byte_count: usize,
     source: BlockSource,
-    /// The age of a new block begins here, so that it is no younger than a copy which is committed on another
-    /// node during the upload.
-    granted_at: Timestamp,
+    /// The age of a new block begins at the grant at the latest, so that it is no younger than a copy which is
+    /// committed on another node during the upload.
+    age_origin: AgeOrigin,
     /// `None` after more bytes arrived than the block has.
     hasher: Option<BlockHasher>,
 }
@@ -116,7 +116,8 @@ impl Reservation {
         let (progress, epoch) = (put.claim.progress.clone(), put.claim.store.epoch());
         let (byte_count, hasher) = (put.memory.byte_count(), Some(BlockHasher::new(&put.claim.key)));
         *slot.lock() = Some(put);
-        Self { age_inquiry: None, slot, progress, epoch, byte_count, source, granted_at: now, hasher }
+        let age_origin = AgeOrigin::new(Duration::ZERO, now);
+        Self { age_inquiry: None, slot, progress, epoch, byte_count, source, age_origin, hasher }
     }
 
     /// The epoch that granted this reservation.
@@ -150,6 +151,20 @@ impl Reservation {
         }
     }
 
+    /// Makes a writer's block at least `age` old at `time`.
+    pub fn raise_age(&mut self, age: Duration, time: Timestamp) {
+        self.age_origin = self.age_origin.min(AgeOrigin::new(age, time));
+    }
+
+    /// Whether a purge of the block's namespace may be later than `version`. Later purges refuse the commit.
+    pub fn may_be_purged_after(&self, version: RingVersion) -> bool {
+        self.slot.lock().as_ref().is_none_or(|OpenPut { claim, .. }| {
+            let last_purge = claim.store.context.get_last_purge(&claim.partition.namespace);
+            version.generation != self.epoch.generation
+                || last_purge.is_some_and(|purge| purge.revision > version.revision)
+        })
+    }
+
     /// Records that the writer was active at `now`.
     pub fn record_progress(&self, now: Timestamp) {
         self.progress.record(now);
@@ -172,7 +187,7 @@ impl Reservation {
             Some(_) => {
                 memory.finish_writing();
                 let store = claim.store.clone();
-                store.publish(&mut claim, (memory, checksum), (&self.source, self.granted_at), now)
+                store.publish(&mut claim, (memory, checksum), (&self.source, self.age_origin), now)
             }
         }
     }
@@ -184,7 +199,7 @@ impl BlockStore {
         &self,
         claim: &mut ClaimGuard,
         (memory, checksum): (Allocation, Checksum),
-        (source, granted_at): (&BlockSource, Timestamp),
+        (source, write_origin): (&BlockSource, AgeOrigin),
         now: Timestamp,
     ) -> CommitOutcome {
         let name = self.create_name(&claim.partition.namespace, &claim.key);
@@ -198,9 +213,12 @@ impl BlockStore {
             return CommitOutcome::Refused(Refusal::UnknownReservation);
         };
         let (metadata, age_origin, insertion) = match *source {
+            BlockSource::Writer { .. } if write_origin.is_expired(name.max_age, now) => {
+                return CommitOutcome::Refused(Refusal::UnknownReservation);
+            }
             BlockSource::Writer { placement_hash, context } => (
                 BlockMetadata { placement_hash, ..BlockMetadata::default() },
-                AgeOrigin::new(Duration::ZERO, granted_at),
+                write_origin,
                 Insertion::Put(PutContext { reserved_at: Some(claim.reserved_at), ..context }),
             ),
             BlockSource::Node { metadata, age_origin } => {

@@ -27,7 +27,7 @@ pub struct ReservationTable {
     reserved_bytes: usize,
     /// The time by which a writer at the minimum rate would have sent the data so far; at most the present.
     minimum_rate_time: Timestamp,
-    last_id: u64,
+    issued_count: u64,
     refreshed_at: Timestamp,
 }
 
@@ -45,11 +45,12 @@ impl ReservationTable {
 
     /// Adds `reservation` under an id that this table has not used before.
     pub fn insert(&mut self, reservation: Reservation) -> ReservationId {
-        self.last_id += 1;
+        self.issued_count += 1;
+        let id = ReservationId(ReservationId::MIN_WITH_WRITE_START.0 + self.issued_count);
         self.reserved_bytes += reservation.byte_count();
         let granted_at = reservation.get_progress_time();
-        self.reservations.insert(self.last_id, (reservation, granted_at));
-        ReservationId(self.last_id)
+        self.reservations.insert(id.0, (reservation, granted_at));
+        id
     }
 
     /// Returns the reservation that `byte_count` bytes arrive for. They also count as progress of the
@@ -73,6 +74,13 @@ impl ReservationTable {
                 .for_each(|(_, (reservation, _))| reservation.record_progress(now));
         }
         self.reservations.get_mut(&id.0).map(|(reservation, _)| reservation)
+    }
+
+    /// Makes the reservation's block at least `age` old at its grant.
+    pub fn raise_age(&mut self, id: ReservationId, age: Duration) {
+        if let Some((reservation, granted_at)) = self.reservations.get_mut(&id.0) {
+            reservation.raise_age(age, *granted_at);
+        }
     }
 
     /// Returns an open reservation.

@@ -27,7 +27,7 @@ const THREAD_COUNT: usize = 4;
 
 pub struct Client {
     index: usize,
-    host: HostId,
+    pub host: HostId,
     pub group_index: usize,
     state: State,
     /// Draws only the requests, so that they do not depend on faults.

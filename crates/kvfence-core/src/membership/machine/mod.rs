@@ -55,6 +55,8 @@ pub enum Output {
     EndEpoch,
     /// Remove the matching blocks and reservations, then call [`Machine::record_purge_count`].
     ApplyPurge(PurgePosition, PurgeScope),
+    /// Record that no purge so far, applied or from before the epoch, has a later store revision.
+    SetPurgeRevision(u64),
     /// Replace the lease.
     SetLease(Option<Lease>),
     /// Replace the ring.

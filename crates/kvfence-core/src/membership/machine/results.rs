@@ -197,7 +197,7 @@ impl Machine {
         self.poll_interval =
             self.config.timing.heartbeat_interval() / 256 * (ring.members.len() as u32).max(8);
         (self.view.ring, self.view.is_ring_current) = (ring.clone(), true);
-        self.outputs.push_back(Output::SetRing(ring));
+        self.outputs.extend([Output::SetPurgeRevision(snapshot.purge_revision), Output::SetRing(ring)]);
     }
 
     fn apply_purges(&mut self) {
