@@ -72,8 +72,10 @@ struct Search {
     is_fallback: bool,
     /// An owner that was not asked, and why. It is the result of the blocks that no other member has.
     skipped_owner: Option<(usize, Reason)>,
-    /// The fallback members that failed, and why. That is the result of a later key which one of them owns.
+    /// The fallback and scanned members that failed, and why. That is a block's result if one is among `owners`.
     failed_members: Vec<(usize, Reason)>,
+    /// The members that may hold the unlocated blocks after all moves, or that a scan has found them on.
+    owners: BTreeSet<usize>,
     scan: Scan,
 }
 
@@ -158,7 +160,7 @@ impl Restore {
     pub(super) fn handle_lost_block(&mut self, index: usize, reason: Reason, may_retry: bool) {
         if self.blocks.get_step(index) == Step::Scanning {
             let run_index = self.blocks.find_run(index);
-            self.searches[run_index].scan.record_answer(&mut self.blocks, run_index, None);
+            self.searches[run_index].scan.record_answer(&mut self.blocks, run_index, Err(reason));
         } else if !may_retry || !self.blocks.has_retry_left(index) {
             self.fail_block(index, reason);
         } else if self.blocks.retry(index, reason) {
@@ -278,7 +280,9 @@ impl Restore {
             blocks.list_blocks_in(run_index, Step::Unlocated).next().filter(|&index| blocks.is_needed(index))
         };
         let mut index = find_unlocated(blocks)?;
+        search.failed_members.extend(search.scan.take_failures());
         if let Some(member) = search.scan.holders.pop_first() {
+            search.owners.insert(member);
             search.is_fallback = true;
             return Some(member);
         }
@@ -298,14 +302,19 @@ impl Restore {
             if search.anchor == index {
                 let start =
                     std::mem::replace(&mut search.scan.end, index + 1).max(blocks.runs()[run_index].start);
-                let members = (start..index).flat_map(|earlier| find_route(blocks, earlier).candidates);
-                let members = BTreeSet::from_iter(
-                    members
-                        .filter(is_unasked)
-                        .filter(|&member| context.find_failure(blocks.get_node(member)).is_none()),
-                );
+                let mut members = BTreeSet::new();
+                for earlier_route in (start..index).map(|earlier| find_route(blocks, earlier)) {
+                    search.skipped_owner = search.skipped_owner.or(earlier_route.skipped_owner);
+                    search.owners.insert(earlier_route.get_first_member());
+                    members.extend(earlier_route.candidates.into_iter().filter(is_unasked));
+                }
+                members.retain(|&member| {
+                    let failure = context.find_failure(blocks.get_node(member));
+                    search.failed_members.extend(failure.map(|reason| (member, reason)));
+                    failure.is_none()
+                });
                 if !members.is_empty() {
-                    let indexes = search.scan.start_probes(blocks, run_index, members.len());
+                    let indexes = search.scan.start_probes(blocks, run_index, &members);
                     for member in members {
                         search.asked_members.push(member);
                         probe_member(blocks, member, &indexes, Purpose::Recheck, context);
@@ -313,7 +322,9 @@ impl Restore {
                     return None;
                 }
                 let owner = route.get_first_member();
-                let failure = search.failed_members.iter().copied().find(|&(member, _)| member == owner);
+                search.owners.insert(owner);
+                let failure =
+                    search.failed_members.iter().copied().find(|(member, _)| search.owners.contains(member));
                 let (member, reason) = search.skipped_owner.or(failure).unwrap_or((owner, Reason::NotFound));
                 blocks.set_member(index, member);
                 blocks.settle(index, reason);
@@ -449,6 +460,7 @@ impl Restore {
     /// Records what a probe found.
     pub(super) fn handle_probe(
         &mut self,
+        node: NodeId,
         answers: impl Iterator<Item = (usize, Option<Commit>)>,
         wait: Duration,
         evidence: LeaseEvidence,
@@ -459,9 +471,8 @@ impl Restore {
             self.waits[index] = wait;
             match commit {
                 _ if blocks.get_step(index) == Step::Scanning => {
-                    let (run_index, holder) =
-                        (blocks.find_run(index), commit.map(|_| evidence.expected_epoch));
-                    self.searches[run_index].scan.record_answer(blocks, run_index, holder);
+                    let (run_index, answer) = (blocks.find_run(index), (node, commit.is_some()));
+                    self.searches[run_index].scan.record_answer(blocks, run_index, Ok(answer));
                 }
                 _ if blocks.get_step(index) != Step::Asked => {}
                 None => blocks.set_step(index, Step::Unlocated),

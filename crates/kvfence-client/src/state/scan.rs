@@ -6,9 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use kvfence_core::ring::Epoch;
-
+use super::action::NodeId;
 use super::blocks::{Blocks, Step};
+use crate::outcome::Reason;
 
 /// The parallel probes for one run. They only select members, which are then asked like any other.
 #[derive(Default)]
@@ -19,6 +19,9 @@ pub(super) struct Scan {
     pub(super) holders: BTreeSet<usize>,
     /// Each probed member owes one answer for each block in [`Step::Scanning`].
     unanswered_count: usize,
+    /// The probed members that have not replied, and why the last probe failed.
+    silent_members: BTreeSet<usize>,
+    failure: Option<Reason>,
 }
 
 impl Scan {
@@ -26,22 +29,53 @@ impl Scan {
         self.unanswered_count > 0
     }
 
-    /// Returns the run's unlocated blocks, for which the caller probes `member_count` members.
+    /// Returns the run's unlocated blocks, for which the caller probes `members`.
     pub(super) fn start_probes(
         &mut self,
         blocks: &mut Blocks,
         run_index: usize,
-        member_count: usize,
+        members: &BTreeSet<usize>,
     ) -> Vec<usize> {
         let indexes = replace_step(blocks, run_index, Step::Unlocated, Step::Scanning);
-        self.unanswered_count = indexes.len() * member_count;
+        self.unanswered_count = indexes.len() * members.len();
+        self.silent_members.clone_from(members);
+        self.name_silent_member(blocks, run_index);
         indexes
     }
 
-    /// Records one answer for a block of the run. `holder` is `None` after a miss or a failure.
-    pub(super) fn record_answer(&mut self, blocks: &mut Blocks, run_index: usize, holder: Option<Epoch>) {
-        let mut members = blocks.view().ring.members.iter();
-        self.holders.extend(holder.and_then(|epoch| members.position(|member| member.epoch == epoch)));
+    /// Makes the outcome at a deadline name a member that the scan waits for.
+    fn name_silent_member(&self, blocks: &mut Blocks, run_index: usize) {
+        let Some(&member) = self.silent_members.first() else { return };
+        for index in Vec::from_iter(blocks.list_blocks_in(run_index, Step::Scanning)) {
+            blocks.set_member(index, member);
+        }
+    }
+
+    /// Returns the members whose probes failed, once the scan has ended.
+    pub(super) fn take_failures(&mut self) -> impl Iterator<Item = (usize, Reason)> {
+        let failure = self.failure.take();
+        std::mem::take(&mut self.silent_members)
+            .into_iter()
+            .filter_map(move |member| Some((member, failure?)))
+    }
+
+    /// Records one answer for a block of the run: the node and whether it has the block, or a failure.
+    pub(super) fn record_answer(
+        &mut self,
+        blocks: &mut Blocks,
+        run_index: usize,
+        answer: Result<(NodeId, bool), Reason>,
+    ) {
+        match answer {
+            Ok((node, has_block)) => {
+                let member = blocks.view().members.iter().position(|member| member.0 == node);
+                self.holders.extend(member.filter(|_| has_block));
+                if member.is_some_and(|member| self.silent_members.remove(&member)) {
+                    self.name_silent_member(blocks, run_index);
+                }
+            }
+            Err(reason) => self.failure = Some(reason),
+        }
         self.unanswered_count -= 1;
         if !self.is_running() {
             replace_step(blocks, run_index, Step::Scanning, Step::Unlocated);

@@ -136,29 +136,33 @@ fn breaker_opens_although_each_get_ends_before_the_stall_timeout() {
 }
 
 #[test]
-fn rejected_probe_of_an_earlier_keys_owner_leaves_a_miss() {
-    let keys = create_keys(BLOCK_COUNT);
-    let present_keys: Vec<_> = keys.keys().chunks(8).flat_map(|run| &run[..7]).copied().collect();
-    let holder = MockNode::start(move |request| match request {
-        Request::Probe { batch, .. } => {
-            serve_probe(batch, Duration::ZERO, |key| present_keys.contains(key).then(|| create_commit(key)))
-        }
-        request => serve_misses(request),
-    });
-    let other = MockNode::start(|request| match request {
-        Request::Probe { purpose: Purpose::Recheck, .. } => vec![Reply::Rejected(Rejection::Expired)],
-        request => serve_misses(request),
-    });
-    holder.offer_nodes(&[(&holder, 1), (&other, 1)]);
-    other.offer_nodes(&[(&holder, 1), (&other, 1)]);
-    let client = holder.connect_with(LONG_TIMEOUT);
-    for index in (7..144).step_by(8) {
-        let outcome =
-            client.restore(&keys.slice(index..=index), &mut [0; BLOCK_BYTES], LONG_TIMEOUT).unwrap();
-        assert_eq!(outcome.blocks[0].reason, Reason::NotFound);
+fn miss_inside_a_run_names_an_earlier_keys_owner_that_failed_or_is_silent() {
+    for (scan_replies, timeout, expected_reason) in [
+        (vec![Reply::Rejected(Rejection::Expired)], LONG_TIMEOUT, Reason::from(&Rejection::Expired)),
+        (Vec::new(), 2 * STALL_TIMEOUT, Reason::Deadline),
+    ] {
+        let keys = create_keys(BLOCK_COUNT);
+        let present_keys: Vec<_> = keys.keys().chunks(8).flat_map(|run| &run[..7]).copied().collect();
+        let holder = MockNode::start(move |request| match request {
+            Request::Probe { batch, .. } => serve_probe(batch, Duration::ZERO, |key| {
+                present_keys.contains(key).then(|| create_commit(key))
+            }),
+            request => serve_misses(request),
+        });
+        let is_scan = |request: &Request| matches!(request, Request::Probe { purpose: Purpose::Recheck, .. });
+        let other =
+            MockNode::start(
+                move |request| if is_scan(request) { scan_replies.clone() } else { serve_misses(request) },
+            );
+        holder.offer_nodes(&[(&holder, 1), (&other, 1)]);
+        other.offer_nodes(&[(&holder, 1), (&other, 1)]);
+        let client = holder.connect_with(LONG_TIMEOUT);
+        let outcome = (7..144).step_by(8).find_map(|index| {
+            let outcome = client.restore(&keys.slice(index..=index), &mut [0; BLOCK_BYTES], timeout).unwrap();
+            (outcome.blocks[0].reason != Reason::NotFound).then_some(outcome)
+        });
+        let outcome = outcome.expect("a failed probe does not count as not_found");
+        assert_eq!((outcome.blocks[0].reason, count_blocks_of(&outcome, &other)), (expected_reason, 1));
+        assert_eq!(other.count_requests(is_scan), 1);
     }
-    assert!(
-        other.count_requests(|request| matches!(request, Request::Probe { purpose: Purpose::Recheck, .. }))
-            > 0
-    );
 }

@@ -147,7 +147,7 @@ impl State {
                 let (evidence, answers) =
                     (self.create_evidence(origin, grant), indexes.into_iter().zip(commits));
                 self.update_restore(call, |restore, context| {
-                    restore.handle_probe(answers, wait, evidence, context)
+                    restore.handle_probe(origin.node, answers, wait, evidence, context)
                 });
             }
             (Pending::Renewal { call, index, answer }, Reply::Probed { grant, commits, .. }) => {
