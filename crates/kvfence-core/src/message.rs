@@ -179,6 +179,7 @@ pub enum Reply {
     /// The request was not carried out. With request id 0, the node closes the connection after it.
     Rejected(Rejection),
     /// The node's lease; `None` if it is fenced. It follows the ping's payload, which [`Reply::Chunk`]s carry.
+    /// With request id 0, it is the first frame of a node that still waits for its blocks after a join.
     Pong { grant: Option<LeaseGrant> },
     /// The node's ring. It is confirmed if `grant` is present.
     Ring { ring: Arc<Ring>, grant: Option<LeaseGrant> },

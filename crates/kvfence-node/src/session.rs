@@ -251,6 +251,13 @@ impl NodeSession {
         Some((request_id, self.node.create_response(reply)))
     }
 
+    /// Returns the response with request id 0 that precedes all others while the node waits for its blocks. A client
+    /// that did not see the join then asks the previous owners too.
+    pub fn create_fill_notice(&self, now: Timestamp) -> Option<Response> {
+        let is_filling = self.node.get_move_progress(now).is_filling;
+        is_filling.then(|| self.node.create_response(Reply::Pong { grant: self.node.get_grant(now) }))
+    }
+
     /// Returns the response with request id 0 that announces a changed ring, if this session is to send one.
     pub fn take_ring_notice(&mut self, create_random: impl FnOnce() -> u32) -> Option<Response> {
         let change_count = self.node.get_ring_change_count();

@@ -139,9 +139,7 @@ fn blocks_confirmed_before_or_during_a_change_are_readable_after_it() {
     }
 }
 
-/// A known issue: a ring does not say which of its members are still being filled.
 #[test]
-#[should_panic(expected = "the new client misses")]
 fn client_that_starts_during_a_join_asks_the_previous_owner() {
     let History { mut cluster, identity, writer_group, .. } = History::new(0);
     let (world, keys) = (&mut cluster.world, identity.derive_keys(&[1; 8000]).unwrap());

@@ -230,6 +230,12 @@ impl Router {
         Route { candidates, skipped_owner }
     }
 
+    /// Records that the node says that it has just joined, which the first ring does not show.
+    pub(super) fn record_join(&mut self, id: NodeId, now: Timestamp) {
+        self.nodes.get_mut(&id).expect("an open connection has a node").unsettled_until =
+            now + FALLBACK_PERIOD;
+    }
+
     /// Call this when a breaker opens. See [`LOSS_PERIOD`].
     pub(super) fn extend_fallback(&mut self, now: Timestamp) {
         for node in self.nodes.values_mut().filter(|node| node.is_unsettled(now)) {

@@ -73,6 +73,11 @@ impl Connection {
         let waker = Waker::from(Arc::new(SocketWaker(wake_queue.clone(), socket)));
         context.network.write_frame(socket, Frame::Hello);
         let session = NodeSession::new(node.clone(), config, waker);
+        if let Some(response) =
+            session.create_fill_notice(context.network.read_clock(context.network.get_host(socket)))
+        {
+            context.network.write_frame(socket, Frame::Response(0, response, None));
+        }
         Self { socket, session, unwritten: None, is_blocked: false, open_block: None, timer_at: None }
     }
 

@@ -38,6 +38,8 @@ impl State {
                 if state.apply_reply(id, request_id, response.reply).is_err() {
                     state.pool.close_connection(id, Reason::BadFrame);
                 }
+            } else if matches!(response.reply, Reply::Pong { .. }) {
+                state.router.record_join(node, now);
             }
         });
     }
