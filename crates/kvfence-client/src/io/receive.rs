@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use kvfence_core::acceptance::ReceivedBlock;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Reply, Response};
+use kvfence_core::message::{Rejection, Reply, Response};
 use kvfence_host_cache::{HostCache, Insertion};
 use kvfence_net::{Frame, NetError, Receiver};
 
@@ -86,9 +86,10 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
         loop {
             let Frame { request_id, message, payload_bytes } = receiver.receive::<Response>().await?;
             let is_payload = matches!(message.reply, Reply::Block { .. } | Reply::Chunk);
-            // Admissions can hand the open block to another source, so its payload must not continue after them.
-            let is_late_admission = matches!(message.reply, Reply::Admitted { .. })
-                && arrival.as_ref().is_some_and(|arrival| arrival.request_id == request_id);
+            // These can hand the open block to another source, so its payload must not continue after them.
+            let is_late_admission =
+                matches!(message.reply, Reply::Admitted { .. } | Reply::Rejected(Rejection::NoLease))
+                    && arrival.as_ref().is_some_and(|arrival| arrival.request_id == request_id);
             if is_late_admission || matches!(message.reply, Reply::Block { .. }) {
                 // An unfinished block fails its length check.
                 self.events.lock().extend(arrival.take().map(Event::Block));

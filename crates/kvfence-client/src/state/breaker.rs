@@ -1,7 +1,7 @@
 //! The circuit breaker of one node, which acts on this client's own requests and has at most one ping outstanding.
 //!
 //! ```text
-//!           no connection, or silence for the stall timeout
+//!        no connection, no lease, or silence for the stall timeout
 //!        ┌─────────────────────────────────────────────────┐
 //!        │   pings are late, or report a slow link, for 1 s ▼
 //!     closed ───────────────────────────────────────────▶ open
@@ -39,6 +39,8 @@ pub(super) enum Verdict {
     Late,
     /// The node's saturated link carries much less than the other nodes deliver.
     SlowLink,
+    /// The process at the node's address has no lease for the member's epoch.
+    NoLease,
 }
 
 /// Why a breaker is open.
@@ -53,6 +55,7 @@ impl Cause {
     pub(super) fn to_reason(self) -> Reason {
         match self {
             Self::Unreachable(reason) => reason,
+            Self::Degraded(Verdict::NoLease) => Reason::NoLease,
             Self::Degraded(_) => Reason::NodeSuspected,
         }
     }
@@ -142,6 +145,16 @@ impl CircuitBreaker {
         }
     }
 
+    /// Opens the breaker at once.
+    pub(super) fn handle_no_lease(&mut self, now: Timestamp) {
+        self.open(Cause::Degraded(Verdict::NoLease), now);
+        // The reply with the rate does not show a lease.
+        self.asks_for_rate = false;
+        if self.ping == Ping::Unneeded {
+            self.ping = Ping::Due(now + SUSTAINED_TIME);
+        }
+    }
+
     /// Handles the loss of the ping's connection. The next one can be opened at `retry_at`. A node that does not
     /// know the request for its rate closes the connection, so it then gets a plain ping.
     pub(super) fn handle_lost_ping(&mut self, reason: Reason, retry_at: Timestamp) {
@@ -159,6 +172,10 @@ impl CircuitBreaker {
         ping_interval: Duration,
         now: Timestamp,
     ) {
+        if verdict == Verdict::NoLease {
+            (self.ping, self.timeout_count) = (Ping::Unneeded, 0);
+            return self.handle_no_lease(now);
+        }
         let has_passed = verdict == Verdict::Passed;
         let (since, count) = self.contradictions.map_or((now, 1), |(since, count)| (since, count + 1));
         self.contradictions = (has_passed == self.cause.is_some()).then_some((since, count));

@@ -175,6 +175,11 @@ impl Router {
             .map_or(Some(Cause::Unreachable(Reason::EpochRemoved)), |node| node.breaker.cause())
     }
 
+    /// Whether any member's breaker is closed.
+    pub(super) fn has_closed_breaker(&self) -> bool {
+        self.nodes.values().any(|node| node.breaker.cause().is_none())
+    }
+
     /// Returns why no request may go to the node.
     pub(super) fn find_failure(&self, id: NodeId) -> Option<Reason> {
         match self.find_cause(id)? {

@@ -166,3 +166,25 @@ fn miss_inside_a_run_names_an_earlier_keys_owner_that_failed_or_is_silent() {
         assert_eq!(other.count_requests(is_scan), 1);
     }
 }
+
+#[test]
+fn node_without_a_lease_has_a_substitute_until_a_ping_shows_a_lease() {
+    let has_lease = Arc::new(AtomicBool::new(false));
+    let owner_has_lease = has_lease.clone();
+    let owner = MockNode::start(move |request| match request {
+        _ if owner_has_lease.load(Ordering::SeqCst) => serve_hits(request),
+        Request::Ping { .. } => vec![Reply::Pong { grant: None }],
+        Request::Get { .. } | Request::Probe { .. } => vec![Reply::Rejected(Rejection::NoLease)],
+        request => serve_hits(request),
+    });
+    let substitute = MockNode::start(serve_hits);
+    let client = connect_to_ring(&[(&substitute, 1), (&owner, u32::MAX)]);
+    wait_until(|| {
+        let outcome = restore_blocks(&client, 1);
+        assert_eq!((outcome.prefix_blocks, count_blocks_of(&outcome, &substitute)), (1, 1));
+        owner.count_requests(|request| matches!(request, Request::Ping { .. })) >= 3
+    });
+    assert_eq!(count_reads(&owner), 1);
+    has_lease.store(true, Ordering::SeqCst);
+    wait_until(|| count_blocks_of(&restore_blocks(&client, 1), &owner) == 1);
+}

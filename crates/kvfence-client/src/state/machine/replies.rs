@@ -11,7 +11,7 @@ use super::super::action::{Action, ConnectionId, NodeId, RingOffer};
 use super::super::answers::{check_answer, renew_answer};
 use super::super::breaker::{Cause, Verdict};
 use super::super::call::Call;
-use super::super::request::{Answer, Pending, SentRequest};
+use super::super::request::{Answer, Get, Pending, SentRequest};
 use super::super::store::{Reserved, abort_reservation};
 use super::{SERIAL_PERIOD, State};
 use crate::outcome::Reason;
@@ -201,9 +201,13 @@ impl State {
                 });
             }
             (Pending::Ping, Reply::LinkRate { bytes_per_second }) => {
-                self.apply_pong(origin, bytes_per_second)
+                self.apply_pong(origin, bytes_per_second, true)
             }
-            (Pending::Ping, _) => self.apply_pong(origin, None),
+            (Pending::Ping, Reply::Pong { grant }) => {
+                let has_lease = grant.is_some_and(|grant| grant.epoch == self.pool.get_epoch(origin.node));
+                self.apply_pong(origin, None, has_lease)
+            }
+            (Pending::Ping, _) => self.apply_pong(origin, None, true),
             (Pending::Ring { attempt_id }, reply) => {
                 let offer = match reply {
                     Reply::Ring { ring, grant } => Ok(RingOffer::new(ring, grant, sent_at, self.now)),
@@ -217,10 +221,19 @@ impl State {
         }
     }
 
-    fn apply_pong(&mut self, Origin { connection, node, sent_at }: Origin, bytes_per_second: Option<u64>) {
+    fn apply_pong(
+        &mut self,
+        Origin { connection, node, sent_at }: Origin,
+        bytes_per_second: Option<u64>,
+        may_have_lease: bool,
+    ) {
         let (now, previous_cause) = (self.now, self.router.find_cause(node));
         let round_trip = self.pool.record_round_trip(connection, sent_at, now);
-        let verdict = self.router.judge_ping(node, round_trip, bytes_per_second, now);
+        let verdict = if may_have_lease {
+            self.router.judge_ping(node, round_trip, bytes_per_second, now)
+        } else {
+            Verdict::NoLease
+        };
         let may_close = !self.discovery.is_behind();
         // Pings must keep a node with a long queue from looking silent.
         let ping_interval = self.settings.stall_timeout / 4;
@@ -236,7 +249,19 @@ impl State {
     }
 
     fn apply_rejection(&mut self, node: NodeId, pending: &Pending, rejection: &Rejection) {
+        let (now, mut may_retry) = (self.now, false);
         match rejection {
+            Rejection::NoLease => {
+                self.update_breaker(node, |breaker| breaker.handle_no_lease(now));
+                // In an outage of the membership store, no substitute has a lease either.
+                may_retry = self.router.has_closed_breaker()
+                    && matches!(
+                        pending,
+                        Pending::Probe { .. }
+                            | Pending::Reserve(_)
+                            | Pending::Get(Get { admission: None, .. })
+                    );
+            }
             Rejection::EpochMismatch => self.discovery.request_refresh(self.now),
             Rejection::Overloaded => {
                 self.serial_until = self.now + SERIAL_PERIOD;
@@ -252,7 +277,7 @@ impl State {
             Pending::Commit { call, index } => {
                 self.update_call(call, |call, _| call.blocks_mut().settle(index, rejection.into()));
             }
-            _ => self.lose_blocks(pending.list_blocks(), rejection.into(), false),
+            _ => self.lose_blocks(pending.list_blocks(), rejection.into(), may_retry),
         }
     }
 }
