@@ -26,7 +26,7 @@ impl Call {
     ) -> Self {
         let mut blocks = Blocks::new(request, router.view().clone());
         for run in blocks.runs().to_vec() {
-            let route = router.find_route(blocks.view(), blocks.get_placement_hash(run.start), false, now);
+            let route = router.find_route(blocks.view(), blocks.get_placement_hash(run.start), now);
             run.for_each(|index| blocks.set_member(index, route.get_first_member()));
         }
         match blocks.request().operation {

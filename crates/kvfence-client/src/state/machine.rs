@@ -10,7 +10,7 @@ use std::time::Duration;
 use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
-use kvfence_core::limits::MAX_REQUEST_BLOCKS;
+use kvfence_core::limits::{MAX_PING_BYTES, MAX_REQUEST_BLOCKS};
 use kvfence_core::message::{Batch, Purpose, Request};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
@@ -18,7 +18,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::action::{Action, CallId, CallRequest, ConnectionId, NodeId, Notice, RingOffer, Settings};
-use super::breaker::BreakerAction;
+use super::breaker::{BreakerAction, Cause, Verdict};
 use super::call::Call;
 use super::context::Context;
 use super::discovery::{Discovery, DiscoveryEvent};
@@ -29,7 +29,7 @@ use super::restore::{Restore, RestoreOptions};
 use super::ring_history::RingHistory;
 use super::router::Router;
 use super::store::find_upload_room;
-use crate::outcome::{Reason, Status};
+use crate::outcome::{Operation, Reason, Status};
 
 /// The most running calls of one client.
 const MAX_CALL_COUNT: usize = 8192;
@@ -39,8 +39,8 @@ const PACING_PERIOD: Duration = Duration::from_secs(3);
 /// the next rejection, and even rejecting them would take all of the nodes' CPU time. A node that sheds reads gets no
 /// reserves for as long, because it sheds those first.
 const SERIAL_PERIOD: Duration = Duration::from_secs(1);
-/// One read in this many is a trial of nodes with a slow link. That is too few to show in the 99th percentile.
-const READS_PER_TRIAL: u32 = 256;
+/// One restore in this many tests the slow links of its owners, which keeps that traffic far below their share.
+const RESTORES_PER_TRIAL: u32 = 256;
 
 /// The state of one client.
 pub struct State {
@@ -306,10 +306,33 @@ impl State {
         let options = RestoreOptions {
             has_host_cache: self.settings.has_host_cache,
             is_paced: self.now < self.paced_until,
-            is_trial: self.random.random_ratio(1, READS_PER_TRIAL),
         };
         self.calls.insert(id, Call::new(request, options, &self.router, self.now));
         self.changed_calls.insert(id);
+        if self.random.random_ratio(1, RESTORES_PER_TRIAL) {
+            self.test_slow_links(id);
+        }
+    }
+
+    /// Asks each owner with a slow link for as many zeros as a run of the restore has bytes. Only payload can show a
+    /// node that its link has recovered, and it may no longer have any block that is in use.
+    fn test_slow_links(&mut self, id: CallId) {
+        let blocks = self.calls[&id].blocks();
+        for run in blocks.runs().iter().filter(|_| blocks.request().operation == Operation::Restore) {
+            let route = self.router.find_route(blocks.view(), blocks.get_placement_hash(run.start), self.now);
+            if let Some(node) = route.skipped_owner.map(|(member, _)| blocks.get_node(member))
+                && self.router.find_cause(node) == Some(Cause::Degraded(Verdict::SlowLink))
+                && let Some(connection) = self.pool.find_open_connection(node)
+            {
+                let payload_bytes = (run.len() * blocks.block_bytes()).min(MAX_PING_BYTES) as u32;
+                self.pool.send_request(
+                    connection,
+                    Request::Ping { payload_bytes },
+                    Pending::RingVersion,
+                    self.now,
+                );
+            }
+        }
     }
 
     /// Returns the calls that wait for the first ring.

@@ -85,8 +85,6 @@ pub(super) struct RestoreOptions {
     pub(super) has_host_cache: bool,
     /// Whether the window starts small.
     pub(super) is_paced: bool,
-    /// See [`Router::find_route`].
-    pub(super) is_trial: bool,
 }
 
 pub(super) struct Restore {
@@ -286,10 +284,9 @@ impl Restore {
             search.is_fallback = true;
             return Some(member);
         }
-        let (router, is_trial, now) = (context.router, self.options.is_trial, context.now);
-        let find_route = |blocks: &Blocks, index| {
-            router.find_route(blocks.view(), blocks.get_placement_hash(index), is_trial, now)
-        };
+        let (router, now) = (context.router, context.now);
+        let find_route =
+            |blocks: &Blocks, index| router.find_route(blocks.view(), blocks.get_placement_hash(index), now);
         loop {
             let route = find_route(blocks, search.anchor);
             search.skipped_owner = search.skipped_owner.or(route.skipped_owner);

@@ -188,19 +188,15 @@ impl Router {
         }
     }
 
-    /// Returns the route of `hash` in `view`, which has members. A *trial* uses nodes with a slow link as well,
-    /// because only payload can show such a node that its link has recovered.
-    pub(super) fn find_route(&self, view: &View, hash: u64, is_trial: bool, now: Timestamp) -> Route {
+    /// Returns the route of `hash` in `view`, which has members.
+    pub(super) fn find_route(&self, view: &View, hash: u64, now: Timestamp) -> Route {
         let is_draining = |index: usize| view.members[index].1.weight == 0;
         let (mut candidates, mut skipped_owner, mut last_resort) = (Vec::new(), None, None);
         let get_join_revision = |index: usize| view.members[index].1.epoch.revision;
         let (mut owner_position, mut oldest_index) = (None, None);
         for index in view.placement.rank_members(hash) {
             let id = view.members[index].0;
-            let cause = self.find_cause(id);
-            if let Some(cause) =
-                cause.filter(|&cause| !is_trial || cause != Cause::Degraded(Verdict::SlowLink))
-            {
+            if let Some(cause) = self.find_cause(id) {
                 if owner_position.is_none() && !is_draining(index) {
                     skipped_owner.get_or_insert((index, cause.to_reason()));
                 }
@@ -217,7 +213,7 @@ impl Router {
             if candidates.len() < MAX_CANDIDATE_COUNT || oldest == index {
                 candidates.push(index);
             }
-            let is_settled = cause.is_none() && !self.nodes[&id].is_unsettled(now);
+            let is_settled = !self.nodes[&id].is_unsettled(now);
             let are_all_new = now < self.nodes[&view.members[oldest].0].unsettled_until;
             if is_settled || (candidates.len() >= MAX_CANDIDATE_COUNT && !are_all_new) {
                 break;
@@ -401,7 +397,7 @@ mod tests {
             };
             let mut expected: Vec<_> = expected_weights.iter().map(find_owner).collect();
             expected.dedup();
-            let candidates = router.find_route(router.view(), hash, false, now).candidates;
+            let candidates = router.find_route(router.view(), hash, now).candidates;
             let names = candidates.iter().map(|&index| router.view().members[index].1.name.clone());
             assert_eq!(Vec::from_iter(names), expected);
         }
@@ -428,7 +424,7 @@ mod tests {
             let (mut router, placement) = (create_router(before), Placement::new(&create_ring(before)));
             router.install_ring(create_ring(&after), START);
             for hash in 0..500 {
-                let candidates = router.find_route(router.view(), hash, false, START).candidates;
+                let candidates = router.find_route(router.view(), hash, START).candidates;
                 assert!(candidates.contains(&placement.find_owner(hash).unwrap()), "{candidates:?}");
             }
         }
@@ -497,12 +493,12 @@ mod tests {
             let mut router = create_router(&[Some(weight)]);
             let id = router.view().members[0].0;
             router.update_breaker(id, |breaker| breaker.handle_unreachable(Reason::TlsFailed, START, START));
-            let route = router.find_route(router.view(), 1, false, START);
+            let route = router.find_route(router.view(), 1, START);
             assert_eq!((route.candidates, route.skipped_owner), (vec![], Some((0, Reason::TlsFailed))));
             router.update_breaker(id, |breaker| {
                 breaker.handle_pong(Verdict::Late, true, Duration::ZERO, START)
             });
-            let route = router.find_route(router.view(), 1, false, START);
+            let route = router.find_route(router.view(), 1, START);
             assert_eq!((route.candidates, route.skipped_owner), (vec![0], None));
         }
     }

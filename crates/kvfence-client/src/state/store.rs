@@ -121,7 +121,7 @@ impl Store {
             }
             let destination = &mut self.destinations[run_index];
             let hash = self.blocks.get_placement_hash(destination.anchor);
-            let route = context.router.find_route(self.blocks.view(), hash, false, context.now);
+            let route = context.router.find_route(self.blocks.view(), hash, context.now);
             let member = route.get_first_member();
             destination.member = Some(member);
             indexes.iter().for_each(|&index| self.blocks.set_member(index, member));
