@@ -60,7 +60,9 @@ def test_state_time_of_another_machine_is_rejected(identity):
 
 @pytest.mark.parametrize("release_delay", [1.0, 2.1])
 def test_age_of_a_streamed_block_starts_at_submit(client, release_delay):
-    keys, state = create_prompt(kvfence.Identity("limited", str(release_delay), "layout", block_bytes=4096), 1)
+    keys, state = create_prompt(
+        kvfence.Identity("limited", str(release_delay), "layout", block_bytes=4096), 1
+    )
     ring = kvfence.SlotRing(client, "store", bytearray(state), len(state))
     ring.submit(keys, LONG_TIMEOUT)
     [(_, slot_index, _, _)], _ = ring.receive(LONG_TIMEOUT)

@@ -1,8 +1,12 @@
 //! One connection's task. Its loops share one I/O thread, so a tick always sees what has arrived.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 
 use kvfence_core::message::Request;
 use kvfence_host_cache::HostCache;
@@ -15,6 +19,16 @@ use super::receive::{BlockReceiver, SharedTargets};
 use super::send::Outbox;
 use crate::outcome::Reason;
 use crate::state::{ConnectionId, TICK};
+
+/// A panic in `loops` fails the connection, so that its calls continue and it is replaced.
+async fn catch_panic(loops: impl Future<Output = Reason>) -> Reason {
+    let mut loops = pin!(loops);
+    poll_fn(|context| {
+        catch_unwind(AssertUnwindSafe(|| loops.as_mut().poll(context)))
+            .unwrap_or(Poll::Ready(Reason::ConnectionFailed))
+    })
+    .await
+}
 
 pub(super) struct ConnectionTask<S> {
     sink: S,
@@ -39,12 +53,15 @@ impl<S: EventSink> ConnectionTask<S> {
         cache: Option<Arc<HostCache>>,
         commands: Arc<CommandQueue>,
     ) {
-        let reason = tokio::select! {
-            biased;
-            () = self.dispatch_commands(&commands, cache.as_deref()) => Reason::ClientClosed,
-            Err(error) = self.exchange_frames(&address, &security, cache.clone()) => Reason::from(&error),
-            never = self.report_ticks() => match never {},
-        };
+        let reason = catch_panic(async {
+            tokio::select! {
+                biased;
+                () = self.dispatch_commands(&commands, cache.as_deref()) => Reason::ClientClosed,
+                Err(error) = self.exchange_frames(&address, &security, cache.clone()) => Reason::from(&error),
+                never = self.report_ticks() => match never {},
+            }
+        })
+        .await;
         // The loops are dropped, so nothing here touches a caller's memory any more.
         commands.close();
         let id = self.id;
@@ -114,5 +131,44 @@ impl<S: EventSink> ConnectionTask<S> {
             let (id, has_progress) = (self.id, self.has_progress.swap(false, Ordering::Relaxed));
             self.sink.post(move |state, now| state.handle_tick(now, id, has_progress));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::sync::atomic::AtomicUsize;
+
+    use kvfence_core::ring::Ring;
+
+    use super::super::events::Event;
+    use super::*;
+
+    /// Counts the events, and panics at the first.
+    #[derive(Clone, Default)]
+    struct PanickingSink(Arc<AtomicUsize>);
+
+    impl EventSink for PanickingSink {
+        fn queue(&self, _: Event) {
+            assert!(self.0.fetch_add(1, Ordering::Relaxed) > 0, "injected by the test");
+        }
+
+        fn flush(&self) {}
+
+        fn get_ring(&self) -> Arc<Ring> {
+            Arc::default()
+        }
+    }
+
+    #[tokio::test]
+    async fn panic_closes_the_connection_and_reports_that() {
+        let silent_node = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = silent_node.local_addr().unwrap().to_string().into();
+        let (sink, commands) = (PanickingSink::default(), CommandQueue::new());
+        commands.push(Command::Watch);
+        ConnectionTask::new(sink.clone(), ConnectionId(1))
+            .run(address, Arc::default(), None, commands.clone())
+            .await;
+        assert_eq!((commands.is_closed(), sink.0.load(Ordering::Relaxed)), (true, 2));
     }
 }
