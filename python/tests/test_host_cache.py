@@ -9,7 +9,7 @@ from support import BLOCK_BYTES, wait_until
 
 import kvfence
 from kvfence.prometheus import ClientCollector
-from kvfence.testing import find_executable
+from kvfence.testing import LocalCluster, find_executable
 
 BLOCK_COUNT = 12
 
@@ -56,6 +56,27 @@ def test_purged_and_rewritten_blocks_do_not_come_from_the_cache(cluster, create_
             [find_executable(), "purge", "--seeds", cluster.seeds[0], "--tenant", tenant], check=True
         )
         assert client.restore(keys, bytearray(len(state))).statuses[0] == "miss"
+        store_and_cache(client, identity)
+
+
+def test_cache_follows_the_tenants_of_a_replaced_token_file(identity, tmp_path):
+    secret_file, token_file, directory = tmp_path / "secret", tmp_path / "token", tmp_path / "cache"
+    secret_file.write_text("0123456789abcdef0123456789abcdef\n")
+    directory.mkdir()
+
+    def write_token(tenant):
+        command = [find_executable(), "token", "--secret-file", secret_file, "--tenant", tenant]
+        (tmp_path / "new").write_bytes(subprocess.check_output(command))
+        (tmp_path / "new").rename(token_file)
+
+    write_token("other")
+    options = {"host_cache_bytes": 64 << 20, "host_cache_directory": directory, "stall_timeout": 10.0}
+    with (
+        LocalCluster(1, "64MiB", ["--secret-file", str(secret_file)]) as cluster,
+        kvfence.Client(cluster.seeds, token_file=token_file, default_timeout=10.0, **options) as client,
+    ):
+        write_token(identity.tenant)
+        wait_until(lambda: client.lookup_blocks(identity.derive_keys(range(256))).statuses == ["miss"])
         store_and_cache(client, identity)
 
 

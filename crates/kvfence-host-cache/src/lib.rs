@@ -39,6 +39,7 @@ use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
+use kvfence_net::sync::RwLock;
 pub use reader::Reader;
 use record::{Label, Phase, Record};
 pub use settings::{MAX_CAPACITY_BYTES, Settings, Timing, resolve_directory};
@@ -65,7 +66,7 @@ impl CacheKey<'_> {
 pub struct HostCache {
     directory: Arc<Directory>,
     cluster_name: String,
-    tenants: Option<HashSet<String>>,
+    tenants: RwLock<Option<HashSet<String>>>,
 }
 
 impl HostCache {
@@ -73,11 +74,21 @@ impl HostCache {
     ///
     /// The cache attaches in the background. It acts as empty until then, or if that is impossible.
     pub fn open(settings: Settings, cluster_name: &str, tenants: Option<&[String]>) -> Arc<Self> {
-        Arc::new(Self {
-            directory: maintenance::open_directory(settings),
-            cluster_name: cluster_name.to_owned(),
-            tenants: tenants.map(|tenants| tenants.iter().cloned().collect()),
-        })
+        let directory = maintenance::open_directory(settings);
+        let cache = Self { directory, cluster_name: cluster_name.to_owned(), tenants: RwLock::default() };
+        cache.set_tenants(tenants);
+        cache.start_maintenance();
+        Arc::new(cache)
+    }
+
+    /// Replaces the `tenants` of [`Self::open`].
+    pub fn set_tenants(&self, tenants: Option<&[String]>) {
+        *self.tenants.write() = tenants.map(|tenants| tenants.iter().cloned().collect());
+    }
+
+    /// Starts the background thread, if every earlier attempt has failed.
+    pub fn start_maintenance(&self) {
+        maintenance::start_thread(&self.directory);
     }
 
     /// Returns the figures of the directory, and what keeps the cache from working.
@@ -92,11 +103,11 @@ impl HostCache {
     }
 
     fn is_permitted(&self, namespace: &Namespace) -> bool {
-        self.tenants.as_ref().is_none_or(|tenants| tenants.contains(&*namespace.tenant))
+        self.tenants.read().as_ref().is_none_or(|tenants| tenants.contains(&*namespace.tenant))
     }
 
     fn may_access(&self, namespace: &Namespace) -> bool {
-        self.is_permitted(namespace) && !self.directory.is_inherited()
+        !self.directory.is_inherited() && self.is_permitted(namespace)
     }
 
     fn find_table(&self, namespace: &Namespace) -> Option<Arc<Table>> {

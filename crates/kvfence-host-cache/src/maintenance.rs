@@ -29,7 +29,7 @@ const ABANDONED_FILE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The standard mutex has no global state that a fork could leave locked.
 static OPEN_DIRECTORIES: std::sync::Mutex<Vec<Weak<Directory>>> = std::sync::Mutex::new(Vec::new());
 
-/// Returns this process's view with `settings`, and starts its thread if it is new.
+/// Returns this process's view with `settings`.
 pub(crate) fn open_directory(settings: Settings) -> Arc<Directory> {
     // After a fork the mutex can be locked forever. An unshared view only costs a thread.
     let mut registry =
@@ -41,18 +41,28 @@ pub(crate) fn open_directory(settings: Settings) -> Arc<Directory> {
         return directory;
     }
     let directory = Arc::new(Directory::new(settings));
-    let reference = Arc::downgrade(&directory);
     if let Some(registry) = &mut registry {
         registry.retain(|directory| directory.strong_count() > 0);
-        registry.push(reference.clone());
+        registry.push(Arc::downgrade(&directory));
     }
-    drop(registry);
+    directory
+}
+
+/// Starts the thread of `directory`, unless it has one or is inherited.
+pub(crate) fn start_thread(directory: &Arc<Directory>) {
+    if directory.is_inherited() {
+        return;
+    }
+    // The lock keeps two clients from starting a thread each.
+    let (mut status, reference) = (directory.status.lock(), Arc::downgrade(directory));
+    if directory.maintenance_thread.get().is_some() {
+        return;
+    }
     let builder = thread::Builder::new().name("kvfence-cache".into());
     match run_with_blocked_signals(|| builder.spawn(move || run_maintenance(&reference))) {
         Ok(handle) => _ = directory.maintenance_thread.set(handle.thread().clone()),
-        Err(error) => directory.status.lock().problem = Some(format!("cannot start a thread: {error}")),
+        Err(error) => status.problem = Some(format!("cannot start a thread: {error}")),
     }
-    directory
 }
 
 /// Runs until the last client of `directory` is dropped.

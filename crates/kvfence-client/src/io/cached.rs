@@ -10,7 +10,7 @@ use kvfence_core::keys::BlockKey;
 use kvfence_core::message::Commit;
 use kvfence_core::ring::Epoch;
 use kvfence_host_cache::{CacheKey, HostCache, Reader};
-use kvfence_net::WorkerPool;
+use kvfence_net::{ClientSecurity, WorkerPool};
 
 use super::call_context::CallContext;
 use super::events::{EventSink, create_event};
@@ -103,8 +103,18 @@ impl CachedRead {
     }
 }
 
+/// Limits `cache` to the tenants of the current token.
+pub(super) fn update_tenants(cache: &HostCache, security: &ClientSecurity) {
+    cache.set_tenants(security.get_token().as_ref().and_then(|token| token.claims().tenants.as_deref()));
+}
+
 /// Asks the owners about the cached blocks that are due, until the client is closed. It blocks its thread.
-pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, logger: Arc<Logger>) {
+pub(super) async fn run_rechecks(
+    sink: impl EventSink,
+    cache: Arc<HostCache>,
+    security: Arc<ClientSecurity>,
+    logger: Arc<Logger>,
+) {
     let mut has_reported_problem = false;
     let mut round_start = tokio::time::Instant::now();
     for round_index in 0.. {
@@ -112,6 +122,8 @@ pub(super) async fn run_rechecks(sink: impl EventSink, cache: Arc<HostCache>, lo
         let interval = if is_short { SHORT_RECHECK_INTERVAL } else { RECHECK_INTERVAL };
         tokio::time::sleep_until(round_start + interval.mul_f64(rand::random_range(0.5..1.5))).await;
         round_start = tokio::time::Instant::now();
+        cache.start_maintenance();
+        update_tenants(&cache, &security);
         if let Some(problem) = cache.get_status().problem.filter(|_| !has_reported_problem) {
             has_reported_problem = true;
             logger.log(move || {

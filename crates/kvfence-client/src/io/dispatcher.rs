@@ -9,6 +9,7 @@ use std::sync::Arc;
 use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 
+use super::cached::update_tenants;
 use super::call_context::CallContext;
 use super::commands::{Command, CommandQueue};
 use super::effects::{Effect, Resources};
@@ -83,7 +84,12 @@ impl Dispatcher {
         let now = read_clock();
         match input {
             Input::StartCall(context, request) => {
-                self.state.handle_credential_version(now, self.resources.security.get_token_version());
+                let Resources { security, cache, .. } = &*self.resources;
+                let version = security.get_token_version();
+                if std::mem::replace(&mut self.settings.credential_version, version) != version {
+                    cache.iter().for_each(|cache| update_tenants(cache, security));
+                    self.state.handle_credential_version(now, version);
+                }
                 let id = *context.id.get_or_init(|| self.state.handle_call(now, request));
                 self.calls.insert(id, context);
             }

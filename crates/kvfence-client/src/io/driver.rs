@@ -56,7 +56,12 @@ impl Driver {
         let timer = runtime.control().spawn(driver.clone().run_timer());
         let deadlines = runtime.deadlines().spawn(driver.clone().enforce_deadlines());
         let rechecks = resources.cache.clone().map(|cache| {
-            runtime.maintenance().spawn(run_rechecks(driver.clone(), cache, runtime.logger.clone()))
+            runtime.maintenance().spawn(run_rechecks(
+                driver.clone(),
+                cache,
+                resources.security.clone(),
+                runtime.logger.clone(),
+            ))
         });
         let tasks = [timer, deadlines].into_iter().chain(rechecks).map(|task| task.abort_handle());
         driver.shared.background_tasks.lock().extend(tasks);

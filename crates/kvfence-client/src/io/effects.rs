@@ -8,7 +8,7 @@ use kvfence_host_cache::{CacheKey, HostCache};
 use kvfence_net::ClientSecurity;
 use tokio::sync::Notify;
 
-use super::cached::{CachedRead, check_copies};
+use super::cached::{CachedRead, check_copies, update_tenants};
 use super::call_context::CallContext;
 use super::commands::CommandQueue;
 use super::connection::ConnectionTask;
@@ -73,10 +73,9 @@ impl Resources {
         });
         let security = config.to_security();
         let cache = cache.map(|settings| {
-            let token = security.get_token();
-            let tenants = token.as_ref().and_then(|token| token.claims().tenants.as_deref());
-            // The cache may start a thread.
-            kvfence_net::run_with_blocked_signals(|| HostCache::open(settings, &config.cluster_name, tenants))
+            let cache = HostCache::open(settings, &config.cluster_name, None);
+            update_tenants(&cache, &security);
+            cache
         });
         Self {
             seeds: config.seeds.clone(),

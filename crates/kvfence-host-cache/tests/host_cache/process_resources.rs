@@ -5,6 +5,8 @@ use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::time::Duration;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
 use crate::support::*;
 use crate::worker::{Worker, get_assignment};
 
@@ -56,6 +58,19 @@ fn large_cache_needs_no_address_space() {
     let Some((directory, _)) = get_assignment() else { return run_with_limit("--as=1000000000") };
     let cache = open_cache(&create_settings(&directory, 16 << 30));
     fill_cache(&cache, &["a", "b", "c", "d"].map(|tenant| Block::new(tenant, 2 * MIB, 1, 1)));
+}
+
+#[test]
+fn thread_that_could_not_start_is_started_later() {
+    let Some((directory, _)) = get_assignment() else { return run_with_limit("--core=0") };
+    let (settings, limit) = (create_settings(&directory, 4 * MIB), getrlimit(Resource::As));
+    // The thread's stack then cannot be mapped.
+    setrlimit(Resource::As, Rlimit { current: Some(0), ..limit }).unwrap();
+    let cache = open_cache(&settings);
+    setrlimit(Resource::As, limit).unwrap();
+    assert!(cache.get_status().problem.unwrap().starts_with("cannot start a thread"));
+    cache.start_maintenance();
+    fill_cache(&cache, &create_blocks("a", 5000, 1, 1));
 }
 
 #[test]
