@@ -3,7 +3,7 @@
 //! A *stream* is one restore or store of any length. The ring splits it into calls of one slot each, and
 //! passes slots to the caller as [`Batch`]es, so that the caller's copies overlap the network.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Condvar};
 use std::time::{Duration, Instant};
 
@@ -101,6 +101,10 @@ struct State<B> {
     /// The lowest index is used first, so that the caller can merge the copies of adjacent slots.
     free_slots: BTreeMap<usize, B>,
     streams: BTreeMap<StreamId, Stream<B>>,
+    /// The streams that may take a slot, by their number of blocks left.
+    waiting_streams: BTreeSet<(usize, StreamId)>,
+    /// The streams with blocks left, by deadline.
+    deadlines: BTreeSet<(Duration, StreamId)>,
     next_stream: StreamId,
     clock: CallClock,
     events: VecDeque<Event<B>>,
@@ -116,6 +120,8 @@ struct Stream<B> {
     /// No block from here on is transferred or delivered. A miss or a cancellation lowers it.
     end_block: usize,
     slot_count: usize,
+    /// Its number of blocks left at the last [`State::index_stream`].
+    indexed_count: usize,
     /// By first block: the slot's index and the call. An ended restore waits here for its predecessors.
     calls: BTreeMap<usize, (usize, Pending<B>)>,
     /// A time on the ring's `CallClock`.
@@ -166,6 +172,8 @@ impl<B: Slot> SlotRing<B> {
             max_slots_per_stream: slots.len() - slots.len() / 4,
             free_slots: slots.into_iter().enumerate().collect(),
             streams: BTreeMap::new(),
+            waiting_streams: BTreeSet::new(),
+            deadlines: BTreeSet::new(),
             next_stream: 0,
             clock: CallClock { running_count: 0, elapsed: Duration::ZERO, running_since: Instant::now() },
             events: VecDeque::new(),
@@ -190,11 +198,13 @@ impl<B: Slot> SlotRing<B> {
                 next_block: 0,
                 end_block: keys.len(),
                 slot_count: 0,
+                indexed_count: 0,
                 calls: BTreeMap::new(),
                 deadline: state.clock.get_time().saturating_add(timeout),
                 submitted_at: Instant::now(),
             };
             state.streams.insert(id, stream);
+            state.index_stream(id);
             // A waiting `receive` must learn of the new deadline.
             self.0.has_events.notify_all();
             Ok(id)
@@ -243,6 +253,7 @@ impl<B: Slot> SlotRing<B> {
                 untransferred.for_each(|each| *each = cancelled.clone());
                 stream.stop_at(0);
             }
+            state.index_stream(id);
         });
     }
 }
@@ -250,7 +261,10 @@ impl<B: Slot> SlotRing<B> {
 impl<B: Slot> Drop for SlotRing<B> {
     fn drop(&mut self) {
         // A callback may hold the state for longer, but the calls must let go of the slots now.
-        self.0.state.lock().streams.clear();
+        let mut state = self.0.state.lock();
+        state.streams.clear();
+        state.waiting_streams.clear();
+        state.deadlines.clear();
     }
 }
 
@@ -282,7 +296,6 @@ impl<B: Slot> Shared<B> {
         let result = change(&mut state);
         state.expire_streams();
         state.assign_slots();
-        state.end_streams();
         let new_calls = std::mem::take(&mut state.new_calls);
         if !state.events.is_empty() {
             self.has_events.notify_all();
@@ -310,44 +323,37 @@ impl<B> Stream<B> {
 impl<B: Slot> State<B> {
     /// Returns a time before which no stream with blocks left reaches its deadline.
     fn find_expiry_wait(&self) -> Duration {
-        let unfinished = self.streams.values().filter(|stream| stream.next_block < stream.end_block);
-        let deadline = unfinished.map(|stream| stream.deadline).min().unwrap_or(Duration::MAX);
+        let deadline = self.deadlines.first().map_or(Duration::MAX, |entry| entry.0);
         deadline.saturating_sub(self.clock.get_time()).max(MIN_EXPIRY_WAIT)
     }
 
     /// Gives no further slot to a stream whose deadline has passed. Its running calls end by themselves.
     fn expire_streams(&mut self) {
         let now = self.clock.get_time();
-        for stream in self.streams.values_mut() {
-            if stream.deadline <= now && stream.next_block < stream.end_block {
-                let result = self.direction.create_result(Reason::Deadline);
-                // As in any restore, the blocks behind the first failure are skipped.
-                let end = if self.direction == Direction::Restore {
-                    stream.next_block + 1
-                } else {
-                    stream.end_block
-                };
-                stream.results[stream.next_block..end].fill(result);
-                stream.end_block = stream.next_block;
-            }
+        while let Some(&(_, id)) = self.deadlines.first().filter(|entry| entry.0 <= now) {
+            let stream = self.streams.get_mut(&id).expect("an indexed stream exists");
+            let result = self.direction.create_result(Reason::Deadline);
+            // As in any restore, the blocks behind the first failure are skipped.
+            let end =
+                if self.direction == Direction::Restore { stream.next_block + 1 } else { stream.end_block };
+            stream.results[stream.next_block..end].fill(result);
+            stream.end_block = stream.next_block;
+            self.index_stream(id);
         }
     }
 
     fn assign_slots(&mut self) {
-        while !self.free_slots.is_empty() {
-            let waiting = self.streams.iter_mut().filter(|(_, stream)| {
-                stream.next_block < stream.end_block && stream.slot_count < self.max_slots_per_stream
-            });
-            let Some((&id, stream)) = waiting.min_by_key(|(_, each)| each.end_block - each.next_block) else {
-                return;
-            };
-            let (slot_index, mut buffer) = self.free_slots.pop_first().expect("a slot is free");
+        while let Some(&(_, id)) = self.waiting_streams.first()
+            && let Some((slot_index, mut buffer)) = self.free_slots.pop_first()
+        {
+            let stream = self.streams.get_mut(&id).expect("an indexed stream exists");
             let block_bytes = stream.keys.identity().block_bytes();
             let blocks =
                 stream.next_block..stream.end_block.min(stream.next_block + self.slot_bytes / block_bytes);
             buffer.set_length(blocks.len() * block_bytes);
             stream.next_block = blocks.end;
             stream.slot_count += 1;
+            self.index_stream(id);
             let batch = Batch { stream: id, blocks, slot_index, buffer };
             match self.direction {
                 Direction::Restore => self.start_call(batch),
@@ -392,6 +398,7 @@ impl<B: Slot> State<B> {
             }
         }
         self.deliver_restores(id);
+        self.index_stream(id);
     }
 
     /// Delivers the ended calls that have no running predecessor.
@@ -422,12 +429,24 @@ impl<B: Slot> State<B> {
     fn free_slot(&mut self, id: StreamId, slot_index: usize, buffer: B) {
         self.streams.get_mut(&id).expect("a stream outlives its slots").slot_count -= 1;
         self.free_slots.insert(slot_index, buffer);
+        self.index_stream(id);
     }
 
-    fn end_streams(&mut self) {
-        let has_ended =
-            |_: &_, stream: &mut Stream<B>| stream.slot_count == 0 && stream.next_block >= stream.end_block;
-        for (id, stream) in self.streams.extract_if(.., has_ended) {
+    /// Call this after a change of the stream's blocks left or slots. Ends the stream if it has neither.
+    fn index_stream(&mut self, id: StreamId) {
+        let Some(stream) = self.streams.get_mut(&id) else { return };
+        let block_count = stream.end_block.saturating_sub(stream.next_block);
+        self.waiting_streams.remove(&(std::mem::replace(&mut stream.indexed_count, block_count), id));
+        if block_count > 0 {
+            self.deadlines.insert((stream.deadline, id));
+            self.waiting_streams
+                .extend((stream.slot_count < self.max_slots_per_stream).then_some((block_count, id)));
+            return;
+        }
+        self.deadlines.remove(&(stream.deadline, id));
+        if stream.slot_count == 0
+            && let Some(stream) = self.streams.remove(&id)
+        {
             self.events.push_back(Event::End(id, Outcome::from_blocks(stream.results)));
         }
     }

@@ -342,3 +342,28 @@ fn blocks_behind_a_granted_block_are_reserved_at_once_and_others_after_each_repl
     assert_eq!(list_reserves_after(ReserveOutcome::AlreadyPresent), [(false, 1)]);
     assert_eq!(list_reserves_after(ReserveOutcome::InProgress), [(false, 1)]);
 }
+
+#[test]
+fn rejections_of_a_long_store_take_linear_time() {
+    let (mut state, mut durations) = (create_state_with_ring(), Vec::new());
+    let identity = Identity::builder("acme", "m", "l").block_tokens(1).block_bytes(1).build().unwrap();
+    let (keys, ring_version) = (identity.derive_keys(&vec![1; 200_000]).unwrap(), state.get_ring().version);
+    state.handle_call(NOW, CallRequest { operation: Operation::Store, keys, ..create_lookup(0) });
+    let mut reserves = Vec::new();
+    while let Some(action) = state.poll_action() {
+        match action {
+            Action::Connect { connection, .. } => state.handle_connected(NOW, connection),
+            Action::Send { connection, request_id, .. } => reserves.push((connection, request_id)),
+            _ => {}
+        }
+    }
+    for (connection, request_id) in reserves {
+        let (reply, started_at) = (Reply::Rejected(Rejection::Overloaded), std::time::Instant::now());
+        state.handle_response(NOW, connection, request_id, Response { ring_version, reply });
+        durations.push(started_at.elapsed());
+    }
+    // Only the first rejection visits the whole chain. The median ignores preemptions.
+    let first_duration = durations[0];
+    durations.sort();
+    assert!(durations[durations.len() / 2] < first_duration / 20, "{first_duration:?}, {durations:?}");
+}

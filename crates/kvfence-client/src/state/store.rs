@@ -70,12 +70,14 @@ pub(super) struct Store {
     blocks: Blocks,
     /// One for each run.
     destinations: Vec<Destination>,
+    /// An overload has failed the unreserved blocks from this index on.
+    first_shed_index: usize,
 }
 
 impl Store {
     pub(super) fn new(blocks: Blocks) -> Self {
         let destinations = blocks.runs().iter().map(|run| Destination { anchor: run.start, member: None });
-        Self { destinations: destinations.collect(), blocks }
+        Self { destinations: destinations.collect(), first_shed_index: blocks.len(), blocks }
     }
 
     pub(super) fn blocks(&self) -> &Blocks {
@@ -141,7 +143,9 @@ impl Store {
         if reason == Reason::Overloaded {
             // The node is short of CPU time, and blocks behind a hole would be of no use.
             self.blocks.fail(index, reason);
-            for later_index in index..self.blocks.len() {
+            let end = self.first_shed_index.max(self.blocks.runs()[self.blocks.find_run(index)].end);
+            self.first_shed_index = self.first_shed_index.min(index);
+            for later_index in index..end {
                 if self.blocks.get_step(later_index) == Step::Unlocated {
                     self.blocks.fail(later_index, reason);
                 }

@@ -63,3 +63,19 @@ fn stream_without_a_slot_ends_at_its_deadline() {
         [(Status::Timeout, Reason::Deadline), (Status::Skipped, Reason::BehindHole)]
     );
 }
+
+#[test]
+fn time_of_an_operation_does_not_grow_with_the_waiting_streams() {
+    const STREAM_COUNT: u64 = 100_000;
+    let node = MockNode::start(serve_hits);
+    let ring = SlotRing::new(Arc::new(node.connect()), Direction::Store, vec![Vec::new()], BLOCK_BYTES);
+    let (keys, started_at) = (create_keys(1), Instant::now());
+    for _ in 0..STREAM_COUNT {
+        ring.submit(&keys, LONG_TIMEOUT).unwrap();
+        assert!(started_at.elapsed() < LONG_TIMEOUT);
+    }
+    (0..STREAM_COUNT).for_each(|id| ring.cancel(id));
+    // The first stream has a batch, and ends only after its release.
+    assert_eq!(ring.receive(Duration::ZERO).len() as u64, STREAM_COUNT);
+    assert!(started_at.elapsed() < LONG_TIMEOUT);
+}
