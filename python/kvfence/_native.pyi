@@ -208,7 +208,7 @@ class SlotRing:
         cls, client: Client, operation: Literal["restore", "store"], buffer: _Buffer, slot_bytes: int
     ) -> Self: ...
     def submit(self, keys: KeyChain, timeout: float) -> int:
-        """Start a stream and return its id. `timeout` elapses only while one of its calls runs."""
+        """Start a stream and return its id. `timeout` elapses while the ring transfers any stream."""
 
     def receive(self, timeout: float) -> tuple[list[tuple[int, int, int, int]], list[tuple[int, Outcome]]]:
         """Wait up to `timeout` for an event. Return the new batches, and the ended streams with outcomes.
@@ -338,10 +338,10 @@ class Client:
         """Wait until the client has a ring; return whether it has."""
 
     def encode_metrics(self) -> str:
-        """Return this process's metrics in the OpenMetrics text format."""
+        """Return this client's metrics in the OpenMetrics text format. A forked child starts at zero."""
 
     def get_metrics(self) -> dict[str, int]:
-        """Return this process's counters under their Prometheus series names. Zero counters may be absent."""
+        """Return this client's counters under their Prometheus series names. Zero counters may be absent."""
 
     def close(self) -> None:
         """Cancel all calls and close the connections. Later calls raise `ValueError`."""

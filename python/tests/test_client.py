@@ -1,4 +1,5 @@
 import array
+import contextlib
 import ctypes
 import json
 import mmap
@@ -8,6 +9,7 @@ import select
 import signal
 import socket
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -165,9 +167,35 @@ def test_invalid_seeds_raise(seeds: list[str]) -> None:
 
 
 def test_closed_client_raises(client: kvfence.Client, identity: kvfence.Identity) -> None:
+    ring = kvfence.SlotRing(client, "restore", bytearray(identity.block_bytes), identity.block_bytes)
     client.close()
     with pytest.raises(ValueError, match="closed"):
         client.lookup(identity.derive_keys([]))
+    with pytest.raises(ValueError, match="closed"):
+        ring.submit(identity.derive_keys([]), 1.0)
+
+
+def test_second_of_two_concurrent_closes_also_waits_for_the_calls(identity: kvfence.Identity) -> None:
+    keys = identity.derive_keys(range(256 * 64))
+    with socket.create_server(("127.0.0.1", 0)) as silent_seed:
+        client = kvfence.Client([f"127.0.0.1:{silent_seed.getsockname()[1]}"], default_timeout=30.0)
+        handles = [client.submit_lookup(keys) for _ in range(8000)]
+        first_close = threading.Thread(target=client.close)
+        first_close.start()
+        with contextlib.suppress(ValueError):
+            while True:
+                client.get_metrics()
+        client.close()
+        assert all(handle.done() for handle in reversed(handles))
+        first_close.join()
+
+
+def test_negative_ring_arguments_raise_value_error(client: kvfence.Client) -> None:
+    ring = kvfence.SlotRing(client, "restore", bytearray(8), 8)
+    with pytest.raises(ValueError, match="slot_indices"):
+        ring.release([-1])
+    with pytest.raises(ValueError, match="stream"):
+        ring.cancel(-1)
 
 
 def test_cluster_that_is_down_gives_statuses(identity: kvfence.Identity) -> None:

@@ -1,4 +1,5 @@
 import array
+import ctypes
 import hashlib
 import pickle
 from typing import Any
@@ -104,6 +105,11 @@ def test_slices_follow_list_semantics_and_keep_their_position() -> None:
     assert keys[1:][1:].start == 2
     with pytest.raises(ValueError, match="step"):
         keys[::2]
+
+
+def test_ctypes_array_gives_the_keys_of_its_list() -> None:
+    tokens: Any = (ctypes.c_uint32 * len(TOKENS))(*TOKENS)
+    assert IDENTITY.derive_keys(tokens) == IDENTITY.derive_keys(TOKENS)
 
 
 def test_identity_and_keys_survive_pickling() -> None:

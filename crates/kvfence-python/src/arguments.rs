@@ -7,7 +7,7 @@ use std::time::Duration;
 use pyo3::buffer::{Element, PyUntypedBuffer};
 use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyByteArray, PyBytes, PyList, PySequence, PyString};
+use pyo3::types::{PyByteArray, PyBytes, PyList, PyMemoryView, PySequence, PyString};
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -46,6 +46,7 @@ pub(crate) fn extract_integers<T: TryFrom<i128>>(name: &str, object: &Bound<'_, 
     {
         return Err(create_type_error());
     }
+    let is_array = PyMemoryView::from(object).is_ok();
     if let Ok(buffer) = PyUntypedBuffer::get(object) {
         if buffer.dimensions() != 1 {
             return Err(create_value_error(format!(
@@ -65,7 +66,11 @@ pub(crate) fn extract_integers<T: TryFrom<i128>>(name: &str, object: &Bound<'_, 
     if object.hasattr("tolist")? {
         return convert_list(name, object.call_method0("tolist")?.cast().map_err(|_| create_type_error())?);
     }
-    convert_list(name, &object.cast::<PySequence>().map_err(|_| create_type_error())?.to_list()?)
+    // A ctypes array is not registered as a sequence.
+    if !is_array && object.cast::<PySequence>().is_err() {
+        return Err(create_type_error());
+    }
+    convert_list(name, object.py().get_type::<PyList>().call1((object,))?.cast()?)
 }
 
 fn convert_list<T: TryFrom<i128>>(name: &str, list: &Bound<'_, PyList>) -> PyResult<Vec<T>> {

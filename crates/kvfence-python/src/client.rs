@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -36,8 +37,19 @@ pub(crate) struct Client {
     default_timeout: Duration,
     max_background_bytes: usize,
     thread_count: Option<usize>,
-    /// `None` after `close`.
+    pub(crate) close_flag: CloseFlag,
+    /// `None` once a `close` has ended all calls.
     session: Mutex<Option<ProcessLocal<Arc<Session>>>>,
+}
+
+/// Whether `close` has begun. The client's rings share it.
+#[derive(Clone, Default)]
+pub(crate) struct CloseFlag(Arc<AtomicBool>);
+
+impl CloseFlag {
+    pub(crate) fn check_open(&self) -> PyResult<()> {
+        if self.0.load(Relaxed) { Err(create_value_error("the client is closed")) } else { Ok(()) }
+    }
 }
 
 impl Client {
@@ -45,7 +57,8 @@ impl Client {
     pub(crate) fn get_session(&self) -> PyResult<Arc<Session>> {
         Python::attach(crate::logging::start_forwarding)?;
         let mut guard = acquire_lock(&self.session);
-        let slot = guard.as_mut().ok_or_else(|| create_value_error("the client is closed"))?;
+        self.close_flag.check_open()?;
+        let slot = guard.as_mut().expect("an open client has a session");
         if let Some(session) = slot.get() {
             return Ok(session.clone());
         }
@@ -227,6 +240,7 @@ impl Client {
         Ok(Self {
             default_timeout: convert_timeout("default_timeout", default_timeout)?,
             max_background_bytes: convert_integer("max_background_bytes", max_background_bytes)?,
+            close_flag: CloseFlag::default(),
             session: Mutex::new(Some(ProcessLocal::new(Session::start(&config, thread_count)?))),
             config,
             token_file,
@@ -361,10 +375,12 @@ impl Client {
 
     /// Cancel all calls and close the connections. Later calls raise `ValueError`.
     fn close(&self, py: Python<'_>) {
+        self.close_flag.0.store(true, Relaxed);
+        // The session stays until its calls have ended, so that a concurrent `close` also waits for them.
+        let session = acquire_lock(&self.session).as_ref().and_then(ProcessLocal::get).cloned();
+        session.iter().for_each(|session| session.close(py));
         let slot = acquire_lock(&self.session).take();
-        if let Some(session) = slot.as_ref().and_then(ProcessLocal::get) {
-            session.close(py);
-        }
+        drop(slot);
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {

@@ -63,7 +63,7 @@ impl Session {
     /// Closes the client. Its I/O threads would end the calls only later, but a Python caller may reuse
     /// their buffers as soon as this returns.
     pub(crate) fn close(&self, py: Python<'_>) {
-        let calls = std::mem::take(&mut *acquire_lock(&self.calls));
+        let calls = acquire_lock(&self.calls).clone();
         py.detach(|| {
             calls.iter().for_each(Call::cancel);
             self.client.close();

@@ -6,8 +6,8 @@ use std::sync::Mutex;
 use kvfence_client::stream::{self, Batch, Direction, Event, StreamId};
 use pyo3::prelude::*;
 
-use crate::arguments::{convert_integer, convert_timeout, create_value_error};
-use crate::client::Client;
+use crate::arguments::{convert_integer, convert_timeout, create_value_error, extract_integers};
+use crate::client::{Client, CloseFlag};
 use crate::interrupt::run_interruptibly;
 use crate::keys::KeyChain;
 use crate::memory::{Segments, SlotAddresses};
@@ -25,6 +25,7 @@ pub(crate) struct SlotRing {
     ring: ProcessLocal<stream::SlotRing<SlotAddresses>>,
     /// By slot index: the batches that the caller holds.
     batches: Mutex<BTreeMap<usize, Batch<SlotAddresses>>>,
+    close_flag: CloseFlag,
     _buffer: Segments,
 }
 
@@ -51,11 +52,17 @@ impl SlotRing {
         let slot_bytes = convert_integer("slot_bytes", slot_bytes)?;
         let slots = buffer.split_slots(slot_bytes)?;
         let ring = stream::SlotRing::new(client.get_session()?.client.clone(), direction, slots, slot_bytes);
-        Ok(Self { ring: ProcessLocal::new(ring), batches: Mutex::default(), _buffer: buffer })
+        Ok(Self {
+            ring: ProcessLocal::new(ring),
+            batches: Mutex::default(),
+            close_flag: client.close_flag.clone(),
+            _buffer: buffer,
+        })
     }
 
     /// Start a stream and return its id.
     fn submit(&self, keys: &KeyChain, timeout: f64) -> PyResult<StreamId> {
+        self.close_flag.check_open()?;
         self.get_ring()?.submit(&keys.0, convert_timeout("timeout", timeout)?).map_err(create_value_error)
     }
 
@@ -85,7 +92,8 @@ impl SlotRing {
     }
 
     /// Return the batches in `slot_indices`.
-    fn release(&self, mut slot_indices: Vec<usize>) -> PyResult<()> {
+    fn release(&self, slot_indices: &Bound<'_, PyAny>) -> PyResult<()> {
+        let mut slot_indices = extract_integers::<usize>("slot_indices", slot_indices)?;
         let ring = self.get_ring()?;
         let mut batches = acquire_lock(&self.batches);
         if let Some(index) = slot_indices.iter().find(|index| !batches.contains_key(index)) {
@@ -96,8 +104,8 @@ impl SlotRing {
     }
 
     /// End the stream's calls and start no more.
-    fn cancel(&self, stream: StreamId) -> PyResult<()> {
-        self.get_ring()?.cancel(stream);
+    fn cancel(&self, stream: i128) -> PyResult<()> {
+        self.get_ring()?.cancel(convert_integer("stream", stream)?);
         Ok(())
     }
 }

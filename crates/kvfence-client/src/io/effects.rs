@@ -98,7 +98,8 @@ impl Resources {
             stall_timeout: config.stall_timeout.min(MAX_TIMEOUT),
             has_host_cache: self.cache.is_some(),
             credential_version: self.security.get_token_version(),
-            random_seed: rand::random(),
+            // Forked children inherit the state of the thread's generator.
+            random_seed: rand::random::<u64>() ^ u64::from(std::process::id()),
         }
     }
 
