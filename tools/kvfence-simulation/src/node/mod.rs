@@ -321,7 +321,13 @@ impl Node {
                 self.state.set_lease(lease);
                 if let Some(Lease { epoch, expires_at, .. }) = lease {
                     let lease_end = now + context.network.convert_to_delay(self.host, expires_at);
-                    context.checker.record_lease(epoch, lease_end, self.is_handling_peer_reply, now);
+                    let length = expires_at.duration_since(context.network.read_clock(self.host));
+                    context.checker.record_lease(
+                        epoch,
+                        (lease_end, length),
+                        self.is_handling_peer_reply,
+                        now,
+                    );
                 }
             }
             Output::SetPurgeRevision(revision) => self.state.set_purge_revision(revision),
