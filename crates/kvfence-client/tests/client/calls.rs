@@ -186,3 +186,14 @@ fn restores_that_race_with_their_cancellation_report_only_complete_blocks() {
     };
     std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(restore_and_cancel)));
 }
+
+#[tokio::test]
+async fn async_restore_copies_only_its_hits() {
+    let (node, mut buffer) = (MockNode::start(|_| Vec::new()), vec![1; BLOCK_BYTES]);
+    let outcome =
+        node.connect().restore_async(&create_keys(1), &mut buffer, Duration::from_millis(50)).await.unwrap();
+    assert_eq!(
+        (list_results(&outcome), buffer),
+        (vec![(Status::Timeout, Reason::Deadline)], vec![1; BLOCK_BYTES])
+    );
+}
