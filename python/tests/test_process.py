@@ -140,3 +140,24 @@ if {has_child} and os.fork():
     for _ in range(5):
         result = run_python(source, cluster.seeds[0], tenant)
         assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_exit_while_a_daemon_thread_reads_a_python_sequence() -> None:
+    source = """
+import collections, threading, time, kvfence
+is_reading = threading.Event()
+class Tokens(collections.UserList):
+    def __getitem__(self, index):
+        is_reading.set()
+        while True:
+            time.sleep(0.001)
+class SlowExit:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.2)
+time.slow_exit = SlowExit()
+identity = kvfence.Identity("acme", "v1", "layout")
+threading.Thread(target=identity.derive_keys, args=[Tokens([1])], daemon=True).start()
+is_reading.wait()
+"""
+    result = run_python(source)
+    assert result.returncode == 0, result.stderr

@@ -9,6 +9,8 @@ use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyByteArray, PyBytes, PyList, PyMemoryView, PySequence, PyString};
 
+use crate::finalization::call_function;
+
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
 pub(crate) fn create_value_error(error: impl Display) -> PyErr {
@@ -62,15 +64,20 @@ pub(crate) fn extract_integers<T: TryFrom<i128>>(name: &str, object: &Bound<'_, 
             return values;
         }
     }
-    // Tensors, and arrays of other item types.
+    // Tensors, and arrays of other item types. From here on, the object's methods may be Python code.
+    let py = object.py();
     if object.hasattr("tolist")? {
-        return convert_list(name, object.call_method0("tolist")?.cast().map_err(|_| create_type_error())?);
+        let caller =
+            call_function(&py.import("operator")?.getattr("methodcaller")?, &PyString::new(py, "tolist"))?;
+        return convert_list(name, call_function(&caller, object)?.cast().map_err(|_| create_type_error())?);
     }
     // A ctypes array is not registered as a sequence.
-    if !is_array && object.cast::<PySequence>().is_err() {
+    if !is_array
+        && !call_function(&py.get_type::<PySequence>().getattr("__instancecheck__")?, object)?.is_truthy()?
+    {
         return Err(create_type_error());
     }
-    convert_list(name, object.py().get_type::<PyList>().call1((object,))?.cast()?)
+    convert_list(name, call_function(&py.get_type::<PyList>(), object)?.cast()?)
 }
 
 fn convert_list<T: TryFrom<i128>>(name: &str, list: &Bound<'_, PyList>) -> PyResult<Vec<T>> {
