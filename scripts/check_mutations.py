@@ -147,7 +147,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "if $OFF { 0 } else { $OLD }",
         )
     ],
-    "put-before-purge": [Edit("client/src/state/store.rs", "call_age >= age - age / 12")],
+    "put-before-purge": [Edit("client/src/state/store.rs", "age >= subtract_drift_margin(time)")],
     "purge-before-epoch": [Edit(NODE_STATE, "last_purge.sequence > 0")],
     "purge-in-lost-log": [
         Edit(NODE_STATE, "subtract_drift_margin(member_timeout)", "if $OFF { Duration::MAX } else { $OLD }")
