@@ -8,8 +8,9 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::io::{AsyncRead, Interest, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
 
@@ -19,11 +20,13 @@ pub(crate) struct ArrivalTime(Arc<AtomicU64>);
 
 impl ArrivalTime {
     /// Returns the time since the arrival; zero if it is unknown. A step of the clock falsifies it only for
-    /// the bytes that wait at that moment.
+    /// the bytes that wait at that moment. The clock is read from the kernel, like the timestamp, because a preloaded
+    /// library can shift that of libc.
     pub(crate) fn measure_age(&self) -> Duration {
         match self.0.load(Ordering::Relaxed) {
             0 => Duration::ZERO,
-            nanoseconds => (UNIX_EPOCH + Duration::from_nanos(nanoseconds)).elapsed().unwrap_or_default(),
+            nanoseconds => Duration::try_from(clock_gettime(ClockId::Realtime))
+                .map_or(Duration::ZERO, |now| now.saturating_sub(Duration::from_nanos(nanoseconds))),
         }
     }
 }

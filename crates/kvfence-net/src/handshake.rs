@@ -14,7 +14,7 @@ use crate::dial::try_addresses;
 use crate::low_water_mark::LowWaterMark;
 use crate::receiver::Receiver;
 use crate::sender::Sender;
-use crate::socket::{configure_socket, limit_same_host_send_buffer, open_stream};
+use crate::socket::{configure_socket, limit_retransmission_time, limit_same_host_send_buffer, open_stream};
 use crate::{ClientSecurity, Connection, HandshakeRefusal, NetError, ServerSecurity};
 
 /// The messages that open a connection, in their order. Without a token, `Welcome` follows `Hello`.
@@ -119,6 +119,7 @@ async fn connect_target(
 
 async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> Result<Connection, NetError> {
     configure_socket(&stream)?;
+    limit_retransmission_time(&stream);
     let low_water_mark = LowWaterMark::new(&stream);
     let (reader, writer) = stream.into_split();
     let (reader, arrival_time) = TimestampedReader::new(reader);
@@ -233,5 +234,15 @@ mod tests {
         let both = async { tokio::join!(race_targets(targets.into(), attempt), server) };
         let (client, server) = tokio::time::timeout(Duration::from_secs(30), both).await.unwrap();
         assert!(client.is_ok() && server.is_ok());
+    }
+
+    #[tokio::test]
+    async fn accepted_connection_has_a_timeout_for_unacknowledged_data() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (stream, _) = listener.accept().await.unwrap();
+        let socket = socket2::SockRef::from(&stream).try_clone().unwrap();
+        let _connection = open_accepted_stream(stream, &ServerSecurity::default()).await.unwrap();
+        assert_eq!(socket.tcp_user_timeout().unwrap(), Some(Duration::from_secs(60)));
     }
 }

@@ -161,6 +161,12 @@ pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     socket.set_tcp_keepalive(&keepalive.with_retries(3))
 }
 
+/// Keepalives run only while nothing is unacknowledged. Retransmissions to a vanished client last 15 minutes.
+pub(crate) fn limit_retransmission_time(stream: &TcpStream) {
+    // Some sandboxes lack the option.
+    _ = SockRef::from(stream).set_tcp_user_timeout(Some(DEAD_PEER_TIMEOUT));
+}
+
 /// On one host the receiver copies straight out of the sender's socket buffer, which is faster while
 /// that buffer fits the CPU's cache. Between hosts the kernel sizes the buffer for the link.
 pub(crate) fn limit_same_host_send_buffer(stream: &TcpStream) -> io::Result<()> {

@@ -1,4 +1,5 @@
-//! A server sees how long a frame waited in its socket.
+//! A server sees how long a frame waited in its socket, also if libc's wall clock is ahead of the kernel's.
+#![allow(unsafe_code, reason = "the test replaces a function of libc")]
 
 use std::time::{Duration, Instant};
 
@@ -6,6 +7,21 @@ use kvfence_net::{ClientSecurity, ServerSecurity, accept, connect};
 use tokio::net::TcpListener;
 
 const READ_DELAY: Duration = Duration::from_millis(50);
+
+const CLOCK_OFFSET_SECONDS: i64 = 60;
+
+/// Shifts the wall clock of this executable, as libfaketime does.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn clock_gettime(clock_id: libc::clockid_t, time: *mut libc::timespec) -> libc::c_int {
+    // SAFETY: the caller passes a writable `timespec`, which the kernel has initialized if the result is 0.
+    unsafe {
+        let result = libc::syscall(libc::SYS_clock_gettime, clock_id, time);
+        if result == 0 && clock_id == libc::CLOCK_REALTIME {
+            (*time).tv_sec += CLOCK_OFFSET_SECONDS;
+        }
+        result as libc::c_int
+    }
+}
 
 #[tokio::test]
 async fn queue_delay_counts_from_the_arrival_of_each_frame() {
