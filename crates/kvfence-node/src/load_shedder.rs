@@ -15,7 +15,8 @@ const ONSET_DELAY: Duration = Duration::from_millis(100);
 const ONSET_DURATION: Duration = Duration::from_millis(50);
 /// It also needs this many. A thread that is late with fewer lacks a core, and gains nothing by rejecting them.
 const ONSET_REQUEST_COUNT: u32 = 16;
-/// A late request after this long without one begins a new series.
+/// A late request begins a new series if it arrived this long after the last one was handled. A thread that seldom
+/// gets a core handles its requests in short bursts, however long the gaps between them.
 const MAX_ONSET_GAP: Duration = Duration::from_millis(250);
 /// Shedding ends after this long without a queue delay above [`MAX_READ_DELAY`].
 const SHEDDING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -24,11 +25,13 @@ const MAX_READ_DELAY: Duration = Duration::from_millis(20);
 /// Writes are rejected first.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(5);
 
-/// A request that begins new work. Requests that continue admitted work are never shed.
+/// Requests that continue admitted work are neither counted nor shed.
 #[derive(Clone, Copy)]
 pub(crate) enum RequestKind {
     Read,
     Write,
+    /// A ping or a new connection. It is never rejected, but it is all that clients send to a node that looks silent.
+    Control,
 }
 
 /// Late requests without a long gap, by the time of their handling.
@@ -42,7 +45,7 @@ struct LateSeries {
 #[derive(Default)]
 struct State {
     late_series: Option<LateSeries>,
-    shedding_until: Timestamp,
+    shedding_until: Option<Timestamp>,
 }
 
 #[derive(Default)]
@@ -50,12 +53,13 @@ pub(crate) struct LoadShedder(Mutex<State>);
 
 impl LoadShedder {
     pub(crate) fn is_shedding(&self, now: Timestamp) -> bool {
-        now < self.0.lock().shedding_until
+        self.0.lock().shedding_until.is_some_and(|time| now < time)
     }
 
     /// Records a request's queue delay, and returns whether to reject it.
     pub(crate) fn should_shed(&self, kind: RequestKind, queue_delay: Duration, now: Timestamp) -> bool {
         let max_delay = match kind {
+            RequestKind::Control => ONSET_DELAY,
             RequestKind::Read => MAX_READ_DELAY,
             RequestKind::Write => MAX_WRITE_DELAY,
         };
@@ -63,9 +67,10 @@ impl LoadShedder {
             return false;
         }
         let mut state = self.0.lock();
-        let mut is_shedding = now < state.shedding_until;
+        let has_arrived_by = |time| now < time + queue_delay;
+        let mut is_shedding = state.shedding_until.is_some_and(has_arrived_by);
         if queue_delay > ONSET_DELAY {
-            state.late_series.take_if(|series| now > series.last_at + MAX_ONSET_GAP);
+            state.late_series.take_if(|series| !has_arrived_by(series.last_at + MAX_ONSET_GAP));
             let series =
                 state.late_series.get_or_insert(LateSeries { first_at: now, last_at: now, request_count: 0 });
             (series.last_at, series.request_count) = (now, series.request_count.saturating_add(1));
@@ -73,8 +78,8 @@ impl LoadShedder {
                 now >= series.first_at + ONSET_DURATION && series.request_count >= ONSET_REQUEST_COUNT;
         }
         if is_shedding && queue_delay > MAX_READ_DELAY {
-            state.shedding_until = now + SHEDDING_TIMEOUT;
+            state.shedding_until = Some(now + SHEDDING_TIMEOUT);
         }
-        is_shedding
+        is_shedding && !matches!(kind, RequestKind::Control)
     }
 }

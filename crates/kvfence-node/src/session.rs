@@ -210,6 +210,7 @@ impl NodeSession {
             Request::Probe { purpose: Purpose::Restore | Purpose::Lookup, .. }
             | Request::Get { is_probed: false, .. } => RequestKind::Read,
             Request::Reserve { .. } | Request::ReserveUnsplit { .. } => RequestKind::Write,
+            Request::Ping { .. } | Request::GetLinkRate | Request::GetRing => RequestKind::Control,
             _ => return false,
         };
         self.node.load_shedders[self.thread_index].should_shed(kind, queue_delay, now)

@@ -8,6 +8,7 @@ use kvfence_core::ring::Epoch;
 use tokio::sync::Notify;
 
 use super::call_context::CallContext;
+use crate::outcome::Reason;
 use crate::state::CacheWeight;
 use crate::sync::Mutex;
 
@@ -30,6 +31,10 @@ pub(super) enum Command {
     Withdraw {
         request_id: u64,
         epoch: Epoch,
+    },
+    Abandon {
+        request_id: u64,
+        reason: Reason,
     },
     Upload {
         context: Arc<CallContext>,

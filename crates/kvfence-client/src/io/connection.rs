@@ -91,6 +91,13 @@ impl<S: EventSink> ConnectionTask<S> {
                         self.sink.post(move |state, now| state.handle_withdrawn(now, id, request_id));
                     }
                 }
+                Command::Abandon { request_id, reason } => {
+                    let (id, is_withdrawn) =
+                        (self.id, self.targets.lock().withdraw_get(request_id, |_, _| true));
+                    self.sink.post(move |state, now| {
+                        state.handle_abandoned(now, (id, request_id), reason, is_withdrawn)
+                    });
+                }
                 Command::Upload { context, index, reservation } => {
                     self.outbox.push_upload(context, index, reservation)
                 }

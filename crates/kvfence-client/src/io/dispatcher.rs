@@ -177,6 +177,9 @@ impl Dispatcher {
                 let context = self.calls.get(&call)?.clone();
                 (connection, Command::Fetch { request_id, request, context, indexes, cache_weight })
             }
+            Action::Abandon { connection, request_id, reason } => {
+                (connection, Command::Abandon { request_id, reason })
+            }
             Action::Withdraw { connection, request_id, epoch } => {
                 (connection, Command::Withdraw { request_id, epoch })
             }

@@ -25,6 +25,15 @@ impl Baseline {
         self.0.retain(|&(other, ..)| other != node);
     }
 
+    /// Returns the costs that are at most `max_age` old.
+    pub(super) fn iter_recent_costs(
+        &self,
+        max_age: Duration,
+        now: Timestamp,
+    ) -> impl Iterator<Item = f64> + Clone {
+        self.0.iter().filter(move |entry| now.duration_since(entry.2) <= max_age).map(|entry| entry.1)
+    }
+
     /// Returns the upper median without `node`. It is high if `node` and half of the others are slow.
     pub(super) fn compute_median(&self, node: NodeId) -> Option<f64> {
         self.compute_recent_median(node, Duration::MAX)

@@ -155,6 +155,13 @@ impl CircuitBreaker {
         }
     }
 
+    /// Closes the breaker if it opened for silence that was no fault of its node. That leaves no hold time.
+    pub(super) fn forget_stall(&mut self, now: Timestamp) {
+        if self.cause == Some(Cause::Unreachable(Reason::NodeStalled)) {
+            (self.cause, self.closed_at, self.hold_time) = (None, Some(now), MIN_HOLD_TIME / 4);
+        }
+    }
+
     /// Handles the loss of the ping's connection. The next one can be opened at `retry_at`. A node that does not
     /// know the request for its rate closes the connection, so it then gets a plain ping.
     pub(super) fn handle_lost_ping(&mut self, reason: Reason, retry_at: Timestamp) {
@@ -313,6 +320,19 @@ mod tests {
         assert_eq!(breaker.cause(), Some(Cause::Degraded(Verdict::Passed)));
         let now = answer_ping(&mut breaker, Verdict::Passed, true);
         assert_eq!((breaker.cause(), breaker.closed_at()), (None, Some(now)));
+    }
+
+    #[test]
+    fn stalls_in_an_overload_need_one_ping_and_leave_no_hold_time() {
+        let (mut breaker, mut now) = (CircuitBreaker::default(), Timestamp::ZERO);
+        for _ in 0..5 {
+            breaker.handle_unreachable(Reason::NodeStalled, now, now);
+            breaker.forget_stall(now);
+            now = answer_ping(&mut breaker, Verdict::Passed, true);
+            assert_eq!((breaker.cause(), breaker.poll_timeout(PING_TIMEOUT)), (None, None));
+        }
+        breaker.handle_unreachable(Reason::NodeStalled, now, now);
+        assert!(answer_until_change(&mut breaker, Verdict::Passed) < now + 3 * MIN_HOLD_TIME);
     }
 
     #[test]

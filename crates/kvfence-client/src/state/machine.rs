@@ -294,6 +294,8 @@ impl State {
         reason: Reason,
         may_retry: bool,
     ) {
+        let may_retry =
+            may_retry && !(reason == Reason::NodeStalled && self.router.overload.is_overloaded(self.now));
         for (id, indexes) in blocks {
             self.update_call(id, |call, _| {
                 indexes.into_iter().for_each(|index| call.handle_lost_block(index, reason, may_retry));
@@ -347,9 +349,12 @@ impl State {
     fn advance_call(&mut self, id: CallId) {
         let Self { now, calls, router, pool, actions, waiting_runs, .. } = self;
         let Some(call) = calls.get_mut(&id) else { return };
+        // A call that allows holes would wait out the stall timeout of one node after another.
+        let is_serial = *now < self.serial_until
+            || router.overload.is_overloaded(*now) && !call.blocks().request().allow_holes;
         let mut nodes = Vec::new();
         let is_complete = call.advance(
-            *now < self.serial_until,
+            is_serial,
             &mut Context { now: *now, call: id, router, pool, actions },
             |node, run_index| {
                 waiting_runs.entry(node).or_default().insert((id, run_index));
@@ -415,7 +420,8 @@ impl State {
 
     fn send_reports(&mut self) {
         if self.reports.poll_timeout().is_some_and(|time| time <= self.now) {
-            let reports = self.reports.take_reports(self.now < self.serial_until, self.now);
+            let is_overloaded = self.now < self.serial_until || self.router.overload.is_overloaded(self.now);
+            let reports = self.reports.take_reports(is_overloaded, self.now);
             let Some(connection) = self.choose_any_connection() else { return };
             reports.into_iter().for_each(|report| self.pool.send_message(connection, report));
         }

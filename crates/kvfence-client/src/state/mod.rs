@@ -28,6 +28,7 @@ mod call;
 mod context;
 mod discovery;
 mod machine;
+mod overload;
 mod pool;
 mod reports;
 mod request;

@@ -362,17 +362,38 @@ impl ConnectionPool {
         }
     }
 
-    /// Stops waiting for the node, and returns the blocks that may go to another one now. A connection with a get
-    /// could still write to a caller's memory, so it is closed, and its blocks follow with `handle_closed`.
+    /// Stops waiting for the node, and returns the blocks that may go to another one now. A get could still write to a
+    /// caller's memory, so its blocks follow with [`Self::finish_abandonment`]. The connections stay open, because an
+    /// overloaded node also stalls, and handshakes would keep it overloaded.
     pub(super) fn abandon_calls(&mut self, node: NodeId, reason: Reason) -> Vec<(CallId, Vec<usize>)> {
         self.writable_nodes.insert(node);
         let mut blocks = Vec::new();
-        for id in self.nodes[&node].connections.clone() {
-            match self.get_table(id) {
-                table if table.download_bytes() == 0 => blocks.extend(table.abandon_calls()),
-                _ => self.close_connection(id, reason),
-            }
+        for connection in self.nodes[&node].connections.clone() {
+            let (abandoned_blocks, get_ids) = self.get_table(connection).abandon_calls();
+            blocks.extend(abandoned_blocks);
+            self.actions.extend(get_ids.into_iter().map(|request_id| Action::Abandon {
+                connection,
+                request_id,
+                reason,
+            }));
         }
+        blocks
+    }
+
+    /// Cancels a withdrawn get and returns its blocks. Otherwise only the end of the connection stops its payload, and
+    /// the blocks follow with `handle_closed`.
+    pub(super) fn finish_abandonment(
+        &mut self,
+        (id, request_id): (ConnectionId, u64),
+        reason: Reason,
+        is_withdrawn: bool,
+    ) -> Option<(CallId, Vec<usize>)> {
+        let blocks = self.connections.get(&id)?.table.find_request(request_id)?.pending.list_blocks();
+        if !is_withdrawn {
+            self.close_connection(id, reason);
+            return None;
+        }
+        self.cancel_get(id, request_id);
         blocks
     }
 
@@ -485,6 +506,11 @@ impl ConnectionPool {
         self.get_table(id).take_upload(reservation)
     }
 
+    pub(super) fn record_reply(&mut self, id: ConnectionId, request_id: u64) {
+        self.get_table(id).record_reply(request_id);
+        self.record_progress(id);
+    }
+
     pub(super) fn record_progress(&mut self, id: ConnectionId) {
         let connection = self.connections.get_mut(&id).expect("the connection exists");
         (connection.silent_ticks, connection.node_silent_ticks) = (0, 0);
@@ -511,7 +537,7 @@ impl ConnectionPool {
         connection.is_watched = false;
         let (node_id, phase) = (connection.node, connection.phase);
         let node = self.nodes.get(&node_id)?;
-        if matches!(phase, Phase::Closing(_)) || connection.table.is_idle() && phase == Phase::Open {
+        if matches!(phase, Phase::Closing(_)) || !connection.table.awaits_reply() && phase == Phase::Open {
             (connection.silent_ticks, connection.node_silent_ticks) = (0, 0);
             self.close_retired_connections(node_id);
             return None;

@@ -13,6 +13,8 @@ use super::request::{Pending, SentRequest, Upload};
 #[derive(Default)]
 pub(super) struct RequestTable {
     last_request_id: u64,
+    /// The highest id that a reply had.
+    last_answered_id: u64,
     requests: BTreeMap<u64, SentRequest>,
     /// By reservation id.
     uploads: BTreeMap<u64, Upload>,
@@ -24,6 +26,15 @@ pub(super) struct RequestTable {
 impl RequestTable {
     pub(super) fn is_idle(&self) -> bool {
         self.requests.is_empty() && self.uploads.is_empty()
+    }
+
+    /// Whether a frame is due. A node also answers a request that was cancelled.
+    pub(super) fn awaits_reply(&self) -> bool {
+        !self.is_idle() || self.last_answered_id < self.last_request_id
+    }
+
+    pub(super) fn record_reply(&mut self, request_id: u64) {
+        self.last_answered_id = self.last_answered_id.max(request_id);
     }
 
     pub(super) fn count_requests(&self) -> usize {
@@ -113,17 +124,28 @@ impl RequestTable {
 
     /// Returns the blocks that wait for this connection, by call.
     pub(super) fn list_blocks(&self) -> Vec<(CallId, Vec<usize>)> {
-        let uploads = self.uploads.values().map(|upload| (upload.call, vec![upload.index]));
+        let uploads = self.iter_upload_blocks();
         self.requests.values().filter_map(|request| request.pending.list_blocks()).chain(uploads).collect()
     }
 
-    /// Removes the requests of calls, and returns all blocks that were waiting. Uploads stay until they end.
-    pub(super) fn abandon_calls(&mut self) -> Vec<(CallId, Vec<usize>)> {
-        let blocks = self.list_blocks();
-        let requests = self.iter_requests().filter(|(_, request)| request.pending.list_blocks().is_some());
-        for request_id in Vec::from_iter(requests.map(|(request_id, _)| request_id)) {
-            self.take_request(request_id);
+    /// Removes the requests of calls other than gets. Returns the blocks that were waiting for them or for an upload,
+    /// and the ids of the gets. Uploads stay until they end.
+    pub(super) fn abandon_calls(&mut self) -> (Vec<(CallId, Vec<usize>)>, Vec<u64>) {
+        let (mut blocks, mut get_ids) = (Vec::new(), Vec::new());
+        for request_id in Vec::from_iter(self.requests.keys().copied()) {
+            let pending = &self.requests[&request_id].pending;
+            if matches!(pending, Pending::Get(_)) {
+                get_ids.push(request_id);
+            } else if let Some(request_blocks) = pending.list_blocks() {
+                blocks.push(request_blocks);
+                self.take_request(request_id);
+            }
         }
-        blocks
+        blocks.extend(self.iter_upload_blocks());
+        (blocks, get_ids)
+    }
+
+    fn iter_upload_blocks(&self) -> impl Iterator<Item = (CallId, Vec<usize>)> {
+        self.uploads.values().map(|upload| (upload.call, vec![upload.index]))
     }
 }

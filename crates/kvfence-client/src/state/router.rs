@@ -18,6 +18,7 @@ use super::action::{NodeId, Settings};
 use super::balance::{CacheWeight, MeanDemand};
 use super::baseline::Baseline;
 use super::breaker::{BreakerAction, Cause, CircuitBreaker, Verdict};
+use super::overload::OverloadDetector;
 use crate::outcome::Reason;
 
 /// A member is settled this long after it joined or its breaker closed. Its blocks reach it within that time.
@@ -105,6 +106,7 @@ pub(super) struct Router {
     round_trip_seconds: Baseline,
     seconds_per_byte: Baseline,
     demand: MeanDemand,
+    pub(super) overload: OverloadDetector,
 }
 
 impl Router {
@@ -119,6 +121,7 @@ impl Router {
             round_trip_seconds: Baseline::default(),
             seconds_per_byte: Baseline::default(),
             demand: MeanDemand::default(),
+            overload: OverloadDetector::new(settings.stall_timeout),
         }
     }
 
@@ -280,7 +283,7 @@ impl Router {
         (node.round_trip, node.wait) = (round_trip, wait);
         self.record_get_delay(id, wait, now);
         self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
-        if self.is_late(id, round_trip) {
+        if self.is_late(id, round_trip) && !self.overload.is_overloaded(now) {
             self.request_ping(id, false, now);
         }
     }
@@ -316,7 +319,7 @@ impl Router {
         let rates = bytes_per_second.zip(usual_cost);
         if rates.is_some_and(|(rate, usual_cost)| rate as f64 * usual_cost * SLOW_LINK_FACTOR < 1.0) {
             Verdict::SlowLink
-        } else if self.is_late(id, round_trip) {
+        } else if self.is_late(id, round_trip) && !self.overload.is_overloaded(now) {
             Verdict::Late
         } else {
             Verdict::Passed

@@ -130,7 +130,10 @@ impl Store {
             let node = self.blocks.get_node(member);
             match context.find_failure(node) {
                 Some(reason) => indexes.into_iter().for_each(|index| self.blocks.fail(index, reason)),
-                None if context.pool.is_shedding(node, context.now) => {
+                None if context.pool.is_shedding(node, context.now)
+                    || route.skipped_owner.is_some()
+                        && context.router.overload.is_overloaded(context.now) =>
+                {
                     self.handle_lost_block(indexes[0], Reason::Overloaded, false)
                 }
                 None => queue_run(node, run_index),

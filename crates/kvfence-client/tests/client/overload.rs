@@ -1,15 +1,16 @@
-//! A client returns to full speed after a node was late or silent.
+//! A client adds no load to nodes that are late or silent, and returns to full speed afterwards.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kvfence_client::{Client, Outcome, Reason, Status};
-use kvfence_core::message::Request;
+use kvfence_core::message::{Rejection, Reply, Request};
 
 use crate::mock::*;
 
 const BLOCK_COUNT: u32 = 100;
+const STALL_TIMEOUT: Duration = Duration::from_millis(200);
 
 fn restore_within_a_second(client: &Client) -> Outcome {
     let mut buffer = vec![0; BLOCK_COUNT as usize * BLOCK_BYTES];
@@ -63,4 +64,72 @@ fn silent_node_is_avoided_and_then_readmitted() {
     is_serving.store(true, Ordering::SeqCst);
     wait_until(|| restore_blocks(&client, 1).prefix_blocks == 1);
     wait_until(|| node.count_connections() == 1);
+}
+
+#[test]
+fn stall_cancels_the_get_and_keeps_the_connection() {
+    let is_first = AtomicBool::new(true);
+    let node = MockNode::start(move |request| match request {
+        Request::Get { .. } if is_first.swap(false, Ordering::SeqCst) => Vec::new(),
+        request => serve_hits(request),
+    });
+    let client = node.connect_with(STALL_TIMEOUT);
+    restore_blocks(&client, 1);
+    wait_until(|| restore_blocks(&client, 1).prefix_blocks == 1);
+    // The other connection fetched the ring.
+    assert_eq!(node.count_accepted_connections(), 2);
+    assert!(node.count_requests(|request| matches!(request, Request::Cancel { .. })) > 0);
+}
+
+#[test]
+fn stalls_of_most_nodes_cause_no_retries_and_no_stores_on_substitutes() {
+    let (substitute, silent) = (MockNode::start(serve_hits), MockNode::start(|_| Vec::new()));
+    let mut nodes = vec![(&silent, u32::MAX); 8];
+    nodes.push((&substitute, 1));
+    nodes.iter().for_each(|(node, _)| node.offer_nodes(&nodes));
+    let client = substitute.connect_with(STALL_TIMEOUT);
+    let (keys, mut buffer) = (create_keys(1000), vec![0; 1000 * BLOCK_BYTES]);
+    let outcome = client.restore(&keys, &mut buffer, LONG_TIMEOUT).unwrap();
+    assert!(
+        list_results(&outcome).contains(&(Status::Timeout, Reason::NodeStalled)),
+        "{}",
+        outcome.prefix_blocks
+    );
+    client.store(&keys, &buffer, STALL_TIMEOUT).unwrap();
+    let is_reserve = |request: &Request| matches!(request, Request::Reserve { .. });
+    assert_eq!(substitute.count_requests(is_reserve), 0);
+}
+
+#[test]
+fn rejection_of_a_cancelled_get_withholds_stores() {
+    let node = MockNode::start(|request| match request {
+        Request::Get { .. } => {
+            std::thread::sleep(STALL_TIMEOUT);
+            vec![Reply::Rejected(Rejection::Overloaded)]
+        }
+        request => serve_hits(request),
+    });
+    let (client, keys, mut buffer) = (node.connect(), create_keys(1), [0; BLOCK_BYTES]);
+    wait_until(|| {
+        let outcome = client.restore(&keys, &mut buffer, STALL_TIMEOUT / 10).unwrap();
+        // The reply to the lookup follows the rejection.
+        client.lookup(&keys, LONG_TIMEOUT);
+        outcome.blocks[0].reason == Reason::Deadline
+            && client.store(&keys, &buffer, STALL_TIMEOUT).unwrap().blocks[0].reason == Reason::Overloaded
+    });
+}
+
+#[test]
+fn connection_that_drops_only_gets_of_ended_calls_is_replaced() {
+    let node = MockNode::start(|request| match request {
+        Request::Get { .. } => Vec::new(),
+        request => serve_hits(request),
+    });
+    let (client, keys) = (node.connect_with(STALL_TIMEOUT), create_keys(2).slice(1..));
+    // A slice that starts inside a run is probed, so no ping follows its get.
+    wait_until(|| {
+        client.restore(&keys, &mut [0; BLOCK_BYTES], STALL_TIMEOUT / 4).unwrap();
+        node.count_requests(|request| matches!(request, Request::Get { .. })) > 0
+    });
+    wait_until(|| node.count_accepted_connections() > 2);
 }

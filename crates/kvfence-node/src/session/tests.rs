@@ -116,6 +116,24 @@ fn pauses_and_cpu_quotas_are_waited_out() {
 }
 
 #[test]
+fn thread_that_seldom_gets_a_core_sheds_after_late_gets_or_pings() {
+    for request in [create_get(false), Request::Ping { payload_bytes: 0 }] {
+        for period in [400, 2000].map(Duration::from_millis) {
+            let mut thread = VirtualThread::new();
+            for _ in 0..2 {
+                thread.free_at += period;
+                (0..10).for_each(|index| {
+                    _ = thread.find_rejection(request.clone(), period - period * index / 20)
+                });
+            }
+            thread.free_at += period;
+            let rejection = thread.find_rejection(create_get(false), period);
+            assert_eq!(rejection, Some(Rejection::Overloaded), "{request:?} every {period:?}");
+        }
+    }
+}
+
+#[test]
 fn writes_are_shed_first_and_admitted_work_is_never_shed() {
     let mut thread = VirtualThread::new();
     thread.offer_load(4.0, 0.5);

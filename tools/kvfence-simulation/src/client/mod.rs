@@ -152,6 +152,9 @@ impl Client {
                 }
                 self.send_request(connection, request_id, request, context);
             }
+            Action::Abandon { connection, request_id, reason } => {
+                self.abandon_get(connection, request_id, reason, context)
+            }
             Action::Withdraw { connection, request_id, epoch } => {
                 self.withdraw_get(connection, request_id, epoch, context)
             }

@@ -159,6 +159,23 @@ impl Client {
         }
     }
 
+    pub(super) fn abandon_get(
+        &mut self,
+        id: ConnectionId,
+        request_id: u64,
+        reason: Reason,
+        context: &Context,
+    ) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let is_withdrawn = connection.targets.withdraw_get(request_id, |_, _| true);
+        self.state.handle_abandoned(
+            context.network.read_clock(self.host),
+            (id, request_id),
+            reason,
+            is_withdrawn,
+        );
+    }
+
     pub(super) fn queue_upload(
         &mut self,
         id: ConnectionId,

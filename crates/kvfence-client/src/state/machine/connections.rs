@@ -64,6 +64,7 @@ impl State {
                 return;
             }
             if is_stalled {
+                state.router.overload.record_delay(node, state.settings.stall_timeout, now);
                 return state.mark_unreachable(node, Reason::NodeStalled);
             }
             state.pool.watch_connection(id);
@@ -82,6 +83,20 @@ impl State {
             state.update_restore(call, |restore, context| {
                 restore.handle_withdrawn((id, request_id), indexes, context)
             });
+        });
+    }
+
+    /// Handles the result of an `Action::Abandon`. A withdrawn get can no longer touch the caller's memory.
+    pub fn handle_abandoned(
+        &mut self,
+        now: Timestamp,
+        get: (ConnectionId, u64),
+        reason: Reason,
+        is_withdrawn: bool,
+    ) {
+        self.process_event(now, |state| {
+            let blocks = state.pool.finish_abandonment(get, reason, is_withdrawn);
+            state.lose_blocks(blocks, reason, true);
         });
     }
 

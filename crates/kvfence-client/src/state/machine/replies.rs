@@ -34,7 +34,7 @@ impl State {
             let Some((node, _)) = state.pool.find_open(id) else { return };
             state.discovery.observe_version(node, response.ring_version, now);
             if request_id != 0 {
-                state.pool.record_progress(id);
+                state.pool.record_reply(id, request_id);
                 if state.apply_reply(id, request_id, response.reply).is_err() {
                     state.pool.close_connection(id, Reason::BadFrame);
                 }
@@ -76,6 +76,13 @@ impl State {
         LeaseEvidence { expected_epoch: self.pool.get_epoch(origin.node), sent_at: origin.sent_at, grant }
     }
 
+    /// Records and returns the round trip of a request that a node answers at once.
+    fn record_round_trip(&mut self, Origin { connection, node, sent_at }: Origin) -> Duration {
+        let round_trip = self.pool.record_round_trip(connection, sent_at, self.now);
+        self.router.overload.record_delay(node, round_trip - self.pool.get_min_round_trip(node), self.now);
+        round_trip
+    }
+
     fn apply_reply(
         &mut self,
         id: ConnectionId,
@@ -88,6 +95,9 @@ impl State {
         }
         // The replies to a cancelled get, or to a request that went to another node, may still arrive.
         let Some(request) = table.find_request(request_id) else {
+            if reply == Reply::Rejected(Rejection::Overloaded) {
+                self.handle_shedding(node, true);
+            }
             self.abort_reservations(id, reply);
             return Ok(());
         };
@@ -96,7 +106,7 @@ impl State {
             return Err(UnexpectedReply);
         }
         if let Reply::Probed { wait, .. } | Reply::Admitted { wait, .. } = reply {
-            let round_trip = self.pool.record_round_trip(id, origin.sent_at, now);
+            let round_trip = self.record_round_trip(origin);
             self.router.record_reply(node, round_trip, wait, now);
         }
         if let Reply::Probed { demand_bytes, commits, .. } = &mut reply {
@@ -228,7 +238,7 @@ impl State {
         may_have_lease: bool,
     ) {
         let (now, previous_cause) = (self.now, self.router.find_cause(node));
-        let round_trip = self.pool.record_round_trip(connection, sent_at, now);
+        let round_trip = self.record_round_trip(Origin { connection, node, sent_at });
         let verdict = if may_have_lease {
             self.router.judge_ping(node, round_trip, bytes_per_second, now)
         } else {
@@ -237,7 +247,13 @@ impl State {
         let may_close = !self.discovery.is_behind();
         // Pings must keep a node with a long queue from looking silent.
         let ping_interval = self.settings.stall_timeout / 4;
-        self.update_breaker(node, |breaker| breaker.handle_pong(verdict, may_close, ping_interval, now));
+        let is_overloaded = self.router.overload.is_overloaded(now);
+        self.update_breaker(node, |breaker| {
+            if is_overloaded && may_close {
+                breaker.forget_stall(now);
+            }
+            breaker.handle_pong(verdict, may_close, ping_interval, now)
+        });
         // A node whose clock stood still may not know of its removal, so another one is asked during the hold time.
         let holding = Some(Cause::Degraded(Verdict::Passed));
         if previous_cause != holding
@@ -245,6 +261,14 @@ impl State {
             && let Some(connection) = self.choose_any_connection()
         {
             self.pool.send_request(connection, Request::Ping { payload_bytes: 0 }, Pending::RingVersion, now);
+        }
+    }
+
+    /// A node that rejects only reserves still has time for some of them.
+    fn handle_shedding(&mut self, node: NodeId, is_read: bool) {
+        self.serial_until = self.now + SERIAL_PERIOD;
+        if is_read {
+            self.pool.mark_shedding(node, self.serial_until);
         }
     }
 
@@ -263,13 +287,7 @@ impl State {
                     );
             }
             Rejection::EpochMismatch => self.discovery.request_refresh(self.now),
-            Rejection::Overloaded => {
-                self.serial_until = self.now + SERIAL_PERIOD;
-                // A node that rejects only reserves still has time for some of them.
-                if pending.is_read() {
-                    self.pool.mark_shedding(node, self.serial_until);
-                }
-            }
+            Rejection::Overloaded => self.handle_shedding(node, pending.is_read()),
             _ => {}
         }
         match *pending {
