@@ -197,9 +197,11 @@ def test_blocks_stored_under_preemption_are_correct(cluster: LocalCluster) -> No
 
 
 @pytest.mark.parametrize("force_staging", [False, True], ids=["direct", "staged"])
+@pytest.mark.parametrize("kill", [False, True], ids=["paused", "killed"])
 def test_node_failure_during_load_is_recomputed(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, force_staging: bool
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, force_staging: bool, kill: bool
 ) -> None:
+    """Each fault has its own cluster: copies on a substitute would hide a second one."""
     fault_path = tmp_path / "fault.json"
     monkeypatch.setenv("KVFENCE_TEST_FAULT", str(fault_path))
     transfer = {"kv_connector": "FaultConnector", "kv_connector_module_path": "vllm_fault_connector"}
@@ -210,22 +212,21 @@ def test_node_failure_during_load_is_recomputed(
         pids = {node.name: node.pid for node in cluster.nodes}
         prompt = create_prompt(seed=3, token_count=12 * 256 + 50)
         expected = store_prompt(engine, prompt)
-        for kill in (False, True):
-            fault_path.write_text(json.dumps({"pids": pids, "kill": kill}))
-            generation = engine.generate(prompt)
-            pid, first_failed_block = json.loads(fault_path.with_suffix(".applied").read_text())
-            assert not fault_path.exists()
-            if not kill:
-                os.kill(pid, signal.SIGCONT)
-            assert generation.load_counts["load_hit"] == first_failed_block
-            assert generation.load_counts.total() == 12
-            assert generation.outputs == expected.outputs
-            # The recomputed blocks are stored again, and a later reader must get correct state from them.
-            for _ in range(30):
-                engine.wait_for_stores()
-                generation = engine.generate(prompt)
-                assert generation.outputs == expected.outputs
-                if generation.load_counts == {"load_hit": 12}:
-                    break
-            assert generation.load_counts == {"load_hit": 12}
+        fault_path.write_text(json.dumps({"pids": pids, "kill": kill}))
+        generation = engine.generate(prompt)
+        pid, first_failed_block = json.loads(fault_path.with_suffix(".applied").read_text())
+        assert not fault_path.exists()
+        if not kill:
+            os.kill(pid, signal.SIGCONT)
+        assert generation.load_counts["load_hit"] == first_failed_block
+        assert generation.load_counts.total() == 12
+        assert generation.outputs == expected.outputs
+        # The recomputed blocks are stored again, and a later reader must get correct state from them.
+        for _ in range(30):
             engine.wait_for_stores()
+            generation = engine.generate(prompt)
+            assert generation.outputs == expected.outputs
+            if generation.load_counts == {"load_hit": 12}:
+                break
+        assert generation.load_counts == {"load_hit": 12}
+        engine.wait_for_stores()
