@@ -30,6 +30,7 @@ from kvfence.adapters.processor import describe_processor
 from kvfence.adapters.releases import FATAL_SETTING, VERIFIED_SETTING, Releases, find_untested_release
 from kvfence.adapters.state_layout import StateLayout
 from kvfence.adapters.status import UNTESTED_RELEASE, WEIGHTS_CHANGED, ExportedStatus
+from kvfence.adapters.vllm.content import hash_content
 from kvfence.adapters.weights import WeightsGuard, compute_weights_digest
 
 _logger = logging.getLogger(__name__)
@@ -39,7 +40,7 @@ RELEASES = Releases(
     "transformers", ["5.19.0", "5.20.2", "5.21.1", "5.22.2", "5.23.0", "5.24.1", "5.25.1", "5.26.0", "5.27.1"]
 )
 _ATTENTION_IMPLEMENTATIONS = ("eager", "sdpa", "flash_attention_2", "flash_attention_3")
-_ATTRIBUTE_TYPES = (bool, int, float, str, type(None))
+_ATTRIBUTE_TYPES = (bool, int, float, str, type(None), torch.Tensor)
 # By path in `torch.backends`: the flags, or their getters, that select a kernel or its accumulator.
 _BACKEND_FLAGS = (
     *(f"cuda.{name}_sdp_enabled" for name in ("flash", "mem_efficient", "math", "cudnn")),
@@ -220,7 +221,7 @@ class PrefixCache:
     def _check_unchanged(self) -> None:
         if (
             self._guard.has_changed()
-            or any(fields.get(name) != value for fields, name, value in self._attributes)
+            or any(_copy_attribute(fields.get(name)) != value for fields, name, value in self._attributes)
             or any(owner.forward is not method for owner, method in self._forward_methods.items())
             or _list_replaced_methods(self._modules) != self._replaced_methods
             or has_global_hooks()
@@ -272,7 +273,7 @@ def _list_tensors(cache: transformers.DynamicCache) -> list[torch.Tensor]:
 def _list_attributes(modules: Sequence[torch.nn.Module]) -> list[tuple[dict[str, Any], str, object]]:
     """Modules copy values such as `scaling` and `act_fn` from the configuration, and use only the copies."""
     return [
-        (vars(module), name, value.copy() if isinstance(value, list) else value)
+        (vars(module), name, _copy_attribute(value))
         for module in modules
         if not is_compiled_wrapper(module)
         for name, value in sorted(vars(module).items())
@@ -281,6 +282,12 @@ def _list_attributes(modules: Sequence[torch.nn.Module]) -> list[tuple[dict[str,
         if _is_plain_value(value)
         or (callable(value) and not isinstance(module, transformers.PreTrainedModel))
     ]
+
+
+def _copy_attribute(value: object) -> object:
+    if isinstance(value, list | tuple):
+        return [_copy_attribute(each) for each in value]
+    return hash_content(value) if isinstance(value, torch.Tensor) else value
 
 
 def _is_plain_value(value: object) -> bool:

@@ -98,6 +98,13 @@ def test_second_server_loads_the_prefix_and_only_under_the_same_key(settings: di
         assert read_chunks(manager, create_keys()) == 3
 
 
+def test_copies_of_a_model_share_chunks(settings: dict[str, Any]) -> None:
+    write_chunks(settings, create_keys())
+    with start_manager(settings | {"model_name": "/copy"}) as manager:
+        keys = create_keys(model_name=create_key_model_name("/copy", "a" * 64))
+        assert read_chunks(manager, keys) == CHUNK_COUNT
+
+
 def test_other_identity_misses(settings: dict[str, Any]) -> None:
     write_chunks(settings, create_keys())
     for name in ("tenant", "model_version"):

@@ -82,3 +82,15 @@ def test_compiled_models_share_an_identity(client, tenant):
         model.lm_head = torch.compile(model.lm_head, backend="eager")
         identities.add(create_cache(client, tenant, torch.compile(model, backend="eager")).identity)
     assert len(identities) == 1
+
+
+def test_tensor_attribute_is_guarded_and_in_the_identity(client, tenant):
+    model = create_model()
+    norm = model.model.layers[0].input_layernorm
+    norm.variance_epsilon = torch.tensor(1e-6)
+    cache = create_cache(client, tenant, model)
+    cache.prefill([1, 2])
+    norm.variance_epsilon += 1
+    assert create_cache(client, tenant, model).identity != cache.identity
+    with pytest.raises(ValueError, match="the model changed"):
+        cache.prefill([1, 2])

@@ -133,6 +133,17 @@ def test_other_weights_behind_the_same_server_miss(model_directory, port, tenant
     assert count_hit_tokens(create_config(model_directory, port), cache_salt=tenant) == HIT_TOKENS
 
 
+def test_producer_stores_but_does_not_load(model_directory, port, tenant):
+    config, producer_config = (create_config(model_directory, port) for _ in range(2))
+    producer_config.kv_transfer_config.kv_role = "kv_producer"
+    config.kv_transfer_config.kv_role = "kv_consumer"
+    with LMCacheEngine(producer_config) as producer:
+        producer.run_prompt(PROMPT[:100], cache_salt=tenant)
+        assert producer.run_prompt(PROMPT, cache_salt=tenant) == 96
+    wait_until(lambda: count_hit_tokens(config, cache_salt=tenant) == HIT_TOKENS)
+    assert count_hit_tokens(producer_config, cache_salt=tenant) == 0
+
+
 def test_other_settings_miss(model_directory, port, tenant):
     store_prompt(create_config(model_directory, port), tenant)
     for arguments in ({"hf_overrides": {"rms_norm_eps": 0.1}}, {"max_model_len": 512}):

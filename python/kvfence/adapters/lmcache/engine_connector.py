@@ -138,6 +138,14 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         self._cutoff.start_query()
         super().on_new_request(request)
 
+    def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> Any:
+        """LMCache loads with every role."""
+        if self._vllm_config.kv_transfer_config.is_kv_consumer:
+            return super().get_num_new_matched_tokens(request, num_computed_tokens)
+        tracker = self._get_or_create_request_tracker(request)
+        tracker.num_vllm_hit_tokens = num_computed_tokens
+        return 0, False
+
     def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
         self._scheduler_guard.confirm_load(request, num_external_tokens)
         if num_external_tokens:
