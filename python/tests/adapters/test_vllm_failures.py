@@ -76,6 +76,22 @@ def test_request_waits_for_only_one_window_that_times_out(model_directory, monke
     assert (len(loaded_names), run.request.is_finished()) == (2, True)
 
 
+@setup.requires_offloading
+@pytest.mark.parametrize("stages", [[["window"]], [["full", "window"]]], ids=["window", "mixed"])
+def test_prompt_of_whole_chunks_reads_its_whole_window(create_config, monkeypatch, stages):
+    """The 16 tokens before a chunk's end fill one page, and the window of its last token needs one more."""
+    for module_name in ("vllm_setup", "vllm_simulation"):
+        monkeypatch.setattr(f"{module_name}.WINDOW_TOKENS", setup.PAGE_TOKENS + 1)
+    config = create_config(setup.OFFLOADING, **PERIODIC)
+    with Engine(config, stages) as writer:
+        writer.run_prompt(PROMPT[:129], extra_args={"kv_transfer_params": {"max_offload_tokens": 0}})
+        assert writer.run_prompt(PROMPT) == 128
+    for token_count in (128, 256):
+        with Engine(config, stages) as reader:
+            hit_tokens = reader.run_prompt(PROMPT[:token_count])
+    assert hit_tokens == 255
+
+
 @pytest.mark.parametrize("route", setup.ROUTES)
 def test_text_model_reads_no_nan_from_a_reused_page(create_config, route):
     with Engine(create_config(route)) as engine:

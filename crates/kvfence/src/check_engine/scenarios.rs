@@ -87,7 +87,17 @@ pub fn run_scenarios<'a>(
         problems.iter().try_for_each(|problem| print_line(format_args!("         {problem}")))?;
         failed_names.extend((!problems.is_empty()).then_some(name));
     }
+    // A reference that only loads has no count until it gets a prompt that an engine has stored.
+    check_reference(reference)?;
     ensure!(failed_names.is_empty(), "these checks failed: {}", failed_names.join(", "));
+    Ok(())
+}
+
+fn check_reference(reference: &Engine) -> Result<()> {
+    ensure!(
+        reference.fetch_metrics()?.total_count == 0,
+        "the reference uses kvfence; start it without --kv-transfer-config"
+    );
     Ok(())
 }
 
@@ -227,10 +237,7 @@ impl<'a> Checker<'a> {
             let pairs = expected_answers.iter().zip(complete_sequentially(reference, &prompts)?);
             changed_distances.extend(pairs.map(|(expected, answer)| compute_distance(expected, &answer)));
         }
-        ensure!(
-            reference.fetch_metrics()?.total_count == 0,
-            "the reference uses kvfence; start it without --kv-transfer-config"
-        );
+        check_reference(reference)?;
         changed_distances.sort_by(f64::total_cmp);
         let changed_distance = changed_distances[changed_distances.len() / 2];
         let ScenarioResult { answer_count, max_distance: noise, worst_answer, .. } = &self.result;

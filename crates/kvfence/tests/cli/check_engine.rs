@@ -29,6 +29,8 @@ enum Fault {
     OtherModel,
     Disabled,
     OtherTraffic,
+    /// The engine has the role `kv_consumer`.
+    OnlyLoads,
 }
 
 #[derive(Default)]
@@ -78,7 +80,7 @@ impl MockEngine {
         state.extend(tokens.iter().copied().enumerate().skip(state.len()));
         for (prefix, page) in prefixes.iter().zip(state.chunks(PAGE_TOKENS)).skip(local_count) {
             self.local_pages.insert(prefix.to_vec(), page.to_vec());
-            if let Some(shared_pages) = &mut shared_pages {
+            if let Some(shared_pages) = shared_pages.as_mut().filter(|_| fault != Fault::OnlyLoads) {
                 shared_pages.entry(derive_key(prefix)).or_insert_with(|| page.to_vec());
                 self.stored_count += 1;
             }
@@ -181,6 +183,14 @@ fn wrong_state_fails_and_names_the_engine() {
             });
         }
     });
+}
+
+#[test]
+fn reference_that_only_loads_is_refused() {
+    let pages = Arc::default();
+    let [first, second, reference] =
+        [Fault::None, Fault::None, Fault::OnlyLoads].map(|fault| start_engine(Some(&pages), fault));
+    expect_failure(run_check(&first, &second, &reference), "reference uses kvfence");
 }
 
 #[test]

@@ -37,5 +37,6 @@ def _count_read_pages(group: Any, pages_per_chunk: int) -> int:
     parameters = group.manager_config.params
     if not isinstance(parameters, SlidingWindowManager.Params):
         return pages_per_chunk
-    token_count: int = parameters.sliding_window - 1 + parameters.extra_retained_tokens
+    # If the prompt ends there too, its last token is computed again, and its window starts one token earlier.
+    token_count: int = parameters.sliding_window + parameters.extra_retained_tokens
     return min(pages_per_chunk, math.ceil(token_count / int(group.tokens_per_block)))
