@@ -4,7 +4,7 @@ Found by an independent tester (a model). After an expired or misnamed certifica
 
 **Cause.** A reload checked only that the key belongs to the certificate.
 
-**Fix.** A reload verifies the chain as a peer would, with the node's authorities and its server name or advertised host. TLS 1.2 is no longer accepted.
+**Fix.** A reload verifies the chain as a peer would, with the node's authorities and its server name or advertised host. The chart gives the coordinator both flags; without them it checks only the dates. TLS 1.2 is no longer accepted.
 
 **Test.** `certificate_that_clients_would_reject_does_not_replace_a_valid_one`. `certificates_and_authorities_follow_their_files` now gives the node
 the new authority first, as the manual does.

@@ -5,11 +5,12 @@ was deleted and partly written again could drop a limit or install a part of a s
 
 **Cause.** The inode number stood for the way in which a file was written. ext4 reuses it at once, and a recreated file may get a new one.
 
-**Fix.** The creation time is part of a file's identity, and inotify tells a creation under the final name from a rename.
+**Fix.** The creation time is part of a file's identity, and inotify tells a creation under the final name from a rename. A second tester found that the first
+form of this refused a renamed symbolic link, and trusted a recreated directory. Events now apply to the previous target, and a deletion counts too.
 
 A file that is incomplete at the start or at a rename stays open. A configuration without its last table is byte for byte another valid configuration,
 and a failed writer leaves no other trace. Only an end marker tells them apart, and every released file lacks one.
 
-**Test.** `two_changes_between_polls_are_judged_by_the_last`. Expected failure: `test_configuration_that_is_truncated_at_the_start_keeps_its_maximum_age`.
+**Test.** `two_changes_between_polls_are_judged_by_the_last` and `recreated_directory_is_a_creation_and_a_renamed_link_is_not`. Expected failure: `test_configuration_that_is_truncated_at_the_start_keeps_its_maximum_age`.
 
 **Cost.** Up to three inotify instances for a server. An editor that recreates the file can no longer remove a limit; rename the file instead.

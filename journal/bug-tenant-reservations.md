@@ -4,7 +4,7 @@ Found by reading, and reproduced on a running node. With enough connections, one
 
 **Cause.** The limits were for one connection and for the node.
 
-**Fix.** A tenant gets three quarters of the node's limit, and at least 128 MiB. Two such tenants can still fill it; a quota bounds each.
+**Fix.** A tenant gets three quarters of the node's limit, and at least 192 MiB. Two such tenants can still fill it; a quota bounds each.
 
 **Test.** `tenant_with_many_connections_does_not_take_all_reservations`.
 

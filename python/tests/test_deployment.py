@@ -41,6 +41,21 @@ def test_secret_that_is_removed_under_the_unit_stops_working(tmp_path, identity)
         assert is_accepted(cluster, NEW_SECRET, identity)
 
 
+def test_copy_of_a_key_is_renamed_into_place(tmp_path):
+    copies = tmp_path / "copies"
+    copies.mkdir()
+    (copies / "node.key").write_text("old")
+    (tmp_path / "node.key").write_text("new")
+    with (copies / "node.key").open() as old_copy:
+        subprocess.run([SYSTEMD_DIRECTORY / "kvfence-copy-credentials", tmp_path, copies], check=True)
+        assert (old_copy.read(), (copies / "node.key").read_text()) == ("old", "new")
+
+
+def test_local_cluster_arguments_override_its_own():
+    with LocalCluster(1, "64MiB", ["--nodes", "2"]) as cluster:
+        assert len(cluster.seeds) == 2
+
+
 def test_sample_configuration_shows_tenant_names_only_on_loopback():
     assert tomllib.loads((SYSTEMD_DIRECTORY / "node.toml").read_text())["admin_listen"] == "127.0.0.1:7501"
 

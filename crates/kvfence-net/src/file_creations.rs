@@ -1,65 +1,94 @@
 //! Tells a file that was created under its name, and may still be incomplete, from one that was renamed to it.
 
-use std::ffi::OsString;
+use std::ffi::OsStr;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
-/// The watch descriptor of a directory, and a file name in it.
-type DirectoryEntry = (i32, OsString);
+/// The file that a path leads to.
+struct Target {
+    path: PathBuf,
+    /// The watch descriptor of its directory.
+    watch: Option<i32>,
+    /// Whether its name was last deleted or created, and not the destination of a rename.
+    is_created: bool,
+}
 
 pub(crate) struct FileCreations {
     inotify: OwnedFd,
-    /// For each path, its entry if the last event of that entry was a creation.
-    created_entries: Vec<Option<DirectoryEntry>>,
+    targets: Vec<Target>,
 }
 
 impl FileCreations {
     pub(crate) fn start(paths: &[PathBuf]) -> std::io::Result<Self> {
         let inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
-        let mut creations = Self { inotify, created_entries: vec![None; paths.len()] };
+        let targets = paths.iter().map(|path| Target { path: path.clone(), watch: None, is_created: false });
+        let mut creations = Self { inotify, targets: targets.collect() };
         creations.read_events(paths);
         Ok(creations)
     }
 
-    /// Watches the directories that `paths` lead to now, and applies the events since the last call.
+    /// Applies the events since the last call, and watches the directories that `paths` lead to now.
     pub(crate) fn read_events(&mut self, paths: &[PathBuf]) {
-        let entries: Vec<_> = paths.iter().map(|path| self.watch_entry(path)).collect();
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut reader = inotify::Reader::new(&self.inotify, &mut buffer);
         while let Ok(event) = reader.next() {
-            let event_name = event.file_name().map(|name| name.to_bytes());
-            for (entry, created_entry) in entries.iter().zip(&mut self.created_entries) {
-                let is_match = |(watch, name): &DirectoryEntry| {
-                    *watch == event.wd() && event_name == Some(name.as_bytes())
-                };
-                if entry.as_ref().is_some_and(is_match) || event.events().contains(ReadFlags::QUEUE_OVERFLOW)
-                {
-                    *created_entry = entry.clone().filter(|_| !event.events().contains(ReadFlags::MOVED_TO));
+            let name = event.file_name().map(|name| OsStr::from_bytes(name.to_bytes()));
+            for target in &mut self.targets {
+                let is_match = target.watch == Some(event.wd()) && target.path.file_name() == name;
+                if is_match || event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
+                    target.is_created = !event.events().contains(ReadFlags::MOVED_TO);
                 }
             }
         }
-        for (entry, created_entry) in entries.iter().zip(&mut self.created_entries) {
-            created_entry.take_if(|created_entry| entry.as_ref() != Some(created_entry));
+        for (path, target) in paths.iter().zip(&mut self.targets) {
+            if let Some(path) = path.canonicalize().ok().filter(|path| *path != target.path) {
+                (target.path, target.is_created) = (path, false);
+            }
+            let flags = WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::MOVED_TO;
+            target.watch = target
+                .path
+                .parent()
+                .and_then(|directory| inotify::add_watch(&self.inotify, directory, flags).ok());
         }
     }
 
     /// Whether a file was created under its name since the last [`Self::clear`].
     pub(crate) fn has_created_file(&self) -> bool {
-        self.created_entries.iter().any(Option::is_some)
+        self.targets.iter().any(|target| target.is_created)
     }
 
     pub(crate) fn clear(&mut self) {
-        self.created_entries.fill(None);
+        self.targets.iter_mut().for_each(|target| target.is_created = false);
     }
+}
 
-    fn watch_entry(&self, path: &Path) -> Option<DirectoryEntry> {
-        let path = path.canonicalize().unwrap_or_else(|_| path.to_owned());
-        let watch =
-            inotify::add_watch(&self.inotify, path.parent()?, WatchFlags::CREATE | WatchFlags::MOVED_TO);
-        Some((watch.ok()?, path.file_name()?.to_owned()))
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn recreated_directory_is_a_creation_and_a_renamed_link_is_not() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("directory");
+        let paths = [directory.join("value")];
+        let create_file = || fs::create_dir(&directory).and_then(|()| fs::write(&paths[0], "1")).unwrap();
+        create_file();
+        let mut creations = FileCreations::start(&paths).unwrap();
+        fs::remove_dir_all(&directory).unwrap();
+        create_file();
+        creations.read_events(&paths);
+        assert!(creations.has_created_file());
+
+        fs::write(directory.join("new"), "2").unwrap();
+        std::os::unix::fs::symlink("new", directory.join("link")).unwrap();
+        fs::rename(directory.join("link"), &paths[0]).unwrap();
+        creations.read_events(&paths);
+        assert!(!creations.has_created_file());
     }
 }

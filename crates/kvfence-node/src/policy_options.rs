@@ -66,24 +66,23 @@ fn parse_tenant_limit<T>(
     parse_limit: fn(&str) -> anyhow::Result<T>,
 ) -> anyhow::Result<(String, T)> {
     let (tenant, limit) = text.rsplit_once('=').context("expected a tenant, '=' and a value")?;
+    // In a list with another separator, the first entries would be part of the last tenant's name.
+    let (_, rest) = tenant.split_once('=').unwrap_or_default();
+    let mut separators = rest.match_indices(|character: char| !character.is_alphanumeric());
+    ensure!(
+        !separators.any(|(index, _)| parse_limit(rest[..index].trim()).is_ok()),
+        "tenant {tenant:?} may be a list; separate entries with commas, or percent-encode its '=' behind `{LITERAL_PREFIX}`"
+    );
     Ok((parse_tenant(tenant.trim())?, parse_limit(limit.trim())?))
 }
 
 /// Returns the tenants of a list of maximum ages in the form of `--tenant-max-age`.
 pub fn list_max_age_tenants(text: &str) -> anyhow::Result<Vec<String>> {
     let entries = text.split(',').filter(|entry| !entry.trim().is_empty());
-    entries.map(|entry| Ok(parse_tenant_limit(entry, |_| Ok(()))?.0)).collect()
+    entries.map(|entry| Ok(parse_tenant_limit(entry, parse_max_age)?.0)).collect()
 }
 
 fn parse_tenant(text: &str) -> anyhow::Result<String> {
-    // In a list with another separator, the first entries would be part of the last tenant's name.
-    let may_be_list = text.split_once('=').is_some_and(|(_, rest)| {
-        rest.contains(|character: char| character.is_whitespace() || ";|:/&+".contains(character))
-    });
-    ensure!(
-        !may_be_list,
-        "tenant {text:?} may be a list; separate entries with commas, or percent-encode its '=' behind `{LITERAL_PREFIX}`"
-    );
     if let Some(name) = text.strip_prefix(LITERAL_PREFIX) {
         return Ok(parse_name(&percent_encoding::percent_decode_str(name).decode_utf8()?)?);
     }

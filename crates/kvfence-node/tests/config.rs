@@ -44,11 +44,11 @@ fn a_named_tenant_has_its_own_maximum_age() {
 fn every_tenant_name_can_have_a_limit_in_either_spelling_of_the_table() {
     let text = format!(
         "{REQUIRED_KEYS}[tenant_max_age]\n'literal:*' = '1s'\n'literal:%20Acme%2C Inc' = '2s'\n\
-         [tenant-max-age]\n'Acme Corp' = '3s'\nlog = '4s'"
+         [tenant-max-age]\n'ou=eng/team=a b' = '3s'\nlog = '4s'"
     );
     let max_ages = parse_config(&text, &[]).unwrap().policies.collect_policies().unwrap().max_ages;
-    let seconds =
-        ["*", " Acme, Inc", "Acme Corp", "log"].map(|tenant| max_ages.get_limit(tenant).unwrap().as_secs());
+    let seconds = ["*", " Acme, Inc", "ou=eng/team=a b", "log"]
+        .map(|tenant| max_ages.get_limit(tenant).unwrap().as_secs());
     assert_eq!(seconds, [1, 2, 3, 4]);
 }
 

@@ -106,7 +106,7 @@ fn run_command(command: Command, log_queue: &LogQueue) -> Result<()> {
 /// Refuses a repeated flag, except for servers, whose launchers let a user's flags override their own.
 fn create_command() -> clap::Command {
     Arguments::command().mut_subcommands(|command| {
-        let may_override = matches!(command.get_name(), "node" | "coordinator");
+        let may_override = matches!(command.get_name(), "up" | "node" | "coordinator");
         command.args_override_self(may_override)
     })
 }

@@ -17,7 +17,7 @@ const DECAY_DIVISOR: u64 = 16;
 struct Activity {
     /// The time of the last use or insertion.
     last_used_at: Option<u64>,
-    /// The longest recent time between two uses.
+    /// The longest recent time between two uses, with a use of another version of the tenant between them.
     max_idle_time: u64,
 }
 
@@ -68,10 +68,15 @@ impl Versions {
     }
 
     pub fn record_use(&mut self, index: usize, now: u64) {
-        let activity = &mut self.records[index].1;
+        let (id, activity) = self.records[index];
         let idle_time = activity.compute_idle_time(now);
-        let max_idle_time = activity.max_idle_time.saturating_sub(idle_time / DECAY_DIVISOR).max(idle_time);
-        *activity = Activity { last_used_at: Some(now), max_idle_time };
+        let mut max_idle_time = activity.max_idle_time.saturating_sub(idle_time / DECAY_DIVISOR);
+        // While the whole tenant is idle, no version of it displaces another.
+        let was_used_meanwhile = |other: usize| self.records[other].1.last_used_at > activity.last_used_at;
+        if idle_time > max_idle_time && self.list_indexes(id.tenant).any(was_used_meanwhile) {
+            max_idle_time = idle_time;
+        }
+        self.records[index].1 = Activity { last_used_at: Some(now), max_idle_time };
     }
 
     /// Returns the idle time and the index of the least recently used abandoned version of the tenant of `index`.
@@ -93,6 +98,35 @@ impl Versions {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "the replaced version is kept")]
+    fn version_that_was_idle_beside_a_second_model_goes_first_once_it_is_replaced() {
+        let mut versions = Versions::default();
+        let mut use_version = |model_version, now| {
+            let index = versions.assign_index(VersionId { tenant: 1, model_version });
+            versions.record_use(index, now);
+            index
+        };
+        let uses = [(1, 0), (2, 500), (1, 1000), (2, 1001), (3, 1002), (2, 1499), (3, 1500)];
+        let [replaced, .., successor] = uses.map(|(model_version, now)| use_version(model_version, now));
+        assert_eq!(
+            versions.find_least_recent(successor, 1500),
+            Some((500, replaced)),
+            "the replaced version is kept"
+        );
+    }
+
+    #[test]
+    fn idle_time_of_the_whole_tenant_does_not_protect_a_version() {
+        let mut versions = Versions::default();
+        let [replaced, successor] =
+            [1, 2].map(|model_version| versions.assign_index(VersionId { tenant: 1, model_version }));
+        for (index, now) in [(successor, 0), (replaced, 1), (replaced, 1000), (successor, 1500)] {
+            versions.record_use(index, now);
+        }
+        assert_eq!(versions.find_least_recent(successor, 1500), Some((500, replaced)));
+    }
 
     #[test]
     fn new_version_discards_the_idle_history_only_of_the_last_used_one() {

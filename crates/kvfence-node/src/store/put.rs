@@ -16,6 +16,8 @@ use crate::arena::compute_footprint;
 
 /// Reservations may hold half of the arena, or this much if that is more.
 const MIN_RESERVED_LIMIT_BYTES: usize = 128 << 20;
+/// The least that one tenant may reserve. It is more than one connection may.
+const MIN_TENANT_LIMIT_BYTES: usize = 192 << 20;
 
 /// Why a key got no reservation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -163,7 +165,7 @@ impl BlockStore {
         let capacity_bytes = self.context.arena.capacity_bytes();
         let reserved_limit_bytes = (capacity_bytes / 2).max(MIN_RESERVED_LIMIT_BYTES).min(capacity_bytes);
         // The rest is left to the other tenants.
-        let tenant_limit_bytes = (reserved_limit_bytes / 4 * 3).max(MIN_RESERVED_LIMIT_BYTES);
+        let tenant_limit_bytes = (reserved_limit_bytes / 4 * 3).max(MIN_TENANT_LIMIT_BYTES);
         let quota = self.context.get_quota(tenant);
         let exceeds_quota = |byte_count: usize| quota.is_some_and(|quota| byte_count as u64 > quota);
 

@@ -273,11 +273,7 @@ fn reserved_memory_is_bounded_and_a_refusal_evicts_nothing() {
     let store = create_store(300 * MIB);
     let (small, large) = (create_namespace("acme", 100), create_namespace("acme", 50 * MIB));
     put_block(&store, &small, 0);
-    let namespaces = [large.clone(), create_namespace("globex", 50 * MIB)];
-    let outcomes: Vec<_> = (0..6)
-        .zip(namespaces.iter().cycle())
-        .map(|(number, namespace)| store.reserve(namespace, &create_key(number), START))
-        .collect();
+    let outcomes: Vec<_> = (0..6).map(|number| store.reserve(&large, &create_key(number), START)).collect();
     assert_eq!(outcomes.iter().flatten().count(), 3);
     assert!(read_block(&store, &small, 0));
 

@@ -22,3 +22,16 @@ fn tenant_with_many_connections_does_not_take_all_reservations() {
     assert!(reserve_block("globex", 0), "acme has {granted_count} reservations");
     assert_eq!(granted_count, 3);
 }
+
+#[test]
+#[should_panic(expected = "QuotaExceeded")]
+fn write_succeeds_while_unfinished_writes_fill_the_quota() {
+    let cluster = start_cluster_with_flags(1, "--tenant-quota acme=4KiB");
+    let mut connection = NodeConnection::open(&cluster.nodes[0].address);
+    for key in 0..2 {
+        let batch = connection.create_batch(BlockKey([key; 32]));
+        let reply = connection.call(Request::Reserve { batch, first_position: None, store_id: 0 });
+        let Reply::Reserved { outcomes, .. } = reply else { panic!("{reply:?}") };
+        assert!(matches!(outcomes[..], [ReserveOutcome::Granted(_)]), "{outcomes:?}");
+    }
+}

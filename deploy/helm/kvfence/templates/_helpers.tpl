@@ -40,6 +40,8 @@ securityContext:
 {{- if .Values.tls.secretName }}
 - --tls-certificate-file=/etc/kvfence/tls/tls.crt
 - --tls-key-file=/etc/kvfence/tls/tls.key
+- --tls-authority-file=/etc/kvfence/tls/ca.crt
+- --tls-server-name={{ .Values.tls.serverName | default (include "kvfence.seedName" .) }}
 {{- end }}
 {{- end }}
 

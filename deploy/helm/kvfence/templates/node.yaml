@@ -61,10 +61,6 @@ spec:
             - --drain-timeout={{ $drainTimeoutSeconds }}s
             - {{ printf "--membership=%s" (.Values.membershipUrl | default $coordinator) | quote }}
             {{- include "kvfence.securityArguments" . | nindent 12 }}
-            {{- if .Values.tls.secretName }}
-            - --tls-authority-file=/etc/kvfence/tls/ca.crt
-            - --tls-server-name={{ .Values.tls.serverName | default (include "kvfence.seedName" .) }}
-            {{- end }}
             {{- range $node.extraArgs }}
             - {{ quote . }}
             {{- end }}
