@@ -232,6 +232,11 @@ async fn tls_verifies_both_sides() {
 /// Starts an etcd with the users `root` and `cache`, of which the second has only its cluster's keys.
 fn start_with_authentication() -> EtcdCluster {
     let etcd = start_single_member(None);
+    enable_authentication(&etcd);
+    etcd
+}
+
+fn enable_authentication(etcd: &EtcdCluster) {
     for command in [
         "user add root:root-password",
         "user grant-role root root",
@@ -243,7 +248,6 @@ fn start_with_authentication() -> EtcdCluster {
     ] {
         etcd.run_etcdctl(0, &Vec::from_iter(command.split(' '))).unwrap();
     }
-    etcd
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -326,11 +330,11 @@ async fn blocked_password_file_fails_the_transaction_and_does_not_block_the_thre
     assert!(error.to_string().contains("cannot read the etcd credential files"), "{error}");
 }
 
-fn connect_as_user(url: &str, password_file: &Path) -> StoreClient {
+fn connect_as_user(url: &str, password_file: &Path, member_timeout: &str) -> StoreClient {
     fs::write(password_file, "cache-password").unwrap();
     let user_flags = ["--etcd-user", "cache", "--etcd-password-file", password_file.to_str().unwrap()];
     let security = ClientSecurity { cluster_name: "cache".into(), ..ClientSecurity::default() };
-    create_store_client(url, &[&LONG_TIMEOUT_FLAGS[..], &user_flags].concat(), security)
+    create_store_client(url, &[&["--member-timeout", member_timeout][..], &user_flags].concat(), security)
 }
 
 #[tokio::test]
@@ -345,7 +349,7 @@ async fn refused_token_is_renewed_on_the_same_connection() {
         drop(listener);
         tokio::io::copy_bidirectional(&mut client, &mut TcpStream::connect(target).await.unwrap()).await
     });
-    let mut store = connect_as_user(&url, password_file.path());
+    let mut store = connect_as_user(&url, password_file.path(), "120s");
     store.execute(&build_put("key")).await.unwrap();
     for command in ["user delete cache", "user add cache:cache-password", "user grant-role cache cache"] {
         etcd.run_etcdctl(0, &Vec::from_iter(command.split(' ').chain(["--user=root:root-password"])))
@@ -355,13 +359,30 @@ async fn refused_token_is_renewed_on_the_same_connection() {
     store.execute(&build_put("key")).await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn token_from_before_a_wipe_is_replaced() {
+    let (mut etcd, password_file) = (start_with_authentication(), tempfile::NamedTempFile::new().unwrap());
+    // The token must have a higher Raft index than the new etcd reaches.
+    let mut store = connect_as_user(&etcd.get_membership_url(), password_file.path(), "120s");
+    while store.execute(&build_put("key")).await.unwrap().revision < 100 {}
+    let mut store = connect_as_user(&etcd.get_membership_url(), password_file.path(), "12s");
+    store.execute(&build_put("key")).await.unwrap();
+    etcd.wipe().unwrap();
+    enable_authentication(&etcd);
+    let mut error_count = 0;
+    while let Err(error) = store.execute(&build_put("key")).await {
+        error_count += 1;
+        assert!(error_count < 5, "{error}");
+    }
+}
+
 #[tokio::test]
 async fn transaction_succeeds_in_a_process_that_cannot_start_threads() {
     const URL_VARIABLE: &str = "KVFENCE_TEST_ETCD_URL";
     if let Ok(url) = std::env::var(URL_VARIABLE) {
         assert!(std::thread::Builder::new().spawn(|| ()).is_err());
         let password_file = tempfile::NamedTempFile::new().unwrap();
-        let mut store = connect_as_user(&url, password_file.path());
+        let mut store = connect_as_user(&url, password_file.path(), "120s");
         store.execute(&build_put("key")).await.unwrap();
         return;
     }

@@ -88,6 +88,15 @@ impl Connector {
         find_first_success(attempts.collect()).await
     }
 
+    /// Whether the member answers a local read with the token of `session`. A token contains a Raft index, and after a
+    /// restore or a wipe etcd does not refuse it but waits for that index.
+    pub async fn accepts_token(&self, session: &Session) -> bool {
+        let read = session.call::<()>(RANGE_METHOD, KeyRange { serializable: true, ..self.probe.clone() });
+        timeout(self.request_timeout, read)
+            .await
+            .is_ok_and(|result| !result.is_err_and(|status| is_request_error(&status)))
+    }
+
     /// Gives `session` a new token, if the node has an etcd user.
     pub async fn authenticate_session(&self, session: &mut Session) -> Result<()> {
         session.token = None;

@@ -124,6 +124,9 @@ impl EtcdClient {
             None => self.select_member().await?,
         };
         let mut session = Session { channel, token: self.token.clone().flatten() };
+        if self.is_reconnected && session.token.is_some() && !self.connector.accepts_token(&session).await {
+            self.token = None;
+        }
         if self.token.is_none() {
             self.connector.authenticate_session(&mut session).await?;
             self.token = Some(session.token.clone());
