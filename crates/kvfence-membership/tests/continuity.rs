@@ -2,13 +2,18 @@
 
 mod support;
 
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
+use kvfence_core::membership::store::Transaction;
 use kvfence_local::{EtcdCluster, EtcdConfig};
-use support::{TestCluster, TestNode, wait_until};
+use kvfence_net::ClientSecurity;
+use support::{TestCluster, TestNode, create_store_client, wait_until};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio_util::io::InspectReader;
 
 const FLAGS: [&str; 2] = ["--member-timeout", "3s"];
 
@@ -17,6 +22,8 @@ struct Proxy {
     url: String,
     /// A change to `true` suspends the connections that exist at that time.
     is_suspended: watch::Sender<bool>,
+    /// For each connection, the time of its start and of its last request.
+    activities: Arc<Mutex<Vec<(Instant, Instant)>>>,
     _tasks: JoinSet<()>,
 }
 
@@ -26,24 +33,34 @@ impl Proxy {
         let url = format!("etcd://{}", listener.local_addr().unwrap());
         let is_suspended = watch::Sender::new(false);
         let (mut tasks, suspension) = (JoinSet::new(), is_suspended.clone());
+        let activities = Arc::new(Mutex::new(Vec::new()));
+        let shared_activities = activities.clone();
         tasks.spawn(async move {
             let mut connections = JoinSet::new();
-            for target in targets.into_iter().cycle() {
+            for (index, target) in targets.into_iter().cycle().enumerate() {
                 let (stream, _) = listener.accept().await.unwrap();
+                stream.set_nodelay(true).unwrap();
+                let activities = shared_activities.clone();
+                activities.lock().unwrap().push((Instant::now(), Instant::now()));
+                let stream = InspectReader::new(stream, move |bytes| {
+                    if !bytes.is_empty() {
+                        activities.lock().unwrap()[index].1 = Instant::now();
+                    }
+                });
                 connections.spawn(forward_bytes(stream, target, suspension.subscribe()));
             }
         });
-        Self { url, is_suspended, _tasks: tasks }
+        Self { url, is_suspended, activities, _tasks: tasks }
     }
 }
 
 async fn forward_bytes(
-    mut client: TcpStream,
+    mut client: impl AsyncRead + AsyncWrite + Unpin,
     target: String,
     is_suspended: watch::Receiver<bool>,
 ) -> anyhow::Result<()> {
     let (mut server, mut is_suspended) = (TcpStream::connect(target).await?, is_suspended);
-    client.set_nodelay(true).and(server.set_nodelay(true))?;
+    server.set_nodelay(true)?;
     let mut copy = std::pin::pin!(tokio::io::copy_bidirectional(&mut client, &mut server));
     loop {
         tokio::select! {
@@ -129,4 +146,62 @@ async fn wipe_behind_silent_standby_connections_starts_a_new_generation() {
     wait_until_fenced(&cluster).await;
     etcd.wipe().unwrap();
     cluster.wait_for_new_generation(old_epoch).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_stalls_do_not_extend_the_wait_for_silent_standby_connections() {
+    let mut etcd = EtcdCluster::start(EtcdConfig { member_count: 1, tls: None }).unwrap();
+    let proxy = Proxy::start(etcd.get_addresses()).await;
+    let mut store = create_store_client(&proxy.url, &FLAGS, ClientSecurity::default());
+    let transaction = Transaction::default();
+    // Each round has results for at least 3 s, and the wait is 7.5 s.
+    for round in 0..4 {
+        let mut result_count = 0;
+        while result_count < 11 {
+            result_count += usize::from(store.execute(&transaction).await.is_ok());
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        }
+        if round > 0 && !store.is_history_unproven() {
+            return;
+        }
+        etcd.pause_all().unwrap();
+        if round == 0 {
+            proxy.is_suspended.send_replace(true);
+        }
+        store.execute(&transaction).await.unwrap_err();
+        etcd.resume_all().unwrap();
+    }
+    panic!("the history is still unproven");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn standby_connection_is_not_idle_during_a_loss_of_quorum() {
+    let mut etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
+    let proxy = Proxy::start(etcd.get_addresses()[..1].to_vec()).await;
+    let cluster = start_nodes(&proxy).await;
+    (1..3).for_each(|index| etcd.get_process(index).unwrap().kill().unwrap());
+    wait_until_fenced(&cluster).await;
+    let fenced_at = Instant::now();
+    wait_until("a connection from before the outage has carried a request", || {
+        let activities = proxy.activities.lock().unwrap();
+        activities.iter().any(|(opened_at, read_at)| {
+            *opened_at < fenced_at && *read_at > fenced_at + Duration::from_secs(3)
+        })
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn periodic_check_finds_an_added_member() {
+    let etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
+    let proxy = Proxy::start(etcd.get_addresses()).await;
+    let cluster = TestCluster::start(&proxy.url, &FLAGS, 1).await;
+    let count_heartbeats = || cluster.nodes[0].membership.get_statistics().heartbeat_count;
+    wait_until("the node has searched for all members", || count_heartbeats() > 20).await;
+    let peer_url = format!("--peer-urls=http://{}:1", EtcdCluster::get_host());
+    wait_until("etcd adds a member", || etcd.run_etcdctl(0, &["member", "add", "added", &peer_url]).is_ok())
+        .await;
+    let count_connections = || proxy.activities.lock().unwrap().len();
+    let initial_count = count_connections();
+    wait_until("the node searches for that member", || count_connections() > initial_count + 12).await;
 }

@@ -3,7 +3,7 @@
 //! Nothing that etcd returns can show a restore, because a copy of its disks contains all of it. But a
 //! restore restarts every member, and no connection outlives its process. The client therefore keeps a
 //! standby connection to each member. If one from before an error still answers a linearizable read, etcd
-//! has kept its history. Standby connections are idle during an outage, so they have no retransmission
+//! has kept its history. Standby connections are idle during a partition, so they have no retransmission
 //! backoff after it.
 //!
 //! A timeout proves nothing. The history stays unproven until a standby connection answers or all have closed.
@@ -22,7 +22,10 @@ use super::wire::RANGE_METHOD;
 
 /// The reads that can show that the working connection continues the previous history.
 struct PendingProof {
-    started_at: Instant,
+    /// The time of the last result.
+    result_at: Instant,
+    /// The time in which a working connection gave results and no standby connection answered, over all reconnections.
+    silent_duration: Duration,
     /// Each ends with `true` at an answer, or with `false` when its connection has closed.
     reads: JoinSet<bool>,
 }
@@ -31,8 +34,8 @@ struct PendingProof {
 pub struct Continuity {
     connector: Arc<Connector>,
     history_id: HistoryId,
-    /// Open standby connections count as lost if they stay silent for this long while another connection works
-    /// without an error. Their hosts may be gone for good.
+    /// Open standby connections count as lost if they stay silent for this long while other connections work.
+    /// Their hosts may be gone for good.
     proof_timeout: Duration,
     pending_proof: Option<PendingProof>,
     pub standby_connections: StandbyConnections,
@@ -73,14 +76,18 @@ impl Continuity {
             let reads = self.standby_connections.list_connections().map(|connection| {
                 wait_for_quorum_read(self.connector.clone(), connection.clone(), session.clone())
             });
-            self.pending_proof = Some(PendingProof { started_at: Instant::now(), reads: reads.collect() });
+            let silent_duration =
+                self.pending_proof.as_ref().map_or(Duration::ZERO, |proof| proof.silent_duration);
+            self.pending_proof =
+                Some(PendingProof { result_at: Instant::now(), silent_duration, reads: reads.collect() });
             self.standby_connections.request_check();
         }
         if let Some(proof) = &mut self.pending_proof {
             let request_timeout = self.connector.request_timeout;
+            proof.silent_duration += std::mem::replace(&mut proof.result_at, Instant::now()).elapsed();
             match timeout(request_timeout / 2, has_surviving_member(&mut proof.reads)).await {
                 Ok(true) => self.pending_proof = None,
-                Err(_) if proof.started_at.elapsed() < self.proof_timeout => return,
+                Err(_) if proof.silent_duration < self.proof_timeout => return,
                 _ => {
                     if self.history_id != HistoryId::default() {
                         tracing::warn!(

@@ -80,6 +80,11 @@ impl EtcdClient {
     }
 
     pub async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
+        let result = self.send_transaction(transaction).await;
+        result.inspect_err(|_| self.continuity.standby_connections.send_keepalives())
+    }
+
+    async fn send_transaction(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
         let session = self.open_session().await?;
         self.continuity.standby_connections.collect_channels();
         let call = session.call(TXN_METHOD, self.key_space.encode_transaction(transaction));

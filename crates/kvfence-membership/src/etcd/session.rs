@@ -68,6 +68,7 @@ impl Session {
 #[derive(Clone)]
 pub struct MemberConnection {
     pub channel: Channel,
+    pub endpoint: Arc<Endpoint>,
     pub target: SocketAddr,
     /// Owned by the stream, which the HTTP/2 task drops when the connection ends.
     stream_guard: Weak<()>,
@@ -76,6 +77,13 @@ pub struct MemberConnection {
 impl MemberConnection {
     /// Connects, and checks that the member answers `probe`.
     pub async fn open(endpoint: Endpoint, target: SocketAddr, probe: KeyRange) -> Result<Self> {
+        let connection = Self::connect(endpoint, target).await?;
+        probe_member(connection.channel.clone(), probe).await?;
+        Ok(connection)
+    }
+
+    /// Connects without a request.
+    pub async fn connect(endpoint: Endpoint, target: SocketAddr) -> Result<Self> {
         let stream = open_stream(target).await?;
         let guard = Arc::new(());
         let stream_guard = Arc::downgrade(&guard);
@@ -85,8 +93,7 @@ impl MemberConnection {
             ready(stream.take().ok_or(io::Error::from(io::ErrorKind::ConnectionReset)))
         });
         let channel = endpoint.connect_with_connector(connector).await?;
-        probe_member(channel.clone(), probe).await?;
-        Ok(Self { channel, target, stream_guard })
+        Ok(Self { channel, endpoint: Arc::new(endpoint), target, stream_guard })
     }
 
     /// Whether the connection has not ended. This sends nothing.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tokio::sync::mpsc;
@@ -17,15 +17,19 @@ use super::wire::{MEMBER_LIST_METHOD, MemberListResponse};
 
 /// An open standby connection is checked once in this many request timeouts, because a host that loses
 /// power does not close it. A closed or missing one is opened again once in every request timeout.
-const REFRESH_INTERVAL_FACTOR: u32 = 30;
+const REFRESH_INTERVAL_FACTOR: u32 = 20;
+/// Proxies close connections that are idle for 30 s or more.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+/// The new connections with which a keepalive checks the target of one standby connection.
+const REACHABILITY_ATTEMPT_COUNT: usize = 4;
 /// After this many consecutive refreshes with a missing member, only one in this many searches behind a proxy.
 const SEARCH_INTERVAL_FACTOR: u32 = 5;
 
-/// A new connection, and what its member says about the cluster.
-struct OpenedConnection {
-    member_id: u64,
-    member_count: usize,
-    connection: MemberConnection,
+/// What a refresh has learned.
+enum Update {
+    /// A new connection to the member with this id.
+    Connection(u64, MemberConnection),
+    MemberCount(usize),
 }
 
 pub struct StandbyConnections {
@@ -37,10 +41,11 @@ pub struct StandbyConnections {
     /// The number of voting members, or 0 before the first refresh.
     member_count: usize,
     refreshes: JoinSet<()>,
-    sender: mpsc::UnboundedSender<OpenedConnection>,
-    receiver: mpsc::UnboundedReceiver<OpenedConnection>,
+    sender: mpsc::UnboundedSender<Update>,
+    receiver: mpsc::UnboundedReceiver<Update>,
     refreshed_at: Option<Instant>,
     checked_at: Option<Instant>,
+    keepalive_sent_at: Option<Instant>,
     incomplete_refresh_count: u32,
 }
 
@@ -57,6 +62,7 @@ impl StandbyConnections {
             receiver,
             refreshed_at: None,
             checked_at: None,
+            keepalive_sent_at: None,
             incomplete_refresh_count: 0,
         }
     }
@@ -72,10 +78,29 @@ impl StandbyConnections {
     /// Collects the connections that have been opened. Call it before sending a transaction.
     pub fn collect_channels(&mut self) {
         while self.refreshes.try_join_next().is_some() {}
-        while let Ok(opened) = self.receiver.try_recv() {
-            self.member_count = opened.member_count;
-            self.opened_connections.insert(opened.member_id, opened.connection);
+        while let Ok(update) = self.receiver.try_recv() {
+            match update {
+                Update::Connection(member_id, connection) => {
+                    _ = self.opened_connections.insert(member_id, connection)
+                }
+                Update::MemberCount(member_count) => self.member_count = member_count,
+            }
         }
+    }
+
+    /// Keeps proxies from closing the connections during an outage. Call it after each error.
+    pub fn send_keepalives(&mut self) {
+        let sent_at = self.checked_at.max(self.keepalive_sent_at);
+        if sent_at.is_none_or(|time| time.elapsed() >= self.get_check_interval() / 2) {
+            self.keepalive_sent_at = Some(Instant::now());
+            while self.refreshes.try_join_next().is_some() {}
+            let connections = Vec::from_iter(self.connections.values().cloned());
+            self.refreshes.spawn(probe_reachable_connections(self.connector.clone(), connections));
+        }
+    }
+
+    fn get_check_interval(&self) -> Duration {
+        MAX_CHECK_INTERVAL.min(self.connector.request_timeout * REFRESH_INTERVAL_FACTOR)
     }
 
     /// Makes the next refresh check every connection.
@@ -84,22 +109,19 @@ impl StandbyConnections {
     }
 
     /// Adopts the collected connections, and replaces missing ones in the background. Call it only after a result
-    /// whose history is known, which also keeps the connections idle during an outage.
+    /// whose history is known.
     pub fn refresh_connections(&mut self, session: &Session) {
         self.connections.append(&mut self.opened_connections);
         self.connections.retain(|_, connection| connection.is_open());
-        let request_timeout = self.connector.request_timeout;
-        let is_due = |time: Option<Instant>, factor| {
-            time.is_none_or(|time| time.elapsed() >= request_timeout * factor)
-        };
+        let is_due = |time: Option<Instant>, interval| time.is_none_or(|time| time.elapsed() >= interval);
         let is_complete = self.connections.len() >= self.member_count.max(1);
-        let is_check_due = is_due(self.checked_at, REFRESH_INTERVAL_FACTOR);
+        let is_check_due = is_due(self.checked_at, self.get_check_interval());
         if is_complete {
             self.incomplete_refresh_count = 0;
         }
         if is_check_due {
             self.checked_at = Some(Instant::now());
-        } else if is_complete || !is_due(self.refreshed_at, 1) {
+        } else if is_complete || !is_due(self.refreshed_at, self.connector.request_timeout) {
             return;
         }
         self.refreshed_at = Some(Instant::now());
@@ -125,7 +147,7 @@ struct Refresh {
     connections: BTreeMap<u64, MemberConnection>,
     /// The number of members to look for behind a proxy.
     searched_member_count: usize,
-    sender: mpsc::UnboundedSender<OpenedConnection>,
+    sender: mpsc::UnboundedSender<Update>,
 }
 
 impl Refresh {
@@ -137,6 +159,8 @@ impl Refresh {
             for member_id in JoinSet::from_iter(checks).join_all().await.into_iter().flatten() {
                 self.connections.remove(&member_id);
             }
+            // Behind a proxy, nothing else shows that members were added.
+            _ = timeout(self.connector.request_timeout, self.list_members(self.session.clone())).await;
         }
         let refresh_timeout = self.connector.request_timeout + AUTHENTICATION_TIMEOUT;
         let refresh = Arc::new(self);
@@ -166,16 +190,46 @@ impl Refresh {
         // A paused member accepts a connection too, and must keep the one that it has.
         let opening = MemberConnection::open(endpoint, target, self.connector.probe.clone());
         let connection = timeout(self.connector.request_timeout, opening).await??;
-        let mut session = Session { channel: connection.channel.clone(), token: self.session.token.clone() };
-        let list: MemberListResponse =
-            self.connector.call_authenticated(&mut session, MEMBER_LIST_METHOD, ()).await?;
-        let member_id = list.header.unwrap_or_default().member_id;
-        let member_count = list.members.iter().filter(|member| !member.is_learner).count();
+        let session = Session { channel: connection.channel.clone(), token: self.session.token.clone() };
+        let member_id = self.list_members(session).await?;
         if !self.connections.contains_key(&member_id) {
-            _ = self.sender.send(OpenedConnection { member_id, member_count, connection });
+            _ = self.sender.send(Update::Connection(member_id, connection));
         }
         Ok(())
     }
+
+    /// Reports the number of voting members, and returns the id of the member that answered.
+    async fn list_members(&self, mut session: Session) -> Result<u64> {
+        let list: MemberListResponse =
+            self.connector.call_authenticated(&mut session, MEMBER_LIST_METHOD, ()).await?;
+        _ = self
+            .sender
+            .send(Update::MemberCount(list.members.iter().filter(|member| !member.is_learner).count()));
+        Ok(list.header.unwrap_or_default().member_id)
+    }
+}
+
+/// Sends a probe on each of `connections` whose target leads to a running member. In a partition, a probe would leave
+/// its connection in retransmission backoff, and so delay the proof.
+async fn probe_reachable_connections(connector: Arc<Connector>, connections: Vec<MemberConnection>) {
+    // A proxy can send each new connection to a member that is down.
+    let attempts = connections.iter().cycle().take(connections.len() * REACHABILITY_ATTEMPT_COUNT);
+    let checks = attempts.map(|connection| {
+        let (connector, endpoint, target) =
+            (connector.clone(), connection.endpoint.clone(), connection.target);
+        timeout(connector.request_timeout, async move {
+            let channel = MemberConnection::connect(Endpoint::clone(&endpoint), target).await.ok()?.channel;
+            let result = probe_member(channel, connector.probe.clone()).await;
+            result.err().is_none_or(|error| error.to_string().contains("no leader")).then_some(target)
+        })
+    });
+    let targets =
+        BTreeSet::from_iter(JoinSet::from_iter(checks).join_all().await.into_iter().flatten().flatten());
+    let probes =
+        connections.into_iter().filter(|connection| targets.contains(&connection.target)).map(|connection| {
+            timeout(connector.request_timeout, probe_member(connection.channel, connector.probe.clone()))
+        });
+    JoinSet::from_iter(probes).join_all().await;
 }
 
 /// Returns `member_id` unless `channel` answers a probe.

@@ -16,6 +16,9 @@ pub(super) struct History {
     working_restart_count: Option<u64>,
     /// The true time of the first result on the working connection, while no standby connection has answered or closed.
     unproven_since: Option<Duration>,
+    /// The time between results on one connection since the history was last decided.
+    silent_duration: Duration,
+    result_at: Duration,
 }
 
 impl History {
@@ -33,16 +36,18 @@ impl History {
     ) -> Option<HistoryId> {
         let (now, settings) = (context.network.now, &context.settings);
         if self.working_restart_count.replace(restart_count).is_none() {
-            self.unproven_since = Some(now);
+            (self.unproven_since, self.result_at) = (Some(now), now);
         }
         if let Some(unproven_since) = self.unproven_since {
+            self.silent_duration += now - std::mem::replace(&mut self.result_at, now);
             let is_decided = now >= unproven_since + settings.standby_delay;
-            if !is_decided && needs_proof && now < unproven_since + settings.timing.proof_timeout() {
+            if !is_decided && needs_proof && self.silent_duration < settings.timing.proof_timeout() {
                 return context.has_defect(Defect::TrustUnprovenHistory).then_some(self.id);
             }
             let is_proven = is_decided && restart_count == self.standby_restart_count;
             self.id.0 += u64::from(!is_proven && !context.has_defect(Defect::IgnoreStoreRestart));
             (self.standby_restart_count, self.unproven_since) = (restart_count, None);
+            self.silent_duration = Duration::ZERO;
         }
         Some(self.id)
     }
