@@ -152,6 +152,37 @@ async fn member_that_restarted_shortly_before_a_loss_of_quorum_keeps_the_history
     assert_eq!(store.get_history_id(), history_id);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn standby_connection_to_another_etcd_cluster_proves_nothing() {
+    for is_restarted in [true, false] {
+        let mut clusters = [start_single_member(None), start_single_member(None)];
+        let url =
+            format!("etcd://{}", clusters.each_ref().map(|etcd| etcd.get_addresses().remove(0)).join(","));
+        let mut store = create_store_client(&url, &LONG_TIMEOUT_FLAGS, ClientSecurity::default());
+        for _ in 0..4 {
+            store.execute(&build_put("key")).await.unwrap();
+            sleep(Duration::from_millis(200)).await;
+        }
+        let history_id = store.get_history_id();
+        clusters.sort_by_cached_key(|etcd| etcd.run_etcdctl(0, &["get", "", "--prefix"]).unwrap().is_empty());
+        let [used, other] = &mut clusters;
+        used.kill_all();
+        assert!(store.execute(&build_put("key")).await.is_err());
+        if is_restarted {
+            // The pause makes the client select the restarted cluster again.
+            used.restart_all().unwrap();
+            other.pause_all().unwrap();
+        }
+        let resume_other = async {
+            sleep(Duration::from_secs(4)).await;
+            other.resume_all().unwrap();
+        };
+        let transaction = build_put("key");
+        tokio::join!(store.execute(&transaction), resume_other).0.unwrap();
+        assert_ne!(store.get_history_id(), history_id, "{is_restarted}");
+    }
+}
+
 #[tokio::test]
 async fn clusters_on_one_etcd_have_disjoint_keys() {
     let etcd = start_single_member(None);

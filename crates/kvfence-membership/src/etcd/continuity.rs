@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::connector::Connector;
 use super::session::{MemberConnection, Session};
 use super::standby::StandbyConnections;
-use super::wire::RANGE_METHOD;
+use super::wire::{RANGE_METHOD, RangeResponse};
 
 /// The reads that can show that the working connection continues the previous history.
 struct PendingProof {
@@ -34,6 +34,8 @@ struct PendingProof {
 pub struct Continuity {
     connector: Arc<Connector>,
     history_id: HistoryId,
+    /// etcd's id of the cluster that gave the last result.
+    cluster_id: Option<u64>,
     /// Open standby connections count as lost if they stay silent for this long while other connections work.
     /// Their hosts may be gone for good.
     proof_timeout: Duration,
@@ -47,6 +49,7 @@ impl Continuity {
         Self {
             connector,
             history_id: HistoryId::default(),
+            cluster_id: None,
             proof_timeout,
             pending_proof: None,
             standby_connections,
@@ -70,11 +73,19 @@ impl Continuity {
 
     /// Records a result on `session`. `is_reconnected` says that the previous result, if any, came on another
     /// connection.
-    pub async fn record_result(&mut self, session: &Session, is_reconnected: bool) {
-        if is_reconnected {
+    pub async fn record_result(&mut self, session: &Session, cluster_id: u64, is_reconnected: bool) {
+        if let Some(previous_id) = self.cluster_id.replace(cluster_id).filter(|id| *id != cluster_id) {
+            tracing::warn!(
+                previous_id,
+                cluster_id,
+                "another etcd cluster answers; --membership must lead to only one"
+            );
+            (self.history_id.0, self.pending_proof) = (self.history_id.0 + 1, None);
+            self.standby_connections.request_check();
+        } else if is_reconnected {
             // A read that was sent before this result says nothing about it.
             let reads = self.standby_connections.list_connections().map(|connection| {
-                wait_for_quorum_read(self.connector.clone(), connection.clone(), session.clone())
+                wait_for_quorum_read(self.connector.clone(), connection.clone(), session.clone(), cluster_id)
             });
             let silent_duration =
                 self.pending_proof.as_ref().map_or(Duration::ZERO, |proof| proof.silent_duration);
@@ -113,19 +124,22 @@ async fn has_surviving_member(reads: &mut JoinSet<bool>) -> bool {
 }
 
 /// Whether `connection` answers a linearizable read before it closes, which a member can do only as part of a quorum.
+/// An answer from another cluster than `cluster_id` proves nothing.
 async fn wait_for_quorum_read(
     connector: Arc<Connector>,
     connection: MemberConnection,
     session: Session,
+    cluster_id: u64,
 ) -> bool {
     let mut session = Session { channel: connection.channel.clone(), ..session };
     while connection.is_open() {
-        if connector
-            .call_authenticated::<()>(&mut session, RANGE_METHOD, connector.probe.clone())
-            .await
-            .is_ok()
-        {
-            return true;
+        let read = connector.call_authenticated::<RangeResponse>(
+            &mut session,
+            RANGE_METHOD,
+            connector.probe.clone(),
+        );
+        if let Ok(response) = read.await {
+            return response.header.is_some_and(|header| header.cluster_id == cluster_id);
         }
         if connection.is_open() {
             sleep(connector.request_timeout / 4).await;

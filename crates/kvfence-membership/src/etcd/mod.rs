@@ -28,7 +28,7 @@ use self::continuity::Continuity;
 use self::key_space::KeySpace;
 pub use self::options::{CompactionMode, EtcdOptions};
 use self::session::{Session, describe_status, is_request_error};
-use self::wire::{KeyRange, TXN_METHOD};
+use self::wire::{KeyRange, TXN_METHOD, TxnResponse};
 
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node repeats the warning about skipped compaction after this many failures.
@@ -97,11 +97,13 @@ impl EtcdClient {
                 (self.token, self.channel) = (None, Some(session.channel.clone()));
             }
         });
-        let result = self.key_space.decode_result(response.map_err(describe_status)?)?;
+        let response: TxnResponse = response.map_err(describe_status)?;
+        let cluster_id = response.header.as_ref().map_or(0, |header| header.cluster_id);
+        let result = self.key_space.decode_result(response)?;
         if result.succeeded && !transaction.writes.is_empty() {
             self.start_compaction(&session, result.revision);
         }
-        self.continuity.record_result(&session, std::mem::take(&mut self.is_reconnected)).await;
+        self.continuity.record_result(&session, cluster_id, std::mem::take(&mut self.is_reconnected)).await;
         self.channel = Some(session.channel);
         Ok(result)
     }
