@@ -7,7 +7,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use kvfence_core::membership::records::build_new_cluster_transaction;
 use kvfence_core::membership::store::{Selector, Transaction, Write};
+use kvfence_core::ring::Generation;
 use kvfence_local::{EtcdCluster, EtcdConfig, EtcdTlsFiles};
 use kvfence_membership::StoreClient;
 use kvfence_net::ClientSecurity;
@@ -218,6 +220,25 @@ async fn history_is_compacted_only_without_foreign_keys_or_on_request() {
     etcd.run_etcdctl(0, &["del", "/registry/pod"]).unwrap();
     write_until(&[], 4100).await;
     wait_until("the automatic compaction has run", || !has_revision(3071)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn other_cluster_under_a_custom_prefix_is_no_other_application() {
+    let (etcd, flags) = (start_single_member(None), ["--etcd-prefix", "/shared"]);
+    let has_revision =
+        |revision: u64| etcd.run_etcdctl(0, &["get", "x", &format!("--rev={revision}")]).is_ok();
+    let creation = build_new_cluster_transaction(Generation([7; 16]));
+    connect_to_etcd(&etcd, "blue", &flags).execute(&creation).await.unwrap();
+    etcd.run_etcdctl(0, &["put", "/shared/registry/generation", "17"]).unwrap();
+    let mut store = connect_to_etcd(&etcd, "green", &flags);
+    while store.execute(&build_put("key")).await.unwrap().revision < 2048 {}
+    wait_until("the compaction is skipped", || store.count_compaction_failures() == 1).await;
+
+    etcd.run_etcdctl(0, &["del", "/shared/registry/generation"]).unwrap();
+    while store.execute(&build_put("key")).await.unwrap().revision < 3072 {}
+    wait_until("the compaction has ended", || !has_revision(2) || store.count_compaction_failures() > 1)
+        .await;
+    assert!(!has_revision(2));
 }
 
 fn generate_tls_files(directory: &Path, name: &str) -> EtcdTlsFiles {

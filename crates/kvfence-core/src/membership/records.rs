@@ -171,6 +171,11 @@ pub fn build_new_cluster_transaction(generation: Generation) -> Transaction {
     }
 }
 
+/// Whether `value` is one that [`GENERATION_KEY`] can have.
+pub fn is_generation_value(value: &[u8]) -> bool {
+    value.first() == Some(&FORMAT_VERSION) && value.len() == encode_value(&Generation::default()).len()
+}
+
 pub(super) fn format_member_key(name: &str) -> String {
     format!("{MEMBER_PREFIX}{name}")
 }

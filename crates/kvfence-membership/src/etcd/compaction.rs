@@ -1,13 +1,14 @@
 //! Keeps etcd's history bounded.
 
 use anyhow::{Result, bail, ensure};
+use kvfence_core::membership::records::{GENERATION_KEY, is_generation_value};
 use kvfence_core::membership::store::Selector;
 use tonic::Code;
 
 use super::key_space::KeySpace;
 use super::options::{CompactionMode, DEFAULT_PREFIX};
 use super::session::{Session, describe_status};
-use super::wire::{COMPACT_METHOD, CompactionRequest, KeyRange, RANGE_METHOD, RangeResponse};
+use super::wire::{COMPACT_METHOD, CompactionRequest, KeyRange, KeyValue, RANGE_METHOD, RangeResponse};
 
 /// The node that writes a multiple of this revision compacts, and keeps this many revisions. That
 /// needs no election, and a skipped one only delays compaction to the next multiple.
@@ -21,10 +22,9 @@ pub async fn compact_history(
     revision: u64,
 ) -> Result<()> {
     if mode == CompactionMode::Auto {
-        let key_count = count_foreign_keys(session, key_space).await?;
         ensure!(
-            key_count == 0,
-            "etcd holds {key_count} keys of other applications, and --etcd-compaction is not `always`"
+            !has_foreign_key(session, key_space).await?,
+            "etcd holds keys of other applications, and --etcd-compaction is not `always`"
         );
     }
     let request = CompactionRequest { revision: (revision - COMPACTION_INTERVAL_REVISIONS).try_into()? };
@@ -38,21 +38,41 @@ pub async fn compact_history(
     }
 }
 
-/// Other kvfence clusters under the default prefix do not count, since they need no history either.
-async fn count_foreign_keys(session: &Session, key_space: &KeySpace) -> Result<i64> {
-    let shared = KeySpace { prefix: format!("{DEFAULT_PREFIX}/") };
-    let owned = if key_space.prefix.starts_with(&shared.prefix) { &shared } else { key_space };
-    let owned = owned.encode_selector(&Selector::Prefix(String::new()));
-    let mut key_count = 0;
+/// Other kvfence clusters do not count, since they need no history either.
+async fn has_foreign_key(session: &Session, key_space: &KeySpace) -> Result<bool> {
     // In etcd, the single byte 0 is both the first key and the end of all keys.
-    for (key, range_end) in [(vec![0], owned.key), (owned.range_end, vec![0])] {
-        let range = KeyRange { key, range_end, count_only: true, ..KeyRange::default() };
-        key_count += match session.call::<RangeResponse>(RANGE_METHOD, range).await {
-            Err(status) if status.code() == Code::PermissionDenied => {
-                bail!("the etcd user may not check for keys of other applications");
-            }
-            response => response.map_err(describe_status)?.count,
-        };
+    let mut range =
+        KeyRange { key: vec![0], range_end: vec![0], limit: 1, keys_only: true, ..KeyRange::default() };
+    while let Some(pair) = read_first_key(session, range.clone()).await? {
+        let Some(owner) = find_key_space(session, key_space, &pair.key).await? else { return Ok(true) };
+        range.key = owner.encode_selector(&Selector::Prefix(String::new())).range_end;
     }
-    Ok(key_count)
+    Ok(false)
+}
+
+/// Returns the key space of kvfence that contains `key`. Other applications may share a custom prefix, so a cluster
+/// under one is recognized by its generation.
+async fn find_key_space(session: &Session, own: &KeySpace, key: &[u8]) -> Result<Option<KeySpace>> {
+    let Ok(key) = str::from_utf8(key) else { return Ok(None) };
+    for (index, _) in key.match_indices('/') {
+        let candidate = KeySpace { prefix: key[..=index].into() };
+        if candidate.prefix == own.prefix || &key[..index] == DEFAULT_PREFIX {
+            return Ok(Some(candidate));
+        }
+        let pair =
+            read_first_key(session, candidate.encode_selector(&Selector::Key(GENERATION_KEY.into()))).await?;
+        if pair.is_some_and(|pair| is_generation_value(&pair.value)) {
+            return Ok(Some(candidate));
+        }
+    }
+    Ok(None)
+}
+
+async fn read_first_key(session: &Session, range: KeyRange) -> Result<Option<KeyValue>> {
+    match session.call::<RangeResponse>(RANGE_METHOD, range).await {
+        Err(status) if status.code() == Code::PermissionDenied => {
+            bail!("the etcd user may not check for keys of other applications")
+        }
+        response => Ok(response.map_err(describe_status)?.kvs.pop()),
+    }
 }
