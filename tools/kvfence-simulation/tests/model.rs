@@ -25,6 +25,8 @@ enum Defect {
     VoteDuringPromise,
     PromiseAfterVote,
     RemoveWithOneVote,
+    DepartDuringPromise,
+    PromiseAfterDeparture,
     ServePastOutageLimit,
     PurgeWithoutConfirmation,
     PurgeWithoutFinalWait,
@@ -39,6 +41,8 @@ enum Event {
     OutageLimit,
     Purge,
     Wipe,
+    /// Removers leave the ring.
+    Departure,
 }
 
 struct Protocol {
@@ -58,6 +62,7 @@ struct Remover {
     /// A vote or a delete that the store has not executed yet.
     has_pending_write: bool,
     is_vote_stored: bool,
+    has_departed: bool,
     has_ended_epoch: bool,
 }
 
@@ -110,6 +115,9 @@ enum Action {
     Promise(usize),
     SendRemoval(usize),
     ApplyRemoval(usize),
+    Depart(usize),
+    /// A node, which need not be a remover, deletes the key without a vote of its own.
+    RemoveAfterDepartures(usize),
     RecordPurge,
     ApplyPurge,
     ConfirmPurge,
@@ -196,8 +204,19 @@ impl Protocol {
                 } else {
                     get_vote_quorum(self.remover_count)
                 };
-                let vote_count = state.removers.iter().filter(|remover| remover.is_vote_stored).count();
-                state.is_removed = needs_no_votes || vote_count >= quorum;
+                state.is_removed = needs_no_votes || count_votes(state) >= quorum;
+            }
+            Action::Depart(index) => {
+                let remover = &mut state.removers[index];
+                require(self.event == Event::Departure)?;
+                require(remover.promise_ticks == 0 || self.has_defect(Defect::DepartDuringPromise))?;
+                remover.has_departed = true;
+            }
+            Action::RemoveAfterDepartures(index) => {
+                let observer = &state.removers[index];
+                require(has_record && observer.has_current_record && observer.silent_ticks >= TIMEOUT)?;
+                require(count_votes(state) >= get_vote_quorum(self.remover_count))?;
+                state.is_removed = true;
             }
             Action::RecordPurge => {
                 require(self.event == Event::Purge && state.purge_stage == PurgeStage::NotStarted)?;
@@ -270,7 +289,8 @@ impl Protocol {
 
     fn grant_promise(&self, state: &mut State, index: usize) -> Option<()> {
         let remover = &mut state.removers[index];
-        let can_promise = !remover.has_voted || self.has_defect(Defect::PromiseAfterVote);
+        let can_promise = (!remover.has_voted || self.has_defect(Defect::PromiseAfterVote))
+            && (!remover.has_departed || self.has_defect(Defect::PromiseAfterDeparture));
         (self.has_promises && can_promise && !remover.has_ended_epoch && !state.has_ended_epoch)
             .then_some(())?;
         remover.promise_ticks = TIMEOUT;
@@ -283,6 +303,10 @@ impl Protocol {
             state.lease_ticks.max(self.find_quorum_ticks(state, |remover| remover.promise_ticks).min(limit));
         Some(())
     }
+}
+
+fn count_votes(state: &State) -> usize {
+    state.removers.iter().filter(|remover| remover.is_vote_stored || remover.has_departed).count()
 }
 
 fn end_epoch(state: &mut State, remover_index: Option<usize>) {
@@ -307,7 +331,12 @@ impl Model for Protocol {
         actions.extend([Wipe, NoticeWipe(None), ReceiveNotice(None), CompleteHandover, EndQuarantine]);
         for index in 0..self.remover_count {
             actions.extend([ReadRecord, Promise, SendRemoval, ApplyRemoval].map(|action| action(index)));
-            actions.extend([NoticeWipe(Some(index)), ReceiveNotice(Some(index))]);
+            actions.extend([
+                NoticeWipe(Some(index)),
+                ReceiveNotice(Some(index)),
+                Depart(index),
+                RemoveAfterDepartures(index),
+            ]);
         }
     }
 
@@ -344,6 +373,9 @@ impl Model for Protocol {
                     Event::OutageLimit => state.ticks_since_renewal == OUTAGE_LIMIT,
                     Event::Purge => state.purge_ticks == Some(0) && state.lease_ticks > 0,
                     Event::Wipe => state.quarantine_ticks.is_some() && state.is_removed,
+                    Event::Departure => {
+                        state.is_removed && state.removers.iter().all(|remover| !remover.has_voted)
+                    }
                 }
             }),
         ]
@@ -366,6 +398,11 @@ fn check_remover_counts(event: Event) {
 #[test]
 fn fencing_holds_through_the_outage_limit() {
     check_remover_counts(Event::OutageLimit);
+}
+
+#[test]
+fn fencing_holds_while_removers_leave() {
+    check_remover_counts(Event::Departure);
 }
 
 #[test]
@@ -392,6 +429,8 @@ fn each_defect_has_a_counterexample() {
         (Defect::VoteDuringPromise, Event::Purge, 1, FENCING),
         (Defect::PromiseAfterVote, Event::Purge, 1, FENCING),
         (Defect::RemoveWithOneVote, Event::Purge, 3, FENCING),
+        (Defect::DepartDuringPromise, Event::Departure, 1, FENCING),
+        (Defect::PromiseAfterDeparture, Event::Departure, 1, FENCING),
         (Defect::ServePastOutageLimit, Event::OutageLimit, 1, FENCING),
         (Defect::PurgeWithoutConfirmation, Event::Purge, 1, PURGE),
         (Defect::PurgeWithoutFinalWait, Event::Purge, 1, PURGE),

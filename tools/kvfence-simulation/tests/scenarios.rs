@@ -110,6 +110,33 @@ fn silent_quarter_of_the_nodes_is_removed() {
 }
 
 #[test]
+fn lost_node_is_removed_although_its_removers_restart() {
+    for (node_count, restarted_count) in [(2, 1), (3, 2), (4, 2), (4, 3)] {
+        for mut cluster in start_clusters_with(&[node_count], create_outage_settings) {
+            let restarted = cluster.hosts[..restarted_count].to_vec();
+            cluster.world.inject_fault(Fault::Pause(cluster.hosts[node_count - 1], HOUR));
+            restarted.iter().for_each(|host| cluster.world.inject_fault(Fault::Leave(*host)));
+            cluster.world.run_for(SECOND * 7);
+            restarted.iter().for_each(|host| cluster.world.inject_fault(Fault::Restart(*host)));
+            cluster.world.run_for(SECOND * 9);
+            assert_eq!(cluster.count_members(), node_count - 1);
+        }
+    }
+}
+
+/// The checker fails the test if the removal precedes the end of a lease.
+#[test]
+fn leaving_remover_extends_no_lease_beyond_its_departure() {
+    for mut cluster in start_clusters_with(&[2], create_outage_settings) {
+        cluster.world.inject_fault(Fault::Cut(vec![cluster.hosts[1]], vec![STORE_HOST], HOUR));
+        cluster.apply_fault(Fault::Cut(vec![cluster.hosts[0]], vec![STORE_HOST], SECOND * 12), SECOND * 10);
+        cluster.world.inject_fault(Fault::AddNode("observer".into()));
+        cluster.apply_fault(Fault::Leave(cluster.hosts[0]), SECOND * 12);
+        assert_eq!(cluster.count_members(), 1);
+    }
+}
+
+#[test]
 fn quorum_without_the_store_is_removed_only_after_the_outage_limit() {
     let mut cluster = Cluster::start(0, create_outage_settings(4));
     cluster.apply_fault(Fault::Isolate(cluster.hosts[1..].to_vec(), HOUR), SECOND * 780);

@@ -1,6 +1,6 @@
 //! Decides when another registration may be removed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +45,10 @@ pub(super) struct Monitor {
     peers: BTreeMap<Arc<str>, Peer>,
     /// The votes by incarnation. They outlive the entry in `peers`, because a restore can bring a key back.
     votes: BTreeMap<u64, Vote>,
+    /// The incarnations that have left and can give no promise. Each counts as a vote wherever it is a remover.
+    pub departures: BTreeSet<u64>,
+    /// The end of the last promise that this node gave.
+    pub promises_end_at: Timestamp,
 }
 
 impl Monitor {
@@ -124,6 +128,14 @@ impl Monitor {
             .map(|(name, _)| name)
     }
 
+    /// Returns the departures that no member's last record names as a remover.
+    pub fn list_unused_departures(&self) -> impl Iterator<Item = u64> {
+        self.departures
+            .iter()
+            .copied()
+            .filter(|incarnation| self.list_dependents(*incarnation).next().is_none())
+    }
+
     /// Promises to cast no vote against `incarnation` for `duration`, unless a vote may still count.
     pub fn grant_promise(
         &mut self,
@@ -134,7 +146,10 @@ impl Monitor {
     ) -> bool {
         let has_voted = self.votes.get(&incarnation).is_some_and(|vote| now < vote.expires_at);
         let peer = self.find_peer(name, incarnation).filter(|_| !has_voted);
-        peer.map(|peer| peer.promised_until = peer.promised_until.max(now + duration)).is_some()
+        let Some(peer) = peer else { return false };
+        peer.promised_until = peer.promised_until.max(now + duration);
+        self.promises_end_at = self.promises_end_at.max(now + duration);
+        true
     }
 
     /// Records that no process uses `incarnation` any more.
@@ -170,7 +185,11 @@ impl Monitor {
         if silence < record.member_timeout {
             return None;
         }
+        let has_voted = |remover: &&u64| record.votes.contains(remover) || self.departures.contains(remover);
+        let missing_vote_count = get_vote_quorum(record.removers.len())
+            .saturating_sub(record.removers.iter().filter(has_voted).count());
         let cannot_hold_promises = record.removers.is_empty()
+            || missing_vote_count == 0
             || silence >= record.outage_limit
             || peer.absent_since.is_some_and(|since| now >= since + record.member_timeout);
         let mut replacement = None;
@@ -181,8 +200,8 @@ impl Monitor {
             }
             self.votes.retain(|_, vote| now < vote.expires_at);
             self.votes.entry(record.incarnation).or_default().expires_at = now + record.outage_limit;
-            let votes = [record.votes.as_slice(), &[voter]].concat();
-            if votes.len() < get_vote_quorum(record.removers.len()) {
+            if missing_vote_count > 1 {
+                let votes = [record.votes.as_slice(), &[voter]].concat();
                 replacement = Some(MemberRecord { votes, ..record.clone() });
             }
         }

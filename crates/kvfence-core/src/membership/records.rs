@@ -3,7 +3,7 @@
 //! Conditions compare encoded values, so a node cannot change a key whose value has a field that it does not
 //! know. New data therefore goes under new keys, which nodes of earlier releases never read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ pub const MEMBER_PREFIX: &str = "members/";
 pub const PURGE_COUNTS_PREFIX: &str = "purge-counts/";
 /// Followed by a node name, holds the last [`AddressReport`] about that node.
 pub const ADDRESS_REPORT_PREFIX: &str = "unreachable/";
+/// Followed by an incarnation, says that it has left the ring, has no running promise and gives none.
+pub const DEPARTURE_PREFIX: &str = "departed/";
 
 /// The prefixes of all keys that belong to one member, and are deleted with it.
 pub(super) const MEMBER_KEY_PREFIXES: [&str; 3] = [MEMBER_PREFIX, PURGE_COUNTS_PREFIX, ADDRESS_REPORT_PREFIX];
@@ -109,6 +111,8 @@ pub struct Snapshot {
     pub(super) purge_counts: BTreeMap<Arc<str>, PurgeCounts>,
     /// The value under [`ADDRESS_REPORT_PREFIX`] that was read.
     pub(super) address_report: Option<AddressReport>,
+    /// The incarnations under [`DEPARTURE_PREFIX`].
+    pub(super) departures: BTreeSet<u64>,
     /// The members that were read, by name.
     pub members: BTreeMap<Arc<str>, StoredMember>,
 }
@@ -132,6 +136,9 @@ impl Snapshot {
                 }
                 key if key.starts_with(ADDRESS_REPORT_PREFIX) => {
                     snapshot.address_report = Some(decode_value(entry)?)
+                }
+                key if key.starts_with(DEPARTURE_PREFIX) => {
+                    _ = snapshot.departures.insert(decode_value(entry)?)
                 }
                 key => {
                     let name = key.strip_prefix(MEMBER_PREFIX).ok_or_else(|| FormatError(key.into()))?;
@@ -178,6 +185,10 @@ pub fn is_generation_value(value: &[u8]) -> bool {
 
 pub(super) fn format_member_key(name: &str) -> String {
     format!("{MEMBER_PREFIX}{name}")
+}
+
+pub(super) fn format_departure_key(incarnation: u64) -> String {
+    format!("{DEPARTURE_PREFIX}{incarnation:016x}")
 }
 
 pub(super) fn require_value<T: Serialize>(key: &str, expected: Option<&T>) -> Condition {

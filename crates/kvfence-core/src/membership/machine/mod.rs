@@ -301,7 +301,9 @@ impl Machine {
         self.outputs.push_back(Output::SetLease(None));
         if let Some(registration) = &self.registration {
             // The margin covers clients whose clocks are slower than this node's.
-            self.next_poll_at = registration.lease_end + self.config.timing.member_timeout / 12;
+            let grants_end_at = registration.lease_end + self.config.timing.member_timeout / 12;
+            // Other nodes count the departure as a vote, so the node's promises must have ended too.
+            self.next_poll_at = grants_end_at.max(self.view.monitor.promises_end_at);
         }
     }
 

@@ -7,9 +7,9 @@ use super::{Machine, Output, Pending, Purpose};
 use crate::limits::MAX_MEMBER_COUNT;
 use crate::membership::reachability::AddressReport;
 use crate::membership::records::{
-    ADDRESS_REPORT_PREFIX, GENERATION_KEY, MEMBER_KEY_PREFIXES, MEMBER_PREFIX, MemberRecord,
-    PURGE_COUNTS_PREFIX, PURGES_KEY, QUARANTINE_KEY, Quarantine, VERSION_KEY, bump_version, delete_key,
-    delete_member, format_member_key, put_value, require_value,
+    ADDRESS_REPORT_PREFIX, DEPARTURE_PREFIX, GENERATION_KEY, MEMBER_KEY_PREFIXES, MEMBER_PREFIX,
+    MemberRecord, PURGE_COUNTS_PREFIX, PURGES_KEY, QUARANTINE_KEY, Quarantine, VERSION_KEY, bump_version,
+    delete_key, delete_member, format_departure_key, format_member_key, put_value, require_value,
 };
 use crate::membership::store::{Condition, Selector, Transaction, Write};
 use crate::ring::Generation;
@@ -18,6 +18,8 @@ use crate::time::Timestamp;
 /// The largest number of members beyond its neighbors that a node monitors because they name it.
 /// After a mass start, hundreds of last-read records name the first nodes until they are read again.
 const MAX_DEPENDENT_COUNT: usize = 96;
+/// The largest number of other nodes' departures that a node deletes when it leaves.
+const MAX_DELETED_DEPARTURE_COUNT: usize = 8;
 
 /// A transaction without its generation condition and its reads, which all transactions share.
 struct Plan(Purpose, Vec<Condition>, Vec<Write>);
@@ -71,7 +73,11 @@ impl Machine {
             Vec::from([GENERATION_KEY, QUARANTINE_KEY, VERSION_KEY].map(|key| Selector::Key(key.into())));
         match &names {
             Some(names) => reads.extend(names.iter().map(|name| Selector::Key(format_member_key(name)))),
-            None => reads.extend([Selector::Key(PURGES_KEY.into()), Selector::Prefix(MEMBER_PREFIX.into())]),
+            None => reads.extend([
+                Selector::Key(PURGES_KEY.into()),
+                Selector::Prefix(MEMBER_PREFIX.into()),
+                Selector::Prefix(DEPARTURE_PREFIX.into()),
+            ]),
         }
         reads.push(Selector::Key(format!("{ADDRESS_REPORT_PREFIX}{}", self.config.name)));
         if self.purges.is_awaiting_members() {
@@ -207,9 +213,14 @@ impl Machine {
     }
 
     fn plan_leave(&self) -> Option<Plan> {
-        let key = format_member_key(&self.config.name);
-        let conditions = vec![require_value(&key, Some(&self.registration.as_ref()?.record))];
-        Some(Plan(Purpose::Other, conditions, delete_member(&self.config.name)))
+        let (key, record) = (format_member_key(&self.config.name), &self.registration.as_ref()?.record);
+        let mut writes = delete_member(&self.config.name);
+        let unused = self.view.monitor.list_unused_departures().take(MAX_DELETED_DEPARTURE_COUNT);
+        writes.extend(unused.map(|incarnation| delete_key(&format_departure_key(incarnation))));
+        if !self.config.timing.outage_limit.is_zero() {
+            writes.push(put_value(&format_departure_key(record.incarnation), &record.incarnation));
+        }
+        Some(Plan(Purpose::Other, vec![require_value(&key, Some(record))], writes))
     }
 
     fn plan_purge_record(&self) -> Option<Plan> {

@@ -180,6 +180,7 @@ impl Machine {
         }
         self.statistics.ring_read_count += 1;
         self.view.monitor.observe_all(&snapshot.members, now);
+        self.view.monitor.departures = snapshot.departures.clone();
         self.view.purges = snapshot.purges.clone();
         self.apply_purges();
         self.purges.observe_members(snapshot, now);

@@ -2,7 +2,7 @@
 
 use super::driver::Driver;
 use crate::membership::store::MemoryStore;
-use crate::membership::{Output, Phase};
+use crate::membership::{Output, Phase, Timing};
 
 fn start_member() -> Driver {
     let mut driver = Driver::new("cache-0", MemoryStore::default(), 1);
@@ -45,4 +45,22 @@ fn draining_member_does_not_join_again() {
     driver.store = MemoryStore::default();
     driver.execute_transaction();
     assert!(driver.machine.has_left());
+}
+
+#[test]
+fn each_leave_deletes_the_departures_that_no_member_names() {
+    let mut store = MemoryStore::default();
+    for seed in 1..=3 {
+        let mut driver = Driver::with_timing(
+            "cache-0",
+            store,
+            seed,
+            Timing { outage_limit: super::OUTAGE_LIMIT, ..Timing::default() },
+        );
+        driver.run_until(10);
+        driver.machine.start_leave();
+        driver.execute_transaction();
+        assert_eq!(driver.read_store().departures.len(), 1);
+        store = driver.store;
+    }
 }

@@ -23,7 +23,11 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(name: &str, store: MemoryStore, seed: u8) -> Self {
-        let (run_layout, timing) = (RunLayout::default(), Timing::default());
+        Self::with_timing(name, store, seed, Timing::default())
+    }
+
+    pub fn with_timing(name: &str, store: MemoryStore, seed: u8, timing: Timing) -> Self {
+        let run_layout = RunLayout::default();
         let config = Config { name: name.into(), address: "node:7401".into(), weight: 1, run_layout, timing };
         let machine = Machine::new(config, [seed; 32]);
         Self {
