@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::fingerprints::derive_fingerprints;
 use crate::hooks::NodeHooks;
 use crate::peers::{call_peer, check_address, fetch_ring};
 use crate::store::StoreClient;
@@ -90,7 +91,11 @@ impl Driver {
     }
 
     pub async fn run(mut self, mut commands: mpsc::Receiver<Command>) {
+        let needs_fingerprints = self.store.as_ref().is_some_and(|store| !store.checks_secret());
         loop {
+            if needs_fingerprints {
+                self.machine.set_fingerprints(derive_fingerprints(&self.security.borrow()));
+            }
             if self.hooks.is_shedding_requests() {
                 self.machine.record_overload(read_clock());
             }
@@ -304,6 +309,10 @@ impl Driver {
                     "the name is registered; waiting until that registration stops sending heartbeats"
                 );
             }
+            Phase::SecretMismatch => tracing::error!(
+                "the node does not join, because the ring's members have another secret; check --secret-file, or \
+                 give each cluster on this etcd its own --cluster-name"
+            ),
             Phase::ServingOnPromises => tracing::warn!("serving on peers' promises until the store answers"),
             Phase::Fenced => tracing::warn!("the node has no lease and refuses data requests"),
             phase => tracing::info!(?phase, "membership phase changed"),

@@ -3,6 +3,7 @@
 mod coordinator;
 mod driver;
 mod etcd;
+mod fingerprints;
 mod handle;
 mod hooks;
 mod options;

@@ -59,6 +59,11 @@ impl StoreClient {
         }
     }
 
+    /// Whether the store itself refuses a node with another secret.
+    pub(crate) fn checks_secret(&self) -> bool {
+        matches!(self.0, Backend::Embedded(_))
+    }
+
     /// Returns the number of times that this client had to compact the store's history and could not.
     pub fn count_compaction_failures(&self) -> u64 {
         match &self.0 {

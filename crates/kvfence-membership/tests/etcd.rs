@@ -7,6 +7,8 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use kvfence_core::credential::{Claims, Secrets};
+use kvfence_core::membership::Phase;
 use kvfence_core::membership::records::build_new_cluster_transaction;
 use kvfence_core::membership::store::{Selector, Transaction, Write};
 use kvfence_core::ring::Generation;
@@ -446,4 +448,22 @@ async fn transaction_succeeds_in_a_process_that_cannot_start_threads() {
         .output()
         .unwrap();
     assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_joins_only_once_it_shares_a_secret_with_a_member() {
+    let create_security = |text: &str| ClientSecurity {
+        token: Some(text.parse::<Secrets>().unwrap().derive_token(Claims::UNRESTRICTED)),
+        ..ClientSecurity::default()
+    };
+    let etcd = start_single_member(None);
+    let mut cluster = TestCluster::start(&etcd.get_membership_url(), &["--member-timeout", "3s"], 1).await;
+    cluster.security = create_security("secret-of-the-second-node");
+    cluster.add_node("cache-1");
+    let get_phase = || cluster.nodes[1].membership.get_statistics().phase;
+    wait_until("the node has read the ring", || get_phase() != Phase::Joining).await;
+    assert_eq!((get_phase(), cluster.nodes[1].get_epoch()), (Phase::SecretMismatch, None));
+    let secrets = "secret-of-the-first-node\nsecret-of-the-second-node";
+    cluster.nodes[0].membership.set_security(create_security(secrets));
+    cluster.wait_until_converged().await;
 }

@@ -48,6 +48,8 @@ pub struct Settings {
     pub timing: Timing,
     /// The time from a node's reconnection to the store until its standby connections answer or close.
     pub standby_delay: Duration,
+    /// Whether nodes compare the fingerprints of their secrets, as they do on etcd. All have the same secret.
+    pub has_fingerprints: bool,
     /// Whether the store starts with a generation, as with `kvfence coordinator --new-cluster`.
     pub is_new_cluster: bool,
     /// A deliberate bug.
@@ -71,6 +73,7 @@ impl Settings {
             run_layout: RunLayout::default(),
             timing: Timing::default(),
             standby_delay: Duration::ZERO,
+            has_fingerprints: false,
             is_new_cluster: true,
             defect: None,
         }

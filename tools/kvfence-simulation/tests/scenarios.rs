@@ -11,6 +11,7 @@ fn new_cluster_serves_at_once_and_an_empty_store_waits_one_timeout() {
     let measure_start =
         |settings| World::new(0, settings).run_until(SECOND * 8, World::has_converged).unwrap();
     assert!(measure_start(Settings::new(48)) <= SECOND / 2);
+    assert!(measure_start(Settings { has_fingerprints: true, ..Settings::new(48) }) <= SECOND / 2);
     assert!(measure_start(Settings { is_new_cluster: false, ..Settings::new(48) }) > SECOND * 11 / 2);
 }
 

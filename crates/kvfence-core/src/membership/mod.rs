@@ -3,6 +3,7 @@
 //! A driver feeds a [`Machine`] with clock readings, store results and peer messages, and carries
 //! out its [`Output`]s in order.
 
+mod admission;
 mod handover;
 mod machine;
 mod monitor;
@@ -17,6 +18,7 @@ pub mod store;
 mod tests;
 mod timing;
 
+pub use admission::Fingerprint;
 pub use machine::{Config, Machine, Output, Phase, Statistics};
 pub use promise::{PeerCall, PeerReply, PeerRequest, find_quorum_time, get_vote_quorum};
 pub use purge::PurgeError;

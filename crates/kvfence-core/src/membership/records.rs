@@ -10,6 +10,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::admission::{Admission, MemberSecrets};
 use super::purge_log::{PurgeCounts, PurgeLog, PurgePosition};
 use super::reachability::AddressReport;
 use super::store::{Condition, Entry, Selector, Transaction, Write};
@@ -30,11 +31,16 @@ pub const MEMBER_PREFIX: &str = "members/";
 pub const PURGE_COUNTS_PREFIX: &str = "purge-counts/";
 /// Followed by a node name, holds the last [`AddressReport`] about that node.
 pub const ADDRESS_REPORT_PREFIX: &str = "unreachable/";
+/// Followed by a node name, holds the fingerprints of that node's secrets.
+pub const SECRETS_PREFIX: &str = "secrets/";
+/// Holds the incarnation of the last node that joined a ring without fingerprints.
+pub const FOUNDER_KEY: &str = "founder";
 /// Followed by an incarnation, says that it has left the ring, has no running promise and gives none.
 pub const DEPARTURE_PREFIX: &str = "departed/";
 
 /// The prefixes of all keys that belong to one member, and are deleted with it.
-pub(super) const MEMBER_KEY_PREFIXES: [&str; 3] = [MEMBER_PREFIX, PURGE_COUNTS_PREFIX, ADDRESS_REPORT_PREFIX];
+pub(super) const MEMBER_KEY_PREFIXES: [&str; 4] =
+    [MEMBER_PREFIX, PURGE_COUNTS_PREFIX, ADDRESS_REPORT_PREFIX, SECRETS_PREFIX];
 
 /// The first byte of every value.
 const FORMAT_VERSION: u8 = 1;
@@ -113,6 +119,10 @@ pub struct Snapshot {
     pub(super) address_report: Option<AddressReport>,
     /// The incarnations under [`DEPARTURE_PREFIX`].
     pub(super) departures: BTreeSet<u64>,
+    /// The value of [`FOUNDER_KEY`].
+    pub(super) founder: Option<u64>,
+    /// The values under [`SECRETS_PREFIX`], by name.
+    pub(super) secrets: BTreeMap<Arc<str>, MemberSecrets>,
     /// The members that were read, by name.
     pub members: BTreeMap<Arc<str>, StoredMember>,
 }
@@ -140,6 +150,10 @@ impl Snapshot {
                 key if key.starts_with(DEPARTURE_PREFIX) => {
                     _ = snapshot.departures.insert(decode_value(entry)?)
                 }
+                FOUNDER_KEY => snapshot.founder = Some(decode_value(entry)?),
+                key if key.starts_with(SECRETS_PREFIX) => {
+                    snapshot.secrets.insert(key[SECRETS_PREFIX.len()..].into(), decode_value(entry)?);
+                }
                 key => {
                     let name = key.strip_prefix(MEMBER_PREFIX).ok_or_else(|| FormatError(key.into()))?;
                     let (record, create_revision) = (decode_value(entry)?, entry.create_revision);
@@ -148,6 +162,15 @@ impl Snapshot {
             }
         }
         Ok(snapshot)
+    }
+
+    /// The snapshot must contain all members and their secrets.
+    pub(super) fn build_admission(&self) -> Admission {
+        let secrets = self.secrets.iter().filter(|(name, secrets)| {
+            self.members.get(*name).is_some_and(|member| member.record.incarnation == secrets.incarnation)
+        });
+        let members = secrets.map(|(name, secrets)| (name.clone(), secrets.clone())).collect();
+        Admission { founder: self.founder, members }
     }
 
     /// Returns the ring. The snapshot must contain all members.

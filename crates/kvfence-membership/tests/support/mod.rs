@@ -205,14 +205,20 @@ async fn serve_peer(stream: TcpStream, membership: Membership, hooks: Arc<Hooks>
 /// Dropping the cluster checks that no ring omitted an epoch whose lease was running.
 pub struct TestCluster {
     pub nodes: Vec<TestNode>,
+    /// The settings of the nodes that are added next.
+    pub security: ClientSecurity,
     options: MembershipOptions,
     history: Arc<History>,
 }
 
 impl TestCluster {
     pub async fn start(url: &str, flags: &[&str], node_count: usize) -> Self {
-        let mut cluster =
-            Self { nodes: Vec::new(), options: parse_options(url, flags), history: Arc::default() };
+        let mut cluster = Self {
+            nodes: Vec::new(),
+            security: ClientSecurity::default(),
+            options: parse_options(url, flags),
+            history: Arc::default(),
+        };
         (0..node_count).for_each(|index| cluster.add_node(&format!("cache-{index}")));
         cluster.wait_until_converged().await;
         cluster
@@ -233,7 +239,7 @@ impl TestCluster {
             is_paused: false.into(),
             history: self.history.clone(),
         });
-        let (options, security) = (self.options.clone(), ClientSecurity::default());
+        let (options, security) = (self.options.clone(), self.security.clone());
         let membership = Membership::start(
             options,
             name,

@@ -71,10 +71,12 @@ impl Node {
         let store_context = StoreContext::new(context.arena.clone(), policies, host as u64);
         let process_id = context.network.allocate_id();
         context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::MoveTimer { process_id }));
+        let mut machine = Machine::new(config, context.network.random.random());
+        machine.set_fingerprints(Vec::from_iter(context.settings.has_fingerprints.then_some([1; 16])));
         Self {
             host,
             process_id,
-            machine: Machine::new(config, context.network.random.random()),
+            machine,
             state: NodeState::new(store_context, THREAD_COUNT, None),
             connections: BTreeMap::new(),
             wake_queue: WakeQueue::default(),

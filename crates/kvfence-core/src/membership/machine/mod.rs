@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::admission::{Admission, Fingerprint};
 use super::handover::Handover;
 use super::monitor::Monitor;
 use super::promise::{Neighbors, PeerCall};
@@ -79,6 +80,8 @@ pub enum Phase {
     WaitingForOldLeases,
     /// Another registration has the node's name.
     WaitingForPredecessor,
+    /// The members have other secrets than the node.
+    SecretMismatch,
     /// The lease rests on a heartbeat.
     Serving,
     /// The lease rests on promises, because the store is unreachable.
@@ -138,6 +141,10 @@ struct Pending {
     sent_at: Timestamp,
     /// The members that it reads, or `None` if it reads all members and the purge log.
     names: Option<Vec<Arc<str>>>,
+    /// Whether it also reads the secrets of all members.
+    reads_secrets: bool,
+    /// The node's fingerprints when it was sent. A join or a heartbeat stores them.
+    fingerprints: Vec<Fingerprint>,
 }
 
 /// What the node knows about the store's current generation.
@@ -154,6 +161,8 @@ struct View {
     is_ring_current: bool,
     neighbors: Neighbors,
     purges: PurgeLog,
+    /// `None` unless the last read of all members included their secrets, and the node has not joined since.
+    admission: Option<Admission>,
     monitor: Monitor,
 }
 
@@ -166,6 +175,10 @@ pub struct Machine {
     config: Config,
     random_state: [u8; 32],
     view: View,
+    /// See [`Machine::set_fingerprints`].
+    fingerprints: Vec<Fingerprint>,
+    /// The fingerprints in the last join or heartbeat that the store acknowledged.
+    stored_fingerprints: Vec<Fingerprint>,
     registration: Option<Registration>,
     /// The incarnation of the last join attempt, which may have succeeded without an answer.
     join_incarnation: Option<u64>,
@@ -204,6 +217,8 @@ impl Machine {
             config,
             random_state: random_seed,
             view: View::default(),
+            fingerprints: Vec::new(),
+            stored_fingerprints: Vec::new(),
             registration: None,
             join_incarnation: None,
             must_extend_quarantine: false,
@@ -236,6 +251,12 @@ impl Machine {
             self.plan_transaction(now);
         }
         self.request_promises(now);
+    }
+
+    /// Replaces the fingerprints of the node's secrets. A machine that has never had any joins any ring, which suits a
+    /// store that checks the secret itself.
+    pub fn set_fingerprints(&mut self, fingerprints: Vec<Fingerprint>) {
+        self.fingerprints = fingerprints;
     }
 
     /// Records that the node is too busy to answer in time, so that missing checks say nothing about its address.
@@ -318,6 +339,7 @@ impl Machine {
             None if self.is_stopping => Phase::Left,
             _ if self.own_address.is_excluded() && !self.is_stopping => Phase::Unreachable,
             None if self.view.quarantine.is_some() => Phase::WaitingForOldLeases,
+            None if self.is_refused() => Phase::SecretMismatch,
             None if self.view.monitor.contains_member(&self.config.name) => Phase::WaitingForPredecessor,
             None => Phase::Joining,
             Some(_) if self.is_leaving => Phase::Leaving,
@@ -332,6 +354,17 @@ impl Machine {
         };
         let is_store_unreachable = !self.is_store_reachable && self.statistics.store_error_count > 0;
         Statistics { phase, is_store_unreachable, ..self.statistics }
+    }
+
+    fn is_refused(&self) -> bool {
+        self.view.admission.as_ref().is_some_and(|admission| admission.refuses(&self.fingerprints))
+    }
+
+    /// Whether the node must read the members' secrets before it may join.
+    fn needs_admission(&self) -> bool {
+        self.registration.is_none()
+            && !self.fingerprints.is_empty()
+            && (self.view.admission.is_none() || self.is_refused())
     }
 
     fn publish_lease(&mut self) {

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use super::{Machine, Output, Pending, Purpose};
 use crate::limits::MAX_MEMBER_COUNT;
+use crate::membership::admission::MemberSecrets;
 use crate::membership::reachability::AddressReport;
 use crate::membership::records::{
-    ADDRESS_REPORT_PREFIX, DEPARTURE_PREFIX, GENERATION_KEY, MEMBER_KEY_PREFIXES, MEMBER_PREFIX,
-    MemberRecord, PURGE_COUNTS_PREFIX, PURGES_KEY, QUARANTINE_KEY, Quarantine, VERSION_KEY, bump_version,
-    delete_key, delete_member, format_departure_key, format_member_key, put_value, require_value,
+    ADDRESS_REPORT_PREFIX, DEPARTURE_PREFIX, FOUNDER_KEY, GENERATION_KEY, MEMBER_KEY_PREFIXES, MEMBER_PREFIX,
+    MemberRecord, PURGE_COUNTS_PREFIX, PURGES_KEY, QUARANTINE_KEY, Quarantine, SECRETS_PREFIX, VERSION_KEY,
+    bump_version, delete_key, delete_member, format_departure_key, format_member_key, put_value,
+    require_value,
 };
 use crate::membership::store::{Condition, Selector, Transaction, Write};
 use crate::ring::Generation;
@@ -59,6 +61,7 @@ impl Machine {
     fn send_transaction(&mut self, Plan(purpose, mut conditions, writes): Plan, now: Timestamp) {
         conditions.push(require_value(GENERATION_KEY, self.view.generation.as_ref()));
         let reads_all = !self.view.is_ring_current
+            || self.needs_admission()
             || self.purges.is_awaiting_members()
             || matches!(purpose, Purpose::Join | Purpose::Remove | Purpose::RecordPurges);
         let names = (!reads_all).then(|| {
@@ -83,16 +86,23 @@ impl Machine {
         if self.purges.is_awaiting_members() {
             reads.push(Selector::Prefix(PURGE_COUNTS_PREFIX.into()));
         }
+        let reads_secrets = reads_all && self.registration.is_none() && !self.fingerprints.is_empty();
+        if reads_secrets {
+            reads.extend([Selector::Key(FOUNDER_KEY.into()), Selector::Prefix(SECRETS_PREFIX.into())]);
+        }
         self.has_just_renewed = false;
-        self.pending = Some(Pending { purpose, sent_at: now, names });
+        let fingerprints = self.fingerprints.clone();
+        self.pending = Some(Pending { purpose, sent_at: now, names, reads_secrets, fingerprints });
         self.outputs.push_back(Output::Transact(Transaction { conditions, writes, reads }));
     }
 
-    /// Returns the members that this node may remove: its predecessor under the same name while it
-    /// has no registration, and a few peers afterwards.
+    /// Returns the members that this node may remove: its predecessor under the same name and the members with
+    /// other secrets while it has no registration, and a few peers afterwards.
     fn list_monitored_names(&self) -> BTreeSet<Arc<str>> {
         let Some(registration) = &self.registration else {
-            return BTreeSet::from([self.config.name.clone()]);
+            let refusing = self.view.admission.iter().filter(|_| self.is_refused());
+            let names = refusing.flat_map(|admission| admission.members.keys());
+            return names.chain([&self.config.name]).cloned().collect();
         };
         let dependents = self.view.monitor.list_dependents(registration.epoch.incarnation);
         let predecessors = self.view.neighbors.predecessors.iter().map(|member| &member.name);
@@ -112,7 +122,7 @@ impl Machine {
         if let Some((quarantine, seen_at)) = self.view.quarantine {
             return self.plan_quarantine_step(quarantine, seen_at, now);
         }
-        if self.view.monitor.contains_member(&self.config.name) {
+        if self.view.monitor.contains_member(&self.config.name) || self.needs_admission() {
             return self.plan_removal(now);
         }
         if self.own_address.is_excluded() {
@@ -190,11 +200,26 @@ impl Machine {
             votes: Vec::new(),
         };
         let key = format_member_key(&self.config.name);
-        let conditions = vec![
+        let mut conditions = vec![
             require_value::<MemberRecord>(&key, None),
             require_value::<Quarantine>(QUARANTINE_KEY, None),
         ];
-        Plan(Purpose::Join, conditions, vec![put_value(&key, &record), bump_version()])
+        let mut writes = vec![put_value(&key, &record), bump_version()];
+        if let Some(admission) = &self.view.admission {
+            writes.push(self.put_secrets(incarnation));
+            if let Some((name, secrets)) = admission.find_match(&self.fingerprints) {
+                conditions.push(require_value(&format!("{SECRETS_PREFIX}{name}"), Some(secrets)));
+            } else {
+                conditions.push(require_value(FOUNDER_KEY, admission.founder.as_ref()));
+                writes.push(put_value(FOUNDER_KEY, &incarnation));
+            }
+        }
+        Plan(Purpose::Join, conditions, writes)
+    }
+
+    fn put_secrets(&self, incarnation: u64) -> Write {
+        let secrets = MemberSecrets { incarnation, fingerprints: self.fingerprints.clone() };
+        put_value(&format!("{SECRETS_PREFIX}{}", self.config.name), &secrets)
     }
 
     fn plan_heartbeat(&mut self) -> Option<Plan> {
@@ -209,7 +234,12 @@ impl Machine {
             let counts_key = format!("{PURGE_COUNTS_PREFIX}{}", self.config.name);
             writes.push(put_value(&counts_key, &registration.purge_counts));
         }
-        Some(Plan(Purpose::Heartbeat, vec![require_value(&key, Some(&registration.record))], writes))
+        let (condition, incarnation) =
+            (require_value(&key, Some(&registration.record)), registration.epoch.incarnation);
+        if self.stored_fingerprints != self.fingerprints {
+            writes.push(self.put_secrets(incarnation));
+        }
+        Some(Plan(Purpose::Heartbeat, vec![condition], writes))
     }
 
     fn plan_leave(&self) -> Option<Plan> {

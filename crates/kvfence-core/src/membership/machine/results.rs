@@ -14,7 +14,10 @@ use crate::time::Timestamp;
 impl Machine {
     /// Reports that the transaction in flight failed or timed out. It may still take effect.
     pub fn handle_store_error(&mut self, now: Timestamp) {
-        self.pending = None;
+        // The store may now have the fingerprints of this transaction, or still the earlier ones.
+        if self.pending.take().is_some_and(|pending| pending.fingerprints != self.stored_fingerprints) {
+            self.stored_fingerprints.clear();
+        }
         self.is_store_reachable = false;
         self.statistics.store_error_count += 1;
         let retry_at = now + self.config.timing.retry_interval();
@@ -53,7 +56,10 @@ impl Machine {
             self.observe_address_report(&snapshot, now);
         }
         if self.registration.is_none() {
-            self.next_poll_at = now + self.config.timing.retry_interval();
+            let timing = self.config.timing;
+            // A refused node reads all members each time.
+            self.next_poll_at =
+                now + if self.is_refused() { timing.heartbeat_interval() } else { timing.retry_interval() };
         }
         Ok(())
     }
@@ -135,7 +141,7 @@ impl Machine {
             (Some(own), Some((epoch, record))) if own.epoch == epoch => own.observe_record(record),
             (Some(_), _) => self.end_epoch(),
             (None, Some((epoch, record))) if self.join_incarnation == Some(epoch.incarnation) => {
-                self.join_incarnation = None;
+                (self.join_incarnation, self.view.admission) = (None, None);
                 self.registration = Some(Registration::new(epoch, record.clone()));
                 self.next_poll_at = Timestamp::ZERO;
                 self.own_address.restart_timer(now);
@@ -181,6 +187,8 @@ impl Machine {
         self.statistics.ring_read_count += 1;
         self.view.monitor.observe_all(&snapshot.members, now);
         self.view.monitor.departures = snapshot.departures.clone();
+        self.view.admission =
+            (pending.reads_secrets && self.registration.is_none()).then(|| snapshot.build_admission());
         self.view.purges = snapshot.purges.clone();
         self.apply_purges();
         self.purges.observe_members(snapshot, now);
@@ -218,7 +226,10 @@ impl Machine {
             Purpose::Other | Purpose::RecordPurges => {}
             Purpose::ExtendQuarantine => self.must_extend_quarantine = false,
             Purpose::Remove => self.statistics.removal_count += 1,
-            Purpose::Join | Purpose::Heartbeat => self.complete_heartbeat(pending.sent_at, now),
+            Purpose::Join | Purpose::Heartbeat => {
+                self.stored_fingerprints.clone_from(&pending.fingerprints);
+                self.complete_heartbeat(pending.sent_at, now);
+            }
         }
     }
 

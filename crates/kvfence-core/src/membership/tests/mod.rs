@@ -1,5 +1,6 @@
 //! Cases that the random schedules of the simulation are unlikely to reach.
 
+mod admission;
 mod drain;
 mod driver;
 mod purges;

@@ -1,0 +1,43 @@
+//! Keeps nodes with different secrets out of one ring, where a token for one would purge the blocks of the other.
+//!
+//! Each member stores the fingerprints of its secrets. A join is conditional on those of a member that shares one. If no
+//! member has any, it replaces the founder key instead, so of two nodes that start together only one succeeds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// Identifies a cluster secret without revealing it.
+pub type Fingerprint = [u8; 16];
+
+/// The secrets of one registration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct MemberSecrets {
+    /// Earlier releases delete a member without this record, which then belongs to no registration.
+    pub incarnation: u64,
+    pub fingerprints: Vec<Fingerprint>,
+}
+
+/// What a node without a registration has read about the members' secrets.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Admission {
+    /// The value of the founder key.
+    pub founder: Option<u64>,
+    /// The members that have fingerprints, by name.
+    pub members: BTreeMap<Arc<str>, MemberSecrets>,
+}
+
+impl Admission {
+    /// Returns a member that has one of the fingerprints `own`.
+    pub fn find_match(&self, own: &[Fingerprint]) -> Option<(&Arc<str>, &MemberSecrets)> {
+        self.members
+            .iter()
+            .find(|(_, secrets)| secrets.fingerprints.iter().any(|fingerprint| own.contains(fingerprint)))
+    }
+
+    /// Whether a node with the fingerprints `own` must stay out of the ring.
+    pub fn refuses(&self, own: &[Fingerprint]) -> bool {
+        !self.members.is_empty() && self.find_match(own).is_none()
+    }
+}

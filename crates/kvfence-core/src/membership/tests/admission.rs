@@ -1,0 +1,78 @@
+//! Nodes with different secrets on one store.
+
+use super::driver::Driver;
+use crate::membership::records::{build_new_cluster_transaction, format_member_key, put_value};
+use crate::membership::store::{MemoryStore, Transaction};
+use crate::membership::{Fingerprint, Phase, PurgePosition};
+use crate::ring::Generation;
+
+const OLD: Fingerprint = [1; 16];
+const NEW: Fingerprint = [2; 16];
+
+fn create_node(index: u8, fingerprints: &[Fingerprint]) -> Driver {
+    let mut store = MemoryStore::default();
+    store.execute(&build_new_cluster_transaction(Generation([1; 16])));
+    let mut driver = Driver::new(&format!("cache-{index}"), store, index);
+    driver.machine.set_fingerprints(fingerprints.to_vec());
+    driver
+}
+
+/// Executes the transactions of `nodes` on the store of the first, in the order of their clocks, and returns their phases.
+fn run_nodes(nodes: &mut [Driver], seconds: u64) -> Vec<Phase> {
+    let end = nodes[0].now + std::time::Duration::from_secs(seconds);
+    let mut store = nodes[0].store.clone();
+    while let Some(node) = nodes.iter_mut().filter(|node| node.now < end).min_by_key(|node| node.now) {
+        node.store = store;
+        node.execute_transaction();
+        store = node.store.clone();
+    }
+    nodes.iter_mut().for_each(|node| node.store = store.clone());
+    nodes.iter().map(|node| node.machine.get_statistics(node.now).phase).collect()
+}
+
+fn add_node(nodes: &mut Vec<Driver>, fingerprints: &[Fingerprint]) -> Phase {
+    nodes.push(Driver { now: nodes[0].now, ..create_node(nodes.len() as u8, fingerprints) });
+    *run_nodes(nodes, 20).last().unwrap()
+}
+
+#[test]
+fn only_one_secret_forms_the_ring_if_nodes_start_together() {
+    let mut nodes = [create_node(0, &[OLD]), create_node(1, &[NEW]), create_node(2, &[OLD])];
+    assert_eq!(run_nodes(&mut nodes, 30), [Phase::Serving, Phase::SecretMismatch, Phase::Serving]);
+    assert_eq!(nodes.each_ref().map(Driver::count_epochs), [1, 0, 1]);
+}
+
+#[test]
+fn rotation_admits_the_new_secret_and_then_refuses_the_old_one() {
+    let mut nodes = vec![create_node(0, &[OLD])];
+    run_nodes(&mut nodes, 1);
+    assert_eq!(add_node(&mut nodes, &[NEW, OLD]), Phase::Serving);
+    assert_eq!(add_node(&mut nodes, &[OLD]), Phase::Serving);
+    nodes.iter_mut().for_each(|node| node.machine.set_fingerprints(vec![NEW]));
+    run_nodes(&mut nodes, 3);
+    assert_eq!(add_node(&mut nodes, &[NEW]), Phase::Serving);
+    assert_eq!(add_node(&mut nodes, &[OLD]), Phase::SecretMismatch);
+    nodes[4].machine.set_fingerprints(vec![NEW]);
+    assert_eq!(run_nodes(&mut nodes, 3), [Phase::Serving; 5]);
+    assert!(nodes.iter().all(|node| node.count_epochs() == 1));
+}
+
+#[test]
+fn node_with_another_secret_replaces_members_that_have_crashed() {
+    let mut nodes = [create_node(0, &[OLD]), create_node(1, &[OLD])];
+    run_nodes(&mut nodes, 1);
+    let mut nodes = [Driver { store: nodes[0].store.clone(), ..create_node(2, &[NEW]) }];
+    assert_eq!(run_nodes(&mut nodes, 4), [Phase::SecretMismatch]);
+    assert_eq!(run_nodes(&mut nodes, 5), [Phase::Serving]);
+}
+
+#[test]
+fn member_of_an_earlier_release_refuses_nobody_even_under_a_name_with_fingerprints() {
+    let mut nodes = [create_node(0, &[OLD])];
+    run_nodes(&mut nodes, 1);
+    let mut driver = Driver { store: nodes[0].store.clone(), ..create_node(1, &[NEW]) };
+    let record = super::create_member(1, PurgePosition::default()).record;
+    let writes = vec![put_value(&format_member_key("cache-0"), &record)];
+    driver.store.execute(&Transaction { writes, ..Transaction::default() });
+    assert_eq!(run_nodes(&mut [driver], 1), [Phase::Serving]);
+}

@@ -1,0 +1,20 @@
+# Clusters with different secrets formed one ring
+
+Found by an independent tester (a model). Two clusters with the default name shared an etcd, and a purge with one's token removed 60 of 60 blocks of the other.
+
+**Cause.** A join did not look at the secret, and an address check counts a refused credential as a success.
+
+**Fix.** Each member stores fingerprints of its secrets, and follows a rotation with its next heartbeat. A node that shares none with any member stays
+out, in the phase `secret_mismatch`, and logs why. A conditional write of `founder` decides between nodes that start together.
+
+| Other option | Why not |
+|---|---|
+| A handshake with a member before the join | Says nothing if TLS, a firewall or the protocol version refuses it first, or if the ring is empty |
+| One fingerprint for the cluster | Goes stale if nodes of an earlier release rotate the secret, and then blocks their upgrade |
+| The fingerprint in the key prefix | A rotation would split the ring |
+
+**Tests.** `membership/tests/admission.rs` in `kvfence-core`, and `node_joins_only_once_it_shares_a_secret_with_a_member` on a real etcd.
+
+**Cost.** One more key for each member. A reader of etcd can test guesses of the secret offline, as an observer of the network already can. Nodes of
+earlier releases have no fingerprint, so they neither refuse nor are refused. A restart with a new secret and no rotation must stop all old nodes
+first. After a wipe of etcd, the cluster whose node joins first gets the name.
