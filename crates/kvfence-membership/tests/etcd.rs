@@ -12,7 +12,7 @@ use kvfence_core::membership::Phase;
 use kvfence_core::membership::records::build_new_cluster_transaction;
 use kvfence_core::membership::store::{Selector, Transaction, Write};
 use kvfence_core::ring::Generation;
-use kvfence_local::{EtcdCluster, EtcdConfig, EtcdTlsFiles};
+use kvfence_local::{EtcdCluster, EtcdConfig, EtcdTlsFiles, Process, allocate_address};
 use kvfence_membership::StoreClient;
 use kvfence_net::ClientSecurity;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
@@ -185,6 +185,26 @@ async fn standby_connection_to_another_etcd_cluster_proves_nothing() {
         tokio::join!(store.execute(&transaction), resume_other).0.unwrap();
         assert_ne!(store.get_history_id(), history_id, "{is_restarted}");
     }
+}
+
+#[tokio::test]
+async fn grpc_proxy_is_refused() {
+    let (etcd, address) = (start_single_member(None), allocate_address());
+    let mut command = Command::new("etcd");
+    command.args([
+        "grpc-proxy",
+        "start",
+        "--endpoints",
+        &etcd.get_addresses()[0],
+        "--listen-addr",
+        &address.to_string(),
+    ]);
+    let _proxy = Process::spawn(command).unwrap();
+    wait_until("the proxy listens", || std::net::TcpStream::connect(address).is_ok()).await;
+    let mut store =
+        create_store_client(&format!("etcd://{address}"), &LONG_TIMEOUT_FLAGS, ClientSecurity::default());
+    let error = store.execute(&build_put("key")).await.unwrap_err();
+    assert!(error.to_string().contains("this is a gRPC proxy"), "{error}");
 }
 
 #[tokio::test]

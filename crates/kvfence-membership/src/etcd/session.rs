@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use hyper_util::rt::TokioIo;
 use prost::Message;
 use socket2::{SockRef, TcpKeepalive};
@@ -18,7 +18,9 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
 
-use super::wire::{AUTHENTICATE_METHOD, AuthenticateRequest, AuthenticateResponse, KeyRange, RANGE_METHOD};
+use super::wire::{
+    AUTHENTICATE_METHOD, AuthenticateRequest, AuthenticateResponse, HEALTH_METHOD, KeyRange, RANGE_METHOD,
+};
 
 /// Above the member list of the largest ring with the longest names.
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
@@ -78,7 +80,10 @@ impl MemberConnection {
     /// Connects, and checks that the member answers `probe`.
     pub async fn open(endpoint: Endpoint, target: SocketAddr, probe: KeyRange) -> Result<Self> {
         let connection = Self::connect(endpoint, target).await?;
-        probe_member(connection.channel.clone(), probe).await?;
+        tokio::try_join!(
+            probe_member(connection.channel.clone(), probe),
+            refuse_grpc_proxy(connection.channel.clone())
+        )?;
         Ok(connection)
     }
 
@@ -106,6 +111,16 @@ async fn open_stream(target: SocketAddr) -> Result<TcpStream> {
     let stream = kvfence_net::connect_stream(&target.to_string()).await?;
     SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
     Ok(stream)
+}
+
+/// etcd's gRPC proxy keeps its connections open through a restore, and so hides it. Unlike a member, it has no health service.
+async fn refuse_grpc_proxy(channel: Channel) -> Result<()> {
+    let result = Session { channel, token: None }.call::<()>(HEALTH_METHOD, ()).await;
+    ensure!(
+        !result.is_err_and(|status| status.code() == Code::Unimplemented),
+        "this is a gRPC proxy, which would hide a restore of etcd; set --membership to the members or to a TCP proxy"
+    );
+    Ok(())
 }
 
 /// Checks that the member answers a local read of `range` while it has a leader.

@@ -6,6 +6,7 @@ pub const RANGE_METHOD: &str = "/etcdserverpb.KV/Range";
 pub const TXN_METHOD: &str = "/etcdserverpb.KV/Txn";
 pub const COMPACT_METHOD: &str = "/etcdserverpb.KV/Compact";
 pub const MEMBER_LIST_METHOD: &str = "/etcdserverpb.Cluster/MemberList";
+pub const HEALTH_METHOD: &str = "/grpc.health.v1.Health/Check";
 pub const AUTHENTICATE_METHOD: &str = "/etcdserverpb.Auth/Authenticate";
 
 /// Values of [`Compare::target`].

@@ -1,0 +1,46 @@
+# Hits after a removal or a purge, outside the assumptions of fencing
+
+These cases came from an independent check and from reading the code. Each was a stated assumption. Some parts are fixed. For the others, this entry
+argues that a fix would break another promise. Their expected failures are in `kvfence-simulation/tests/fencing_limits.rs`.
+
+## Fixed
+
+| Case | Fix | Test | Cost |
+|---|---|---|---|
+| etcd's `grpc-proxy` hides a restore | Nodes refuse it. It lacks the health service that a member has (checked with etcd 3.4.23). | `grpc_proxy_is_refused` | One more call for each connection |
+| A second etcd vouches for the first | [bug-second-etcd-as-proof.md](bug-second-etcd-as-proof.md) | | |
+
+## `--outage-limit`, and a wipe that only new nodes see
+
+Put the old nodes and their clients on one side of a partition, and new nodes with an empty store on the other. The old side has the inputs of an outage,
+through which it must serve. The new side has those of a first start, after which it must serve within one member timeout. Nothing passes between them.
+So one of these two promises, or fencing, must fail. [outage-default.md](outage-default.md) checks nine designs in a model. The only one that keeps both
+fencing and the outage makes every new node wait for the outage limit.
+
+## A frozen clock
+
+Freeze a node with all its clocks, remove it, and resume it. Until it hears from another process, it has the state of a run without the pause. A client
+that starts now, with this node as its seed, also gets the same bytes as in that run, where it must accept the hit. So only a third party can tell.
+
+| Third party | Why not |
+|---|---|
+| The store, for each request | Hits would wait for etcd, and stop in every election |
+| Another node, for each lease | Two machines that are frozen together vouch for each other, and a single node could not serve |
+| The wall clock | It stops too. A time service corrects it only after the node has resumed. |
+| The client's wall clock, against a time in the grant | Needs synchronized clocks, which nothing else assumes. A host with a wrong time would get no hit, and a frozen client defeats it. |
+
+The last is the only one that is cheap. It trades the assumption of running clocks for a stronger one, and needs a new grant that earlier clients do
+not check. Requests that waited in the frozen node for longer than a lease are already refused, because the client counts from its send time.
+
+## A restore that closes no connection
+
+If etcd's machine is reverted with its memory while a node is paused, the node afterwards talks to the very process state that it last saw, on the same
+connection. Its clock shows that the lease has ended, as after any outage, through which it must keep its blocks. Its peers can have been replaced
+([etcd-restore.md](etcd-restore.md)). The only safe rule is to drop the blocks whenever a lease ends. A generic HTTP/2 proxy that forwards the health
+service has the same effect, and so do two stores that different nodes use at the same time.
+
+## A node that joined after the restored snapshot
+
+The restored store, and each node that starts on it, has the state of a run in which the missing node never joined. There a new node must serve at
+once. The missing node, if it is cut off, has the inputs of an election, through which it must keep serving. It therefore serves for the rest of its
+lease, at most 5.5 s. No purge returns in that time, and its epoch cannot resume.
