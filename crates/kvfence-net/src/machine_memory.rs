@@ -16,8 +16,9 @@ pub struct MemoryBudget {
 pub fn find_memory_bound(root: &Path) -> Option<(u64, &'static str)> {
     let machine =
         read_machine_budget(root).map(|budget| (budget.available_bytes, "the machine's available memory"));
-    let cgroups =
-        read_cgroup_budgets(root).into_iter().map(|budget| (budget.total_bytes, "the cgroup's memory limit"));
+    let cgroups = read_cgroup_budgets(root)
+        .into_iter()
+        .map(|budget| (budget.available_bytes, "the cgroup's available memory"));
     machine.into_iter().chain(cgroups).min()
 }
 
@@ -90,13 +91,14 @@ mod tests {
         write_file("proc/self/cgroup", "4:memory:/job\n0::/pod/container\n");
         write_file("sys/fs/cgroup/pod/container/memory.max", "max\n");
         write_file("sys/fs/cgroup/pod/memory.max", "5000\n");
-        assert_eq!(find_memory_bound(root.path()), Some((5000, "the cgroup's memory limit")));
+        assert_eq!(find_memory_bound(root.path()), Some((5000, "the cgroup's available memory")));
 
         write_file("sys/fs/cgroup/memory/job/memory.limit_in_bytes", "4000\n");
-        assert_eq!(find_memory_bound(root.path()), Some((4000, "the cgroup's memory limit")));
+        assert_eq!(find_memory_bound(root.path()), Some((4000, "the cgroup's available memory")));
 
         write_file("sys/fs/cgroup/pod/memory.current", "4500\n");
         write_file("sys/fs/cgroup/pod/memory.stat", "anon 9\nactive_file 100\ninactive_file 200\n");
+        assert_eq!(find_memory_bound(root.path()), Some((800, "the cgroup's available memory")));
         let budgets = read_memory_budgets(root.path());
         let figures: Vec<_> =
             budgets.iter().map(|budget| (budget.total_bytes, budget.available_bytes)).collect();

@@ -31,7 +31,7 @@ pub struct Arena {
     pub(super) allocator: Mutex<Allocator>,
 }
 
-/// Fails if `size` exceeds the available memory or the limit of the cgroup.
+/// Fails if `size` exceeds the available memory of the machine or of a cgroup.
 pub fn check_available_memory(size: ByteSize) -> Result<(), ArenaError> {
     if let Some((bound, bound_name)) = machine_memory::find_memory_bound(Path::new("/"))
         && size.0 > bound
