@@ -2,13 +2,16 @@
 
 import os
 import signal
+import time
+from concurrent.futures import Future
+from types import SimpleNamespace
 
 import pytest
 import vllm_setup as setup
 from test_vllm_scheduler import PERIODIC, create_config, model_directory  # noqa: F401
 from vllm_simulation import Engine, create_prompt
 
-from kvfence.adapters.vllm.rows import RowClient
+from kvfence.adapters.vllm.rows import RowCall, RowClient
 from kvfence.testing import LocalCluster
 
 # ruff: noqa: F811
@@ -74,6 +77,39 @@ def test_request_waits_for_only_one_window_that_times_out(model_directory, monke
                 os.kill(cluster.nodes[0].pid, signal.SIGCONT)
     # A window spans two chunks.
     assert (len(loaded_names), run.request.is_finished()) == (2, True)
+
+
+@setup.requires_offloading
+def test_request_does_not_wait_for_another_load_after_its_timeout(create_config, monkeypatch):
+    config, loads = create_config(setup.OFFLOADING, **PERIODIC), []
+    with Engine(config, [["window"]]) as writer:
+        writer.run_prompt(PROMPT)
+
+    def start_held_load(rows, chain, first_index, names, *arguments, is_load):
+        statuses = ["timeout"] * len(names)
+        handle = Future()
+        loads.append(lambda: handle.done() or handle.set_result(SimpleNamespace(statuses=statuses)))
+        return RowCall(names, handle, 1)
+
+    with Engine(config, [["window"]]) as reader:
+        monkeypatch.setattr(RowClient, "start_transfer", start_held_load)
+        first = reader.add_request(PROMPT)
+        for _ in range(3):
+            reader.run_step()
+        reader.add_request(PROMPT[: 6 * setup.BLOCK_TOKENS + 5])
+        for _ in range(3):
+            reader.run_step()
+        assert (len(loads), first.hit_tokens) == (2, None)
+        monkeypatch.setattr(
+            "kvfence.adapters.vllm.tier.time", SimpleNamespace(monotonic=lambda: time.monotonic() + 21)
+        )
+        loads[0]()
+        for _ in range(3):
+            reader.run_step()
+        hit_tokens = first.hit_tokens
+        for end_load in loads:
+            end_load()
+    assert hit_tokens == 0
 
 
 @setup.requires_offloading

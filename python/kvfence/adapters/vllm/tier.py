@@ -52,6 +52,8 @@ class _RequestState:
     unknown_names: list[bytes] = field(default_factory=list)
     # The duration of the failed loads of its chunks. After each, vLLM tries an earlier window or Mamba state.
     failed_load_seconds: float = 0.0
+    # When the request first waited for a running load, which may be another request's.
+    wait_start_time: float | None = None
 
     def poll_lookups(self) -> None:
         for lookup in [each for each in self.lookups if each.handle.done()]:
@@ -68,6 +70,7 @@ class _Job:
     # The status of each row for which no call started.
     statuses: dict[bytes, str] = field(default_factory=dict)
     start_time: float = field(default_factory=time.monotonic)
+    timeout: float = 0.0
     # Only a store that has started has one.
     state_time: float | None = None
 
@@ -115,6 +118,26 @@ class KvfenceTier(SecondaryTierManager):
     def has_request(self, request_id: str) -> bool:
         """Return whether the request has not finished yet."""
         return request_id in self._requests and not self._requests[request_id].request.is_finished()
+
+    def has_waited_too_long(self, request_id: str) -> bool:
+        """Call it when vLLM defers a request. Loads that run one after another share one timeout."""
+        state, now = self._requests[request_id], time.monotonic()
+        loads = [
+            job
+            for job in self._jobs
+            if job.transfer.is_promotion
+            and any(
+                not call.handle.done() and not state.presence.keys().isdisjoint(call.names)
+                for call in job.calls
+            )
+        ]
+        if not loads:
+            return False
+        start_time = state.wait_start_time = state.wait_start_time or now
+        # An earlier load ends within its own timeout, and its leading chunks may still be hits.
+        return any(job.start_time > start_time for job in loads) and now - start_time >= max(
+            job.timeout for job in loads
+        )
 
     # vLLM's interface.
 
@@ -227,7 +250,7 @@ class KvfenceTier(SecondaryTierManager):
             state.poll_lookups()
             job.statuses = {name: "already_present" for name in row_ids if state.presence.get(name)}
         names = [name for name in row_ids if name not in job.statuses]
-        timeout = self._options.get_transfer_timeout(len(names) * self.block_size_bytes)
+        timeout = job.timeout = self._options.get_transfer_timeout(len(names) * self.block_size_bytes)
         if transfer.is_promotion:
             timeout = max(0.0, timeout - state.failed_load_seconds)
             self._row_times.record_promotion(list(row_ids.values()))

@@ -177,6 +177,14 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             self.scheduler._req_status[request.request_id].max_offload_tokens = 0
         self._tier.add_request(request)
 
+    def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> Any:
+        """The host buffer defers a request for another one's load without asking the tier."""
+        result = super().get_num_new_matched_tokens(request, num_computed_tokens)
+        if result[0] is None and self._tier.has_waited_too_long(request.request_id):
+            self._failed_request_ids.add(request.request_id)
+            result = super().get_num_new_matched_tokens(request, num_computed_tokens)
+        return result
+
     def _max_loadable_tokens(self, request: Any, num_computed_tokens: int) -> int | None:
         """The host buffer holds rows from the cache, so the guard applies to its hits too."""
         guard = self._scheduler_guard
