@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use crate::age_inquiries::AgeInquiries;
 use crate::load_shedder::LoadShedder;
 use crate::metrics::Metrics;
-use crate::rebalance::{MoveCounters, Progress, Rebalancer};
+use crate::rebalance::{Drain, DrainEnd, MoveCounters, Progress, Rebalancer};
 use crate::shared_scheduler::SharedScheduler;
 use crate::store::{BlockStore, StoreContext};
 
@@ -107,6 +107,16 @@ impl NodeState {
         Progress { is_filling: progress.is_filling && self.get_ring().members.len() > 1, ..progress }
     }
 
+    /// Returns `None` until the node should leave. Before a drain is complete, the node stops taking puts and moves
+    /// the last ones, because a call that began with an older ring still sends them here.
+    pub fn poll_drain_end(&self, drain: &Drain, now: Timestamp) -> Option<DrainEnd> {
+        let find_end =
+            || drain.find_end(self.get_grant(now), &self.get_ring(), self.get_move_progress(now), now);
+        find_end()?;
+        self.get_rebalancer().inspect(|rebalancer| rebalancer.refuse_puts(now));
+        find_end()
+    }
+
     /// Returns the node's ring.
     pub fn get_ring(&self) -> Arc<Ring> {
         self.registration.read().ring.clone()
@@ -192,9 +202,37 @@ impl NodeState {
 
 #[cfg(test)]
 mod tests {
+    use kvfence_core::checksum::Checksum;
+    use kvfence_core::message::CommitOutcome;
+    use kvfence_core::ring::Member;
+
     use super::*;
     use crate::store::Policies;
-    use crate::test_support::{EPOCH, MIB, create_context, create_namespace};
+    use crate::test_support::{EPOCH, MIB, create_context, create_key, create_namespace};
+
+    #[test]
+    fn drain_refuses_open_puts_and_waits_for_the_commits_since_the_last_poll() {
+        let (start, timeout) = (Timestamp::ZERO, Duration::from_secs(45));
+        let node = NodeState::new(create_context(2 * MIB, Policies::default()), 1, None);
+        node.begin_epoch(EPOCH, PurgePosition::default(), Duration::ZERO, start);
+        node.set_lease(Some(Lease { epoch: EPOCH, expires_at: start + timeout }));
+        let members = [("a", EPOCH, 0), ("b", Epoch { revision: 2, ..EPOCH }, 1)]
+            .map(|(name, epoch, weight)| Member { name: name.into(), address: name.into(), epoch, weight });
+        node.set_ring(Arc::new(Ring { members: members.into(), ..Ring::default() }));
+        node.get_rebalancer().unwrap().poll(&node.get_ring(), start);
+
+        let (store, now) = (node.get_store().unwrap(), start + timeout / 2);
+        let [commit_early, commit_late] = [1, 2].map(create_key).map(|key| {
+            let mut reservation = store.reserve(&create_namespace("acme", 1), &key, now).unwrap();
+            reservation.write(&[1]);
+            move || reservation.commit(Checksum::compute(&key, &[1]), now)
+        });
+        assert_eq!(commit_early(), CommitOutcome::Committed);
+        assert_eq!(node.poll_drain_end(&Drain::new(timeout, timeout, start), now), None);
+        assert!(matches!(commit_late(), CommitOutcome::Refused(_)));
+        assert!(store.reserve(&create_namespace("acme", 1), &create_key(3), now).is_err());
+        assert_eq!(node.get_move_progress(now).outgoing_count, 1);
+    }
 
     #[test]
     fn a_new_epoch_reports_the_latest_time_at_which_a_purge_can_have_begun_without_it() {

@@ -75,6 +75,8 @@ pub struct Rebalancer {
     purges: Mutex<PurgeHistory>,
     outgoing: Mutex<Outgoing>,
     incoming: Mutex<Incoming>,
+    /// Held while recent commits are neither in the store's list nor in `outgoing`.
+    commit_queue_lock: Mutex<()>,
 }
 
 impl Rebalancer {
@@ -84,6 +86,7 @@ impl Rebalancer {
             purges: Mutex::new(PurgeHistory::new(last_purge)),
             outgoing: Mutex::new(Outgoing::new(counters.clone())),
             incoming: Mutex::default(),
+            commit_queue_lock: Mutex::default(),
             store,
             counters,
         })
@@ -111,9 +114,7 @@ impl Rebalancer {
             return Vec::new();
         };
         // This precedes a scan, which would otherwise queue the same blocks again.
-        for handles in self.store.take_recent_commits().chunks(outgoing::MAX_BATCH_BLOCKS) {
-            self.outgoing.lock().queue_commits(handles, now);
-        }
+        self.queue_recent_commits(now);
         let plan = self.outgoing.lock().prepare_plan(ring, own_index);
         if let Some(mut plan) = plan {
             plan.scan_store(&self.store);
@@ -127,6 +128,19 @@ impl Rebalancer {
             announcements.into_iter().map(|(peer, count)| Exchange::announce(self.clone(), peer, count, now));
         let pulls = pulls.into_iter().map(|(peer, receipt)| Exchange::pull(self.clone(), peer, receipt, now));
         announcements.chain(pulls).collect()
+    }
+
+    fn queue_recent_commits(&self, now: Timestamp) {
+        let _guard = self.commit_queue_lock.lock();
+        for handles in self.store.take_recent_commits().chunks(outgoing::MAX_BATCH_BLOCKS) {
+            self.outgoing.lock().queue_commits(handles, now);
+        }
+    }
+
+    /// Refuses all further commits, and queues the earlier ones. [`Progress::is_drained`] is final only after this.
+    pub fn refuse_puts(&self, now: Timestamp) {
+        self.store.refuse_puts(now);
+        self.queue_recent_commits(now);
     }
 
     /// Handles `MoveRequest::Announce`.

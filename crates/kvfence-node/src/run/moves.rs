@@ -79,8 +79,7 @@ pub(super) async fn drain_node(node: &Node, membership: &Membership, drain: Drai
 
 async fn wait_for_drain_end(state: &NodeState, drain: Drain) -> DrainEnd {
     loop {
-        let now = read_clock();
-        match drain.find_end(state.get_grant(now), &state.get_ring(), state.get_move_progress(now), now) {
+        match state.poll_drain_end(&drain, read_clock()) {
             Some(end) => return end,
             None => sleep(POLL_INTERVAL / 4).await,
         }

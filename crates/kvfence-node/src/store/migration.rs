@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvfence_core::block_metadata::BlockMetadata;
 use kvfence_core::eviction::BlockId;
@@ -14,6 +15,7 @@ use parking_lot::MutexGuard;
 use super::age::AgeOrigin;
 use super::block::{BlockHandle, CommittedBlock};
 use super::block_store::{BlockStore, State};
+use super::claims::abort_put;
 use super::put::NotReserved;
 use super::reservation::{BlockSource, Reservation};
 
@@ -59,6 +61,15 @@ impl BlockStore {
     /// Returns the commits since the last call, up to a limit.
     pub fn take_recent_commits(&self) -> Vec<BlockHandle> {
         std::mem::take(&mut self.state.lock().recent_commits)
+    }
+
+    /// Aborts the open puts and refuses all later ones. The committed blocks stay readable.
+    pub fn refuse_puts(&self, now: Timestamp) {
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        let claims = std::mem::take(&mut state.claims);
+        drop(state);
+        claims.list_slots(Duration::ZERO, now).into_iter().for_each(abort_put);
     }
 
     /// Returns the block, pinned, and its metadata at `now`, if that commit is still readable. It records no use.

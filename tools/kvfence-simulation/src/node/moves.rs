@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvfence_core::checksum::Checksum;
 use kvfence_core::message::moves::MoveRequest;
 use kvfence_core::message::{Batch, Reply, Request, Response};
-use kvfence_node::rebalance::{Drain, Exchange, POLL_INTERVAL};
+use kvfence_node::rebalance::{Exchange, POLL_INTERVAL};
 
 use super::Node;
 use crate::checker::{Payload, read_payload};
@@ -30,11 +30,7 @@ impl Node {
             running.exchange.finish(now);
         }
         self.poll_moves(context);
-        let state = &self.state;
-        let find_end = |drain: &Drain| {
-            drain.find_end(state.get_grant(now), &state.get_ring(), state.get_move_progress(now), now)
-        };
-        if self.drain.take_if(|drain| find_end(drain).is_some()).is_some() {
+        if self.drain.take_if(|drain| self.state.poll_drain_end(drain, now).is_some()).is_some() {
             context.network.schedule(self.host, Duration::ZERO, Message::Node(NodeMessage::Leave));
         }
         let timer = NodeMessage::MoveTimer { process_id: self.process_id };
