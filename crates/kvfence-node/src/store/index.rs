@@ -179,11 +179,19 @@ impl Index {
         by_age.insert((age_origin, id));
     }
 
+    /// Records whether the block with `id` has moved to another node.
+    pub(super) fn set_moved(&mut self, id: BlockId, is_moved: bool) {
+        let Some(partition_id) = self.get(id).map(|block| block.partition.id) else { return };
+        let moved_ids = &mut self.get_partition_blocks(partition_id).moved_ids;
+        _ = if is_moved { moved_ids.insert(id) } else { moved_ids.remove(&id) };
+    }
+
     pub(super) fn remove(&mut self, id: BlockId) -> Option<Arc<CommittedBlock>> {
         let block = self.blocks.remove_block(id)?;
         let partition = &block.partition;
         let blocks = self.get_partition_blocks(partition.id);
         blocks.by_age.remove(&(block.age_origin.load(), id));
+        blocks.moved_ids.remove(&id);
         let is_last = blocks.by_age.is_empty();
         let tenant = self.update_usage(partition, |usage| {
             if partition.is_purged() {
@@ -201,7 +209,8 @@ impl Index {
         Some(block)
     }
 
-    /// Marks the matching partitions as purged and returns their number of blocks. It visits no block.
+    /// Marks the matching partitions as purged and returns their number of blocks, without the moved ones. It
+    /// visits no block.
     pub(super) fn purge(&mut self, tenant_name: &str, model_version: Option<&str>) -> usize {
         let Some(tenant) = self.tenants.get_mut(tenant_name) else { return 0 };
         let range = match model_version.map(Arc::<str>::from) {
@@ -209,9 +218,9 @@ impl Index {
             None => (Bound::Unbounded, Bound::Unbounded),
         };
         let matches: Vec<_> = tenant.partitions.range(range).map(|(name, &id)| (name.clone(), id)).collect();
-        let (mut block_count, mut byte_count) = (0, 0);
+        let (mut block_count, mut moved_count, mut byte_count) = (0, 0, 0);
         for (name, id) in matches {
-            let PartitionBlocks { partition, by_age, .. } = &self.partitions[&id];
+            let PartitionBlocks { partition, by_age, moved_ids, .. } = &self.partitions[&id];
             let purged_count = by_age.len();
             partition.mark_purged();
             tenant.partitions.remove(&name);
@@ -220,6 +229,7 @@ impl Index {
                 self.purged_partitions.insert(id);
             }
             block_count += purged_count;
+            moved_count += moved_ids.len();
             byte_count += purged_count * partition.footprint;
         }
         for usage in [&mut tenant.usage, &mut self.total] {
@@ -227,7 +237,7 @@ impl Index {
             usage.committed_bytes -= byte_count;
             usage.purged_bytes += byte_count;
         }
-        block_count
+        block_count - moved_count
     }
 
     /// Removes one purged block.

@@ -91,6 +91,14 @@ impl BlockStore {
         Some((block.clone(), metadata))
     }
 
+    /// Records whether the commit of `handle` has moved to another node. A purge does not count it then.
+    pub fn set_moved(&self, handle: BlockHandle, is_moved: bool) {
+        let mut state = self.state.lock();
+        if state.index.get(handle.id).is_some_and(|block| block.commit_id == handle.commit_id) {
+            state.index.set_moved(handle.id, is_moved);
+        }
+    }
+
     /// Removes the commit of `handle`, and returns whether it was still there.
     pub fn remove_block(&self, handle: BlockHandle) -> bool {
         let mut state = self.state.lock();
@@ -116,7 +124,10 @@ impl BlockStore {
             return Err(NotReserved::Refused(Refusal::UnknownReservation));
         }
         let result = self.reserve_block(&name, BlockSource::Node { metadata, age_origin }, now);
-        self.state.lock().raise_age(&name, age_origin);
+        let mut state = self.state.lock();
+        state.raise_age(&name, age_origin);
+        state.index.set_moved(name.id, false);
+        drop(state);
         result
     }
 }

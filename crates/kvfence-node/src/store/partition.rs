@@ -42,6 +42,8 @@ pub(super) struct PartitionBlocks {
     pub(super) partition: Arc<Partition>,
     /// The committed blocks, oldest first. An inherited age makes that differ from the order of commits.
     pub(super) by_age: BTreeSet<(AgeOrigin, BlockId)>,
+    /// The committed blocks that have moved to another node, which counts them in a purge.
+    pub(super) moved_ids: BTreeSet<BlockId>,
     pub(super) reservation_count: usize,
     /// The tenant's maximum age at the partition's creation, or at the last maintenance.
     pub(super) max_age: Option<Duration>,
@@ -64,6 +66,6 @@ impl PartitionBlocks {
             tenant_sent_bytes,
             is_purged: false.into(),
         });
-        Self { partition, by_age: BTreeSet::new(), reservation_count: 0, max_age }
+        Self { partition, by_age: BTreeSet::new(), moved_ids: BTreeSet::new(), reservation_count: 0, max_age }
     }
 }

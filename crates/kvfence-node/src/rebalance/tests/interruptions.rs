@@ -1,6 +1,7 @@
 //! Moves that another ring change, a concurrent put or a network fault interrupts. None may lose a block.
 
 use kvfence_core::frame::FrameError;
+use kvfence_core::membership::PurgePosition;
 use kvfence_core::message::{Rejection, Reply};
 
 use super::SECOND;
@@ -9,7 +10,7 @@ use super::safety::{RECEIVER, SENDER, start_pull};
 use crate::rebalance::incoming::FILL_TIMEOUT;
 use crate::rebalance::outgoing::{GRACE_PERIOD, SUBSTITUTE_IDLE_TIME};
 use crate::rebalance::{Drain, DrainEnd, Exchange, Progress};
-use crate::test_support::create_key;
+use crate::test_support::{create_key, create_purge_scope};
 
 #[test]
 fn previous_owner_with_an_old_ring_keeps_the_copies_that_it_confirms_to_a_draining_joiner() {
@@ -142,5 +143,33 @@ fn unreachable_joiner_is_not_filled_until_a_member_reaches_it() {
         cluster.nodes[joiner].is_unreachable = false;
         cluster.run_for(2 * SECOND);
         assert!(!cluster.get_progress(joiner).is_filling);
+    }
+}
+
+#[test]
+fn purge_counts_each_moved_block_once() {
+    let changes: [fn(&mut Cluster); 4] = [
+        |cluster| cluster.start_drain(0),
+        |cluster| _ = cluster.add_node(),
+        |cluster| {
+            let joiner = cluster.add_node();
+            cluster.run_for(SECOND);
+            cluster.start_drain(joiner);
+        },
+        |cluster| {
+            cluster.add_node();
+            cluster.run_for(SECOND);
+            cluster.remove_last_node();
+            cluster.run_for(GRACE_PERIOD);
+        },
+    ];
+    for change in changes {
+        let mut cluster = Cluster::with_blocks(2);
+        change(&mut cluster);
+        cluster.run_for(SECOND);
+        let (position, scope) = (PurgePosition { sequence: 1, nonce: 1 }, create_purge_scope("acme"));
+        let counts =
+            cluster.nodes.iter().map(|node| node.rebalancer.apply_purge(position, &scope, cluster.now));
+        assert_eq!(counts.sum::<usize>(), BLOCK_COUNT);
     }
 }
