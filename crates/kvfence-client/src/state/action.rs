@@ -139,7 +139,7 @@ pub enum Action {
     /// Offers to serve a waiting get from the host cache. Answered by `handle_withdrawn` only if
     /// `Targets::withdraw_get` succeeds, with the copies of `epoch`.
     Withdraw { connection: ConnectionId, request_id: u64, epoch: Epoch },
-    /// Withdraws a get whose node has failed for `reason`, unless a block of it has begun to arrive. Answered by
+    /// Withdraws a get whose node has failed or is too busy, as `reason` says, unless a block of it has begun to arrive. Answered by
     /// `handle_abandoned`, with the result of `Targets::withdraw_get`.
     Abandon { connection: ConnectionId, request_id: u64, reason: Reason },
     /// Sends block `index` of `call` as `Data` frames. Answered by `handle_uploaded`.

@@ -380,8 +380,8 @@ impl ConnectionPool {
         blocks
     }
 
-    /// Cancels a withdrawn get and returns its blocks. Otherwise only the end of the connection stops its payload, and
-    /// the blocks follow with `handle_closed`.
+    /// Cancels a withdrawn get and returns its blocks. A get that has begun continues, unless its node has failed. Only
+    /// the end of the connection then stops its payload, and the blocks follow with `handle_closed`.
     pub(super) fn finish_abandonment(
         &mut self,
         (id, request_id): (ConnectionId, u64),
@@ -390,7 +390,9 @@ impl ConnectionPool {
     ) -> Option<(CallId, Vec<usize>)> {
         let blocks = self.connections.get(&id)?.table.find_request(request_id)?.pending.list_blocks();
         if !is_withdrawn {
-            self.close_connection(id, reason);
+            if reason != Reason::Overloaded {
+                self.close_connection(id, reason);
+            }
             return None;
         }
         self.cancel_get(id, request_id);

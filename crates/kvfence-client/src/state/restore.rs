@@ -28,7 +28,7 @@ use crate::outcome::{BlockSource, Operation, Reason};
 
 /// A restore gives up on a node that announces a longer wait than its timeout divided by this.
 const WAIT_DIVISOR: u32 = 4;
-/// An announced wait is only an estimate. A restore gives up on a busy node that has sent it no block by this share
+/// An announced wait is only an estimate. A restore gives up on a busy node that has begun no block by this share
 /// of its timeout.
 const START_SHARE: f64 = 0.29;
 /// A node counts as idle if its last wait was at most the timeout divided by this.

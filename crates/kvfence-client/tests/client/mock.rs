@@ -30,6 +30,8 @@ struct State {
     /// The answer to `GetRing`.
     offer: Mutex<(Arc<Ring>, Option<LeaseGrant>)>,
     requests: Mutex<Vec<Request>>,
+    /// The pause between the two frames of a block.
+    chunk_delay: Mutex<Duration>,
     connection_count: AtomicUsize,
     accepted_count: AtomicUsize,
 }
@@ -49,6 +51,7 @@ impl MockNode {
             script: Box::new(script),
             offer: Mutex::new((create_ring(&address, EPOCH), Some(GRANT))),
             requests: Mutex::default(),
+            chunk_delay: Mutex::default(),
             connection_count: AtomicUsize::new(0),
             accepted_count: AtomicUsize::new(0),
         });
@@ -102,6 +105,10 @@ impl MockNode {
             weight: *weight,
         };
         Arc::make_mut(ring).members = nodes.iter().enumerate().map(create_member).collect();
+    }
+
+    pub fn set_chunk_delay(&self, delay: Duration) {
+        *self.state.chunk_delay.lock().unwrap() = delay;
     }
 
     pub fn count_connections(&self) -> usize {
@@ -166,6 +173,10 @@ async fn serve_connection(stream: TcpStream, state: &State) -> Result<(), NetErr
             sender.queue(request_id, &Response { ring_version, reply }, start.len());
             sender.send_payload(&[start]).await?;
             if !rest.is_empty() {
+                let delay = *state.chunk_delay.lock().unwrap();
+                if !delay.is_zero() {
+                    tokio::time::sleep(delay).await;
+                }
                 sender.queue(0, &Response { ring_version, reply: Reply::RingChanged }, 0);
                 sender.queue(request_id, &Response { ring_version, reply: Reply::Chunk }, rest.len());
                 sender.send_payload(&[rest]).await?;

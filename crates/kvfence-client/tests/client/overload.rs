@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kvfence_client::{Client, Outcome, Reason, Status};
 use kvfence_core::message::{Rejection, Reply, Request};
@@ -132,4 +132,31 @@ fn connection_that_drops_only_gets_of_ended_calls_is_replaced() {
         node.count_requests(|request| matches!(request, Request::Get { .. })) > 0
     });
     wait_until(|| node.count_accepted_connections() > 2);
+}
+
+#[test]
+fn stall_within_a_block_closes_the_connection() {
+    let node = MockNode::start(serve_hits);
+    node.set_chunk_delay(10 * LONG_TIMEOUT);
+    let client = node.connect_with(STALL_TIMEOUT);
+    assert_eq!(list_results(&restore_blocks(&client, 1)), [(Status::Timeout, Reason::NodeStalled)]);
+    // Within the timeout of a ping, only the stall can replace the connection.
+    let stalled_at = Instant::now();
+    wait_until(|| node.count_accepted_connections() > 2);
+    assert!(stalled_at.elapsed() < 9 * STALL_TIMEOUT);
+}
+
+#[test]
+fn block_that_a_busy_node_has_begun_in_time_is_not_cancelled() {
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    let node = MockNode::start(|request| {
+        let mut replies = serve_hits(request);
+        if let Some(Reply::Admitted { wait, .. }) = replies.first_mut() {
+            *wait = TIMEOUT / 10;
+        }
+        replies
+    });
+    node.set_chunk_delay(TIMEOUT * 2 / 5);
+    let outcome = node.connect().restore(&create_keys(1), &mut [0; BLOCK_BYTES], TIMEOUT).unwrap();
+    assert_eq!(list_results(&outcome), [(Status::Hit, Reason::Ok)]);
 }

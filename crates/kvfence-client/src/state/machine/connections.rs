@@ -96,7 +96,7 @@ impl State {
     ) {
         self.process_event(now, |state| {
             let blocks = state.pool.finish_abandonment(get, reason, is_withdrawn);
-            state.lose_blocks(blocks, reason, true);
+            state.lose_blocks(blocks, reason, reason != Reason::Overloaded);
         });
     }
 
@@ -150,11 +150,11 @@ impl State {
         self.lose_blocks(blocks, reason, true);
     }
 
-    /// Ends the prefix at each get of the connection that a busy node has left waiting for too long. Offers the
+    /// Ends the prefix at each get of the connection that a busy node has not begun in time. Offers the
     /// other waiting gets to the host cache, which another restore may have filled.
     fn review_gets(&mut self, id: ConnectionId) {
         let Some((node, table)) = self.pool.find_open(id) else { return };
-        let (mut longest_age, mut overdue_gets) = (Duration::ZERO, Vec::new());
+        let mut longest_age = Duration::ZERO;
         for (request_id, request) in table.iter_requests() {
             if let Pending::Get(get) = &request.pending
                 && let Some(Call::Restore(restore)) = self.calls.get(&get.call)
@@ -163,7 +163,11 @@ impl State {
                     longest_age = longest_age.max(self.now.duration_since(request.sent_at));
                 }
                 if restore.is_get_overdue(get, request.sent_at, self.now) {
-                    overdue_gets.push((request_id, request.pending.list_blocks()));
+                    self.actions.push_back(Action::Abandon {
+                        connection: id,
+                        request_id,
+                        reason: Reason::Overloaded,
+                    });
                 } else if restore.may_withdraw(get) {
                     let epoch = self.pool.get_epoch(node);
                     self.actions.push_back(Action::Withdraw { connection: id, request_id, epoch });
@@ -171,9 +175,5 @@ impl State {
             }
         }
         self.router.record_get_delay(node, longest_age, self.now);
-        for (request_id, blocks) in overdue_gets {
-            self.lose_blocks(blocks, Reason::Overloaded, false);
-            self.pool.cancel_get(id, request_id);
-        }
     }
 }
