@@ -18,6 +18,7 @@ mod shares;
 mod state;
 mod thread;
 mod types;
+mod uploads;
 
 pub use admission::{Decision, Demand, Load};
 pub use shares::{MOVE_TENANT, Tenant};

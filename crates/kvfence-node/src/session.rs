@@ -233,6 +233,9 @@ impl NodeSession {
 
     /// Takes the next piece of the payload that [`Action::ReceiveData`] announced.
     pub fn receive_data(&mut self, reservation: ReservationId, bytes: &[u8], now: Timestamp) {
+        self.transfers
+            .scheduled()
+            .update(now, |scheduler, id, now| scheduler.record_upload(id, bytes.len() as u64, now));
         self.puts.receive_data(&self.node, reservation, bytes, now);
     }
 

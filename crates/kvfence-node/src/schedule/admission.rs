@@ -191,11 +191,11 @@ impl Scheduler {
         load
     }
 
-    fn iter_backlogged_flows(&self) -> impl Iterator<Item = &Flow> {
+    pub(super) fn iter_backlogged_flows(&self) -> impl Iterator<Item = &Flow> {
         self.backlogged.iter().map(|&connection| &self.flows[connection])
     }
 
-    fn get_link_rate(&self) -> Option<f64> {
+    pub(super) fn get_link_rate(&self) -> Option<f64> {
         self.configured_link_rate.or(self.link.bytes_per_second())
     }
 

@@ -13,6 +13,7 @@ use super::shares::Shares;
 use super::state::{Host, Scheduler};
 use super::thread::Thread;
 use super::types::{ConnectionId, Delivery, Route, SendGrant, SendResult, TransferId};
+use super::uploads::Uploads;
 
 /// The queueing delay that a window aims for.
 const TARGET_DELAY: Duration = Duration::from_millis(2);
@@ -34,6 +35,7 @@ impl Scheduler {
         Self {
             configured_link_rate: link_bytes_per_second,
             link: Path::new(MIN_LINK_HOST_COUNT, TARGET_DELAY),
+            uploads: Uploads::default(),
             hosts: Slab::new(),
             host_indexes: BTreeMap::new(),
             threads: (0..thread_count).map(|_| Thread::default()).collect(),
@@ -170,7 +172,9 @@ impl Scheduler {
         self.update_flow(connection, now);
         if delivered_bytes > 0 {
             self.hosts[host_index].path.set_upstream(&self.link, now);
+            let upload_rate = self.uploads.compute_bytes_per_second(now);
             self.update_paths(host_index, |path| {
+                path.set_upload_rate(upload_rate);
                 path.record_delivery(host_index, delivered_bytes, granted_at, now)
             });
         }
@@ -178,6 +182,13 @@ impl Scheduler {
         let interval = is_in_flight.then(|| interval.clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL));
         self.flows[connection].report_at = interval.map(|interval| now + interval);
         interval
+    }
+
+    /// Records that `byte_count` bytes of payload have arrived on the connection.
+    pub fn record_upload(&mut self, connection: ConnectionId, byte_count: u64, now: Timestamp) {
+        if !self.hosts[self.flows[connection].host_index].is_same_host {
+            self.uploads.record_payload(byte_count, now);
+        }
     }
 
     /// Returns the rate at which the link, or the route to the connection's host, was last saturated, unless payload

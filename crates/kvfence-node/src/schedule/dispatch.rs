@@ -14,6 +14,8 @@ const MIN_GRANT_BYTES: u64 = 16 << 10;
 const MAX_GRANT_BYTES: u64 = 2 << 20;
 /// A transfer below this size is cheaper to send than to queue, which costs a further write and a wakeup.
 const SMALL_TRANSFER_BYTES: u64 = 256 << 10;
+/// The link is full while it delivers this share of its rate.
+const FULL_LINK_SHARE: f64 = 0.85;
 
 /// The lowest choice goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -108,7 +110,31 @@ impl Scheduler {
             return resuming.min();
         }
         let groups = idle_threads.flat_map(Thread::iter_candidates);
+        let leading_shares = self.list_leading_shares();
+        let groups = groups.filter(|candidates| !leading_shares.contains(&candidates[0].share));
         resuming.chain(groups.filter_map(|candidates| self.choose_candidate(candidates, now))).min()
+    }
+
+    /// Returns the tenants that are sending on a full link, and have sent more than another one with a backlog. The
+    /// kernel shares a link by socket, so they get no further one. That ends if it leaves the link idle.
+    fn list_leading_shares(&self) -> Vec<ShareId> {
+        if self.shares.count_competitors(None) < 2
+            || self.get_link_rate().is_none_or(|rate| self.link.mean_rate() < rate * FULL_LINK_SHARE)
+        {
+            return Vec::new();
+        }
+        let iter_flows = || {
+            self.iter_backlogged_flows()
+                .filter(|flow| !flow.is_stalled && !self.hosts[flow.host_index].is_same_host)
+        };
+        let queues = iter_flows().flat_map(|flow| &flow.queues);
+        let min_bytes =
+            queues.map(|queue| self.shares.get_virtual_bytes(queue.share)).min().unwrap_or(u64::MAX);
+        iter_flows()
+            .filter(|flow| matches!(flow.state, FlowState::Granted(_) | FlowState::Sending(_)))
+            .filter_map(|flow| flow.charged_share)
+            .filter(|&share| self.shares.get_virtual_bytes(share) > min_bytes)
+            .collect()
     }
 
     /// Returns the oldest of one tenant's `candidates` whose host's window has room. A connection that cannot fill

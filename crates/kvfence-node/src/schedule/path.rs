@@ -24,6 +24,11 @@ const DRAIN_DIVISOR: u64 = 4;
 const TIMER_LATENESS: Duration = Duration::from_millis(2);
 /// The window covers a thread's absence up to this long. A longer one is a pause, which is unlikely to recur at once.
 const MAX_THREAD_DELAY: Duration = Duration::from_millis(50);
+/// Acknowledgements share the incoming link with uploads. Both directions of a link are equally fast, so a delay at
+/// less than this share of the uploads' rate is taken for their queue.
+const MIN_UPLOAD_RATE_SHARE: f64 = 0.8;
+/// The weight of one interval in the mean rate.
+const MEAN_RATE_WEIGHT: f64 = 0.2;
 const MIN_WINDOW_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
@@ -49,6 +54,8 @@ pub(super) struct Path {
     backlogged_host_count: usize,
     /// The latency of a saturated path before this one, which is not this one's queue.
     upstream_latency: Duration,
+    /// The bytes per second that the node's link receives without a gap.
+    upload_rate: f64,
     /// The longest lateness of a delivery report, halved after each interval. Nothing refills the window while
     /// the thread waits for a core, so the queue must last that long.
     thread_delay: Duration,
@@ -59,6 +66,7 @@ pub(super) struct Path {
     rate_samples: VecDeque<f64>,
     /// The rate of the last interval, with or without a queue. The path carries at least that.
     last_rate_sample: f64,
+    mean_rate: f64,
     queued_interval_count: usize,
     saturated_until: Timestamp,
     latency: Duration,
@@ -80,12 +88,14 @@ impl Path {
             recent_hosts: VecDeque::new(),
             backlogged_host_count: 0,
             upstream_latency: Duration::ZERO,
+            upload_rate: 0.0,
             thread_delay: Duration::ZERO,
             in_flight_bytes: 0,
             window_bytes: None,
             bytes_per_second: None,
             rate_samples: VecDeque::new(),
             last_rate_sample: 0.0,
+            mean_rate: 0.0,
             queued_interval_count: 0,
             saturated_until: Timestamp::ZERO,
             latency: Duration::ZERO,
@@ -105,6 +115,11 @@ impl Path {
 
     pub(super) fn last_rate_sample(&self) -> f64 {
         self.last_rate_sample
+    }
+
+    /// The moving average of the intervals' rates.
+    pub(super) fn mean_rate(&self) -> f64 {
+        self.mean_rate
     }
 
     /// The lowest latency of the last interval.
@@ -166,6 +181,10 @@ impl Path {
         self.upstream_latency = if upstream.is_saturated(now) { upstream.latency } else { Duration::ZERO };
     }
 
+    pub(super) fn set_upload_rate(&mut self, bytes_per_second: f64) {
+        self.upload_rate = bytes_per_second;
+    }
+
     /// The first grant after the queue has drained measures the base latency, and the window reopens behind it.
     pub(super) fn record_grant(&mut self, now: Timestamp) {
         if now < self.draining_until {
@@ -219,6 +238,10 @@ impl Path {
         // A stalled connection's bytes arrive outside the busy time, so they would overstate a very slow path.
         let min_rate = sample.min(interval.max_in_flight_bytes as f64 / self.latency.as_secs_f64());
         self.last_rate_sample = min_rate;
+        self.mean_rate += (sample - self.mean_rate) * MEAN_RATE_WEIGHT;
+        if sample < self.upload_rate * MIN_UPLOAD_RATE_SHARE {
+            self.base_latencies = [Some(self.latency); 2];
+        }
         let target = self.compute_target_latency();
         let has_queue = self.latency > (self.get_base_latency() + target) / 2;
         let has_enough_hosts = (self.recent_hosts.get(self.min_host_count - 1))

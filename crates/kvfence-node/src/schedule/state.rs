@@ -13,6 +13,7 @@ use super::path::Path;
 use super::shares::Shares;
 use super::thread::Thread;
 use super::types::{ConnectionId, TransferId};
+use super::uploads::Uploads;
 
 pub(super) struct Host {
     pub(super) address: IpAddr,
@@ -42,6 +43,7 @@ impl IndexMut<ConnectionId> for Slab<Flow> {
 pub struct Scheduler {
     pub(super) configured_link_rate: Option<f64>,
     pub(super) link: Path,
+    pub(super) uploads: Uploads,
     pub(super) hosts: Slab<Host>,
     pub(super) host_indexes: BTreeMap<IpAddr, usize>,
     pub(super) threads: Vec<Thread>,

@@ -183,6 +183,64 @@ fn two_greedy_tenants_get_equal_shares_whatever_their_connections() {
     assert!((few / many - 1.0).abs() < 0.1, "{few} and {many} gets");
 }
 
+/// Returns the share of the link's rate that each of two greedy tenants gets. The first has one host, and the second 16.
+fn measure_link_shares(model: &mut Model) -> [f64; 2] {
+    model.max_queued_bytes = 128 << 10;
+    let offer = |model: &mut Model| {
+        model.offer_load("few", 0..1, model.link_rate);
+        model.offer_load("many", CONNECTIONS_PER_HOST..17 * CONNECTIONS_PER_HOST, 2.0 * model.link_rate);
+    };
+    model.run(1.0, offer);
+    let start = model.now;
+    model.run(5.0, offer);
+    ["few", "many"].map(|tenant| {
+        let gets = model.gets.values().filter(|get| get.tenant == tenant && get.finished_at > Some(start));
+        gets.map(|get| get.decision.block_count as u64 * model.block_bytes).sum::<u64>() as f64
+            / 5.0
+            / model.link_rate
+    })
+}
+
+#[test]
+fn tenants_get_equal_shares_although_the_kernel_shares_the_link_by_socket() {
+    for divisor in [2, 16] {
+        let mut model = create_measured_model(divisor);
+        model.block_bytes = BLOCK_BYTES / 4;
+        let [few, many] = measure_link_shares(&mut model);
+        println!("1/{divisor} of the link: shares of {few:.2} and {many:.2}");
+        assert!(few > 0.42 && many > 0.42);
+    }
+}
+
+#[test]
+fn a_tenant_with_a_slow_host_does_not_idle_the_link() {
+    let mut model = create_measured_model(8);
+    model.host_rates = (0..17).map(|host_index| (host_index, model.link_rate / 5.0)).collect();
+    let [few, many] = measure_link_shares(&mut model);
+    println!("slow hosts: shares of {few:.2} and {many:.2}");
+    assert!(few + many > 0.8);
+}
+
+#[test]
+fn acknowledgements_behind_uploads_do_not_lower_the_estimate() {
+    for divisor in [2, 16] {
+        let mut model = create_measured_model(divisor);
+        let (start, mut uploaded_bytes) = (model.now, 0);
+        let gets = model.run(8.0, |model| {
+            // The incoming link is full, and its queue grows to 20 ms twice a second.
+            let elapsed = model.now.duration_since(start);
+            model.round_trip = Duration::from_millis(20).mul_f64((2.0 * elapsed.as_secs_f64()).fract());
+            let total_bytes = (elapsed.as_secs_f64() * model.link_rate) as u64;
+            let byte_count = total_bytes - std::mem::replace(&mut uploaded_bytes, total_bytes);
+            model.scheduler.record_upload(ConnectionId(0), byte_count, model.now);
+            model.offer_load("acme", 0..CONNECTION_COUNT, 0.4 * model.link_rate);
+        });
+        let (ratio, p99_ms) = (get_rate_ratio(&model), compute_p99_ms(&gets));
+        println!("beside uploads: estimate {ratio:.2} of the rate; p99 {p99_ms:.1} ms");
+        assert!(ratio > 0.75 && p99_ms < 150.0);
+    }
+}
+
 #[test]
 fn slow_paused_and_dead_readers_neither_idle_the_link_nor_delay_the_others() {
     const BAD_COUNT: usize = 2 * CONNECTIONS_PER_HOST;

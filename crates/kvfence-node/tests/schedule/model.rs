@@ -43,6 +43,8 @@ struct Socket {
     is_blocked: bool,
     written_bytes: u64,
     sent_bytes: u64,
+    /// The bytes in the link's queue.
+    queued_bytes: u64,
     acknowledged_bytes: u64,
     report_at: Option<Timestamp>,
     /// The stream offsets at which gets end.
@@ -61,6 +63,8 @@ pub struct Model {
     pub host_rates: BTreeMap<usize, f64>,
     /// The connections with a closed receive window.
     pub paused_connections: Vec<usize>,
+    /// A socket adds no packet to the link's queue while it has this many bytes there, as under TCP Small Queues.
+    pub max_queued_bytes: u64,
     pub block_bytes: u64,
     pub gets: BTreeMap<TransferId, Get>,
     /// The link's busy time, and its queueing delay at each step.
@@ -98,6 +102,7 @@ impl Model {
             descheduled_until: Timestamp::ZERO,
             host_rates: BTreeMap::new(),
             paused_connections: Vec::new(),
+            max_queued_bytes: u64::MAX,
             block_bytes,
             gets: BTreeMap::new(),
             busy_time: Duration::ZERO,
@@ -194,11 +199,16 @@ impl Model {
         let socket = &mut self.sockets[connection];
         let is_paused = self.paused_connections.contains(&connection);
         let is_dead = self.host_rates.get(&(connection / CONNECTIONS_PER_HOST)) == Some(&0.0);
-        while socket.sent_bytes < socket.written_bytes && !is_paused && !is_dead {
+        while socket.sent_bytes < socket.written_bytes
+            && socket.queued_bytes < self.max_queued_bytes
+            && !is_paused
+            && !is_dead
+        {
             let byte_count = PACKET_BYTES.min(socket.written_bytes - socket.sent_bytes);
             self.link_queue.push_back((connection, byte_count));
             self.link_queue_bytes += byte_count;
             socket.sent_bytes += byte_count;
+            socket.queued_bytes += byte_count;
         }
         let mut is_report_due = socket.report_at.is_some_and(|report_at| now >= report_at);
         if let Some((grant, _)) = socket.grant.filter(|&(_, written_at)| now >= written_at) {
@@ -239,6 +249,7 @@ impl Model {
             }
             available_bytes -= byte_count;
             self.link_queue_bytes -= byte_count;
+            self.sockets[connection].queued_bytes -= byte_count;
             self.busy_time += Duration::from_secs_f64(byte_count as f64 / self.link_rate);
             let (host, mut arrives_at) = (connection / CONNECTIONS_PER_HOST, self.now);
             if let Some(rate) = self.host_rates.get(&host) {
