@@ -13,7 +13,10 @@ Found by an independent tester (a model). After a purge, one repeated prompt mad
 | SGLang | For each first page in the tree, which outlives all pages behind it | None: the tree cannot drop a subtree, and all ranks would have to agree. `/flush_cache` or an eviction ends it. |
 | transformers | In the `Prefill` | The next `prefill` |
 
-**Test.** `test_vllm_purge.py`, `test_vllm_lmcache_purge.py`, `test_sglang_purge.py` and `test_prefill_from_before_a_purge_is_not_stored` in `python/tests/adapters`.
+Another tester (a model) then passed purged state through a restart of the LMCache server, and through a second L2 adapter. Engine state from before the server
+now has an unknown age, and such an adapter is refused.
+
+**Test.** `test_vllm_purge.py`, `test_vllm_lmcache_purge.py`, `test_lmcache.py`, `test_sglang_purge.py` and `test_prefill_from_before_a_purge_is_not_stored` in `python/tests/adapters`.
 
 **Cost.** After a purge, the first request with an old prefix stores nothing. vLLM's scheduler does one assignment for each allocated page, SGLang's hashes one page for
 each insertion, and LMCache's sends one more message for each request. None was timed.

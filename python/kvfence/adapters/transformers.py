@@ -110,7 +110,8 @@ class PrefixCache:
         self._replaced_methods = _list_replaced_methods(self._modules)
         self._forward_descriptions = list(map(describe_forward, self._modules))
         self._attributes = _list_attributes(self._modules)
-        self._forward_methods = {type(module): type(module).forward for module in self._modules}
+        self._forward_methods = _list_class_methods(self._modules)
+        self._child_configs = copy.deepcopy(_list_child_configs(model, self._modules))
         self._config_fields = copy.deepcopy(vars(model.config))
         self._precision = _describe_precision(model.device)
         devices = {sample.device for sample in samples}
@@ -122,7 +123,9 @@ class PrefixCache:
             block_tokens=block_tokens,
             block_bytes=self._layout.block_bytes,
             extras={
-                "model": compute_digest(type(model).__name__, configuration, model.dtype),
+                "model": compute_digest(
+                    type(model).__name__, configuration, model.dtype, self._child_configs
+                ),
                 "attention": str(model.config._attn_implementation),
                 "experts": str(getattr(model.config, "_experts_implementation", None)),
                 "kernels": hub_kernels.describe_kernels(self._modules),
@@ -130,7 +133,7 @@ class PrefixCache:
                 "modules": compute_digest([type(module) for module in self._modules]),
                 "forward": compute_digest(
                     self._forward_descriptions,
-                    [list(iterate_function_names(each)) for each in self._forward_methods.values()],
+                    [list(iterate_function_names(each)) for each in self._forward_methods],
                 ),
                 "attributes": compute_digest(
                     [(name, _describe_attribute(value)) for _, name, value in self._attributes]
@@ -222,7 +225,8 @@ class PrefixCache:
         if (
             self._guard.has_changed()
             or any(_copy_attribute(fields.get(name)) != value for fields, name, value in self._attributes)
-            or any(owner.forward is not method for owner, method in self._forward_methods.items())
+            or _list_class_methods(self._modules) != self._forward_methods
+            or _list_child_configs(self._model, self._modules) != self._child_configs
             or _list_replaced_methods(self._modules) != self._replaced_methods
             or has_global_hooks()
             or vars(self._model.config) != self._config_fields
@@ -260,6 +264,21 @@ def _list_modules(model: Any) -> list[Any]:
     modules = list(model.modules())
     # `eval()` does not reach these, and the mode has no effect on a function.
     return modules + [each.eval() for each in hub_kernels.list_kernel_functions(modules)]
+
+
+def _list_class_methods(modules: Sequence[torch.nn.Module]) -> list[Any]:
+    classes: dict[Any, None] = dict.fromkeys(map(type, modules))
+    return [method for each in classes for method in (each.forward, each.__call__)]
+
+
+def _list_child_configs(model: Any, modules: Sequence[torch.nn.Module]) -> list[tuple[int, dict[str, Any]]]:
+    """Return the index and the fields of each module's configuration that is not the model's."""
+    return [
+        (index, vars(config) | {"_name_or_path": None})
+        for index, module in enumerate(modules)
+        if isinstance(config := vars(module).get("config"), transformers.PreTrainedConfig)
+        and config is not model.config
+    ]
 
 
 def _list_replaced_methods(modules: Sequence[torch.nn.Module]) -> list[object]:
@@ -337,7 +356,7 @@ def _check_model(model: Any, verified_model_type: str | None) -> None:
     modules = _list_modules(model)
     # The identity has the versions of these packages. Custom model code is the operator's to verify.
     classes: set[Any] = set(map(type, modules))
-    functions = [each.forward for each in classes]
+    functions = _list_class_methods(modules)
     functions += [value for _, _, value in _list_attributes(modules) if callable(value)]
     names = [name for function in functions for name in iterate_function_names(function)]
     packages = {name.partition(".")[0] for name in (*names, *(each.__module__ for each in classes))}

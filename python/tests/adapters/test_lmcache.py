@@ -4,6 +4,7 @@ import json
 import os
 import select
 import signal
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -26,6 +27,9 @@ from lmcache.v1.distributed.config import parse_args
 from lmcache.v1.distributed.key_codec import encode_storage_key
 from lmcache.v1.distributed.storage_manager import StorageManager, l1_owners_of
 from lmcache.v1.multiprocess.token_hasher import TokenHasher
+
+from kvfence.adapters.lmcache.chunk_times import ChunkTimes
+from kvfence.adapters.state_time import PortableTime
 
 CHUNK_COUNT = 4
 KEY_MODEL_NAME = create_key_model_name("model", "a" * 64)
@@ -103,6 +107,24 @@ def test_copies_of_a_model_share_chunks(settings: dict[str, Any]) -> None:
     with start_manager(settings | {"model_name": "/copy"}) as manager:
         keys = create_keys(model_name=create_key_model_name("/copy", "a" * 64))
         assert read_chunks(manager, keys) == CHUNK_COUNT
+
+
+def test_other_l2_adapter_is_refused(settings: dict[str, Any], tmp_path: Any) -> None:
+    adapter = {"type": "native_plugin", "module_path": "kvfence.adapters.lmcache"}
+    adapter |= {"class_name": "KvfenceConnector", "adapter_params": settings}
+    arguments = ["--l1-size-gb", "0.05", "--no-l1-use-lazy", "--eviction-policy", "LRU"]
+    for each in (adapter, {"type": "fs", "base_path": str(tmp_path)}):
+        arguments += ["--l2-adapter", json.dumps(each)]
+    with pytest.raises(ValueError, match="another L2 adapter"):
+        StorageManager(parse_args(arguments)).close()
+
+
+def test_engine_state_from_before_the_server_has_no_known_age() -> None:
+    earlier_time = PortableTime.from_state_time(time.monotonic() - 1)
+    times = ChunkTimes()
+    times.record_store(["earlier"], earlier_time)
+    times.record_store(["later"], PortableTime.from_state_time(time.monotonic() + 1))
+    assert times.get_time(["earlier"]) == 0 < times.get_time(["later"])
 
 
 def test_other_identity_misses(settings: dict[str, Any]) -> None:

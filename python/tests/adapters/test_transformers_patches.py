@@ -1,5 +1,6 @@
 """Changes of a model that resemble the original."""
 
+import copy
 import functools
 from types import SimpleNamespace
 
@@ -94,3 +95,20 @@ def test_tensor_attribute_is_guarded_and_in_the_identity(client, tenant):
     assert create_cache(client, tenant, model).identity != cache.identity
     with pytest.raises(ValueError, match="the model changed"):
         cache.prefill([1, 2])
+
+
+def test_replaced_configuration_of_a_module_is_a_change(client, tenant):
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    model.model.config = copy.deepcopy(model.config)
+    model.model.config.rms_norm_eps = 0.5
+    assert create_cache(client, tenant, model).identity != cache.identity
+    with pytest.raises(ValueError, match="the model changed"):
+        cache.prefill([1, 2])
+
+
+def test_patched_call_method_is_refused(client, tenant, monkeypatch):
+    model = create_model()
+    monkeypatch.setattr(type(model.model.norm), "__call__", lambda _, state: state)
+    with pytest.raises(ValueError, match="patched by such a package"):
+        create_cache(client, tenant, model)

@@ -37,8 +37,8 @@ class ChunkTimes:
         self._start_time = time.monotonic()
         self._lock = threading.Lock()
         self._times: OrderedDict[str, float] = OrderedDict()
-        # Pairs of a load's time and its state time. Both increase.
-        self._loads: list[tuple[float, float]] = []
+        # Pairs of a load's time and its state time. Both increase. The first stands for earlier servers.
+        self._loads = [(self._start_time, 0.0)]
         self._cutoff_time = 0.0
         self.cutoff_unix_milliseconds = 0
 

@@ -91,6 +91,16 @@ class KvfenceConnector:
             "the adapter has a serializer, which changes the bytes of a chunk but not its key",
             "remove 'serde'",
         )
+        manager_config = find_caller_variable("config", "StorageManagerConfig")
+        refusals.refuse_if(
+            manager_config
+            and any(
+                getattr(each, "module_path", None) not in (__package__, __name__)
+                for each in manager_config.l2_adapter_config.adapters
+            ),
+            "the server has another L2 adapter, whose chunks can precede a purge",
+            "remove it",
+        )
         refusals.raise_if_any()
         settings.refuse_unknown_names("engine_connector", "model_name", "model_version", "chunk_bytes")
         self._model_name = settings.require_text("model_name", "the model that model_version describes")
