@@ -4,7 +4,7 @@ Found by an independent tester (a model). Slow disks, latency, a partition of 65
 
 | Cause | Fix |
 |---|---|
-| A timeout on an open standby connection counted as a restore | The history stays unproven. A fenced node treats a result that could resume its epoch as a store error, until a standby connection answers, all have closed, or new connections have worked for a total of 15 s. |
+| A timeout on an open standby connection counted as a restore | The history stays unproven. A fenced node gets no lease from a result until a standby connection answers, all have closed, or new connections have worked for [long enough](bug-standby-connections-in-backoff.md). |
 | One standby connection for each entry of `--membership` | One for each member id, found with `MemberList` |
 | The node's keepalive closed idle connections after 60 s | It permits about an hour |
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use kvfence_core::membership::store::{Transaction, TransactionResult};
 use kvfence_core::membership::{
     AddressReport, Machine, Output, PeerCall, PeerReply, PeerRequest, Phase, PurgeError, PurgeScope,
@@ -168,15 +168,12 @@ impl Driver {
             Completion::Transaction(store, result) => {
                 self.compaction_failure_count = store.count_compaction_failures();
                 let store = self.store.insert(store);
-                let result = result.and_then(|result| {
-                    ensure!(
-                        !(store.is_history_unproven() && self.machine.needs_history_proof(&result, now)),
-                        "no standby connection has shown yet that etcd was not restored"
-                    );
-                    Ok(result)
-                });
                 let result = result.inspect_err(|_| self.machine.handle_store_error(now));
                 let outcome = result.and_then(|result| {
+                    if store.is_history_unproven() && self.machine.needs_history_proof(now) {
+                        self.machine.handle_unproven_result(&result, now)?;
+                        bail!("no standby connection has shown yet that etcd was not restored");
+                    }
                     Ok(self.machine.handle_result(&result, store.commit_history_id(), now)?)
                 });
                 self.log_store_state(outcome, now);

@@ -92,8 +92,10 @@ async fn late_answer_on_a_standby_connection_keeps_the_epoch() {
     etcd.pause_all().unwrap();
     proxy.is_suspended.send_replace(true);
     wait_until_fenced(&cluster).await;
+    // The answer is later than the 7.5 s that a node waits at least, by less than the outage.
+    tokio::time::sleep(Duration::from_secs(6)).await;
     etcd.resume_all().unwrap();
-    tokio::time::sleep(Duration::from_secs(3)).await;
+    tokio::time::sleep(Duration::from_secs(9)).await;
     assert!(!cluster.nodes.iter().any(TestNode::is_serving), "a node serves without a proof");
     proxy.is_suspended.send_replace(false);
     cluster.wait_until_converged().await;
@@ -154,8 +156,8 @@ async fn repeated_stalls_do_not_extend_the_wait_for_silent_standby_connections()
     let proxy = Proxy::start(etcd.get_addresses()).await;
     let mut store = create_store_client(&proxy.url, &FLAGS, ClientSecurity::default());
     let transaction = Transaction::default();
-    // Each round has results for at least 3 s, and the wait is 7.5 s.
-    for round in 0..4 {
+    // Each round has results for at least 3 s, and the wait is 7.5 s plus the stalls.
+    for round in 0..8 {
         let mut result_count = 0;
         while result_count < 11 {
             result_count += usize::from(store.execute(&transaction).await.is_ok());

@@ -66,7 +66,7 @@ pub fn run_slow_standby_seed(seed: u64, defect: Option<Defect>) -> Summary {
     run_schedule(seed, defect, |settings, _, random| {
         settings.has_fingerprints = true;
         settings.standby_delay =
-            Duration::from_millis(*[500, 4000, 12_000, 3_600_000].choose(random).expect("not empty"));
+            Duration::from_millis(*[500, 4000, 20_000, 3_600_000].choose(random).expect("not empty"));
     })
 }
 

@@ -21,7 +21,7 @@ enum Defect {
     TrustKnownPeers,
     /// A node without a lease resumes while its standby connections are open but silent.
     TrustUnprovenHistory,
-    /// A result that the node discards for lack of a proof also replaces the standby connections.
+    /// An unproven result also replaces the standby connections.
     RefreshUnprovenStandbys,
     KeepRemovalTimer,
     IgnorePurgeNonce,
@@ -89,7 +89,7 @@ enum Action {
     ReceiveResult {
         reads_log: bool,
     },
-    /// No standby connection answers or closes in time. A node without a lease discards the result, unless the
+    /// No standby connection answers or closes in time. A node without a lease gets none from the result, unless the
     /// proof has timed out.
     ReceiveUnprovenResult {
         reads_log: bool,
@@ -143,8 +143,11 @@ impl Protocol {
                         HeartbeatResult { has_new_history_id: !is_trusted, ..result },
                         reads_log,
                     );
-                } else if self.has_defect(Defect::RefreshUnprovenStandbys) {
-                    state.has_store_restarted = result.has_store_restarted;
+                } else {
+                    self.apply_log(state, result, reads_log);
+                    if self.has_defect(Defect::RefreshUnprovenStandbys) {
+                        state.has_store_restarted = result.has_store_restarted;
+                    }
                 }
             }
             Action::RemoveNode { is_known_peer } => {
@@ -177,20 +180,22 @@ impl Protocol {
         let is_trusted = self.has_defect(Defect::IgnoreHistoryId)
             || (self.has_defect(Defect::TrustKnownPeers) && !state.is_removed_by_known_peer);
         let may_be_removed = result.has_new_history_id && state.lease_ticks == 0 && !is_trusted;
-        let has_other_log = reads_log
-            && state.applied_purge.is_some()
-            && !self.is_same_purge(state.applied_purge, result.logged_purge);
-        if may_be_removed || has_other_log {
+        self.apply_log(state, result, reads_log);
+        if may_be_removed || state.has_ended_epoch {
             (state.has_ended_epoch, state.lease_ticks) = (true, 0);
             return;
-        }
-        if reads_log {
-            state.applied_purge = state.applied_purge.or(result.logged_purge);
         }
         let lease_ticks = state.lease_ticks.max(TIMEOUT - result.age_ticks);
         state.has_resumed_after_lease_end = state.lease_ticks == 0 && lease_ticks > 0;
         state.has_served_across_restart = result.has_new_history_id;
         (state.lease_ticks, state.has_store_restarted) = (lease_ticks, result.has_store_restarted);
+    }
+
+    fn apply_log(&self, state: &mut State, result: HeartbeatResult, reads_log: bool) {
+        if reads_log {
+            state.applied_purge = state.applied_purge.or(result.logged_purge);
+            state.has_ended_epoch |= !self.is_same_purge(state.applied_purge, result.logged_purge);
+        }
     }
 
     fn restart_store(&self, state: &mut State, snapshot_index: Option<usize>) {

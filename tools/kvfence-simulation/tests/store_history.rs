@@ -43,6 +43,20 @@ fn fenced_nodes_resume_after_a_late_proof_and_not_without_one() {
 }
 
 #[test]
+fn nodes_that_wait_for_a_proof_stay_in_the_ring_and_apply_purges() {
+    let mut cluster = Cluster::start(0, Settings { standby_delay: SECOND * 30, ..Settings::new(4) });
+    let epochs = cluster.list_serving_epochs();
+    cluster.apply_fault(Fault::Isolate(vec![STORE_HOST], SECOND * 20), SECOND * 20);
+    cluster.apply_fault(Fault::AddNode("fresh".into()), SECOND);
+    cluster.hosts = cluster.world.list_node_hosts();
+    cluster.purge_tenant(4);
+    cluster.world.run_for(SECOND * 15);
+    assert_eq!((cluster.count_serving(), cluster.world.get_counters().purge_count), (1, 1));
+    cluster.assert_convergence(SECOND * 20);
+    assert_eq!(cluster.list_serving_epochs()[..4], epochs);
+}
+
+#[test]
 fn visible_wipe_or_restore_waits_for_no_proof() {
     for fault in [Fault::WipeStore, Fault::RestoreSnapshot(0)] {
         let mut cluster = Cluster::start(0, Settings { standby_delay: HOUR, ..Settings::new(4) });

@@ -34,9 +34,10 @@ impl Timing {
         self.member_timeout / 2
     }
 
-    /// The time for which a working connection to the store waits for a proof that the store was not restored.
-    pub fn proof_timeout(&self) -> Duration {
-        self.request_timeout() * 15
+    /// The time for which working connections to the store wait for a proof that the store was not restored. After a
+    /// partition of `partition_duration`, TCP can take as long again to retransmit the proof, but at most 2 minutes.
+    pub fn proof_timeout(&self, partition_duration: Duration) -> Duration {
+        self.request_timeout() * 15 + partition_duration.min(Duration::from_secs(120))
     }
 
     /// The time between attempts after an error, and between reads while waiting to join.

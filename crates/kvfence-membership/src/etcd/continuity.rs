@@ -8,9 +8,11 @@
 //!
 //! A timeout proves nothing. The history stays unproven until a standby connection answers or all have closed.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use kvfence_core::membership::Timing;
 use kvfence_core::membership::store::HistoryId;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -36,21 +38,22 @@ pub struct Continuity {
     history_id: HistoryId,
     /// etcd's id of the cluster that gave the last result.
     cluster_id: Option<u64>,
-    /// Open standby connections count as lost if they stay silent for this long while other connections work.
-    /// Their hosts may be gone for good.
-    proof_timeout: Duration,
+    timing: Timing,
+    /// The time of the last result whose history was decided.
+    decided_at: Instant,
     pending_proof: Option<PendingProof>,
     pub standby_connections: StandbyConnections,
 }
 
 impl Continuity {
-    pub fn new(connector: Arc<Connector>, proof_timeout: Duration) -> Self {
+    pub fn new(connector: Arc<Connector>, timing: Timing) -> Self {
         let standby_connections = StandbyConnections::new(connector.clone());
         Self {
             connector,
             history_id: HistoryId::default(),
             cluster_id: None,
-            proof_timeout,
+            timing,
+            decided_at: Instant::now(),
             pending_proof: None,
             standby_connections,
         }
@@ -67,13 +70,19 @@ impl Continuity {
 
     /// Stops waiting for a proof, which makes the current id final.
     pub fn commit_history_id(&mut self) {
-        self.history_id = self.get_history_id();
+        (self.history_id, self.decided_at) = (self.get_history_id(), Instant::now());
         self.pending_proof = None;
     }
 
-    /// Records a result on `session`. `is_reconnected` says that the previous result, if any, came on another
-    /// connection.
-    pub async fn record_result(&mut self, session: &Session, cluster_id: u64, is_reconnected: bool) {
+    /// Records a result on `session`, which is connected to `target`. `is_reconnected` says that the previous result, if
+    /// any, came on another connection.
+    pub async fn record_result(
+        &mut self,
+        session: &Session,
+        target: Option<SocketAddr>,
+        cluster_id: u64,
+        is_reconnected: bool,
+    ) {
         if let Some(previous_id) = self.cluster_id.replace(cluster_id).filter(|id| *id != cluster_id) {
             tracing::warn!(
                 previous_id,
@@ -96,9 +105,17 @@ impl Continuity {
         if let Some(proof) = &mut self.pending_proof {
             let request_timeout = self.connector.request_timeout;
             proof.silent_duration += std::mem::replace(&mut proof.result_at, Instant::now()).elapsed();
+            // A silent connection to a target that answers may be in retransmission backoff. Other hosts may be gone for good.
+            let is_reachable = self
+                .standby_connections
+                .list_connections()
+                .any(|connection| connection.is_open() && Some(connection.target) == target);
+            let outage_duration = self.decided_at.elapsed().saturating_sub(proof.silent_duration);
+            let proof_timeout =
+                self.timing.proof_timeout(if is_reachable { outage_duration } else { Duration::ZERO });
             match timeout(request_timeout / 2, has_surviving_member(&mut proof.reads)).await {
                 Ok(true) => self.pending_proof = None,
-                Err(_) if proof.silent_duration < self.proof_timeout => return,
+                Err(_) if proof.silent_duration < proof_timeout => return,
                 _ => {
                     if self.history_id != HistoryId::default() {
                         tracing::warn!(
@@ -110,6 +127,7 @@ impl Continuity {
                 }
             }
         }
+        self.decided_at = Instant::now();
         self.standby_connections.refresh_connections(session);
     }
 }

@@ -67,7 +67,7 @@ impl EtcdClient {
         let (addresses, options, probe) = (addresses.to_vec(), options.clone(), build_probe(&key_space));
         let connector = Arc::new(Connector { addresses, options, probe, request_timeout });
         Ok(Self {
-            continuity: Continuity::new(connector.clone(), timing.proof_timeout()),
+            continuity: Continuity::new(connector.clone(), timing),
             connector,
             key_space,
             request_timeout,
@@ -103,7 +103,14 @@ impl EtcdClient {
         if result.succeeded && !transaction.writes.is_empty() {
             self.start_compaction(&session, result.revision);
         }
-        self.continuity.record_result(&session, cluster_id, std::mem::take(&mut self.is_reconnected)).await;
+        self.continuity
+            .record_result(
+                &session,
+                self.selected_target,
+                cluster_id,
+                std::mem::take(&mut self.is_reconnected),
+            )
+            .await;
         self.channel = Some(session.channel);
         Ok(result)
     }

@@ -24,6 +24,7 @@ use super::wire::{
 
 /// Above the member list of the largest ring with the longest names.
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
+const MAX_PARTITION_DURATION: Duration = Duration::from_secs(3600);
 /// Keeps an idle connection in the tables of firewalls, and lets it outlast a partition of an hour. Linux permits
 /// no more probes.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
@@ -110,6 +111,7 @@ impl MemberConnection {
 async fn open_stream(target: SocketAddr) -> Result<TcpStream> {
     let stream = kvfence_net::connect_stream(&target.to_string()).await?;
     SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+    kvfence_net::retransmit_until(&stream, MAX_PARTITION_DURATION)?;
     Ok(stream)
 }
 
@@ -156,7 +158,7 @@ mod tests {
         let socket = SockRef::from(&stream);
         let timeout = socket.tcp_keepalive_interval().unwrap() * socket.tcp_keepalive_retries().unwrap();
         assert!(timeout >= Duration::from_secs(3600), "{timeout:?}");
-        assert_eq!(socket.tcp_user_timeout().unwrap(), None);
+        assert_eq!(socket.tcp_user_timeout().unwrap(), Some(Duration::from_secs(3600)));
     }
 
     #[test]

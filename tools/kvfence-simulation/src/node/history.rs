@@ -19,6 +19,7 @@ pub(super) struct History {
     /// The time between results on one connection since the history was last decided.
     silent_duration: Duration,
     result_at: Duration,
+    decided_at: Duration,
 }
 
 impl History {
@@ -41,7 +42,13 @@ impl History {
         if let Some(unproven_since) = self.unproven_since {
             self.silent_duration += now - std::mem::replace(&mut self.result_at, now);
             let is_decided = now >= unproven_since + settings.standby_delay;
-            if !is_decided && needs_proof && self.silent_duration < settings.timing.proof_timeout() {
+            let is_host_lost = settings.standby_delay > settings.timing.proof_timeout(Duration::MAX);
+            let outage_duration =
+                if is_host_lost { Duration::ZERO } else { now - self.decided_at - self.silent_duration };
+            if !is_decided
+                && needs_proof
+                && self.silent_duration < settings.timing.proof_timeout(outage_duration)
+            {
                 return context.has_defect(Defect::TrustUnprovenHistory).then_some(self.id);
             }
             let is_proven = is_decided && restart_count == self.standby_restart_count;
@@ -49,6 +56,7 @@ impl History {
             (self.standby_restart_count, self.unproven_since) = (restart_count, None);
             self.silent_duration = Duration::ZERO;
         }
+        self.decided_at = now;
         Some(self.id)
     }
 }

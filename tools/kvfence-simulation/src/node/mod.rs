@@ -263,14 +263,12 @@ impl Node {
             self.history.record_error();
             return self.machine.handle_store_error(now);
         };
-        match self.history.record_result(
-            restart_count,
-            self.machine.needs_history_proof(&result, now),
-            context,
-        ) {
-            Some(id) => self.machine.handle_result(&result, id, now).expect("the store holds valid records"),
-            None => self.machine.handle_store_error(now),
-        }
+        let outcome =
+            match self.history.record_result(restart_count, self.machine.needs_history_proof(now), context) {
+                Some(id) => self.machine.handle_result(&result, id, now),
+                None => self.machine.handle_unproven_result(&result, now),
+            };
+        outcome.expect("the store holds valid records");
     }
 
     /// Returns `false` if the process paused after an output.

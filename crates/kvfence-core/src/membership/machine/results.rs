@@ -32,6 +32,30 @@ impl Machine {
         history_id: HistoryId,
         now: Timestamp,
     ) -> Result<(), FormatError> {
+        self.apply_result(result, Some(history_id), now)
+    }
+
+    /// Reports a result whose history id is not decided yet. It renews no lease, but the node keeps its epoch, sends
+    /// heartbeats and applies purges.
+    pub fn handle_unproven_result(
+        &mut self,
+        result: &TransactionResult,
+        now: Timestamp,
+    ) -> Result<(), FormatError> {
+        self.apply_result(result, None, now)
+    }
+
+    /// Whether a new history id would end the epoch. The driver then leaves the id undecided while a proof may arrive.
+    pub fn needs_history_proof(&self, now: Timestamp) -> bool {
+        self.registration.as_ref().is_some_and(|own| !self.is_leaving && now >= own.lease_end)
+    }
+
+    fn apply_result(
+        &mut self,
+        result: &TransactionResult,
+        history_id: Option<HistoryId>,
+        now: Timestamp,
+    ) -> Result<(), FormatError> {
         let snapshot = Snapshot::decode(&result.entries).inspect_err(|_| self.handle_store_error(now))?;
         let Some(pending) = self.pending.take() else { return Ok(()) };
         let has_gap =
@@ -43,15 +67,20 @@ impl Machine {
         (self.is_store_reachable, self.last_result_at) = (true, now);
 
         self.check_history(&snapshot, result.revision, now);
-        if std::mem::replace(&mut self.history_id, history_id) != history_id {
-            self.handle_possible_restore(now);
+        match history_id {
+            Some(id) if id == self.history_id => {}
+            Some(id) => {
+                self.history_id = id;
+                self.handle_possible_restore(now);
+            }
+            None => self.discard_waits(),
         }
         if !self.view.is_rolled_back {
             self.observe_own_record(&snapshot, now);
             self.observe_cluster(&snapshot, &pending, now);
             self.purges.confirm_history(pending.sent_at);
             if result.succeeded {
-                self.complete_purpose(&pending, now);
+                self.complete_purpose(&pending, history_id.is_some(), now);
             }
             self.observe_address_report(&snapshot, now);
         }
@@ -62,20 +91,6 @@ impl Machine {
                 now + if self.is_refused() { timing.heartbeat_interval() } else { timing.retry_interval() };
         }
         Ok(())
-    }
-
-    /// Whether `result` would resume a fenced epoch under the current history id, and end it under a new one. While the
-    /// id is undecided, the driver reports such a result as a store error.
-    pub fn needs_history_proof(&self, result: &TransactionResult, now: Timestamp) -> bool {
-        let Some(own) = self.registration.as_ref().filter(|own| !self.is_leaving && now >= own.lease_end)
-        else {
-            return false;
-        };
-        Snapshot::decode(&result.entries).is_ok_and(|snapshot| {
-            let stored = snapshot.members.get(&self.config.name).zip(snapshot.generation);
-            stored.is_some_and(|(member, generation)| member.get_epoch(generation) == own.epoch)
-                && !self.has_lost_writes(&snapshot, result.revision)
-        })
     }
 
     /// Whether the store has not answered for longer than the time between heartbeats explains.
@@ -126,6 +141,10 @@ impl Machine {
         if is_lease_over {
             self.end_epoch();
         }
+        self.discard_waits();
+    }
+
+    fn discard_waits(&mut self) {
         self.join_incarnation = None;
         self.purges.restart_waits();
         self.view.monitor.make_votes_final();
@@ -221,19 +240,19 @@ impl Machine {
         self.outputs.extend(purges.into_iter().map(|(position, scope)| Output::ApplyPurge(position, scope)));
     }
 
-    fn complete_purpose(&mut self, pending: &Pending, now: Timestamp) {
+    fn complete_purpose(&mut self, pending: &Pending, is_history_decided: bool, now: Timestamp) {
         match pending.purpose {
             Purpose::Other | Purpose::RecordPurges => {}
             Purpose::ExtendQuarantine => self.must_extend_quarantine = false,
             Purpose::Remove => self.statistics.removal_count += 1,
             Purpose::Join | Purpose::Heartbeat => {
                 self.stored_fingerprints.clone_from(&pending.fingerprints);
-                self.complete_heartbeat(pending.sent_at, now);
+                self.complete_heartbeat(pending.sent_at, is_history_decided, now);
             }
         }
     }
 
-    fn complete_heartbeat(&mut self, sent_at: Timestamp, now: Timestamp) {
+    fn complete_heartbeat(&mut self, sent_at: Timestamp, is_history_decided: bool, now: Timestamp) {
         let removers = self.list_removers();
         let Some(registration) = self.registration.as_mut().filter(|_| !self.is_leaving) else { return };
         self.statistics.heartbeat_count += 1;
@@ -247,7 +266,7 @@ impl Machine {
         self.next_poll_at = sent_at + if is_settled { self.poll_interval } else { Duration::ZERO };
         self.poll_interval = self.poll_interval * 3 / 2;
         // A node that was fenced reads the ring and applies the purges before it serves again.
-        if self.view.is_ring_current || now < registration.lease_end {
+        if is_history_decided && (self.view.is_ring_current || now < registration.lease_end) {
             registration.renew_by_heartbeat(sent_at);
             self.has_just_renewed = true;
             self.publish_lease();

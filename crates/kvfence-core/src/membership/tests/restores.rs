@@ -1,9 +1,9 @@
 //! Timers and join attempts must not span a possible restore of the store.
 
 use super::driver::Driver;
-use crate::membership::Output;
 use crate::membership::records::{build_new_cluster_transaction, delete_member};
 use crate::membership::store::{MemoryStore, Transaction};
+use crate::membership::{Output, Phase};
 use crate::ring::Generation;
 
 fn create_open_store() -> MemoryStore {
@@ -77,22 +77,19 @@ fn fenced_node_ends_its_epoch_only_for_a_later_ring_without_it() {
 }
 
 #[test]
-fn only_a_result_that_could_resume_a_fenced_epoch_needs_a_proof() {
-    let mut driver = Driver::new("cache-0", create_open_store(), 1);
-    driver.run_until(1);
-    let older_store = driver.store.clone();
-    driver.run_until(3);
-    let mut store_without_member = driver.store.clone();
-    store_without_member.execute(&Transaction { writes: delete_member("cache-0"), ..Transaction::default() });
-    let heartbeat = driver.take_transaction();
-    for (mut store, expected) in [
-        (driver.store.clone(), true),
-        (older_store, false),
-        (store_without_member, false),
-        (MemoryStore::default(), false),
-    ] {
-        let result = store.execute(&heartbeat);
-        assert!(!driver.machine.needs_history_proof(&result, driver.now));
-        assert_eq!(driver.machine.needs_history_proof(&result, driver.now + super::MEMBER_TIMEOUT), expected);
+fn unproven_results_keep_the_epoch_and_its_heartbeats_but_give_no_lease() {
+    for (history_id, expected_phase) in [(1, Phase::Serving), (2, Phase::WaitingForPredecessor)] {
+        let mut driver = Driver::new("cache-0", create_open_store(), 1);
+        driver.run_until(1);
+        driver.now += super::MEMBER_TIMEOUT;
+        for _ in 0..20 {
+            let heartbeat = driver.take_transaction();
+            let result = driver.store.execute(&heartbeat);
+            assert!(result.succeeded && driver.machine.needs_history_proof(driver.now));
+            driver.machine.handle_unproven_result(&result, driver.now).unwrap();
+        }
+        driver.history_id.0 = history_id;
+        driver.execute_transaction();
+        assert_eq!(driver.machine.get_statistics(driver.now).phase, expected_phase);
     }
 }

@@ -1,0 +1,16 @@
+# A partition during a check of the standby connections cost healthy nodes their blocks
+
+Found by an independent tester (a model). A partition of 18 s that began within about 40 ms of a check or a reconnection lost 168 to 560 of 1,600 blocks.
+
+**Cause.** All standby connections of a node then had unacknowledged bytes, and stayed in retransmission backoff after the partition. The node discarded
+its unproven results, so its next heartbeats failed their condition, and its peers removed it. It would also have given up after 15 s.
+
+**Fix.** An unproven result now counts for everything except the lease. If a silent connection leads to the address that answers, the node waits longer
+by the length of the outage, up to TCP's maximum of 2 minutes.
+From Linux 6.15 on, its own sockets also retransmit every second. That does not help if etcd's answer was the lost part. Checking the connections in turn would only make the case rarer.
+
+**Tests.** `nodes_that_wait_for_a_proof_stay_in_the_ring_and_apply_purges` in the simulation, and `late_answer_on_a_standby_connection_keeps_the_epoch`
+on a real etcd. The model of restores has the new rule.
+
+**Cost.** Such a node serves nothing until the retransmission. Behind a proxy that keeps connections to a lost host open, nodes rejoin up to 2 minutes
+later after a restore that the data does not show.
