@@ -4,6 +4,7 @@ mod compaction;
 mod connector;
 mod continuity;
 mod key_space;
+mod latency;
 mod options;
 mod session;
 mod standby;
@@ -26,6 +27,7 @@ use self::compaction::{COMPACTION_INTERVAL_REVISIONS, compact_history};
 use self::connector::Connector;
 use self::continuity::Continuity;
 use self::key_space::KeySpace;
+use self::latency::AdaptiveTimeout;
 pub use self::options::{CompactionMode, EtcdOptions};
 use self::session::{Session, describe_status, is_request_error};
 use self::wire::{KeyRange, TXN_METHOD, TxnResponse};
@@ -37,7 +39,7 @@ const COMPACTION_WARNING_INTERVAL: u64 = 64;
 pub(crate) struct EtcdClient {
     connector: Arc<Connector>,
     key_space: KeySpace,
-    request_timeout: Duration,
+    transaction_timeout: AdaptiveTimeout,
     /// The socket address of the member that was selected last.
     selected_target: Option<SocketAddr>,
     /// The connection to that member, unless it failed to answer its last call.
@@ -70,7 +72,7 @@ impl EtcdClient {
             continuity: Continuity::new(connector.clone(), timing),
             connector,
             key_space,
-            request_timeout,
+            transaction_timeout: AdaptiveTimeout::new(request_timeout),
             selected_target: None,
             is_reconnected: true,
             channel: None,
@@ -87,10 +89,11 @@ impl EtcdClient {
     async fn send_transaction(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
         let session = self.open_session().await?;
         self.continuity.standby_connections.collect_channels();
-        let call = session.call(TXN_METHOD, self.key_space.encode_transaction(transaction));
-        let response = timeout(self.request_timeout, call).await.ok();
-        let response =
-            response.with_context(|| format!("etcd did not answer within {:?}", self.request_timeout))?;
+        let (call_session, request) = (session.clone(), self.key_space.encode_transaction(transaction));
+        let call = async move { call_session.call(TXN_METHOD, request).await };
+        let response = self.transaction_timeout.run_call(call).await;
+        let response = response
+            .with_context(|| format!("etcd did not answer within {:?}", self.connector.request_timeout))?;
         let response = response.inspect_err(|status| {
             if is_request_error(status) {
                 // The member works. A new selection could return to one that does not.

@@ -60,7 +60,9 @@ impl Machine {
         let Some(pending) = self.pending.take() else { return Ok(()) };
         let has_gap =
             now.duration_since(self.last_result_at) > self.config.timing.heartbeat_interval() * 5 / 2;
-        if has_gap || !self.is_store_reachable {
+        // While the store is slow, the other members' heartbeats may be timing out.
+        let is_late = now.duration_since(pending.sent_at) > self.config.timing.request_timeout();
+        if has_gap || is_late || !self.is_store_reachable {
             self.view.monitor.restart_timers(now);
             self.own_address.restart_timer(now);
         }

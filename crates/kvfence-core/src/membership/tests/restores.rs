@@ -93,3 +93,16 @@ fn unproven_results_keep_the_epoch_and_its_heartbeats_but_give_no_lease() {
         assert_eq!(driver.machine.get_statistics(driver.now).phase, expected_phase);
     }
 }
+
+#[test]
+fn late_results_restart_the_removal_timers() {
+    let mut silent = Driver::new("cache-0", create_open_store(), 1);
+    silent.run_until(1);
+    let mut driver = Driver::new("cache-1", silent.store, 2);
+    driver.latency = std::time::Duration::from_millis(1200);
+    driver.run_until(30);
+    assert_eq!(driver.read_store().members.len(), 2);
+    driver.latency /= 2;
+    driver.run_until(40);
+    assert_eq!(driver.read_store().members.len(), 1);
+}

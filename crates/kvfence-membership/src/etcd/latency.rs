@@ -1,0 +1,78 @@
+//! Tells a transaction that is slow from one that is lost.
+//!
+//! A transaction that an election has lost must be repeated soon, but with a slow disk each repetition would time out
+//! again. So a transaction keeps running after its timeout, and a late result extends the timeout for a while.
+
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use tonic::Status;
+
+/// The timeout stays extended for this many request timeouts after a slow result.
+const EXTENSION_INTERVAL_FACTOR: u32 = 10;
+
+pub struct AdaptiveTimeout {
+    request_timeout: Duration,
+    /// The end of the time in which the longer timeout applies.
+    slow_until: watch::Sender<Instant>,
+}
+
+impl AdaptiveTimeout {
+    pub fn new(request_timeout: Duration) -> Self {
+        Self { request_timeout, slow_until: watch::Sender::new(Instant::now()) }
+    }
+
+    /// Returns the result of `call`, or `None` after the timeout.
+    pub async fn run_call<T: Send + 'static>(
+        &self,
+        call: impl Future<Output = Result<T, Status>> + Send + 'static,
+    ) -> Option<Result<T, Status>> {
+        let (request_timeout, slow_until, started_at) =
+            (self.request_timeout, self.slow_until.clone(), Instant::now());
+        let mut task = tokio::spawn(async move {
+            // Two transactions of this length fit into one lease.
+            let result = timeout(request_timeout * 5 / 2, call).await.ok()?;
+            if result.is_ok() && started_at.elapsed() > request_timeout * 3 / 4 {
+                slow_until.send_replace(Instant::now() + request_timeout * EXTENSION_INTERVAL_FACTOR);
+            }
+            Some(result)
+        });
+        let result = match timeout(request_timeout, &mut task).await {
+            Ok(result) => result,
+            Err(_) if Instant::now() < *self.slow_until.borrow() => task.await,
+            Err(_) => return None,
+        };
+        result.expect("a call does not panic")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether a call that takes `milliseconds` has a result.
+    async fn has_result(adaptive_timeout: &AdaptiveTimeout, milliseconds: u64) -> bool {
+        let delay = tokio::time::sleep(Duration::from_millis(milliseconds));
+        let call = async {
+            delay.await;
+            Ok(())
+        };
+        adaptive_timeout.run_call(call).await.is_some()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_result_extends_the_timeout_for_a_while_and_a_lost_one_does_not() {
+        let (adaptive_timeout, started_at) = (AdaptiveTimeout::new(Duration::from_secs(1)), Instant::now());
+        for _ in 0..5 {
+            assert!(!has_result(&adaptive_timeout, 7000).await);
+        }
+        assert!(started_at.elapsed() < Duration::from_millis(5100));
+        assert!(!has_result(&adaptive_timeout, 1500).await);
+        for _ in 0..10 {
+            assert!(has_result(&adaptive_timeout, 2400).await);
+        }
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        assert!(!has_result(&adaptive_timeout, 1500).await);
+    }
+}
