@@ -9,6 +9,7 @@ argues that a fix would break another promise. Their expected failures are in `k
 |---|---|---|---|
 | etcd's `grpc-proxy` hides a restore | Nodes refuse it. It lacks the health service that a member has (checked with etcd 3.4.23). | `grpc_proxy_is_refused` | One more call for each connection |
 | A second etcd vouches for the first | [bug-second-etcd-as-proof.md](bug-second-etcd-as-proof.md) | | |
+| `--member-timeout` is raised during a restore, and an open write escapes a purge that the restore lost | With an empty log, a new epoch assumes a purge 275 ms earlier, after the shortest member timeout instead of its own | `a_new_epoch_reports_the_latest_time_at_which_a_purge_can_have_begun_without_it` | A cluster that has never purged now also refuses, on a new node, writes that began before it joined, and long ones that began just after |
 
 ## `--outage-limit`, and a wipe that only new nodes see
 

@@ -23,6 +23,7 @@ A node tells a writer how long ago the last purge was, and the writer gives up i
 
 In a cluster that has purged, a call that began before a node's epoch stores nothing on that node. The bound for an empty log assumes
 that the member timeout was not raised together with a restore of etcd; after a wipe, the quarantine covers that too.
+[bug-limits-of-fencing.md](bug-limits-of-fencing.md) later removed that assumption.
 
 ## The age of a duplicate
 

@@ -150,7 +150,9 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "put-before-purge": [Edit("client/src/state/store.rs", "age >= subtract_drift_margin(time)")],
     "purge-before-epoch": [Edit(NODE_STATE, "last_purge.sequence > 0")],
     "purge-in-lost-log": [
-        Edit(NODE_STATE, "subtract_drift_margin(member_timeout)", "if $OFF { Duration::MAX } else { $OLD }")
+        Edit(
+            NODE_STATE, "subtract_drift_margin(MIN_MEMBER_TIMEOUT)", "if $OFF { Duration::MAX } else { $OLD }"
+        )
     ],
     "age-inquiry": [
         skip_statement(

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Command, FromArgMatches};
-use kvfence_core::membership::Timing;
+use kvfence_core::membership::{MIN_MEMBER_TIMEOUT, Timing};
 use kvfence_core::placement::RunLayout;
 
 use crate::etcd::EtcdOptions;
 
 const MEMBER_TIMEOUT_RANGE: std::ops::RangeInclusive<Duration> =
-    Duration::from_millis(300)..=Duration::from_secs(600);
+    MIN_MEMBER_TIMEOUT..=Duration::from_secs(600);
 const MAX_OUTAGE_LIMIT: Duration = Duration::from_secs(24 * 3600);
 
 /// The location of the membership store.

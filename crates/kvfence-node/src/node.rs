@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
 
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::{Phase, PurgePosition, PurgeScope};
@@ -37,7 +36,6 @@ pub(crate) struct Node {
     pub(crate) peers: watch::Sender<Vec<Member>>,
     /// The maintenance thread shares it.
     pub(crate) age_reports: Arc<ReportQueue>,
-    member_timeout: Duration,
     /// Weak, because the membership thread holds this node and runs until its handle is dropped.
     membership: OnceLock<Weak<Membership>>,
 }
@@ -49,7 +47,6 @@ impl Node {
         security: ServerSecurity,
         thread_count: usize,
         link_bytes_per_second: Option<f64>,
-        member_timeout: Duration,
     ) -> Arc<Self> {
         Arc::new(Self {
             name,
@@ -61,7 +58,6 @@ impl Node {
             is_stopping: AtomicBool::new(false),
             peers: watch::Sender::default(),
             age_reports: Arc::new(ReportQueue::new()),
-            member_timeout,
             membership: OnceLock::new(),
         })
     }
@@ -118,7 +114,7 @@ fn list_extra_members<'a>(ring: &'a Ring, other: &Ring) -> Vec<&'a str> {
 impl NodeHooks for Node {
     fn begin_epoch(&self, epoch: Epoch, last_purge: PurgePosition) {
         self.end_epoch();
-        self.state.begin_epoch(epoch, last_purge, self.member_timeout, read_clock());
+        self.state.begin_epoch(epoch, last_purge, read_clock());
         tracing::debug!(%epoch, "began an epoch with an empty block store");
     }
 

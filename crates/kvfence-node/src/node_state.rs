@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use kvfence_core::lease::{Lease, LeaseGrant};
-use kvfence_core::membership::{PurgePosition, PurgeScope, subtract_drift_margin};
+use kvfence_core::membership::{MIN_MEMBER_TIMEOUT, PurgePosition, PurgeScope, subtract_drift_margin};
 use kvfence_core::message::{Rejection, Reply, Response};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
@@ -137,17 +137,12 @@ impl NodeState {
 
     /// Creates the empty store of `epoch`, which needs only the purges after `last_purge`. The previous epoch must
     /// have ended.
-    pub fn begin_epoch(
-        &self,
-        epoch: Epoch,
-        last_purge: PurgePosition,
-        member_timeout: Duration,
-        now: Timestamp,
-    ) {
+    pub fn begin_epoch(&self, epoch: Epoch, last_purge: PurgePosition, now: Timestamp) {
         // A put can have begun before a purge that this epoch never applies. Even an empty log may have replaced
-        // one with purges, but each of those that returned had waited for a member timeout.
+        // one with purges, but each of those that returned had waited for a member timeout, which may have
+        // been shorter than this node's.
         let min_purge_age =
-            if last_purge.sequence > 0 { Duration::ZERO } else { subtract_drift_margin(member_timeout) };
+            if last_purge.sequence > 0 { Duration::ZERO } else { subtract_drift_margin(MIN_MEMBER_TIMEOUT) };
         let purged_at = now.duration_since(Timestamp::ZERO).saturating_sub(min_purge_age);
         self.store_context.record_unknown_purge(Timestamp::from_origin(purged_at));
         let store = BlockStore::new(epoch, self.store_context.clone());
@@ -214,7 +209,7 @@ mod tests {
     fn drain_refuses_open_puts_and_waits_for_the_commits_since_the_last_poll() {
         let (start, timeout) = (Timestamp::ZERO, Duration::from_secs(45));
         let node = NodeState::new(create_context(2 * MIB, Policies::default()), 1, None);
-        node.begin_epoch(EPOCH, PurgePosition::default(), Duration::ZERO, start);
+        node.begin_epoch(EPOCH, PurgePosition::default(), start);
         node.set_lease(Some(Lease { epoch: EPOCH, expires_at: start + timeout }));
         let members = [("a", EPOCH, 0), ("b", Epoch { revision: 2, ..EPOCH }, 1)]
             .map(|(name, epoch, weight)| Member { name: name.into(), address: name.into(), epoch, weight });
@@ -236,13 +231,12 @@ mod tests {
 
     #[test]
     fn a_new_epoch_reports_the_latest_time_at_which_a_purge_can_have_begun_without_it() {
-        let (member_timeout, now) =
-            (Duration::from_secs(12), Timestamp::from_origin(Duration::from_secs(100)));
-        for (sequence, expected_seconds) in [(0, 11), (1, 0)] {
+        let now = Timestamp::from_origin(Duration::from_secs(100));
+        for (sequence, expected_milliseconds) in [(0, 275), (1, 0)] {
             let node = NodeState::new(create_context(2 * MIB, Policies::default()), 1, None);
-            node.begin_epoch(EPOCH, PurgePosition { sequence, nonce: 0 }, member_timeout, now);
+            node.begin_epoch(EPOCH, PurgePosition { sequence, nonce: 0 }, now);
             let age = node.get_store().unwrap().get_time_since_purge(&create_namespace("acme", 1), now);
-            assert_eq!(age, Some(Duration::from_secs(expected_seconds)));
+            assert_eq!(age, Some(Duration::from_millis(expected_milliseconds)));
         }
     }
 }

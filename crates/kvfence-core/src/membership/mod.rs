@@ -24,4 +24,4 @@ pub use promise::{PeerCall, PeerReply, PeerRequest, find_quorum_time, get_vote_q
 pub use purge::PurgeError;
 pub use purge_log::{PurgePosition, PurgeScope};
 pub use reachability::AddressReport;
-pub use timing::{Timing, subtract_drift_margin};
+pub use timing::{MIN_MEMBER_TIMEOUT, Timing, subtract_drift_margin};

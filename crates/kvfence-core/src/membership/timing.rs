@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// The shortest member timeout that a node accepts.
+pub const MIN_MEMBER_TIMEOUT: Duration = Duration::from_millis(300);
+
 /// The two configured durations. All others derive from them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {

@@ -51,8 +51,7 @@ fn create_security(secret_text: &str) -> ServerSecurity {
 impl TestNode {
     async fn start(memory_bytes: usize) -> Self {
         let context = create_context(memory_bytes, Policies::default());
-        let node =
-            Node::new("cache-0".into(), context, create_security(SECRET), 2, None, Duration::from_secs(6));
+        let node = Node::new("cache-0".into(), context, create_security(SECRET), 2, None);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let admin_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let [address, admin_address] =

@@ -168,8 +168,8 @@ mod tests {
         let runtime =
             tokio::runtime::Builder::new_current_thread().thread_stack_size(1 << 60).enable_all().build();
         let context = create_context(2 * MIB, Policies::default());
-        let node = Node::new("a".into(), context, ServerSecurity::default(), 1, None, Duration::ZERO);
-        node.state.begin_epoch(EPOCH, Default::default(), Duration::ZERO, read_clock());
+        let node = Node::new("a".into(), context, ServerSecurity::default(), 1, None);
+        node.state.begin_epoch(EPOCH, Default::default(), read_clock());
         let moves = run_moves(node).unwrap();
         assert!(runtime.unwrap().block_on(async { timeout(2 * POLL_INTERVAL, moves).await }).is_err());
     }

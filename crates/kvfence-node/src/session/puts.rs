@@ -206,7 +206,7 @@ mod tests {
         let mut policies = Policies::default();
         policies.max_ages.tenants.insert("acme".into(), Duration::from_secs(3600));
         let node = NodeState::new(create_context(2 * MIB, policies), 1, None);
-        node.begin_epoch(EPOCH, Default::default(), Duration::ZERO, now);
+        node.begin_epoch(EPOCH, Default::default(), now);
         node.set_lease(Some(Lease { epoch: EPOCH, expires_at: now + Duration::from_secs(1) }));
         node.age_inquiries.set_peers([peer].into_iter());
         node

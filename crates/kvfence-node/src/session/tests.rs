@@ -43,7 +43,7 @@ fn create_reserve() -> Request {
 impl VirtualThread {
     fn new() -> Self {
         let node = NodeState::new(create_context(2 * MIB, Policies::default()), 1, None);
-        node.begin_epoch(EPOCH, Default::default(), Duration::ZERO, Timestamp::ZERO);
+        node.begin_epoch(EPOCH, Default::default(), Timestamp::ZERO);
         node.set_lease(Some(Lease { epoch: EPOCH, expires_at: Timestamp::ZERO + Duration::from_secs(3600) }));
         let route =
             Route { thread_index: 0, host: [10, 0, 0, 1].into(), is_same_host: false, segment_bytes: 1448 };
