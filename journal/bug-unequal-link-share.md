@@ -11,4 +11,5 @@ The smaller share is now 0.50 at 200 MB/s, and 0.49 at 10 Gbit/s.
 
 **Cost.** Up to about 15% of a full link, if several tenants have only hosts that are slower than it.
 
-**Still open.** The rule needs the link's rate. With only two client hosts, that takes `--link-rate`, and the link then still has no window. That case was not measured.
+**Still open.** The rule needs the link's rate. With only two client hosts, the node does not estimate it: `tenants_on_only_two_hosts_get_equal_shares` is expected to fail.
+The rule also uses `--link-rate`, which was not measured.

@@ -26,7 +26,6 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use writer::Writer;
 
-use crate::load_shedder::RequestKind;
 use crate::node::Node;
 use crate::schedule::Route;
 use crate::session::{NodeSession, SessionConfig};
@@ -68,11 +67,7 @@ async fn serve_requests(
     let handshake = timeout(HANDSHAKE_TIMEOUT, Box::pin(access.accept(stream)));
     let (Connection { receiver, sender }, claims) =
         handshake.await.map_err(|_| ConnectionError::HandshakeTimeout)??;
-    node.state.load_shedders[thread_index].should_shed(
-        RequestKind::Control,
-        receiver.measure_queue_delay(),
-        read_clock(),
-    );
+    node.state.load_shedders[thread_index].record_delay(receiver.measure_queue_delay(), read_clock());
 
     let (host, is_same_host) = (peer.ip(), local.ip() == peer.ip() || peer.ip().to_canonical().is_loopback());
     let _same_host_reader = is_same_host.then(|| node.state.metrics.same_host_readers.insert(local, peer));

@@ -169,6 +169,6 @@ impl NodeHooks for Node {
 
     fn is_shedding_requests(&self) -> bool {
         let now = read_clock();
-        self.state.load_shedders.iter().any(|shedder| shedder.is_shedding(now))
+        self.state.load_shedders.iter().any(|shedder| shedder.is_overloaded(now))
     }
 }

@@ -93,6 +93,7 @@ impl NodeSession {
     ) -> Result<Action, ProtocolViolation> {
         let Frame { request_id, message, payload_bytes } = frame;
         let node = &*self.node;
+        node.load_shedders[self.thread_index].record_delay(queue_delay, now);
         let reply = match message {
             Request::Data { reservation } => return Ok(Action::ReceiveData(reservation)),
             _ if payload_bytes > 0 => return Err(ProtocolViolation("only Data has a payload")),
@@ -210,7 +211,6 @@ impl NodeSession {
             Request::Probe { purpose: Purpose::Restore | Purpose::Lookup, .. }
             | Request::Get { is_probed: false, .. } => RequestKind::Read,
             Request::Reserve { .. } | Request::ReserveUnsplit { .. } => RequestKind::Write,
-            Request::Ping { .. } | Request::GetLinkRate | Request::GetRing => RequestKind::Control,
             _ => return false,
         };
         self.node.load_shedders[self.thread_index].should_shed(kind, queue_delay, now)

@@ -116,21 +116,46 @@ fn pauses_and_cpu_quotas_are_waited_out() {
 }
 
 #[test]
-fn thread_that_seldom_gets_a_core_sheds_after_late_gets_or_pings() {
-    for request in [create_get(false), Request::Ping { payload_bytes: 0 }] {
-        for period in [400, 2000].map(Duration::from_millis) {
-            let mut thread = VirtualThread::new();
-            for _ in 0..2 {
-                thread.free_at += period;
-                (0..10).for_each(|index| {
-                    _ = thread.find_rejection(request.clone(), period - period * index / 20)
-                });
-            }
+fn thread_that_seldom_gets_a_core_sheds_requests() {
+    for period in [400, 2000].map(Duration::from_millis) {
+        let mut thread = VirtualThread::new();
+        for _ in 0..2 {
             thread.free_at += period;
-            let rejection = thread.find_rejection(create_get(false), period);
-            assert_eq!(rejection, Some(Rejection::Overloaded), "{request:?} every {period:?}");
+            (0..10)
+                .for_each(|index| _ = thread.find_rejection(create_get(false), period - period * index / 20));
+        }
+        thread.free_at += period;
+        assert_eq!(
+            thread.find_rejection(create_get(false), period),
+            Some(Rejection::Overloaded),
+            "{period:?}"
+        );
+    }
+}
+
+#[test]
+fn few_late_requests_neither_start_nor_sustain_shedding() {
+    for (overload_seconds, delay_ms) in [(0.0, 150), (0.5, 50), (0.5, 150)] {
+        let mut thread = VirtualThread::new();
+        thread.offer_load(4.0, overload_seconds);
+        for index in 0..50 {
+            thread.free_at += Duration::from_millis(150);
+            let rejection = thread.find_rejection(create_get(false), Duration::from_millis(delay_ms));
+            assert!(index < 20 || rejection.is_none(), "request {index} with a delay of {delay_ms} ms");
         }
     }
+}
+
+#[test]
+fn late_pings_count_as_an_overload_for_membership_and_shed_no_read() {
+    let (mut thread, delay) = (VirtualThread::new(), Duration::from_millis(150));
+    for _ in 0..100 {
+        thread.free_at += delay / 10;
+        thread.find_rejection(Request::Ping { payload_bytes: 0 }, delay);
+    }
+    let shedder = &thread.session.node.load_shedders[0];
+    assert!(shedder.is_overloaded(thread.free_at) && !shedder.is_overloaded(thread.free_at + 10 * delay));
+    assert_eq!(thread.find_rejection(create_get(false), delay), None);
 }
 
 #[test]

@@ -212,6 +212,22 @@ fn tenants_get_equal_shares_although_the_kernel_shares_the_link_by_socket() {
     }
 }
 
+/// A known issue: the link's rate is estimated only from three client hosts.
+#[test]
+#[should_panic(expected = "unequal shares")]
+fn tenants_on_only_two_hosts_get_equal_shares() {
+    let mut model = Model::new(2, 8, LINK_RATE / 16.0, BLOCK_BYTES / 4);
+    model.max_queued_bytes = 128 << 10;
+    let gets = model.run(5.0, |model| {
+        model.offer_load("few", 0..1, model.link_rate);
+        model.offer_load("many", CONNECTIONS_PER_HOST..2 * CONNECTIONS_PER_HOST, model.link_rate);
+    });
+    let [few, many] = ["few", "many"].map(|tenant| {
+        gets.iter().filter(|get| get.tenant == tenant && get.finished_at.is_some()).count() as f64
+    });
+    assert!(few > 0.42 * (few + many), "unequal shares: {few} and {many} gets");
+}
+
 #[test]
 fn a_tenant_with_a_slow_host_does_not_idle_the_link() {
     let mut model = create_measured_model(8);
