@@ -18,5 +18,6 @@ now has an unknown age, and such an adapter is refused.
 
 **Test.** `test_vllm_purge.py`, `test_vllm_lmcache_purge.py`, `test_lmcache.py`, `test_sglang_purge.py` and `test_prefill_from_before_a_purge_is_not_stored` in `python/tests/adapters`.
 
-**Cost.** After a purge, the first request with an old prefix stores nothing. vLLM's scheduler does one assignment for each allocated page, SGLang's hashes one page for
+**Cost.** After a purge, or a restart of all nodes, the first request with an old prefix stores nothing. **SGLang stores no prompt with such a first page until
+`/flush_cache`, if that page stays in use**: 0 of 5 prompts after the restart of a cluster's only node. vLLM's scheduler does one assignment for each allocated page, SGLang's hashes one page for
 each insertion, and LMCache's sends one more message for each request. None was timed.

@@ -193,8 +193,8 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
     def _record_outdated_store(self) -> None:
         if not self._status.bypass_counts[OUTDATED_STATUS]:
             _logger.warning(
-                "kvfence stores no page whose prefix this server got before a purge; "
-                "/flush_cache makes the server compute those prefixes again"
+                "kvfence stores no page whose prefix this server got before a purge or a restart of all "
+                "nodes; /flush_cache makes the server compute those prefixes again"
             )
         self._status.record_bypass(OUTDATED_STATUS)
 
