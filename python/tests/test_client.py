@@ -258,3 +258,13 @@ def test_completion_queue_is_readable_until_drained(
     assert [handle.result().prefix_blocks for handle in handles] == [4] * 20
     assert buffers == [state] * 20
     assert not select.select([queue], [], [], 0)[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a call routes all of its runs when it starts")
+def test_longest_chain_meets_a_short_deadline(client: kvfence.Client, identity: kvfence.Identity) -> None:
+    hashes = [index.to_bytes(32) for index in range(1 << 20)]
+    keys = identity.derive_keys_from_hashes(hashes, from_first_block=False)
+    assert client.wait_until_ready()
+    start_time = time.monotonic()
+    client.lookup_blocks(keys, 0.001)
+    assert time.monotonic() - start_time < 0.001 + DEADLINE_ALLOWANCE

@@ -39,12 +39,38 @@ impl BlockOutcome {
     }
 }
 
+impl From<&kvfence_client::BlockOutcome> for BlockOutcome {
+    fn from(block: &kvfence_client::BlockOutcome) -> Self {
+        Self {
+            status: block.status.as_str(),
+            reason: block.reason.as_str(),
+            source: block.source.map(BlockSource::as_str),
+            member: block.member.clone(),
+        }
+    }
+}
+
+/// The blocks are converted on use, because a long chain's conversion would delay the call beyond its deadline.
+enum Blocks {
+    Results(Vec<kvfence_client::BlockOutcome>),
+    Repeated(BlockOutcome, usize),
+}
+
+impl Blocks {
+    fn iter(&self) -> Box<dyn ExactSizeIterator<Item = BlockOutcome> + '_> {
+        match self {
+            Self::Results(blocks) => Box::new(blocks.iter().map(BlockOutcome::from)),
+            Self::Repeated(block, count) => Box::new(std::iter::repeat_n(block.clone(), *count)),
+        }
+    }
+}
+
 /// The result of a call. Indices are relative to the slice of keys that was passed.
 #[pyclass(module = "kvfence", frozen)]
 pub(crate) struct Outcome {
     #[pyo3(get)]
     pub(crate) prefix_blocks: usize,
-    blocks: Vec<BlockOutcome>,
+    blocks: Blocks,
     /// Created on first use, so that `outcome.blocks[i]` in a loop takes constant time.
     block_list: PyOnceLock<Py<PyList>>,
 }
@@ -53,19 +79,17 @@ impl Outcome {
     /// Returns the outcome of a call that the client does not carry out.
     pub(crate) fn create_failure(block_count: usize, status: Status, reason: &'static str) -> Self {
         let block = BlockOutcome { status: status.as_str(), reason, source: None, member: None };
-        Self { prefix_blocks: 0, blocks: vec![block; block_count], block_list: PyOnceLock::new() }
+        Self { prefix_blocks: 0, blocks: Blocks::Repeated(block, block_count), block_list: PyOnceLock::new() }
     }
 }
 
 impl From<kvfence_client::Outcome> for Outcome {
     fn from(outcome: kvfence_client::Outcome) -> Self {
-        let blocks = outcome.blocks.into_iter().map(|block| BlockOutcome {
-            status: block.status.as_str(),
-            reason: block.reason.as_str(),
-            source: block.source.map(BlockSource::as_str),
-            member: block.member,
-        });
-        Self { prefix_blocks: outcome.prefix_blocks, blocks: blocks.collect(), block_list: PyOnceLock::new() }
+        Self {
+            prefix_blocks: outcome.prefix_blocks,
+            blocks: Blocks::Results(outcome.blocks),
+            block_list: PyOnceLock::new(),
+        }
     }
 }
 
@@ -73,8 +97,7 @@ impl From<kvfence_client::Outcome> for Outcome {
 impl Outcome {
     #[getter]
     fn blocks(&self, py: Python<'_>) -> PyResult<&Py<PyList>> {
-        self.block_list
-            .get_or_try_init(py, || PyList::new(py, self.blocks.iter().cloned()).map(Bound::unbind))
+        self.block_list.get_or_try_init(py, || PyList::new(py, self.blocks.iter()).map(Bound::unbind))
     }
 
     #[getter]
@@ -84,7 +107,7 @@ impl Outcome {
 
     fn __repr__(&self) -> String {
         let mut counts = BTreeMap::<_, usize>::new();
-        for block in &self.blocks {
+        for block in self.blocks.iter() {
             *counts.entry(block.status).or_default() += 1;
         }
         format!("<Outcome prefix_blocks={} {counts:?}>", self.prefix_blocks)

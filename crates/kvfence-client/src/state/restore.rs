@@ -90,7 +90,7 @@ pub(super) struct RestoreOptions {
 pub(super) struct Restore {
     blocks: Blocks,
     options: RestoreOptions,
-    /// One for each run.
+    /// One for each run that has begun.
     searches: Vec<Search>,
     /// For each block, the wait that its node's probe reply announced.
     waits: Vec<Duration>,
@@ -103,10 +103,9 @@ pub(super) struct Restore {
 
 impl Restore {
     pub(super) fn new(blocks: Blocks, options: RestoreOptions, router: &Router, now: Timestamp) -> Self {
-        let create_search = |run: &std::ops::Range<usize>| Search { anchor: run.start, ..Search::default() };
         let mut restore = Self {
             options: RestoreOptions { is_paced: options.is_paced && blocks.stops_at_hole(), ..options },
-            searches: blocks.runs().iter().map(create_search).collect(),
+            searches: Vec::new(),
             waits: vec![Duration::ZERO; blocks.len()],
             gets: Vec::new(),
             fetched_count: 0,
@@ -201,6 +200,8 @@ impl Restore {
     fn locate_blocks(&mut self, context: &mut Context) {
         let (mut probes, mut gets) = (Groups::new(), Groups::new());
         while let Some(run_index) = self.blocks.pop_changed_run() {
+            let new_runs = self.blocks.runs()[..=run_index].iter().skip(self.searches.len());
+            self.searches.extend(new_runs.map(|run| Search { anchor: run.start, ..Search::default() }));
             let Some(member) = self.choose_next_member(run_index, context) else { continue };
             let indexes: Vec<_> = self.blocks.list_blocks_in(run_index, Step::Unlocated).collect();
             for &index in &indexes {
