@@ -104,6 +104,15 @@ pub struct PrefixCounts {
     pub host_cache_blocks: u64,
 }
 
+/// When the state of a write was loaded or computed, if that was before the write began.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateOrigin {
+    /// At least the time from the state to the reservation.
+    pub age: Duration,
+    /// Ring versions of the node's history, each with a time for which it had existed before the state.
+    pub ring_versions: Vec<(Duration, RingVersion)>,
+}
+
 /// A message from a client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
@@ -158,9 +167,9 @@ pub enum Request {
     ReserveUnsplit { batch: Batch, first_position: Option<u32>, store_id: u64 },
     /// A [`Request::Purge`] that takes effect once, however many nodes get it with the same random `call_id`.
     PurgeOnce { tenant: Arc<str>, model_version: Option<Arc<str>>, call_id: u64 },
-    /// Says that the write began at most `age` before the reservation. With `ring_version`, the node releases the
-    /// reservation if a purge of its namespace may be later than that version. No answer.
-    SetWriteStart { reservation: ReservationId, age: Duration, ring_version: Option<RingVersion> },
+    /// Says that the write began at most `age` before the reservation. With `state`, the node releases the
+    /// reservation if a purge of its namespace may cover that state. No answer.
+    SetWriteStart { reservation: ReservationId, age: Duration, state: Option<StateOrigin> },
 }
 
 /// A message from a node.
@@ -201,7 +210,7 @@ pub enum Reply {
     /// context. The next key belongs on its own owner, which decides about the later ones.
     ///
     /// A call that is older than `time_since_purge` may have begun before the node's last purge of the batch's
-    /// namespace, and must not commit these reservations without a [`Request::SetWriteStart`] that has a ring version.
+    /// namespace, and must not commit these reservations without a [`Request::SetWriteStart`] that has a `state`.
     Reserved {
         grant: LeaseGrant,
         accepted_count: u32,

@@ -10,7 +10,9 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::credential::{Claims, Rights, Secrets, Side};
 use kvfence_core::frame::encode_frame;
 use kvfence_core::keys::HashOrder;
-use kvfence_core::message::{Batch, Commit, CommitId, Purpose, Reply, Request, ReservationId, Response};
+use kvfence_core::message::{
+    Batch, Commit, CommitId, Purpose, Reply, Request, ReservationId, Response, StateOrigin,
+};
 use kvfence_core::placement::Placement;
 
 fn format_frame(message: &impl serde::Serialize) -> String {
@@ -80,7 +82,7 @@ fn values_match_the_golden_vectors() {
             format_frame(&Request::SetWriteStart {
                 reservation: ReservationId::MIN_WITH_WRITE_START,
                 age: wait,
-                ring_version: Some(Default::default()),
+                state: Some(StateOrigin { age: wait, ring_versions: vec![(wait, Default::default())] }),
             }),
         ),
         ("get link rate", format_frame(&Request::GetLinkRate)),

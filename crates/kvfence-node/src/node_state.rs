@@ -27,6 +27,7 @@ struct Registration {
     rebalancer: Option<Arc<Rebalancer>>,
     lease: Option<Lease>,
     ring: Arc<Ring>,
+    member_timeout: Duration,
 }
 
 /// A node's lease, ring, blocks, scheduler and metrics.
@@ -117,6 +118,12 @@ impl NodeState {
         find_end()
     }
 
+    /// Returns how long a member can serve a purge's blocks after it was recorded: a lease on a slow clock. It is below
+    /// the purge's own wait, so state from after a purge has returned is accepted.
+    pub(crate) fn get_purge_delay(&self) -> Duration {
+        self.registration.read().member_timeout * 23 / 24
+    }
+
     /// Returns the node's ring.
     pub fn get_ring(&self) -> Arc<Ring> {
         self.registration.read().ring.clone()
@@ -149,6 +156,7 @@ impl NodeState {
         let rebalancer = Rebalancer::new(store.clone(), last_purge, self.move_counters.clone());
         let mut registration = self.registration.write();
         (registration.store, registration.rebalancer) = (Some(store), Some(rebalancer));
+        registration.member_timeout = member_timeout;
         self.metrics.counters.epochs.inc();
     }
 

@@ -101,8 +101,8 @@ impl NodeSession {
                 self.puts.abort(node, reservation);
                 Ok(None)
             }
-            Request::SetWriteStart { reservation, age, ring_version } => {
-                self.puts.set_write_start(reservation, age, ring_version);
+            Request::SetWriteStart { reservation, age, state } => {
+                self.puts.set_write_start(node, reservation, age, state);
                 Ok(None)
             }
             Request::Cancel { request_id } => {

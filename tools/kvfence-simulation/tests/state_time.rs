@@ -75,6 +75,34 @@ fn only_state_from_before_a_purge_is_refused_after_restarts_and_long_times() {
 }
 
 #[test]
+fn state_from_while_a_node_could_serve_a_purged_block_is_refused() {
+    for mut writer in (0..3).map(Writer::start) {
+        let scope = PurgeScope { tenant: "acme".into(), model_version: None };
+        // The client has the purge's ring version by then, and a node without the store would still have its lease.
+        writer.cluster.apply_fault(Fault::Purge(writer.cluster.hosts[0], scope), 4 * SECOND);
+        let state_time = writer.read_clock();
+        for duration in [4 * SECOND, 25 * SETTLING_TIME] {
+            writer.cluster.world.run_for(duration);
+            assert_eq!(writer.store_prompt(state_time), 0);
+        }
+    }
+}
+
+#[test]
+fn earlier_state_is_accepted_soon_after_each_restart() {
+    for mut writer in (0..10).map(Writer::start) {
+        let state_time = writer.read_clock();
+        for host in writer.cluster.hosts.clone() {
+            writer.cluster.apply_fault(Fault::Leave(host), SECOND / 2);
+            writer.cluster.apply_fault(Fault::Restart(host), SECOND / 2);
+            writer.cluster.assert_convergence(SETTLING_TIME);
+            writer.cluster.world.run_for(2 * SECOND);
+            assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
+        }
+    }
+}
+
+#[test]
 fn state_from_before_a_purge_that_a_restore_lost_is_refused() {
     for mut writer in (0..3).map(Writer::start) {
         writer.cluster.world.inject_fault(Fault::SaveSnapshot);

@@ -71,13 +71,6 @@ pub struct CallRequest {
     pub allow_holes: bool,
 }
 
-impl CallRequest {
-    /// Returns the time from which a purge covers the call's blocks.
-    pub(super) fn get_state_time(&self) -> Timestamp {
-        self.keys.limit_to_state_time(self.started_at)
-    }
-}
-
 /// A node's answer to a ring request.
 #[derive(Clone, Debug)]
 pub struct RingOffer {

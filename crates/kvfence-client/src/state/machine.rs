@@ -26,7 +26,6 @@ use super::pool::ConnectionPool;
 use super::reports::PrefixReports;
 use super::request::Pending;
 use super::restore::{Restore, RestoreOptions};
-use super::ring_history::RingHistory;
 use super::router::Router;
 use super::store::find_upload_room;
 use crate::outcome::{Operation, Reason, Status};
@@ -50,7 +49,8 @@ pub struct State {
     random: SmallRng,
     is_closed: bool,
     discovery: Discovery,
-    ring_history: RingHistory,
+    /// The nodes that were asked to confirm the current ring for its history.
+    confirming_nodes: BTreeSet<NodeId>,
     pool: ConnectionPool,
     router: Router,
     reports: PrefixReports,
@@ -75,7 +75,7 @@ impl State {
             now,
             is_closed: false,
             discovery: Discovery::new(settings.seed_count, random.random(), now),
-            ring_history: RingHistory::default(),
+            confirming_nodes: BTreeSet::new(),
             pool: ConnectionPool::new(settings.clone(), random.random()),
             router: Router::new(&settings),
             reports: PrefixReports::default(),
@@ -176,7 +176,7 @@ impl State {
             if let Err((reason, _)) = answer {
                 state.notify(Notice::ConnectionFailed(reason));
             }
-            answer.iter().for_each(|offer| state.ring_history.record_offer(offer, now));
+            answer.iter().for_each(|offer| state.router.history.record_offer(offer, now));
             let answer = answer.map_err(|(reason, text)| (reason, Some(text)));
             state.discovery.handle_answer(attempt_id, answer, true, now);
         });
@@ -495,5 +495,19 @@ impl State {
             self.route_call(id, self.calls[&id].blocks().request().clone());
         }
         self.notify(Notice::RingChanged);
+        self.confirming_nodes.clear();
+        let (before, after) = view.members.split_at(self.random.random_range(0..view.members.len().max(1)));
+        _ = after.iter().chain(before).any(|&(node, _)| self.request_confirmation(node));
+    }
+
+    /// Asks the node for its ring if the ring's history needs that, and returns whether it did.
+    fn request_confirmation(&mut self, node: NodeId) -> bool {
+        let is_needed =
+            self.router.history.needs_confirmation(&self.router.view().ring, &self.pool.get_epoch(node));
+        let Some(connection) = is_needed.then(|| self.find_usable_connection(node)).flatten() else {
+            return false;
+        };
+        self.pool.send_request(connection, Request::GetRing, Pending::Ring { attempt_id: 0 }, self.now);
+        true
     }
 }

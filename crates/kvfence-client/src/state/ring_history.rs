@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvfence_core::ring::{Epoch, Ring, RingVersion};
 use kvfence_core::time::Timestamp;
@@ -15,6 +16,8 @@ use kvfence_core::time::Timestamp;
 use super::action::RingOffer;
 
 const MAX_VERSION_COUNT: usize = 4096;
+/// A node needs a version that is about a member timeout older than the state.
+const MAX_LISTED_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct RingHistory {
@@ -44,9 +47,28 @@ impl RingHistory {
         self.last_ring = ring.clone();
     }
 
-    /// Returns a version that existed at `time`, if the store's history is unbroken from there to `epoch`.
-    pub(super) fn find_version(&self, time: Timestamp, epoch: Epoch) -> Option<RingVersion> {
-        let index = self.versions.partition_point(|entry| entry.0 <= time).checked_sub(1)?;
-        self.last_ring.contains_epoch(&epoch).then(|| self.versions[index].1)
+    /// Whether the store's history is known to be unbroken from the first version to `epoch`.
+    pub(super) fn contains_epoch(&self, epoch: &Epoch) -> bool {
+        self.last_ring.contains_epoch(epoch)
+    }
+
+    /// Whether the member with `epoch` should be asked for its ring, which would bring the history up to `ring`.
+    pub(super) fn needs_confirmation(&self, ring: &Ring, epoch: &Epoch) -> bool {
+        self.last_ring.version.revision < ring.version.revision && self.contains_epoch(epoch)
+    }
+
+    /// Returns the last versions that existed at `time`, each with its age then.
+    pub(super) fn list_versions(&self, time: Timestamp) -> Vec<(Duration, RingVersion)> {
+        let known = self.versions.range(..self.versions.partition_point(|entry| entry.0 <= time));
+        let mut versions: Vec<_> = known
+            .rev()
+            .take(MAX_LISTED_COUNT)
+            .map(|&(arrived_at, version)| (time.duration_since(arrived_at), version))
+            .collect();
+        // This one precedes every purge, and so passes where there has been none.
+        versions.extend(
+            versions.first().map(|&(_, version)| (Duration::MAX, RingVersion { revision: 0, ..version })),
+        );
+        versions
     }
 }

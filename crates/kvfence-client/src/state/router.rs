@@ -19,6 +19,7 @@ use super::balance::{CacheWeight, MeanDemand};
 use super::baseline::Baseline;
 use super::breaker::{BreakerAction, Cause, CircuitBreaker, Verdict};
 use super::overload::OverloadDetector;
+use super::ring_history::RingHistory;
 use crate::outcome::Reason;
 
 /// A member is settled this long after it joined or its breaker closed. Its blocks reach it within that time.
@@ -107,6 +108,7 @@ pub(super) struct Router {
     seconds_per_byte: Baseline,
     demand: MeanDemand,
     pub(super) overload: OverloadDetector,
+    pub(super) history: RingHistory,
 }
 
 impl Router {
@@ -121,6 +123,7 @@ impl Router {
             round_trip_seconds: Baseline::default(),
             seconds_per_byte: Baseline::default(),
             demand: MeanDemand::default(),
+            history: RingHistory::default(),
             overload: OverloadDetector::new(settings.stall_timeout),
         }
     }

@@ -11,8 +11,7 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::membership::subtract_drift_margin;
-use kvfence_core::message::{Request, ReservationId, ReserveOutcome};
-use kvfence_core::ring::RingVersion;
+use kvfence_core::message::{Request, ReservationId, ReserveOutcome, StateOrigin};
 use kvfence_core::time::Timestamp;
 
 use super::action::{ConnectionId, NodeId};
@@ -54,8 +53,6 @@ pub(super) struct Reserved {
     pub(super) accepted_count: usize,
     pub(super) outcomes: Vec<ReserveOutcome>,
     pub(super) time_since_purge: Option<Duration>,
-    /// The ring version at the state time, if the node can compare its purges with it.
-    pub(super) state_version: Option<RingVersion>,
 }
 
 /// Where the rest of a run goes.
@@ -205,21 +202,34 @@ impl Store {
         &mut self,
         connection: ConnectionId,
         Reserve { call, indexes, context_count, charge }: Reserve,
-        Reserved { evidence, accepted_count, outcomes, time_since_purge, state_version }: Reserved,
+        Reserved { evidence, accepted_count, outcomes, time_since_purge }: Reserved,
         context: &mut Context,
     ) {
         let (blocks, answered_count) = (&mut self.blocks, outcomes.len());
-        let request = blocks.request();
-        let [age, state_age] =
-            [request.started_at, request.get_state_time()].map(|time| context.now.duration_since(time));
+        let (request, now, history) = (blocks.request(), context.now, &context.router.history);
+        let age = now.duration_since(request.started_at);
+        let mut state = request.keys.state_time().map(|time| StateOrigin {
+            age: now.duration_since(time),
+            ring_versions: history.list_versions(time),
+        });
         // The node's clock may run faster than this one.
         let may_precede_purge = |age| time_since_purge.is_some_and(|time| age >= subtract_drift_margin(time));
-        // The node decides about earlier state by the ring version.
-        let ring_version = state_version.filter(|_| may_precede_purge(state_age) && !may_precede_purge(age));
+        let mut refusal = may_precede_purge(age).then_some(Reason::ReservationExpired);
+        // A node that cannot judge earlier state gets none that may date from a lease after a purge.
+        let old_node_refusal = state
+            .as_ref()
+            .filter(|state| may_precede_purge(state.age + evidence.grant.remaining))
+            .map(|_| Reason::ReservationExpired);
+        if let Some(state) = state.as_mut().filter(|_| !history.contains_epoch(&evidence.expected_epoch)) {
+            // Unlike a refusal, this ends once an earlier member has confirmed the node's join.
+            let is_pending = !state.ring_versions.is_empty() && old_node_refusal.is_some();
+            refusal = refusal.or(is_pending.then_some(Reason::EpochMismatch));
+            state.ring_versions.clear();
+        }
         for (&index, outcome) in indexes.iter().zip(outcomes) {
             let is_old_node = matches!(outcome, ReserveOutcome::Granted(id) if id.0 < ReservationId::MIN_WITH_WRITE_START.0);
-            if may_precede_purge(state_age) && (ring_version.is_none() || is_old_node) {
-                blocks.settle(index, Reason::ReservationExpired);
+            if let Some(reason) = refusal.or(old_node_refusal.filter(|_| is_old_node)) {
+                blocks.settle(index, reason);
             }
             let reason = match outcome {
                 _ if blocks.get_step(index) != Step::Asked => {
@@ -227,10 +237,10 @@ impl Store {
                     continue;
                 }
                 ReserveOutcome::Granted(reservation) => {
-                    if !is_old_node && (age >= MIN_REPORTED_AGE || ring_version.is_some()) {
+                    if !is_old_node && (age >= MIN_REPORTED_AGE || state.is_some()) {
                         context.pool.send_message(
                             connection,
-                            Request::SetWriteStart { reservation, age, ring_version },
+                            Request::SetWriteStart { reservation, age, state: state.clone() },
                         );
                     }
                     blocks.set_step(index, Step::Uploading);

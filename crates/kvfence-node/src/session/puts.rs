@@ -5,8 +5,9 @@ use std::task::Waker;
 use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
-use kvfence_core::message::{Batch, CommitOutcome, Refusal, Rejection, Reply, ReservationId, ReserveOutcome};
-use kvfence_core::ring::RingVersion;
+use kvfence_core::message::{
+    Batch, CommitOutcome, Refusal, Rejection, Reply, ReservationId, ReserveOutcome, StateOrigin,
+};
 use kvfence_core::time::Timestamp;
 
 use crate::age_inquiries::LogPosition;
@@ -93,14 +94,13 @@ impl OpenPuts {
     /// Carries out a `Request::SetWriteStart`.
     pub(super) fn set_write_start(
         &mut self,
+        node: &NodeState,
         id: ReservationId,
         age: Duration,
-        ring_version: Option<RingVersion>,
+        state: Option<StateOrigin>,
     ) {
         self.reservations.raise_age(id, age);
-        if let Some((reservation, version)) = self.reservations.get(id).zip(ring_version)
-            && reservation.may_be_purged_after(version)
-        {
+        if state.is_some_and(|state| self.reservations.may_be_purged(id, &state, node.get_purge_delay())) {
             self.reservations.remove(id);
         }
     }

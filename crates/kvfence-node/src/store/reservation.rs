@@ -7,7 +7,8 @@ use kvfence_core::block_metadata::BlockMetadata;
 use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::eviction::{BlockId, PutContext, UseHistory, UseKind};
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::{CommitId, CommitOutcome, Refusal};
+use kvfence_core::membership::subtract_drift_margin;
+use kvfence_core::message::{CommitId, CommitOutcome, Refusal, StateOrigin};
 use kvfence_core::popularity::Popularity;
 use kvfence_core::ring::{Epoch, RingVersion};
 use kvfence_core::time::Timestamp;
@@ -156,12 +157,19 @@ impl Reservation {
         self.age_origin = self.age_origin.min(AgeOrigin::new(age, time));
     }
 
-    /// Whether a purge of the block's namespace may be later than `version`. Later purges refuse the commit.
-    pub fn may_be_purged_after(&self, version: RingVersion) -> bool {
+    /// Whether a purge of the block's namespace may cover `state`. Other nodes can serve its blocks for `purge_delay`
+    /// after it was recorded. A purge after `granted_at` refuses the commit by itself.
+    pub fn may_be_purged(&self, state: &StateOrigin, purge_delay: Duration, granted_at: Timestamp) -> bool {
         self.slot.lock().as_ref().is_none_or(|OpenPut { claim, .. }| {
-            let last_purge = claim.store.context.get_last_purge(&claim.partition.namespace);
-            version.generation != self.epoch.generation
-                || last_purge.is_some_and(|purge| purge.revision > version.revision)
+            claim.store.context.get_last_purge(&claim.partition.namespace).is_some_and(|purge| {
+                let includes_purge = |&(age, version): &(Duration, RingVersion)| {
+                    age >= purge_delay
+                        && version.generation == self.epoch.generation
+                        && version.revision >= purge.revision
+                };
+                state.age >= subtract_drift_margin(granted_at.duration_since(purge.time + purge_delay))
+                    && !state.ring_versions.iter().any(includes_purge)
+            })
         })
     }
 

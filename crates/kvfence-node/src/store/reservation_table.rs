@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kvfence_core::message::ReservationId;
+use kvfence_core::message::{ReservationId, StateOrigin};
 use kvfence_core::time::Timestamp;
 
 use super::reservation::Reservation;
@@ -81,6 +81,14 @@ impl ReservationTable {
         if let Some((reservation, granted_at)) = self.reservations.get_mut(&id.0) {
             reservation.raise_age(age, *granted_at);
         }
+    }
+
+    /// See [`Reservation::may_be_purged`].
+    pub fn may_be_purged(&self, id: ReservationId, state: &StateOrigin, purge_delay: Duration) -> bool {
+        let entry = self.reservations.get(&id.0);
+        entry.is_some_and(|(reservation, granted_at)| {
+            reservation.may_be_purged(state, purge_delay, *granted_at)
+        })
     }
 
     /// Returns an open reservation.

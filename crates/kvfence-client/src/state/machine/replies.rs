@@ -41,6 +41,9 @@ impl State {
             } else if matches!(response.reply, Reply::Pong { .. }) {
                 state.router.record_join(node, now);
             }
+            if response.ring_version == state.get_ring().version && state.confirming_nodes.insert(node) {
+                state.request_confirmation(node);
+            }
         });
     }
 
@@ -189,10 +192,7 @@ impl State {
                 self.pool.record_round_trip(connection, sent_at, self.now);
                 let (evidence, accepted_count) =
                     (self.create_evidence(origin, grant), accepted_count as usize);
-                let state_time = self.calls[&reserve.call].blocks().request().get_state_time();
-                let state_version = self.ring_history.find_version(state_time, grant.epoch);
-                let reserved =
-                    Reserved { evidence, accepted_count, outcomes, time_since_purge, state_version };
+                let reserved = Reserved { evidence, accepted_count, outcomes, time_since_purge };
                 self.update_call(reserve.call, |call, context| {
                     if let Call::Store(store) = call {
                         store.handle_reserved(connection, reserve, reserved, context);
@@ -223,7 +223,7 @@ impl State {
                     Reply::Ring { ring, grant } => Ok(RingOffer::new(ring, grant, sent_at, self.now)),
                     _ => Err((Reason::NodeError, None)),
                 };
-                offer.iter().for_each(|offer| self.ring_history.record_offer(offer, self.now));
+                offer.iter().for_each(|offer| self.router.history.record_offer(offer, self.now));
                 self.discovery.handle_answer(attempt_id, offer, false, self.now);
             }
             (pending, Reply::Rejected(rejection)) => self.apply_rejection(origin.node, &pending, &rejection),
