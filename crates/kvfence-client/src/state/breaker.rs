@@ -147,7 +147,8 @@ impl CircuitBreaker {
 
     /// Opens the breaker at once.
     pub(super) fn handle_no_lease(&mut self, now: Timestamp) {
-        self.open(Cause::Degraded(Verdict::NoLease), now);
+        // A lease proves the recovery, so this neither has a hold time nor raises the next one.
+        (self.cause, self.contradictions) = (Some(Cause::Degraded(Verdict::NoLease)), None);
         // The reply with the rate does not show a lease.
         self.asks_for_rate = false;
         if self.ping == Ping::Unneeded {
@@ -182,6 +183,10 @@ impl CircuitBreaker {
         if verdict == Verdict::NoLease {
             (self.ping, self.timeout_count) = (Ping::Unneeded, 0);
             return self.handle_no_lease(now);
+        }
+        if self.cause == Some(Cause::Degraded(Verdict::NoLease)) && may_close {
+            (self.cause, self.closed_at, self.hold_time) =
+                (None, Some(now), self.hold_time.max(MIN_HOLD_TIME / 4));
         }
         let has_passed = verdict == Verdict::Passed;
         let (since, count) = self.contradictions.map_or((now, 1), |(since, count)| (since, count + 1));

@@ -158,7 +158,10 @@ impl Restore {
         if self.blocks.get_step(index) == Step::Scanning {
             let run_index = self.blocks.find_run(index);
             self.searches[run_index].scan.record_answer(&mut self.blocks, run_index, Err(reason));
-        } else if !may_retry || !self.blocks.has_retry_left(index) {
+        } else if !may_retry
+            || !self.blocks.has_retry_left(index)
+            || reason == Reason::NoLease && self.searches[self.blocks.find_run(index)].is_fallback
+        {
             self.fail_block(index, reason);
         } else if self.blocks.retry(index, reason) {
             self.restart_search(index);

@@ -78,7 +78,7 @@ impl Node {
 pub(super) struct Route {
     /// The member that takes new blocks, and then the fallback members. Empty if none can be reached.
     pub(super) candidates: Vec<usize>,
-    /// The owner, and why it is not among the candidates.
+    /// The owner, and why it does not take new blocks. It is a candidate only if it lacks a lease.
     pub(super) skipped_owner: Option<(usize, Reason)>,
 }
 
@@ -234,6 +234,9 @@ impl Router {
             skipped_owner = self.find_failure(view.members[index].0).map(|reason| (index, reason));
         }
         skipped_owner.take_if(|(index, _)| candidates.contains(index));
+        // It rejects a request at once, and has its blocks as soon as it has a lease again.
+        candidates
+            .extend(skipped_owner.filter(|&(_, reason)| reason == Reason::NoLease).map(|(index, _)| index));
         Route { candidates, skipped_owner }
     }
 

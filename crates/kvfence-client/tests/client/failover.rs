@@ -188,3 +188,20 @@ fn node_without_a_lease_has_a_substitute_until_a_ping_shows_a_lease() {
     has_lease.store(true, Ordering::SeqCst);
     wait_until(|| count_blocks_of(&restore_blocks(&client, 1), &owner) == 1);
 }
+
+#[test]
+fn owner_that_has_its_lease_again_serves_before_its_breaker_closes() {
+    let has_lease = Arc::new(AtomicBool::new(false));
+    let owner_has_lease = has_lease.clone();
+    let owner = MockNode::start(move |request| match request {
+        Request::Ping { .. } => vec![Reply::Pong { grant: None }],
+        _ if owner_has_lease.load(Ordering::SeqCst) => serve_hits(request),
+        Request::Get { .. } | Request::Probe { .. } => vec![Reply::Rejected(Rejection::NoLease)],
+        _ => Vec::new(),
+    });
+    let substitute = MockNode::start(serve_misses);
+    let client = connect_to_ring(&[(&substitute, 1), (&owner, u32::MAX)]);
+    assert_eq!(restore_blocks(&client, 1).blocks[0].reason, Reason::NoLease);
+    has_lease.store(true, Ordering::SeqCst);
+    assert_eq!(restore_blocks(&client, 1).prefix_blocks, 1);
+}
