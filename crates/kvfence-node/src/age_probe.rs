@@ -29,7 +29,8 @@ pub(crate) async fn probe_ages(
         epoch: peer.epoch,
         namespace: namespace.clone(),
         keys: keys.to_vec(),
-        context_count: 0,
+        // A fenced peer also answers a probe that has only context.
+        context_count: keys.len() as u32,
         timeout: ROUND_TIMEOUT,
     };
     let (request, sent_at) = (Request::Probe { batch, purpose: Purpose::Recheck }, read_clock());

@@ -163,7 +163,13 @@ async fn serve_connection(stream: TcpStream, state: &State) -> Result<(), NetErr
             request => (state.script)(request),
         };
         state.requests.lock().unwrap().push(request);
-        for reply in replies {
+        let mut replies = replies.into_iter().peekable();
+        while let Some(reply) = replies.next() {
+            // In one write with the first block, because a client may withdraw a get that waits between them.
+            if matches!((&reply, replies.peek()), (Reply::Admitted { .. }, Some(Reply::Block { .. }))) {
+                sender.queue(request_id, &Response { ring_version, reply }, 0);
+                continue;
+            }
             let payload = match &reply {
                 Reply::Block { key, .. } => generate_block(key),
                 Reply::RingChanged => return Ok(()),

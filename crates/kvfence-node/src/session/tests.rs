@@ -195,3 +195,24 @@ fn a_timeout_counts_from_the_arrival_in_the_socket() {
         assert_eq!(thread.find_rejection(request, Duration::from_secs(1)), Some(Rejection::Expired));
     }
 }
+
+#[test]
+fn fenced_node_answers_only_a_probe_for_ages_and_grants_no_lease_time() {
+    let mut thread = VirtualThread::new();
+    thread.session.node.set_lease(None);
+    assert_eq!(
+        thread.find_rejection(create_probe(Purpose::Recheck), Duration::ZERO),
+        Some(Rejection::NoLease)
+    );
+    let message =
+        Request::Probe { batch: Batch { context_count: 1, ..create_batch() }, purpose: Purpose::Recheck };
+    let action = thread.session.handle_request(
+        Frame { request_id: 1, message, payload_bytes: 0 },
+        Duration::ZERO,
+        Timestamp::ZERO,
+    );
+    let Ok(Action::Respond(Response { reply: Reply::Probed { grant, .. }, .. })) = action else {
+        panic!("expected Probed")
+    };
+    assert_eq!(grant.remaining, Duration::ZERO);
+}
