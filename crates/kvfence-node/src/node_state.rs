@@ -118,6 +118,11 @@ impl NodeState {
         find_end()
     }
 
+    /// Call this before the first epoch.
+    pub fn set_member_timeout(&self, member_timeout: Duration) {
+        self.registration.write().member_timeout = member_timeout;
+    }
+
     /// Returns how long a member can serve a purge's blocks after it was recorded: a lease on a slow clock. It is below
     /// the purge's own wait, so state from after a purge has returned is accepted.
     pub(crate) fn get_purge_delay(&self) -> Duration {
@@ -156,7 +161,6 @@ impl NodeState {
         let rebalancer = Rebalancer::new(store.clone(), last_purge, self.move_counters.clone());
         let mut registration = self.registration.write();
         (registration.store, registration.rebalancer) = (Some(store), Some(rebalancer));
-        registration.member_timeout = member_timeout;
         self.metrics.counters.epochs.inc();
     }
 

@@ -84,6 +84,7 @@ pub async fn run_reloadable_node(
     let context = StoreContext::new(arena, policies, rand::random());
     let member_timeout = config.membership.member_timeout;
     let node = Node::new(config.name, context, security, thread_count, config.link_rate);
+    node.state.set_member_timeout(member_timeout);
     node.start_maintenance().context("cannot start the maintenance thread")?;
     let moves = run_moves(node.clone())?;
     let membership = Arc::new(Membership::start(

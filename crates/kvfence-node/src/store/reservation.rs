@@ -162,6 +162,8 @@ impl Reservation {
     pub fn may_be_purged(&self, state: &StateOrigin, purge_delay: Duration, granted_at: Timestamp) -> bool {
         self.slot.lock().as_ref().is_none_or(|OpenPut { claim, .. }| {
             claim.store.context.get_last_purge(&claim.partition.namespace).is_some_and(|purge| {
+                // An empty log stands only for lost purges that have returned.
+                let purge_delay = if purge.revision == 0 { Duration::ZERO } else { purge_delay };
                 let includes_purge = |&(age, version): &(Duration, RingVersion)| {
                     age >= purge_delay
                         && version.generation == self.epoch.generation

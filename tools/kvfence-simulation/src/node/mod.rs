@@ -298,6 +298,7 @@ impl Node {
                 context.checker.record_epoch_begin(self.host, epoch);
                 // Only a defect leaves a store here.
                 let previous = self.state.end_epoch();
+                self.state.set_member_timeout(context.settings.timing.member_timeout);
                 self.state.begin_epoch(epoch, last_purge, context.network.read_clock(self.host));
                 self.last_purge = last_purge;
                 previous.inspect(|previous| self.copy_blocks(previous, context));
