@@ -29,8 +29,8 @@ in `tests/cli/max_age.rs`.
 
 ## Cost and limits
 
-By calculation, each such block sends about 75 bytes to each other member, and takes 48 bytes of memory until the slowest has it. A reported age includes 2 s for its
-transit, so a duplicate can expire that much earlier. A node of the previous release closes one connection from each new node, and gets no reports.
+By calculation, each such block sends about 75 bytes to each other member, and takes 48 bytes of memory until the slowest has it. A reported age includes a margin for its
+transit, from 4 ms to twice the round trip, so a block can expire that much earlier. A node of the previous release closes one connection from each new node, and gets no reports.
 
 A new limit covers duplicates once the reports have arrived, and not if the first copy was evicted before. By reading, a duplicate that is in transit between two nodes
 at that moment keeps its age if the first copy has expired by the end of that pull.

@@ -49,7 +49,7 @@ Three races needed their own rule:
 - The asking node has not yet read the ring with the holder. A new peer is therefore asked about the keys of the last 30 s.
 - The block moves between the two answers. The sender therefore keeps its copy for 2 s after the move.
 
-A probe's remaining age has a twelfth subtracted, so a duplicate expires that much earlier than its original. [Moves and changed limits](bug-duplicate-age.md) have their own exchange of ages.
+A duplicate [expires with its original](bug-moves-inflate-ages.md). [Moves and changed limits](bug-duplicate-age.md) have their own exchange of ages.
 
 ## Order of expiry
 

@@ -43,6 +43,9 @@ pub(crate) async fn probe_ages(
         if let Some(remaining_age) = commit.and_then(|commit| commit.remaining_age)
             && let Some(store) = node.state.get_store()
         {
+            // This undoes the twelfth that the answer lacks for a client's clock. The expiry has its own drift margin,
+            // and a second one would add up whenever two copies of a block exchange their ages.
+            let remaining_age = remaining_age.saturating_add(remaining_age / 11);
             store.limit_remaining_age(namespace, key, remaining_age, sent_at);
         }
     }

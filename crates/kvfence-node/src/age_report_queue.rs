@@ -12,7 +12,7 @@ const MAX_QUEUED_BATCH_COUNT: usize = 1024;
 
 /// The reports of one pull, or of one change of the policies.
 pub(crate) struct ReportBatch {
-    /// The member that sent the ages. A probe's drift margin would shorten the life of each moved block.
+    /// The member that sent the ages, and so needs no report.
     pub(crate) source: Option<Epoch>,
     pub(crate) reports: Vec<AgeReport>,
 }

@@ -26,13 +26,21 @@ use crate::node::Node;
 use crate::rebalance::is_unknown_request;
 use crate::store::AgeReport;
 
+/// Copies that moves leave behind pass their ages on, so each margin adds up over several moves.
+const MIN_TRANSIT_MARGIN: Duration = Duration::from_millis(4);
 /// The connection to a peer is closed after this time without a report.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Sends `peer` all reports that are queued after this call, until the future is dropped.
 pub(crate) fn report_ages(node: Arc<Node>, peer: Member) -> impl Future<Output = Infallible> {
     let mut batches = node.age_reports.subscribe();
-    let mut reporter = Reporter { node, peer, connection: None, is_earlier_release: false };
+    let mut reporter = Reporter {
+        node,
+        peer,
+        connection: None,
+        is_earlier_release: false,
+        transit_margin: MIN_TRANSIT_MARGIN,
+    };
     async move {
         loop {
             match timeout(IDLE_TIMEOUT, batches.recv()).await {
@@ -54,10 +62,13 @@ struct Reporter {
     connection: Option<Connection>,
     /// Whether the peer closes the connection on a report. It still answers probes.
     is_earlier_release: bool,
+    /// Added to each reported age. It doubles until it covers a report's round trip.
+    transit_margin: Duration,
 }
 
 impl Reporter {
     async fn send_batch(&mut self, batch: &ReportBatch) {
+        self.transit_margin = MIN_TRANSIT_MARGIN;
         for AgeReport { namespace, blocks, measured_at } in &batch.reports {
             for blocks in blocks.chunks(MAX_REQUEST_BLOCKS) {
                 while let Err(error) =
@@ -83,15 +94,17 @@ impl Reporter {
             Some(connection) => connection,
             None => self.node.get_membership()?.connect_peer(&self.peer.address).await?,
         };
-        if !self.is_earlier_release {
-            // The peer counts from the arrival. A report that takes longer than `ROUND_TIMEOUT` is repeated.
-            let added_age = read_clock().duration_since(measured_at) + ROUND_TIMEOUT;
+        while !self.is_earlier_release {
+            // The peer counts from the arrival, so a report that took longer than its margin was too young.
+            let sent_at = read_clock();
+            let added_age = sent_at.duration_since(measured_at) + self.transit_margin;
             let blocks = blocks.iter().map(|&(key, age)| (key, age.saturating_add(added_age))).collect();
-            self.send_report(
-                &mut connection,
-                MoveRequest::ReportAges { namespace: namespace.clone(), blocks },
-            )
-            .await?;
+            let report = MoveRequest::ReportAges { namespace: namespace.clone(), blocks };
+            self.send_report(&mut connection, report).await?;
+            if read_clock().duration_since(sent_at) <= self.transit_margin {
+                break;
+            }
+            self.transit_margin *= 2;
         }
         let keys = blocks.iter().map(|&(key, _)| key).collect::<Vec<_>>();
         probe_ages(&self.node, &self.peer, &mut connection, namespace, &keys).await?;

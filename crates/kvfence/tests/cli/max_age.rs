@@ -138,6 +138,13 @@ impl NodeConnection {
         commits[0]
     }
 
+    /// Whether this node's copy of `key` has less time left than that of `other` had just before.
+    fn is_as_old_as(&mut self, other: &mut Self, key: BlockKey) -> bool {
+        let (other_batch, batch) = (other.create_batch(key), self.create_batch(key));
+        let other_remaining_age = other.fetch_commit(other_batch).unwrap().remaining_age.unwrap();
+        self.fetch_commit(batch).unwrap().remaining_age.unwrap() < other_remaining_age
+    }
+
     fn has_block(&mut self, key: BlockKey) -> bool {
         let batch = self.create_batch(key);
         self.fetch_commit(batch).is_some()
@@ -150,19 +157,20 @@ fn a_duplicate_put_on_another_node_inherits_the_age_also_from_a_node_that_was_pa
     let [key, late_key, new_key] = [1, 2, 3].map(|value| BlockKey([value; 32]));
     let mut first = NodeConnection::open(&cluster.nodes[0].address);
     [key, late_key].into_iter().for_each(|key| first.put_block(key));
-    let expiry_time = first.fetch_expiry_time(key);
+    std::thread::sleep(Duration::from_secs(1));
 
     let index = cluster.add_node().unwrap();
     let mut joined = NodeConnection::open(&cluster.nodes[index].address);
     joined.put_block(key);
-    assert!(joined.fetch_expiry_time(key) < expiry_time);
+    assert!(joined.is_as_old_as(&mut first, key));
+    let expiry_time = first.fetch_expiry_time(key);
     joined.put_block(new_key);
     assert!(joined.fetch_expiry_time(new_key) > expiry_time - Duration::from_secs(1));
 
     cluster.pause_node(0).unwrap();
     joined.put_block(late_key);
     cluster.resume_node(0).unwrap();
-    wait_until("the late answer applies", || joined.fetch_expiry_time(late_key) < expiry_time);
+    wait_until("the late answer applies", || joined.is_as_old_as(&mut first, late_key));
 }
 
 fn add_node_with_flags(cluster: &mut LocalCluster, flags: &str) -> NodeConnection {
@@ -210,7 +218,6 @@ fn a_duplicate_that_moves_before_a_paused_node_answers_inherits_the_age() {
         [(); 3].map(|()| add_node_with_flags(&mut cluster, "--tenant-max-age acme=1h"));
     let ([parent], [key]) = (first.list_owned_keys(), receiver.list_owned_keys());
     first.put_block_after(Some(parent), key);
-    let expiry_time = first.fetch_expiry_time(key);
     std::thread::sleep(Duration::from_secs(1));
 
     cluster.pause_node(0).unwrap();
@@ -218,5 +225,31 @@ fn a_duplicate_that_moves_before_a_paused_node_answers_inherits_the_age() {
     cluster.nodes[1].process.request_termination().unwrap();
     wait_until("the duplicate has moved", || receiver.has_block(key));
     cluster.resume_node(0).unwrap();
-    wait_until("the late answer applies", || receiver.fetch_expiry_time(key) < expiry_time);
+    wait_until("the late answer applies", || receiver.is_as_old_as(&mut first, key));
+}
+
+#[test]
+fn an_exchange_of_ages_does_not_make_the_oldest_copy_older() {
+    let (mut cluster, directory) = (start_cluster(0), tempfile::tempdir().unwrap());
+    let path = write_file(directory.path(), "node.toml", "# No limit.\n");
+    let [mut first, mut second] =
+        [(); 2].map(|()| add_node_with_flags(&mut cluster, &format!("--config {path}")));
+    let ([parent, single_key], [key]) = (first.list_owned_keys(), second.list_owned_keys());
+    let started_at = Instant::now();
+    first.put_block(single_key);
+    first.put_block_after(Some(parent), key);
+    second.put_block(key);
+    // Exchanges that a busy machine delays make a copy older by their round trips.
+    let tolerance = started_at.elapsed() + Duration::from_millis(1500);
+    let new_path = write_file(directory.path(), "new.toml", "default_tenant_max_age = '1h'\n");
+    std::fs::rename(new_path, path).unwrap();
+    for connection in [&mut first, &mut second] {
+        wait_until("the node has its limit", || {
+            let batch = connection.create_batch(key);
+            connection.fetch_commit(batch).unwrap().remaining_age.is_some()
+        });
+    }
+    std::thread::sleep(Duration::from_secs(1));
+    let expected_time = first.fetch_expiry_time(single_key);
+    assert!([first, second].iter_mut().all(|node| node.fetch_expiry_time(key) + tolerance > expected_time));
 }
