@@ -143,6 +143,13 @@ impl Rebalancer {
         self.queue_recent_commits(now);
     }
 
+    /// Records an address check for `incarnation`, which shows that this node is reachable if that is its own.
+    pub fn record_address_check(&self, incarnation: u64) {
+        if incarnation == self.epoch().incarnation {
+            self.incoming.lock().record_contact();
+        }
+    }
+
     /// Handles `MoveRequest::Announce`.
     pub fn handle_announcement(&self, sender: Epoch, block_count: u64) {
         self.incoming.lock().handle_announcement(sender, block_count);

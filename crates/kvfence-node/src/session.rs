@@ -23,6 +23,7 @@ use std::time::Duration;
 pub use action::{Action, NodeCall, OutgoingFrame, Payload, ProtocolViolation};
 use authorization::{authorize_batch, authorize_namespace, authorize_purge, check_ping};
 use kvfence_core::credential::{Claims, Rights};
+use kvfence_core::membership::PeerRequest;
 use kvfence_core::message::{Batch, Purpose, Rejection, Reply, Request, ReservationId, Response};
 use kvfence_core::time::Timestamp;
 use kvfence_net::Frame;
@@ -172,6 +173,9 @@ impl NodeSession {
             }
             Request::GetStatus => return Ok(Action::Call(NodeCall::CollectStatus)),
             Request::Peer(request) if self.claims.rights >= Rights::Member => {
+                if let PeerRequest::CheckAddress { incarnation } = request {
+                    node.get_rebalancer().inspect(|rebalancer| rebalancer.record_address_check(incarnation));
+                }
                 return Ok(Action::Call(NodeCall::Peer(request)));
             }
             Request::Peer(_) => Err(Rejection::Denied),

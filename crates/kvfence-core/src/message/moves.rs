@@ -62,3 +62,8 @@ pub struct Receipt {
     /// For each block, whether the receiver has a commit of its key.
     pub is_held: Vec<bool>,
 }
+
+impl Receipt {
+    /// Stands for a missing receipt if some member has reached the receiver at its address. No offer has its id.
+    pub const REACHED: Self = Self { offer_id: u64::MAX, is_held: Vec::new() };
+}

@@ -77,7 +77,7 @@ pub(super) struct Incoming {
     /// `None` before the first ring.
     fill_deadline: Option<Timestamp>,
     is_draining: bool,
-    /// Whether an announcement has arrived, which shows that the node's advertised address is reachable.
+    /// Whether an announcement or an address check has arrived, which shows that the node's advertised address is reachable.
     is_reached: bool,
 }
 
@@ -102,9 +102,14 @@ impl Incoming {
         self.sources.retain(|source| !self.is_draining && ring.contains_epoch(&source.member.epoch));
     }
 
+    /// Records that a member has connected to this node's advertised address.
+    pub(super) fn record_contact(&mut self) {
+        self.is_reached = true;
+    }
+
     /// An announcement from outside the ring is ignored. Its sender repeats it.
     pub(super) fn handle_announcement(&mut self, sender: Epoch, block_count: u64) {
-        self.is_reached = true;
+        self.record_contact();
         if block_count > 0 {
             self.extend_sample();
         }
@@ -138,7 +143,7 @@ impl Incoming {
             self.sources.iter_mut().filter(|source| !source.is_running && now >= source.next_pull_at);
         let pulls = due_sources.take(MAX_RUNNING_PULLS - self.running_count).map(|source| {
             (source.is_running, source.is_announced) = (true, false);
-            (source.member.clone(), source.receipt.take())
+            (source.member.clone(), source.receipt.take().or(self.is_reached.then_some(Receipt::REACHED)))
         });
         let pulls: Vec<_> = pulls.collect();
         self.running_count += pulls.len();

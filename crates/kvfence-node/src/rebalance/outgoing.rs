@@ -5,7 +5,7 @@
 //! Such a block is copied, and the local copy is left to eviction, because that client may still read it here.
 //! If its owner drains or is lost, it is copied to the next one.
 //!
-//! Blocks are offered only to a member that this node has reached at its address, so an unreachable joiner is not ready.
+//! Blocks are offered only to a member that some node has reached at its address, so an unreachable joiner is not ready.
 //! A copy is removed only while the member that confirmed it is its owner, and never if this node has meanwhile
 //! confirmed it to another member.
 
@@ -54,7 +54,8 @@ struct Destination {
     next_announcement_at: Timestamp,
     /// Whether the member runs a release without moves.
     is_unsupported: bool,
-    /// Whether the member has answered an announcement. Its pulls do not show that readers can connect to it.
+    /// Whether the member has answered an announcement, or says that another member has reached it. Its pulls alone
+    /// do not show that readers can connect to it.
     is_reachable: bool,
     /// Whether the member waits for an announcement before its first offer, even if that will be empty.
     is_announcement_requested: bool,
@@ -270,6 +271,7 @@ impl Outgoing {
         now: Timestamp,
     ) -> Option<Offer> {
         let index = self.find_index(receiver)?;
+        self.destinations[index].is_reachable |= receipt == Some(Receipt::REACHED);
         if let Some(receipt) = receipt.filter(|receipt| receipt.offer_id == self.destinations[index].offer_id)
         {
             self.apply_receipt(store, index, &receipt, now);

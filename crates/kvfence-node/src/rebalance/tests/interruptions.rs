@@ -10,6 +10,7 @@ use super::safety::{RECEIVER, SENDER, start_pull};
 use crate::rebalance::incoming::FILL_TIMEOUT;
 use crate::rebalance::outgoing::{GRACE_PERIOD, SUBSTITUTE_IDLE_TIME};
 use crate::rebalance::{Drain, DrainEnd, Exchange, Progress};
+use crate::store::AgeReport;
 use crate::test_support::{create_key, create_purge_scope};
 
 #[test]
@@ -172,4 +173,33 @@ fn purge_counts_each_moved_block_once() {
             cluster.nodes.iter().map(|node| node.rebalancer.apply_purge(position, &scope, cluster.now));
         assert_eq!(counts.sum::<usize>(), BLOCK_COUNT);
     }
+}
+
+#[test]
+fn joiner_that_only_an_address_check_has_reached_gets_all_its_blocks() {
+    let mut cluster = Cluster::with_blocks(2);
+    let joiner = cluster.add_node();
+    cluster.nodes[joiner].is_unreachable = true;
+    let incarnation = cluster.get_epoch(joiner).incarnation;
+    for (checked_incarnation, is_filled) in [(incarnation + 1, false), (incarnation, true)] {
+        cluster.nodes[joiner].rebalancer.record_address_check(checked_incarnation);
+        cluster.run_for(2 * SECOND);
+        assert_eq!(cluster.get_progress(joiner).is_filling, !is_filled);
+        assert_eq!(cluster.count_owned_blocks() == BLOCK_COUNT, is_filled);
+    }
+}
+
+/// A known issue: the offer has the earlier age, and the receiver has no reservation yet.
+#[test]
+#[should_panic(expected = "the moved block keeps its age")]
+fn age_report_between_an_offer_and_its_get_covers_the_moved_block() {
+    let (cluster, mut pull) = start_pull();
+    cluster.run_request(RECEIVER, &mut pull);
+    let (namespace, age) = (cluster.namespace.clone(), 1000 * SECOND);
+    let report = AgeReport { namespace, blocks: vec![(create_key(0), age)], measured_at: cluster.now };
+    cluster.nodes.iter().for_each(|node| node.store.raise_ages(&report));
+    cluster.run_exchange(RECEIVER, pull);
+    let store = &cluster.nodes[RECEIVER].store;
+    let (_, metadata) = store.export_block(store.list_blocks(|_| true)[0], cluster.now).unwrap();
+    assert_eq!(metadata.age, age, "the moved block keeps its age");
 }
