@@ -11,7 +11,7 @@ Found by three independent testers (models), in five scripts. Each case lost blo
 | The connection limit | Clients held all permits | Other nodes have 6 connections for each member above the limit |
 
 Without the store, the ring does not show that the whole cluster stops. A waiting node therefore asks the others for their status each second, and leaves once
-each is stopping or refuses the connection.
+each is stopping or refuses the connection. At first any error counted, and another tester (a model) lost 1,128 of 3,200 blocks through 1.5 s without a route.
 
 A node marks its `Hello` with request id 1. A new message would have made earlier releases close the connection, and the claims are absent without a secret.
 With a secret, the mark counts only with member rights. Promises and age inquiries use it too.

@@ -1,6 +1,7 @@
 //! Connects the [`Rebalancer`](crate::rebalance::Rebalancer) to the clock and to other nodes.
 
 use std::convert::Infallible;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use anyhow::{Context, bail};
 use kvfence_core::message::{Reply, Request, Response};
 use kvfence_membership::Membership;
 use kvfence_net::clock::read_clock;
-use kvfence_net::{Connection, WorkerPool, erase_scratch_buffer};
+use kvfence_net::{Connection, NetError, WorkerPool, erase_scratch_buffer};
 use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
@@ -47,17 +48,15 @@ pub(super) async fn drain_node(node: &Node, membership: &Membership, drain: Drai
     let initial_declined_count = declined_blocks.get();
     node.is_stopping.store(true, Ordering::Relaxed);
     membership.start_drain().await;
+    let mut pending_count = 0;
     let end = tokio::select! {
         biased;
-        end = wait_for_drain_end(&node.state, drain) => end,
+        end = wait_for_drain_end(&node.state, drain, &mut pending_count) => end,
         () = wait_until_no_receiver(node, membership, drain) => DrainEnd::NoReceiver,
     };
-    let progress = node.state.get_move_progress(read_clock());
     let declined_count = declined_blocks.get() - initial_declined_count;
     let block_count = node.state.get_store().map_or(0, |store| store.get_usage().block_count);
     let has_receiver = node.state.get_ring().members.iter().any(|member| member.weight > 0);
-    // No block is queued before the node has weight 0.
-    let pending_count = if progress.is_draining { progress.outgoing_count } else { block_count as u64 };
     match end {
         DrainEnd::Complete if !has_receiver && block_count > 0 => {
             tracing::info!(block_count, "the drain ended because all members stop; the blocks are lost")
@@ -77,9 +76,18 @@ pub(super) async fn drain_node(node: &Node, membership: &Membership, drain: Drai
     }
 }
 
-async fn wait_for_drain_end(state: &NodeState, drain: Drain) -> DrainEnd {
+/// Updates `pending_count`, the number of blocks that have not moved, for as long as the epoch lasts.
+async fn wait_for_drain_end(state: &NodeState, drain: Drain, pending_count: &mut u64) -> DrainEnd {
     loop {
-        match state.poll_drain_end(&drain, read_clock()) {
+        let end = state.poll_drain_end(&drain, read_clock());
+        let progress = state.get_move_progress(read_clock());
+        if progress.is_draining {
+            *pending_count = progress.outgoing_count;
+        } else if let Some(store) = state.get_store() {
+            // No block is queued before the node has weight 0.
+            *pending_count = store.get_usage().block_count as u64;
+        }
+        match end {
             Some(end) => return end,
             None => sleep(POLL_INTERVAL / 4).await,
         }
@@ -101,14 +109,21 @@ async fn wait_until_no_receiver(node: &Node, membership: &Membership, drain: Dra
 async fn has_running_peer(node: &Node, membership: &Membership) -> bool {
     let peers = node.peers.borrow().clone();
     for peer in peers {
-        match timeout(STATUS_TIMEOUT, fetch_status(membership, &peer.address)).await {
-            Ok(Ok(status)) if status.is_stopping => {}
-            Ok(Err(error)) => tracing::debug!(address = %peer.address, %error, "a status request failed"),
-            // A member that does not answer within `STATUS_TIMEOUT` may only be overloaded.
-            Ok(Ok(_)) | Err(_) => return true,
+        if !timeout(STATUS_TIMEOUT, fetch_status(membership, &peer.address)).await.is_ok_and(shows_stop) {
+            return true;
         }
     }
     false
+}
+
+/// Any error but a refused connection may be a passing fault of the network or of a running member.
+fn shows_stop(status: anyhow::Result<NodeStatus>) -> bool {
+    match status {
+        Ok(status) => status.is_stopping,
+        Err(error) => {
+            matches!(error.downcast_ref(), Some(NetError::Io(error)) if error.kind() == ErrorKind::ConnectionRefused)
+        }
+    }
 }
 
 async fn fetch_status(membership: &Membership, address: &str) -> anyhow::Result<NodeStatus> {
@@ -161,6 +176,12 @@ mod tests {
     use super::*;
     use crate::store::Policies;
     use crate::test_support::{EPOCH, MIB, create_context};
+
+    #[test]
+    fn only_a_refused_connection_shows_that_a_member_has_stopped() {
+        let kinds = [ErrorKind::ConnectionRefused, ErrorKind::NetworkUnreachable, ErrorKind::ConnectionReset];
+        assert_eq!(kinds.map(|kind| shows_stop(Err(NetError::Io(kind.into()).into()))), [true, false, false]);
+    }
 
     #[test]
     fn moves_run_while_the_runtime_cannot_start_a_thread() {
