@@ -8,4 +8,5 @@ Found by an independent tester (a model). Beside a drain, a purge of 1,600 block
 
 **Test.** `purge_counts_each_moved_block_once` in `rebalance/tests/interruptions.rs`.
 
-**Cost.** One entry in a B-tree for each such block. The blocks of an offer whose receipt is still to come, at most 128 for each pull, and a substitute's copies still count twice.
+**Cost.** One entry in a B-tree for each such block. The blocks of an offer whose receipt is still to come, at most 128 for each pull, still count twice.
+So do the copies that are left to eviction: those of a substitute, and those that remain after several joins at once.

@@ -203,3 +203,26 @@ fn age_report_between_an_offer_and_its_get_covers_the_moved_block() {
     let (_, metadata) = store.export_block(store.list_blocks(|_| true)[0], cluster.now).unwrap();
     assert_eq!(metadata.age, age, "the moved block keeps its age");
 }
+
+/// A known issue: only an announcement tells a member that another one has blocks for it.
+#[test]
+#[should_panic(expected = "the blocks have not moved")]
+fn drain_reaches_a_receiver_that_it_cannot_connect_to() {
+    let mut cluster = Cluster::with_blocks(2);
+    cluster.nodes[RECEIVER].is_unreachable = true;
+    cluster.start_drain(SENDER);
+    cluster.run_for(45 * SECOND);
+    assert_eq!(cluster.count_blocks(RECEIVER), BLOCK_COUNT, "the blocks have not moved");
+}
+
+/// A known issue: a copy that is left to eviction counts on its node too.
+#[test]
+#[should_panic(expected = "the purge counts copies")]
+fn purge_counts_a_substitutes_copy_once() {
+    let mut cluster = Cluster::new(2);
+    cluster.put_block(1 - cluster.find_owner(0), 0);
+    cluster.run_for(2 * SUBSTITUTE_IDLE_TIME);
+    let (position, scope) = (PurgePosition { sequence: 1, nonce: 1 }, create_purge_scope("acme"));
+    let counts = cluster.nodes.iter().map(|node| node.rebalancer.apply_purge(position, &scope, cluster.now));
+    assert_eq!(counts.sum::<usize>(), 1, "the purge counts copies");
+}
