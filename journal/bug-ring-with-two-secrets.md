@@ -7,6 +7,9 @@ Found by an independent tester (a model). Two clusters with the default name sha
 **Fix.** Each member stores fingerprints of its secrets, and follows a rotation with its next heartbeat. A node that shares none with any member stays
 out, in the phase `secret_mismatch`, and logs why. A conditional write of `founder` decides between nodes that start together.
 
+Another tester showed that the first version let one refused node lock the cluster out, after a partition, a restore or a wipe, and in an upgrade. A
+node that has seen a running member with another secret now neither removes members nor founds a ring, and a ring with a member of an earlier release refuses nobody.
+
 | Other option | Why not |
 |---|---|
 | A handshake with a member before the join | Says nothing if TLS, a firewall or the protocol version refuses it first, or if the ring is empty |
@@ -17,4 +20,4 @@ out, in the phase `secret_mismatch`, and logs why. A conditional write of `found
 
 **Cost.** One more key for each member. A reader of etcd can test guesses of the secret offline, as an observer of the network already can. Nodes of
 earlier releases have no fingerprint, so they neither refuse nor are refused. A restart with a new secret and no rotation must stop all old nodes
-first. After a wipe of etcd, the cluster whose node joins first gets the name.
+first. A node with another secret still gets the name if it *starts* while no member sends heartbeats.

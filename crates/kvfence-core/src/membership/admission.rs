@@ -26,6 +26,8 @@ pub(super) struct Admission {
     pub founder: Option<u64>,
     /// The members that have fingerprints, by name.
     pub members: BTreeMap<Arc<str>, MemberSecrets>,
+    /// Whether a member has none. It is of an earlier release, and may have any secret.
+    pub has_unknown_member: bool,
 }
 
 impl Admission {
@@ -38,6 +40,6 @@ impl Admission {
 
     /// Whether a node with the fingerprints `own` must stay out of the ring.
     pub fn refuses(&self, own: &[Fingerprint]) -> bool {
-        !self.members.is_empty() && self.find_match(own).is_none()
+        !self.members.is_empty() && !self.has_unknown_member && self.find_match(own).is_none()
     }
 }

@@ -99,6 +99,11 @@ impl Monitor {
         self.votes.values_mut().for_each(|vote| vote.is_final = true);
     }
 
+    /// Whether `member` has sent a heartbeat since the last read of `name`'s key.
+    pub fn has_new_heartbeat(&self, name: &str, member: &StoredMember) -> bool {
+        self.peers.get(name).is_some_and(|peer| peer.member.record.sequence != member.record.sequence)
+    }
+
     pub fn contains_member(&self, name: &str) -> bool {
         self.peers.contains_key(name)
     }

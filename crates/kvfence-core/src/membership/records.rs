@@ -169,8 +169,9 @@ impl Snapshot {
         let secrets = self.secrets.iter().filter(|(name, secrets)| {
             self.members.get(*name).is_some_and(|member| member.record.incarnation == secrets.incarnation)
         });
-        let members = secrets.map(|(name, secrets)| (name.clone(), secrets.clone())).collect();
-        Admission { founder: self.founder, members }
+        let members: BTreeMap<_, _> =
+            secrets.map(|(name, secrets)| (name.clone(), secrets.clone())).collect();
+        Admission { founder: self.founder, has_unknown_member: members.len() < self.members.len(), members }
     }
 
     /// Returns the ring. The snapshot must contain all members.

@@ -179,6 +179,9 @@ pub struct Machine {
     fingerprints: Vec<Fingerprint>,
     /// The fingerprints in the last join or heartbeat that the store acknowledged.
     stored_fingerprints: Vec<Fingerprint>,
+    /// Whether a running member has refused these fingerprints. The node then neither removes members nor founds a
+    /// ring, which would lock that cluster out after a partition or a wipe.
+    is_refusal_final: bool,
     registration: Option<Registration>,
     /// The incarnation of the last join attempt, which may have succeeded without an answer.
     join_incarnation: Option<u64>,
@@ -219,6 +222,7 @@ impl Machine {
             view: View::default(),
             fingerprints: Vec::new(),
             stored_fingerprints: Vec::new(),
+            is_refusal_final: false,
             registration: None,
             join_incarnation: None,
             must_extend_quarantine: false,
@@ -256,6 +260,7 @@ impl Machine {
     /// Replaces the fingerprints of the node's secrets. A machine that has never had any joins any ring, which suits a
     /// store that checks the secret itself.
     pub fn set_fingerprints(&mut self, fingerprints: Vec<Fingerprint>) {
+        self.is_refusal_final &= self.fingerprints == fingerprints;
         self.fingerprints = fingerprints;
     }
 
@@ -357,7 +362,10 @@ impl Machine {
     }
 
     fn is_refused(&self) -> bool {
-        self.view.admission.as_ref().is_some_and(|admission| admission.refuses(&self.fingerprints))
+        self.view.admission.as_ref().is_some_and(|admission| {
+            admission.refuses(&self.fingerprints)
+                || (self.is_refusal_final && admission.find_match(&self.fingerprints).is_none())
+        })
     }
 
     /// Whether the node must read the members' secrets before it may join.

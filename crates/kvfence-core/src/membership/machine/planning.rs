@@ -122,6 +122,9 @@ impl Machine {
         if let Some((quarantine, seen_at)) = self.view.quarantine {
             return self.plan_quarantine_step(quarantine, seen_at, now);
         }
+        if self.is_refusal_final && self.needs_admission() {
+            return None;
+        }
         if self.view.monitor.contains_member(&self.config.name) || self.needs_admission() {
             return self.plan_removal(now);
         }

@@ -162,7 +162,7 @@ impl Machine {
             (Some(own), Some((epoch, record))) if own.epoch == epoch => own.observe_record(record),
             (Some(_), _) => self.end_epoch(),
             (None, Some((epoch, record))) if self.join_incarnation == Some(epoch.incarnation) => {
-                (self.join_incarnation, self.view.admission) = (None, None);
+                (self.join_incarnation, self.view.admission, self.is_refusal_final) = (None, None, false);
                 self.registration = Some(Registration::new(epoch, record.clone()));
                 self.next_poll_at = Timestamp::ZERO;
                 self.own_address.restart_timer(now);
@@ -206,6 +206,11 @@ impl Machine {
             return;
         }
         self.statistics.ring_read_count += 1;
+        self.is_refusal_final |= self.is_refused()
+            && snapshot
+                .members
+                .iter()
+                .any(|(name, member)| self.view.monitor.has_new_heartbeat(name, member));
         self.view.monitor.observe_all(&snapshot.members, now);
         self.view.monitor.departures = snapshot.departures.clone();
         self.view.admission =

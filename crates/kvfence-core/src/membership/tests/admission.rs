@@ -76,3 +76,22 @@ fn member_of_an_earlier_release_refuses_nobody_even_under_a_name_with_fingerprin
     driver.store.execute(&Transaction { writes, ..Transaction::default() });
     assert_eq!(run_nodes(&mut [driver], 1), [Phase::Serving]);
 }
+
+#[test]
+fn refused_node_takes_the_ring_neither_from_silent_members_nor_after_a_wipe() {
+    let mut nodes = vec![create_node(0, &[OLD])];
+    run_nodes(&mut nodes, 1);
+    assert_eq!(add_node(&mut nodes, &[NEW]), Phase::SecretMismatch);
+    assert_eq!(run_nodes(&mut nodes[1..], 20), [Phase::SecretMismatch]);
+    assert_eq!(nodes[1].read_store().members.len(), 1);
+    nodes[1].store = MemoryStore::default();
+    assert_eq!(run_nodes(&mut nodes[1..], 20), [Phase::SecretMismatch]);
+}
+
+#[test]
+fn node_with_another_secret_does_not_block_an_upgrade() {
+    let mut nodes = vec![create_node(0, &[])];
+    run_nodes(&mut nodes, 1);
+    add_node(&mut nodes, &[NEW]);
+    assert_eq!(add_node(&mut nodes, &[OLD]), Phase::Serving);
+}
