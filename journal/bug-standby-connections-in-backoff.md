@@ -9,6 +9,9 @@ its unproven results, so its next heartbeats failed their condition, and its pee
 by the length of the outage, up to TCP's maximum of 2 minutes.
 From Linux 6.15 on, its own sockets also retransmit every second. That does not help if etcd's answer was the lost part. Checking the connections in turn would only make the case rarer.
 
+With `--outage-limit`, the first version let a removed node name new removers from a restored ring and serve purged blocks on their promises. Another
+tester found that. A promise now gives no lease after an unproven result (`promise_gives_no_lease_after_an_unproven_result`).
+
 **Tests.** `nodes_that_wait_for_a_proof_stay_in_the_ring_and_apply_purges` in the simulation, and `late_answer_on_a_standby_connection_keeps_the_epoch`
 on a real etcd. The model of restores has the new rule.
 

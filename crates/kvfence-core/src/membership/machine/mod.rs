@@ -195,6 +195,9 @@ pub struct Machine {
     last_result_at: Timestamp,
     /// The id that accompanied the last result.
     history_id: HistoryId,
+    /// Whether the last result was unproven. A promise then gives no lease, because a restored store can name removers
+    /// that know nothing of an earlier removal.
+    is_history_unproven: bool,
     /// The time of the next heartbeat or, without a registration, the next read.
     next_poll_at: Timestamp,
     /// The time between heartbeats, which is short after a ring change.
@@ -231,6 +234,7 @@ impl Machine {
             is_store_reachable: false,
             last_result_at: Timestamp::ZERO,
             history_id: HistoryId::default(),
+            is_history_unproven: false,
             next_poll_at: Timestamp::ZERO,
             has_just_renewed: false,
             purges: RunningPurges::default(),

@@ -71,8 +71,10 @@ impl Machine {
                     .for_each(|handover| handover.confirm_end(*generation, *incarnation));
             }
             (PeerRequest::Promise { remover, epoch, .. }, PeerReply::Promised) => {
-                let registration =
-                    self.registration.as_mut().filter(|own| own.epoch == *epoch && !self.is_leaving);
+                let registration = self
+                    .registration
+                    .as_mut()
+                    .filter(|own| own.epoch == *epoch && !self.is_leaving && !self.is_history_unproven);
                 if registration.is_some_and(|own| own.renew_by_promise(*remover, call.sent_at)) {
                     self.publish_lease();
                 }

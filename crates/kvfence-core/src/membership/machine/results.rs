@@ -69,6 +69,7 @@ impl Machine {
         (self.is_store_reachable, self.last_result_at) = (true, now);
 
         self.check_history(&snapshot, result.revision, now);
+        self.is_history_unproven = history_id.is_none();
         match history_id {
             Some(id) if id == self.history_id => {}
             Some(id) => {

@@ -3,7 +3,7 @@
 use super::driver::Driver;
 use crate::membership::records::{build_new_cluster_transaction, delete_member};
 use crate::membership::store::{MemoryStore, Transaction};
-use crate::membership::{Output, Phase};
+use crate::membership::{Output, PeerCall, PeerReply, PeerRequest, Phase, Timing};
 use crate::ring::Generation;
 
 fn create_open_store() -> MemoryStore {
@@ -105,4 +105,27 @@ fn late_results_restart_the_removal_timers() {
     driver.latency /= 2;
     driver.run_until(40);
     assert_eq!(driver.read_store().members.len(), 1);
+}
+
+#[test]
+fn promise_gives_no_lease_after_an_unproven_result() {
+    for (is_unproven, expected_phase) in [(false, Phase::ServingOnPromises), (true, Phase::Fenced)] {
+        let mut peer = Driver::new("cache-1", create_open_store(), 2);
+        peer.run_until(1);
+        let timing = Timing { outage_limit: super::OUTAGE_LIMIT, ..Timing::default() };
+        let mut driver = Driver::with_timing("cache-0", peer.store, 1, timing);
+        driver.run_until(2);
+        driver.now += super::MEMBER_TIMEOUT * 2;
+        if is_unproven {
+            let heartbeat = driver.take_transaction();
+            driver.machine.handle_unproven_result(&driver.store.execute(&heartbeat), driver.now).unwrap();
+        }
+        let members = driver.read_store().build_ring().members;
+        let (name, epoch, remover) =
+            (members[0].name.clone(), members[0].epoch, members[1].epoch.incarnation);
+        let request = PeerRequest::Promise { remover, name, epoch, duration: super::MEMBER_TIMEOUT };
+        let call = PeerCall { address: members[1].address.clone(), request, sent_at: driver.now };
+        driver.machine.handle_peer_reply(&call, PeerReply::Promised, driver.now);
+        assert_eq!(driver.machine.get_statistics(driver.now).phase, expected_phase);
+    }
 }
