@@ -20,11 +20,16 @@ const MAX_DELAY_AGE: Duration = Duration::from_secs(5);
 pub(super) struct OverloadDetector {
     max_delay: Duration,
     delay_seconds: Baseline,
+    last_stall_at: Option<Timestamp>,
 }
 
 impl OverloadDetector {
     pub(super) fn new(stall_timeout: Duration) -> Self {
-        Self { max_delay: stall_timeout / DELAY_DIVISOR, delay_seconds: Baseline::default() }
+        Self {
+            max_delay: stall_timeout / DELAY_DIVISOR,
+            delay_seconds: Baseline::default(),
+            last_stall_at: None,
+        }
     }
 
     /// Records that a request has waited `delay` longer than the node's shortest round trip.
@@ -32,10 +37,45 @@ impl OverloadDetector {
         self.delay_seconds.record_cost(node, delay.as_secs_f64(), now);
     }
 
-    /// Whether over half of the nodes that were asked last are delayed.
+    /// Records that the node has been silent for the stall timeout.
+    pub(super) fn record_stall(&mut self, node: NodeId, now: Timestamp) {
+        self.record_delay(node, self.max_delay * DELAY_DIVISOR, now);
+        self.last_stall_at = Some(now);
+    }
+
+    /// Whether a node has stalled recently, and over half of the nodes that were asked last are delayed.
     pub(super) fn is_overloaded(&self, now: Timestamp) -> bool {
+        // Delays alone cause no retries, and may come from a queue on the client's own link.
+        if self.last_stall_at.is_none_or(|time| now >= time + MAX_DELAY_AGE) {
+            return false;
+        }
         let delays = self.delay_seconds.iter_recent_costs(MAX_DELAY_AGE, now);
         let delayed_count = delays.clone().filter(|&seconds| seconds >= self.max_delay.as_secs_f64()).count();
         delayed_count >= MIN_DELAYED_COUNT && 2 * delayed_count > delays.count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STALL_TIMEOUT: Duration = Duration::from_millis(200);
+
+    #[test]
+    fn late_replies_without_a_stall_are_no_overload() {
+        let (mut detector, now) = (OverloadDetector::new(STALL_TIMEOUT), Timestamp::ZERO);
+        (0..8).for_each(|index| detector.record_delay(NodeId(index), STALL_TIMEOUT * 2 / 3, now));
+        assert!(!detector.is_overloaded(now));
+        detector.record_stall(NodeId(0), now);
+        assert!(detector.is_overloaded(now));
+    }
+
+    #[test]
+    #[should_panic(expected = "stores get no substitute")]
+    fn pause_of_four_of_seven_nodes_is_no_overload() {
+        let (mut detector, now) = (OverloadDetector::new(STALL_TIMEOUT), Timestamp::ZERO);
+        (0..4).for_each(|index| detector.record_stall(NodeId(index), now));
+        (4..7).for_each(|index| detector.record_delay(NodeId(index), Duration::ZERO, now));
+        assert!(!detector.is_overloaded(now), "stores get no substitute");
     }
 }

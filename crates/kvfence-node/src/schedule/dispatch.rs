@@ -111,8 +111,9 @@ impl Scheduler {
         }
         let groups = idle_threads.flat_map(Thread::iter_candidates);
         let leading_shares = self.list_leading_shares();
-        let groups = groups.filter(|candidates| !leading_shares.contains(&candidates[0].share));
-        resuming.chain(groups.filter_map(|candidates| self.choose_candidate(candidates, now))).min()
+        resuming
+            .chain(groups.filter_map(|candidates| self.choose_candidate(candidates, &leading_shares, now)))
+            .min()
     }
 
     /// Returns the tenants that are sending on a full link, and have sent more than another one with a backlog. The
@@ -139,10 +140,18 @@ impl Scheduler {
 
     /// Returns the oldest of one tenant's `candidates` whose host's window has room. A connection that cannot fill
     /// the link by itself is no candidate while its socket is full, so later transfers then use the rest.
-    fn choose_candidate(&self, candidates: &[Candidate], now: Timestamp) -> Option<Choice> {
+    fn choose_candidate(
+        &self,
+        candidates: &[Candidate],
+        leading_shares: &[ShareId],
+        now: Timestamp,
+    ) -> Option<Choice> {
         let virtual_bytes = self.shares.get_virtual_bytes(candidates[0].share);
         let mut full_host_index = None;
-        for &Candidate { transfer, connection, host_index, .. } in candidates {
+        // A reader on the node's own host does not use the link.
+        let is_leading = leading_shares.contains(&candidates[0].share);
+        let may_send = |candidate: &&Candidate| !is_leading || self.hosts[candidate.host_index].is_same_host;
+        for &Candidate { transfer, connection, host_index, .. } in candidates.iter().filter(may_send) {
             if full_host_index != Some(host_index) && self.get_open_window(host_index, now).is_some() {
                 return Some(Choice { virtual_bytes, transfer, connection });
             }

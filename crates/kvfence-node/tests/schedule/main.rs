@@ -421,3 +421,33 @@ fn reports_that_a_busy_thread_delays_do_not_show_a_saturated_link() {
         assert_eq!(scheduler.collect_load(now).link_bytes_per_second, None, "after {index} gets");
     }
 }
+
+#[test]
+fn reader_on_the_same_host_is_not_held_back_by_its_tenants_share_of_the_link() {
+    let count_grants = |tenant: &'static str| {
+        let (mut model, mut grant_count) = (create_measured_model(16), 0);
+        (model.block_bytes, model.max_queued_bytes) = (BLOCK_BYTES / 4, 128 << 10);
+        model.run(3.0, |model| {
+            model.offer_load("few", 0..1, model.link_rate);
+            model.offer_load("many", CONNECTIONS_PER_HOST..17 * CONNECTIONS_PER_HOST, 2.0 * model.link_rate);
+            let (scheduler, timeout) = (&mut model.scheduler, Duration::MAX);
+            let route =
+                Route { thread_index: 1, host: [127, 0, 0, 1].into(), is_same_host: true, segment_bytes: 1 };
+            let connection = scheduler.open_connection(route);
+            let demand = Demand {
+                tenant: Some(tenant.into()),
+                block_bytes: BLOCK_BYTES,
+                block_count: 1,
+                max_wait: timeout,
+                timeout,
+            };
+            scheduler.admit(connection, &demand, model.now);
+            grant_count += usize::from(scheduler.take_grant(connection, model.now).is_some());
+            scheduler.close_connection(connection, model.now);
+        });
+        grant_count
+    };
+    let [leading_count, control_count] = ["many", "other"].map(count_grants);
+    println!("{leading_count} grants, and {control_count} as another tenant");
+    assert!(leading_count > control_count * 9 / 10);
+}

@@ -64,7 +64,7 @@ impl State {
                 return;
             }
             if is_stalled {
-                state.router.overload.record_delay(node, state.settings.stall_timeout, now);
+                state.router.overload.record_stall(node, now);
                 return state.mark_unreachable(node, Reason::NodeStalled);
             }
             state.pool.watch_connection(id);
