@@ -107,21 +107,99 @@ If a design has been replaced, the entry's first line says so, and names a commi
 
 ## Bugs
 
+- [What became of the review's rows](remaining-leads.md)
+- [Which known weaknesses of the tests can hide a broken promise](test-weaknesses.md)
+- [Moves were abandoned](bug-abandoned-moves.md)
 - [A background store escaped a purge](bug-background-store-after-purge.md)
+- [One activation scale for a batch](bug-batch-activation-scale.md)
+- [Clients never returned to a repaired link](bug-breaker-never-closes.md)
 - [Awaited calls hung after the thread limit](bug-callbacks-at-thread-limit.md)
+- [A node started in a cgroup without room for it](bug-cgroup-available-memory.md)
+- [`check-engine` accepts a reference that loads from kvfence](bug-check-engine-reference.md)
+- [A client that started during a join missed blocks](bug-client-starts-during-join.md)
+- [A complete drain lost its last commits](bug-commit-at-end-of-drain.md)
+- [Clusters under a custom prefix never compacted etcd](bug-compaction-with-custom-prefix.md)
+- [A panic left a connection neither open nor closed](bug-connection-task-panic.md)
+- [A copy of a `KeyChain` lost its state time](bug-copied-keys-lose-state-time.md)
+- [The demo failed with a cluster's variables](bug-demo-environment.md)
+- [A lost node stayed in the ring while its removers restarted](bug-departed-removers.md)
+- [The direct connector refuses a model with only window layers](bug-direct-window-refused.md)
+- [A drain soon after a join lost all blocks](bug-drain-after-join.md)
+- [A duplicate outlived the maximum age](bug-duplicate-age.md)
+- [Earlier state was refused without a purge](bug-earlier-state-refused.md)
+- [Evicted bytes stayed in a reservation](bug-erasure-behind-reservation.md)
+- [With an etcd user, a stalled follower got healthy nodes removed](bug-etcd-refused-token.md)
+- [A node exited at its thread limit](bug-etcd-thread-limit.md)
+- [Nodes dropped their blocks although etcd was not restored](bug-etcd-timeout-as-restore.md)
+- [With an etcd user, nodes never returned after a restore or a wipe](bug-etcd-token-after-restore.md)
+- [Checks excused violations](bug-excusing-checks.md)
 - [No fallback to the previous owner in a large resize](bug-fallback-in-large-resize.md)
+- [Model files that are replaced during the start](bug-files-replaced-during-start.md)
 - [A child that was forked during restores crashed or hung](bug-fork-during-restores.md)
+- [A full link carried mostly cancelled restores](bug-full-link-goodput.md)
 - [Confirmed blocks that no reader found](bug-hidden-continuations.md)
+- [The host cache kept the state of its start](bug-host-cache-start-state.md)
 - [Split GGUF files and SGLang's kernel releases are not in the identity](bug-identity-omissions.md)
+- [Accepted maximum ages had no effect](bug-ignored-max-ages.md)
 - [The interpreter aborted at exit, hung under gevent, or overflowed its stack](bug-interpreter-crashes.md)
+- [An invalid certificate replaced a valid one](bug-invalid-certificate.md)
+- [`restore_async` was late with large blocks](bug-late-async-restore.md)
+- [Late calls with full CPUs and long chains](bug-late-calls.md)
+- [Hits after a removal or a purge, outside the assumptions of fencing](bug-limits-of-fencing.md)
 - [An abort during an LMCache load ends the engine](bug-lmcache-abort.md)
 - [A forced clear of LMCache commits wrong state](bug-lmcache-forced-clear.md)
+- [An engine loses pages when its LMCache server dies](bug-lmcache-lost-pages.md)
+- [An LMCache engine with `kv_producer` loads](bug-lmcache-producer-loads.md)
 - [Equal request ids store state under another prompt's keys](bug-lmcache-request-ids.md)
+- [A failed LMCache load zeroes another request's pages](bug-lmcache-zeroed-shared-pages.md)
 - [A restore into 2 million segments was late](bug-many-segments-late-restore.md)
+- [The simulation's check of moves ignored clock drift](bug-move-checker-ignores-drift.md)
+- [Moves made blocks expire early](bug-moves-inflate-ages.md)
 - [`MultiConnector` ends the server, or fails requests](bug-multi-connector.md)
+- [A node without a lease had no substitute](bug-no-substitute-without-lease.md)
+- [`test_node_failure_during_load_is_recomputed` fails on a real engine](bug-node-failure-test.md)
+- [A note beside a passphrase was a secret](bug-note-beside-passphrase.md)
 - [`max_offload_tokens` ends an engine with Mamba layers](bug-offload-limit.md)
+- [An overload of 5 s stopped all hits](bug-overload-collapse.md)
+- [A purge counted moved blocks twice](bug-purge-counts-copies.md)
 - [A repeated flag narrowed a purge](bug-purge-repeated-flag.md)
+- [A purge ran twice, or printed that no block matched](bug-purge-runs-twice.md)
+- [A large purge stopped the node](bug-purge-stalls-node.md)
+- [Purged bytes stayed on a node that was cut off from the store](bug-purged-bytes-on-fenced-node.md)
+- [An engine stores purged state again](bug-purged-state-in-engines.md)
+- [Concurrent purges failed behind heartbeats](bug-purges-starved.md)
+- [Small faults of the Python API](bug-python-api-edges.md)
+- [Two scans in the client were quadratic](bug-quadratic-client-scans.md)
+- [A renamed file was refused, and a recreated one trusted](bug-recreated-files.md)
+- [A request reads the state of a replaced LoRA adapter](bug-replaced-lora-adapter.md)
+- [A replaced model version kept its successor out](bug-replaced-version-kept.md)
 - [NaN in a reused page enters another request's state](bug-reused-page-nan.md)
+- [A rolling restart fired the ring alert](bug-ring-alert.md)
+- [Clusters with different secrets formed one ring](bug-ring-with-two-secrets.md)
+- [A reader on the node's host waited for its tenant's share of the link](bug-same-host-reader.md)
+- [A miss inside a run hid a node's failure](bug-scan-hides-failures.md)
+- [A connection to a second etcd counted as proof against a restore](bug-second-etcd-as-proof.md)
+- [A model version in use was evicted as abandoned](bug-second-version-evicted.md)
+- [SGLang exports no client metrics](bug-sglang-client-metrics.md)
 - [A streaming session ends an SGLang server](bug-sglang-streaming-session.md)
+- [The unit kept a removed secret, and the samples showed tenant names](bug-shipped-deployment.md)
+- [A silent connection was never replaced](bug-silent-connection.md)
+- [A queue on a client's link looked like an overload](bug-slow-client-link-as-overload.md)
+- [A slow disk on etcd's leader fenced every node](bug-slow-etcd-leader.md)
+- [One late node delayed every store by 400 ms](bug-slow-peer-delays-stores.md)
+- [Three gaps in the standby connections to etcd](bug-standby-connections-behind-proxy.md)
+- [A partition during a check of the standby connections cost healthy nodes their blocks](bug-standby-connections-in-backoff.md)
+- [State that was loaded during a purge was stored again](bug-state-loaded-during-purge.md)
+- [A streamed block outlived its maximum age](bug-stream-max-age.md)
+- [One tenant took all reservations](bug-tenant-reservations.md)
+- [A tenant's sent bytes stayed zero](bug-tenant-sent-bytes.md)
+- [A decorated patch keeps a transformers model's identity](bug-transformers-decorated-patch.md)
 - [A changed transformers model keeps its identity](bug-transformers-identity.md)
+- [A write outside the sample keeps the identity](bug-uncounted-weight-writes.md)
+- [A full link was shared by connection](bug-unequal-link-share.md)
+- [An unreachable node was ready and lost its share](bug-unreachable-joiner.md)
+- [A vanished client kept its connection for 15 minutes](bug-vanished-client.md)
+- [An idle node rejected all requests under a shifted wall clock](bug-wall-clock-offset.md)
 - [A request waits one timeout for each stored window](bug-window-load-timeouts.md)
+- [A stored window lacks its first page](bug-window-page-not-stored.md)
+- [Incoming writes made a node refuse reads](bug-writes-throttle-reads.md)
