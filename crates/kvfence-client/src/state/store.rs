@@ -215,10 +215,11 @@ impl Store {
         // The node's clock may run faster than this one.
         let may_precede_purge = |age| time_since_purge.is_some_and(|time| age >= subtract_drift_margin(time));
         let mut refusal = may_precede_purge(age).then_some(Reason::ReservationExpired);
-        // A node that cannot judge earlier state gets none that may date from a lease after a purge.
+        // A node that cannot judge earlier state gets none that may date from a lease after a purge. It reports
+        // only the rest of its own lease, which is over half of one while its heartbeats succeed.
         let old_node_refusal = state
             .as_ref()
-            .filter(|state| may_precede_purge(state.age + evidence.grant.remaining))
+            .filter(|state| may_precede_purge(state.age + 2 * evidence.grant.remaining))
             .map(|_| Reason::ReservationExpired);
         if let Some(state) = state.as_mut().filter(|_| !history.contains_epoch(&evidence.expected_epoch)) {
             // Unlike a refusal, this ends once an earlier member has confirmed the node's join.

@@ -264,3 +264,19 @@ fn block_with_a_wrong_checksum_is_reported_to_its_node() {
         Request::ReportCorruption { namespace: keys.identity().namespace().clone(), key: keys.keys()[0] };
     wait_until(|| node.count_requests(|request| *request == expected) == 1);
 }
+
+#[test]
+fn earlier_release_gets_no_state_from_a_whole_lease_after_a_purge() {
+    // A third of the node's lease has passed.
+    let time_since_purge = Some(GRANT.remaining * 3 / 2);
+    let node = MockNode::start(move |request| match request {
+        Request::Reserve { .. } => {
+            let outcomes = vec![ReserveOutcome::Granted(ReservationId(1))];
+            vec![Reply::Reserved { grant: GRANT, accepted_count: 1, outcomes, time_since_purge }]
+        }
+        _ => Vec::new(),
+    });
+    let keys = create_keys(1).with_state_time(kvfence_net::clock::read_clock());
+    let outcome = node.connect().store(&keys, &[0; BLOCK_BYTES], LONG_TIMEOUT).unwrap();
+    assert_eq!(outcome.blocks[0].reason, Reason::ReservationExpired);
+}

@@ -165,7 +165,7 @@ fn a_duplicate_put_on_another_node_inherits_the_age_also_from_a_node_that_was_pa
     assert!(joined.is_as_old_as(&mut first, key));
     let expiry_time = first.fetch_expiry_time(key);
     joined.put_block(new_key);
-    assert!(joined.fetch_expiry_time(new_key) > expiry_time - Duration::from_secs(1));
+    assert!(joined.fetch_expiry_time(new_key) > expiry_time + Duration::from_millis(500));
 
     cluster.pause_node(0).unwrap();
     joined.put_block(late_key);
