@@ -107,6 +107,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 
 ## Bugs
 
+- [What the fixes cost on the data path](cost-of-the-fixes.md)
 - [What became of the review's rows](remaining-leads.md)
 - [Which known weaknesses of the tests can hide a broken promise](test-weaknesses.md)
 - [Moves were abandoned](bug-abandoned-moves.md)
@@ -189,6 +190,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [One late node delayed every store by 400 ms](bug-slow-peer-delays-stores.md)
 - [Three gaps in the standby connections to etcd](bug-standby-connections-behind-proxy.md)
 - [A partition during a check of the standby connections cost healthy nodes their blocks](bug-standby-connections-in-backoff.md)
+- [Nodes of the previous release accepted state from during a purge](bug-state-during-purge-on-old-nodes.md)
 - [State that was loaded during a purge was stored again](bug-state-loaded-during-purge.md)
 - [A streamed block outlived its maximum age](bug-stream-max-age.md)
 - [One tenant took all reservations](bug-tenant-reservations.md)

@@ -21,3 +21,7 @@ node that has seen a running member with another secret now neither removes memb
 **Cost.** One more key for each member. A reader of etcd can test guesses of the secret offline, as an observer of the network already can. Nodes of
 earlier releases have no fingerprint, so they neither refuse nor are refused. A restart with a new secret and no rotation must stop all old nodes
 first. A node with another secret still gets the name if it *starts* while no member sends heartbeats.
+
+**Open.** A third tester showed that a member that misses a rotation stays in the ring, and can take it after a partition or a wipe. The other nodes then stay
+out even after it has stopped, until one of them restarts. b38aafd kept serving in that case, but let one cluster's token purge another. Expected failure:
+`node_that_was_refused_joins_once_the_other_node_has_stopped`.

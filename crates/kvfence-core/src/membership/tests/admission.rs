@@ -95,3 +95,12 @@ fn node_with_another_secret_does_not_block_an_upgrade() {
     add_node(&mut nodes, &[NEW]);
     assert_eq!(add_node(&mut nodes, &[OLD]), Phase::Serving);
 }
+
+#[test]
+#[should_panic(expected = "the node stays out")]
+fn node_that_was_refused_joins_once_the_other_node_has_stopped() {
+    let mut nodes = vec![create_node(0, &[NEW])];
+    run_nodes(&mut nodes, 1);
+    assert_eq!(add_node(&mut nodes, &[OLD]), Phase::SecretMismatch);
+    assert_eq!(run_nodes(&mut nodes[1..], 60), [Phase::Serving], "the node stays out");
+}
