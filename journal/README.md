@@ -191,6 +191,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Three gaps in the standby connections to etcd](bug-standby-connections-behind-proxy.md)
 - [A partition during a check of the standby connections cost healthy nodes their blocks](bug-standby-connections-in-backoff.md)
 - [Nodes of the previous release accepted state from during a purge](bug-state-during-purge-on-old-nodes.md)
+- [State from a node on promises outlived a purge](bug-state-during-purge-on-promises.md)
 - [State that was loaded during a purge was stored again](bug-state-loaded-during-purge.md)
 - [A streamed block outlived its maximum age](bug-stream-max-age.md)
 - [One tenant took all reservations](bug-tenant-reservations.md)

@@ -72,3 +72,18 @@ def test_age_of_a_streamed_block_starts_at_submit(client, release_delay):
     assert release_delay < 2 or outcome.blocks[0].reason == "reservation_expired"
     time.sleep(2.1 - release_delay)
     assert client.lookup(keys) == 0
+
+
+def test_with_an_outage_limit_state_is_refused_for_as_long_as_a_purge_can_take(identity):
+    with (
+        LocalCluster(1, "64MiB", ["--", "--member-timeout=2s", "--outage-limit=1m"]) as cluster,
+        kvfence.Client(cluster.seeds) as client,
+    ):
+        keys, state = create_prompt(identity, 1)
+        assert client.wait_until_ready(LONG_TIMEOUT)
+        command = [find_executable(), "purge", "--seeds", cluster.seeds[0], "--tenant", identity.tenant]
+        subprocess.run(command, check=True)
+        time.sleep(2)
+        outcome = client.store(keys.with_state_time(time.monotonic()), state, LONG_TIMEOUT)
+        assert outcome.statuses != ["committed"]
+        assert client.store(keys, state, LONG_TIMEOUT).statuses == ["committed"]

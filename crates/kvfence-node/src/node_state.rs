@@ -28,6 +28,7 @@ struct Registration {
     lease: Option<Lease>,
     ring: Arc<Ring>,
     member_timeout: Duration,
+    has_outage_limit: bool,
 }
 
 /// A node's lease, ring, blocks, scheduler and metrics.
@@ -123,10 +124,22 @@ impl NodeState {
         self.registration.write().member_timeout = member_timeout;
     }
 
+    /// Call this before the first epoch.
+    pub fn set_outage_limit(&self, outage_limit: Duration) {
+        self.registration.write().has_outage_limit = !outage_limit.is_zero();
+    }
+
     /// Returns how long a member can serve a purge's blocks after it was recorded: a lease on a slow clock. It is below
     /// the purge's own wait, so state from after a purge has returned is accepted.
+    ///
+    /// On promises, a member can serve them for as long as a purge can take: 5 member timeouts, its wait, and drift.
     pub(crate) fn get_purge_delay(&self) -> Duration {
-        self.registration.read().member_timeout * 23 / 24
+        let registration = self.registration.read();
+        if registration.has_outage_limit {
+            registration.member_timeout * 7
+        } else {
+            registration.member_timeout * 23 / 24
+        }
     }
 
     /// Returns the node's ring.

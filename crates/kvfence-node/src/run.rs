@@ -85,6 +85,7 @@ pub async fn run_reloadable_node(
     let member_timeout = config.membership.member_timeout;
     let node = Node::new(config.name, context, security, thread_count, config.link_rate);
     node.state.set_member_timeout(member_timeout);
+    node.state.set_outage_limit(config.membership.outage_limit);
     node.start_maintenance().context("cannot start the maintenance thread")?;
     let moves = run_moves(node.clone())?;
     let membership = Arc::new(Membership::start(
