@@ -22,6 +22,10 @@ node that has seen a running member with another secret now neither removes memb
 earlier releases have no fingerprint, so they neither refuse nor are refused. A restart with a new secret and no rotation must stop all old nodes
 first. A node with another secret still gets the name if it *starts* while no member sends heartbeats.
 
-**Open.** A third tester showed that a member that misses a rotation stays in the ring, and can take it after a partition or a wipe. The other nodes then stay
-out even after it has stopped, until one of them restarts. b38aafd kept serving in that case, but let one cluster's token purge another. Expected failure:
-`node_that_was_refused_joins_once_the_other_node_has_stopped`.
+**A lockout that outlived its cause.** A third tester showed that a member that misses a rotation can take the ring after a partition or a wipe, and that the
+other nodes stayed out even after it had stopped. A node now also accepts the fingerprints that it had as a member, and a refusal ends 8 member timeouts after
+the refusing members' last heartbeat. An outage of the store or a quarantine restarts that wait. Tests: `member_that_missed_a_rotation_does_not_lock_out_the_others`
+and `node_that_was_refused_joins_once_the_other_node_has_stopped`. Ending a refusal only on a refused connection would keep it forever after the loss of a host.
+
+**Open.** A node with another secret takes the ring if no member sends a heartbeat for 48 s, and keeps it until it is stopped. Admitting the former members
+again would form one ring with two secrets. Expected failure: `member_returns_from_a_long_partition_beside_a_node_with_another_secret`.

@@ -11,6 +11,18 @@ use serde::{Deserialize, Serialize};
 /// Identifies a cluster secret without revealing it.
 pub type Fingerprint = [u8; 16];
 
+/// The number of member timeouts for which a refusal outlasts the last heartbeat of the refusing members.
+pub(super) const REFUSAL_TIMEOUT_COUNT: u32 = 8;
+/// The largest number of replaced secrets whose fingerprints a node keeps.
+const MAX_REPLACED_SECRET_COUNT: usize = 64;
+
+/// Puts `current` at the front of `history`, which is ordered from the newest to the oldest.
+pub(super) fn record_fingerprints(history: &mut Vec<Fingerprint>, current: &[Fingerprint]) {
+    history.retain(|fingerprint| !current.contains(fingerprint));
+    history.truncate(MAX_REPLACED_SECRET_COUNT);
+    history.splice(..0, current.iter().copied());
+}
+
 /// The secrets of one registration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct MemberSecrets {

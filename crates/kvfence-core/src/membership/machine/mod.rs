@@ -179,9 +179,11 @@ pub struct Machine {
     fingerprints: Vec<Fingerprint>,
     /// The fingerprints in the last join or heartbeat that the store acknowledged.
     stored_fingerprints: Vec<Fingerprint>,
-    /// Whether a running member has refused these fingerprints. The node then neither removes members nor founds a
-    /// ring, which would lock that cluster out after a partition or a wipe.
-    is_refusal_final: bool,
+    /// The fingerprints that the node has had as a member. They identify a member that missed a rotation.
+    former_fingerprints: Vec<Fingerprint>,
+    /// Set once a running member has refused these fingerprints. Until this time the node neither removes members nor
+    /// founds a ring, which would lock that cluster out after a partition or a wipe.
+    refused_until: Option<Timestamp>,
     registration: Option<Registration>,
     /// The incarnation of the last join attempt, which may have succeeded without an answer.
     join_incarnation: Option<u64>,
@@ -225,7 +227,8 @@ impl Machine {
             view: View::default(),
             fingerprints: Vec::new(),
             stored_fingerprints: Vec::new(),
-            is_refusal_final: false,
+            former_fingerprints: Vec::new(),
+            refused_until: None,
             registration: None,
             join_incarnation: None,
             must_extend_quarantine: false,
@@ -264,7 +267,7 @@ impl Machine {
     /// Replaces the fingerprints of the node's secrets. A machine that has never had any joins any ring, which suits a
     /// store that checks the secret itself.
     pub fn set_fingerprints(&mut self, fingerprints: Vec<Fingerprint>) {
-        self.is_refusal_final &= self.fingerprints == fingerprints;
+        self.refused_until = self.refused_until.filter(|_| self.fingerprints == fingerprints);
         self.fingerprints = fingerprints;
     }
 
@@ -367,9 +370,15 @@ impl Machine {
 
     fn is_refused(&self) -> bool {
         self.view.admission.as_ref().is_some_and(|admission| {
-            admission.refuses(&self.fingerprints)
-                || (self.is_refusal_final && admission.find_match(&self.fingerprints).is_none())
+            let accepted = self.list_accepted_fingerprints();
+            admission.refuses(&accepted)
+                || (self.refused_until.is_some() && admission.find_match(&accepted).is_none())
         })
+    }
+
+    /// Returns the fingerprints that identify a member of the node's own cluster.
+    fn list_accepted_fingerprints(&self) -> Vec<Fingerprint> {
+        [self.fingerprints.as_slice(), &self.former_fingerprints].concat()
     }
 
     /// Whether the node must read the members' secrets before it may join.

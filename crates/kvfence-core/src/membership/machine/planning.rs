@@ -122,7 +122,7 @@ impl Machine {
         if let Some((quarantine, seen_at)) = self.view.quarantine {
             return self.plan_quarantine_step(quarantine, seen_at, now);
         }
-        if self.is_refusal_final && self.needs_admission() {
+        if self.refused_until.is_some() && self.needs_admission() {
             return None;
         }
         if self.view.monitor.contains_member(&self.config.name) || self.needs_admission() {
@@ -210,7 +210,7 @@ impl Machine {
         let mut writes = vec![put_value(&key, &record), bump_version()];
         if let Some(admission) = &self.view.admission {
             writes.push(self.put_secrets(incarnation));
-            if let Some((name, secrets)) = admission.find_match(&self.fingerprints) {
+            if let Some((name, secrets)) = admission.find_match(&self.list_accepted_fingerprints()) {
                 conditions.push(require_value(&format!("{SECRETS_PREFIX}{name}"), Some(secrets)));
             } else {
                 conditions.push(require_value(FOUNDER_KEY, admission.founder.as_ref()));

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Machine, Output, Pending, Purpose, View};
+use crate::membership::admission::{REFUSAL_TIMEOUT_COUNT, record_fingerprints};
 use crate::membership::handover::Handover;
 use crate::membership::promise::Neighbors;
 use crate::membership::records::{FormatError, Snapshot};
@@ -62,9 +63,14 @@ impl Machine {
             now.duration_since(self.last_result_at) > self.config.timing.heartbeat_interval() * 5 / 2;
         // While the store is slow, the other members' heartbeats may be timing out.
         let is_late = now.duration_since(pending.sent_at) > self.config.timing.request_timeout();
-        if has_gap || is_late || !self.is_store_reachable {
+        let was_store_impaired = has_gap || is_late || !self.is_store_reachable;
+        if was_store_impaired {
             self.view.monitor.restart_timers(now);
             self.own_address.restart_timer(now);
+        }
+        // The members that refused the node could not have sent heartbeats meanwhile.
+        if was_store_impaired || snapshot.quarantine.is_some() {
+            self.refused_until = self.refused_until.and(Some(self.get_refusal_end(now)));
         }
         (self.is_store_reachable, self.last_result_at) = (true, now);
 
@@ -94,6 +100,10 @@ impl Machine {
                 now + if self.is_refused() { timing.heartbeat_interval() } else { timing.retry_interval() };
         }
         Ok(())
+    }
+
+    fn get_refusal_end(&self, now: Timestamp) -> Timestamp {
+        now + self.config.timing.member_timeout * REFUSAL_TIMEOUT_COUNT
     }
 
     /// Whether the store has not answered for longer than the time between heartbeats explains.
@@ -163,7 +173,7 @@ impl Machine {
             (Some(own), Some((epoch, record))) if own.epoch == epoch => own.observe_record(record),
             (Some(_), _) => self.end_epoch(),
             (None, Some((epoch, record))) if self.join_incarnation == Some(epoch.incarnation) => {
-                (self.join_incarnation, self.view.admission, self.is_refusal_final) = (None, None, false);
+                (self.join_incarnation, self.view.admission, self.refused_until) = (None, None, None);
                 self.registration = Some(Registration::new(epoch, record.clone()));
                 self.next_poll_at = Timestamp::ZERO;
                 self.own_address.restart_timer(now);
@@ -207,11 +217,13 @@ impl Machine {
             return;
         }
         self.statistics.ring_read_count += 1;
-        self.is_refusal_final |= self.is_refused()
-            && snapshot
-                .members
-                .iter()
-                .any(|(name, member)| self.view.monitor.has_new_heartbeat(name, member));
+        let mut members = snapshot.members.iter();
+        if self.is_refused()
+            && members.any(|(name, member)| self.view.monitor.has_new_heartbeat(name, member))
+        {
+            self.refused_until = Some(self.get_refusal_end(now));
+        }
+        self.refused_until = self.refused_until.filter(|end| now < *end);
         self.view.monitor.observe_all(&snapshot.members, now);
         self.view.monitor.departures = snapshot.departures.clone();
         self.view.admission =
@@ -255,6 +267,7 @@ impl Machine {
             Purpose::Remove => self.statistics.removal_count += 1,
             Purpose::Join | Purpose::Heartbeat => {
                 self.stored_fingerprints.clone_from(&pending.fingerprints);
+                record_fingerprints(&mut self.former_fingerprints, &pending.fingerprints);
                 self.complete_heartbeat(pending.sent_at, is_history_decided, now);
             }
         }

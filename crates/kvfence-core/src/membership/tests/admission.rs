@@ -97,10 +97,55 @@ fn node_with_another_secret_does_not_block_an_upgrade() {
 }
 
 #[test]
-#[should_panic(expected = "the node stays out")]
 fn node_that_was_refused_joins_once_the_other_node_has_stopped() {
     let mut nodes = vec![create_node(0, &[NEW])];
     run_nodes(&mut nodes, 1);
     assert_eq!(add_node(&mut nodes, &[OLD]), Phase::SecretMismatch);
     assert_eq!(run_nodes(&mut nodes[1..], 60), [Phase::Serving], "the node stays out");
+}
+
+#[test]
+fn outage_of_the_store_does_not_end_a_refusal() {
+    let mut nodes = vec![create_node(0, &[OLD])];
+    run_nodes(&mut nodes, 1);
+    assert_eq!(add_node(&mut nodes, &[NEW]), Phase::SecretMismatch);
+    nodes[1].now += std::time::Duration::from_secs(600);
+    assert_eq!(run_nodes(&mut nodes[1..], 40), [Phase::SecretMismatch]);
+}
+
+#[test]
+fn member_that_missed_a_rotation_does_not_lock_out_the_others() {
+    for is_wiped in [false, true] {
+        let mut nodes = [create_node(0, &[OLD]), create_node(1, &[OLD])];
+        for fingerprints in [vec![OLD], vec![NEW, OLD], vec![NEW]] {
+            nodes[1].machine.set_fingerprints(fingerprints);
+            run_nodes(&mut nodes, 3);
+        }
+        if is_wiped {
+            nodes[0].store = MemoryStore::default();
+        }
+        assert_eq!(run_nodes(&mut nodes[..1], 20), [Phase::Serving]);
+        assert_eq!(nodes[0].read_store().members.len(), 1);
+        nodes[1].now = nodes[0].now;
+        assert_eq!(run_nodes(&mut nodes, 20), [Phase::Serving; 2], "is_wiped: {is_wiped}");
+    }
+}
+
+#[test]
+fn secret_that_a_node_never_had_as_a_member_does_not_admit_it_later() {
+    let mut nodes = [create_node(0, &[OLD]), create_node(1, &[OLD])];
+    nodes[1].machine.set_fingerprints(vec![NEW]);
+    assert_eq!(run_nodes(&mut nodes, 90), [Phase::Serving, Phase::SecretMismatch]);
+}
+
+#[test]
+#[should_panic(expected = "the member is locked out")]
+fn member_returns_from_a_long_partition_beside_a_node_with_another_secret() {
+    let mut nodes = vec![create_node(0, &[OLD])];
+    run_nodes(&mut nodes, 1);
+    assert_eq!(add_node(&mut nodes, &[NEW]), Phase::SecretMismatch);
+    nodes.reverse();
+    run_nodes(&mut nodes[..1], 60);
+    nodes[1].now = nodes[0].now;
+    assert_eq!(run_nodes(&mut nodes, 90)[1], Phase::Serving, "the member is locked out");
 }
