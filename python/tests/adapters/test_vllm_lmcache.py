@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 import pytest
 from support import LONG_TIMEOUT, wait_until
@@ -45,7 +46,7 @@ class LMCacheEngine(Engine):
 
 
 @contextmanager
-def start_server(cluster, tenant, model_directory, store_policy="skip_l1", port=0):
+def start_server(cluster, tenant, model_directory, store_policy="skip_l1", port=0, flags=()):
     """Yield a server's port and process. With `skip_l1`, every hit comes from the cluster."""
     # A bound socket that does not listen keeps the kernel from giving the port to another process.
     reservation = socket.socket()
@@ -78,7 +79,7 @@ def start_server(cluster, tenant, model_directory, store_policy="skip_l1", port=
     ]
     command += ["--no-l1-use-lazy", "--eviction-policy", "LRU", "--l2-store-policy", store_policy]
     command += ["--disable-observability", "--disable-metrics", "--l2-adapter", json.dumps(adapter)]
-    with reservation, subprocess.Popen(command) as process:
+    with reservation, subprocess.Popen([*command, *flags]) as process:
         try:
             yield port, process
         finally:
@@ -407,3 +408,14 @@ def test_unsafe_engine_is_refused(model_directory, port):
     ):
         with pytest.raises(ValueError, match=message):
             LMCacheEngine(create_config(model_directory, port, settings, **arguments))
+
+
+def test_server_that_shares_its_memory_with_engines_is_refused(cluster, model_directory, capfd):
+    pool_path = Path(f"/dev/shm/lmcache_l1_pool_test_{os.getpid()}")
+    flags = ["--shm-name", pool_path.name, "--l1-size-gb", "0.002"]
+    try:
+        with start_server(cluster, "lmcache-pool", model_directory, flags=flags) as (_, process):
+            assert process.wait(120) != 0
+    finally:
+        pool_path.unlink(missing_ok=True)
+    assert "remove --shm-name" in capfd.readouterr().err

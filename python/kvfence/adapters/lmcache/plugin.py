@@ -101,6 +101,12 @@ class KvfenceConnector:
             "the server has another L2 adapter, whose chunks can precede a purge",
             "remove it",
         )
+        server_context = find_caller_variable("self", "MPCacheServerContext")
+        refusals.refuse_if(
+            getattr(server_context, "shm_pool_info", {}).get("shm_name"),
+            "engines write into the server's memory, and LMCache stores a lost engine's unfinished chunks",
+            "remove --shm-name",
+        )
         refusals.raise_if_any()
         settings.refuse_unknown_names("engine_connector", "model_name", "model_version", "chunk_bytes")
         self._model_name = settings.require_text("model_name", "the model that model_version describes")
