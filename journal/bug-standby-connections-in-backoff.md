@@ -15,5 +15,11 @@ tester found that. A promise now gives no lease after an unproven result (`promi
 **Tests.** `nodes_that_wait_for_a_proof_stay_in_the_ring_and_apply_purges` in the simulation, and `late_answer_on_a_standby_connection_keeps_the_epoch`
 on a real etcd. The model of restores has the new rule.
 
+The fix weakened two tests, which a developer (a model) who did not write it then restored:
+
+- `repeated_stalls_do_not_extend_the_wait_for_silent_standby_connections` allowed 8 rounds, and has 4 again. Each stall does add its own length to the wait, but that still ends in the third round.
+- No unit test checked any more that only a fenced node waits for a proof, and that a rolled-back or wiped store, or one without the node, ends its epoch without one.
+  `only_a_fenced_epoch_that_the_result_could_resume_waits_for_a_proof` has those cases.
+
 **Cost.** Such a node serves nothing until the retransmission. Behind a proxy that keeps connections to a lost host open, nodes rejoin up to 2 minutes
 later after a restore that the data does not show.

@@ -156,8 +156,8 @@ async fn repeated_stalls_do_not_extend_the_wait_for_silent_standby_connections()
     let proxy = Proxy::start(etcd.get_addresses()).await;
     let mut store = create_store_client(&proxy.url, &FLAGS, ClientSecurity::default());
     let transaction = Transaction::default();
-    // Each round has results for at least 3 s, and the wait is 7.5 s plus the stalls.
-    for round in 0..8 {
+    // An unproven result takes 250 ms, so each round has results for 5.5 s. The wait is 7.5 s plus 1 s for each stall.
+    for round in 0..4 {
         let mut result_count = 0;
         while result_count < 11 {
             result_count += usize::from(store.execute(&transaction).await.is_ok());

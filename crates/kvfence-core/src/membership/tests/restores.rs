@@ -95,6 +95,28 @@ fn unproven_results_keep_the_epoch_and_its_heartbeats_but_give_no_lease() {
 }
 
 #[test]
+fn only_a_fenced_epoch_that_the_result_could_resume_waits_for_a_proof() {
+    for (store_index, is_resumable) in [true, false, false, false].into_iter().enumerate() {
+        let mut driver = Driver::new("cache-0", create_open_store(), 1);
+        driver.run_until(1);
+        let older_store = driver.store.clone();
+        driver.run_until(3);
+        let mut store_without_member = driver.store.clone();
+        store_without_member
+            .execute(&Transaction { writes: delete_member("cache-0"), ..Transaction::default() });
+        let mut stores = [driver.store.clone(), older_store, store_without_member, MemoryStore::default()];
+        let result = stores[store_index].execute(&driver.take_transaction());
+        let fenced_at = driver.now + super::MEMBER_TIMEOUT;
+        assert!(!driver.machine.needs_history_proof(driver.now));
+        assert!(driver.machine.needs_history_proof(fenced_at));
+        driver.machine.handle_unproven_result(&result, fenced_at).unwrap();
+        assert_eq!(driver.machine.needs_history_proof(fenced_at), is_resumable, "store {store_index}");
+        let mut outputs = std::iter::from_fn(|| driver.machine.pop_output());
+        assert_eq!(outputs.any(|output| output == Output::EndEpoch), !is_resumable, "store {store_index}");
+    }
+}
+
+#[test]
 fn late_results_restart_the_removal_timers() {
     let mut silent = Driver::new("cache-0", create_open_store(), 1);
     silent.run_until(1);
