@@ -10,3 +10,6 @@ Both now happen on use, and the same call was 39 to 71 ms late on a busy machine
 
 **Open.** A call's start and end still take time in proportion to its blocks. With 2^17 blocks both together took at most 23 ms.
 `test_longest_chain_meets_a_short_deadline` in `python/tests/test_client.py` is the expected failure.
+
+Late calls with full CPUs or in a new huge-page buffer have no test. The kernel decides when they occur, so a test would not fail in every run.
+One that blocks a thread inside a copy could never pass, because a call must not return while the client can still write to its buffer.

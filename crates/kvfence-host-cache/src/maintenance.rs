@@ -67,15 +67,7 @@ pub(crate) fn start_thread(directory: &Arc<Directory>) {
 
 /// Runs until the last client of `directory` is dropped.
 fn run_maintenance(directory: &Weak<Directory>) {
-    let mut maintenance = Maintenance {
-        tables: Vec::new(),
-        growth_lock: GrowthLock::default(),
-        memory: None,
-        allocated_bytes: 0,
-        start_time: Instant::now(),
-        next_sweep_time: Instant::now(),
-        is_started: false,
-    };
+    let mut maintenance = Maintenance::new();
     while let Some(directory) = directory.upgrade() {
         let round_start_time = Instant::now();
         let result = maintenance.run_round(&directory);
@@ -106,6 +98,18 @@ struct Maintenance {
 }
 
 impl Maintenance {
+    fn new() -> Self {
+        Self {
+            tables: Vec::new(),
+            growth_lock: GrowthLock::default(),
+            memory: None,
+            allocated_bytes: 0,
+            start_time: Instant::now(),
+            next_sweep_time: Instant::now(),
+            is_started: false,
+        }
+    }
+
     /// Returns whether another round should follow at once.
     fn run_round(&mut self, directory: &Directory) -> io::Result<bool> {
         let is_sweep_due = Instant::now() >= self.next_sweep_time;
@@ -296,3 +300,6 @@ impl Maintenance {
 fn is_unused(table: &Table, timeout: Duration) -> bool {
     table.read_counter(Counter::UseTime).is_some_and(|time_ms| has_expired(time_ms, timeout, read_time_ms()))
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,6 +3,7 @@
 mod overload;
 mod recovery;
 mod reports;
+mod stopped_reader;
 mod transfers;
 
 use std::sync::Arc;

@@ -1,0 +1,71 @@
+//! Interleaves the rounds of two processes, of which one is stopped for longer than the growth lock's timeout.
+
+use std::path::Path;
+
+use kvfence_core::identity::Namespace;
+
+use super::*;
+
+const BLOCK_BYTES: u64 = 256 << 10;
+/// Has room for 31 blocks and the indexes.
+const CAPACITY_BYTES: u64 = 32 * BLOCK_BYTES;
+
+/// One process's view of a directory, without its thread.
+struct Process {
+    directory: Directory,
+    maintenance: Maintenance,
+    table: Arc<Table>,
+}
+
+impl Process {
+    fn start(path: &Path, tenant: &str) -> Self {
+        let settings =
+            Settings { capacity_bytes: CAPACITY_BYTES, directory: path.into(), timing: Default::default() };
+        let (directory, mut maintenance) = (Directory::new(settings), Maintenance::new());
+        let namespace = Namespace {
+            tenant: tenant.into(),
+            model_version: "model".into(),
+            block_bytes: BLOCK_BYTES as usize,
+        };
+        directory.request_file("cluster", &namespace);
+        maintenance.create_requested_files(&directory).unwrap();
+        Self { table: directory.find_table("cluster", &namespace).unwrap(), directory, maintenance }
+    }
+
+    fn measure_directory(&mut self) {
+        self.maintenance.scan_files(&self.directory, false).unwrap();
+        self.maintenance.sweep_files(&self.directory);
+    }
+
+    /// Finishes a round with the last measurement. Returns whether the file gained memory.
+    fn allocate_memory(&mut self) -> bool {
+        self.table.demand.recent_attempt_count.store(100, Relaxed);
+        let guard = self.maintenance.growth_lock.acquire(&self.directory.settings.directory).unwrap();
+        self.maintenance.allocate_memory(&self.directory, &guard).unwrap()
+    }
+
+    fn fill_cache(&mut self) {
+        self.measure_directory();
+        while self.allocate_memory() {
+            self.measure_directory();
+        }
+    }
+}
+
+fn count_allocated_blocks(path: &Path) -> u64 {
+    let files = file::list_files(path).unwrap();
+    files.iter().map(|(_, metadata)| file::get_allocated_bytes(metadata)).sum::<u64>() / BLOCK_BYTES
+}
+
+/// See `journal/bug-host-cache-size.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn process_that_resumes_after_its_measurement_does_not_exceed_the_capacity() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let [mut stopped, mut running] = ["a", "b"].map(|tenant| Process::start(directory.path(), tenant));
+    stopped.measure_directory();
+    running.fill_cache();
+    assert_eq!(count_allocated_blocks(directory.path()), 31);
+    stopped.allocate_memory();
+    assert_eq!(count_allocated_blocks(directory.path()), 31, "known issue: the cache exceeds its capacity");
+}

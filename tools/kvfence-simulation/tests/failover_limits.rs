@@ -1,0 +1,85 @@
+//! Expected failures for the client's detection of stalled, slow and overloaded nodes.
+//!
+//! Each test first checks a control, whose failure has another message. See `journal/bug-limits-of-failover.md`.
+
+mod support;
+
+use std::time::Duration;
+
+use kvfence_client::{Identity, KeyChain, Operation};
+use kvfence_simulation::{Fault, Link, Settings, Workload, World};
+use support::{Cluster, HOUR, SECOND};
+
+const WORKLOAD: Workload =
+    Workload { block_bytes: 64 << 10, compute_time_per_block: HOUR, ..Workload::FEW_BLOCKS };
+
+fn derive_keys(prompt_index: u32, block_count: usize) -> KeyChain {
+    let builder = Identity::builder("acme", "v1", "layout").block_tokens(1).block_bytes(WORKLOAD.block_bytes);
+    builder.build().unwrap().derive_keys(&vec![prompt_index; block_count]).unwrap()
+}
+
+/// Starts a client without a workload on a new host, and returns the index of its group.
+fn add_idle_client(world: &mut World) -> usize {
+    let group = world.add_clients(1, WORKLOAD);
+    world.set_load_factor(group, 0.0);
+    world.run_for(SECOND);
+    group
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn restore_with_a_timeout_of_one_second_outlasts_a_pause_of_300_ms() {
+    let count_hits = |pause_ms: u64| {
+        let mut cluster = Cluster::start(0, Settings { client_count: 0, ..Settings::new(3) });
+        let (world, keys) = (&mut cluster.world, derive_keys(0, 128));
+        let group = add_idle_client(world);
+        world.run_call(group, Operation::Store, keys.clone());
+        world.inject_fault(Fault::Pause(cluster.hosts[0], Duration::from_millis(pause_ms)));
+        world.run_call(group, Operation::Restore, keys).successful_blocks
+    };
+    assert_eq!(count_hits(150), 128);
+    assert_eq!(count_hits(300), 128, "known issue: the restore ends at the stall timeout");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn long_restore_behind_a_queue_on_the_client_link_is_complete_after_one_stall() {
+    let count_hits = |queue_delay_ms: u64, pause_ms: u64| {
+        let settings = Settings { client_count: 0, ..Settings::new(8) };
+        let mut cluster = Cluster::start(0, settings);
+        let (world, keys) = (&mut cluster.world, derive_keys(0, 128));
+        let (group, client_host) = (add_idle_client(world), cluster.hosts[7] + 1);
+        world.run_call(group, Operation::Store, keys.clone());
+        // `delay` applies to each direction.
+        let link = Link { delay: Duration::from_millis(queue_delay_ms) / 2, ..settings.client_link };
+        world.inject_fault(Fault::SetLink(client_host, link));
+        world.inject_fault(Fault::Pause(cluster.hosts[0], Duration::from_millis(pause_ms)));
+        world.run_call(group, Operation::Restore, keys.clone());
+        world.run_for(3 * SECOND);
+        world.run_call(group, Operation::Restore, keys).successful_blocks
+    };
+    assert_eq!([count_hits(130, 0), count_hits(0, 300)], [128, 128]);
+    assert_eq!(count_hits(130, 300), 128, "known issue: the restore is serial and ends at its deadline");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn first_restore_of_a_client_avoids_a_slow_link_that_another_client_has_detected() {
+    const MAX_LATENCY: Duration = Duration::from_millis(50);
+    let mut cluster = Cluster::start(0, Settings { client_count: 0, ..Settings::new(3) });
+    let (world, keys) = (&mut cluster.world, derive_keys(0, 128));
+    let [busy_group, idle_group] = [(); 2].map(|()| add_idle_client(world));
+    world.run_call(busy_group, Operation::Store, keys.clone());
+    assert!(world.run_call(idle_group, Operation::Restore, keys.clone()).latency <= MAX_LATENCY);
+    world.inject_fault(Fault::SetLink(cluster.hosts[0], Link::from_gigabits(0.08)));
+    let end_time = world.get_time() + 10 * SECOND;
+    while world.get_time() < end_time {
+        let hit_count = world.run_call(busy_group, Operation::Restore, keys.clone()).successful_blocks;
+        world.run_call(busy_group, Operation::Store, keys.slice(hit_count..));
+        world.run_for(Duration::from_millis(10));
+    }
+    let control = world.run_call(busy_group, Operation::Restore, keys.clone());
+    assert!(control.latency <= MAX_LATENCY && control.successful_blocks == 128, "{control:?}");
+    let latency = world.run_call(idle_group, Operation::Restore, keys).latency;
+    assert!(latency <= MAX_LATENCY, "known issue: the restore uses the slow link and takes {latency:?}");
+}
