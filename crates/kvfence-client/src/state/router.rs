@@ -109,6 +109,8 @@ pub(super) struct Router {
     demand: MeanDemand,
     pub(super) overload: OverloadDetector,
     pub(super) history: RingHistory,
+    /// The longest lease time in a member's reply. Nodes do not state their member timeout.
+    pub(super) longest_grant: Duration,
 }
 
 impl Router {
@@ -124,6 +126,7 @@ impl Router {
             seconds_per_byte: Baseline::default(),
             demand: MeanDemand::default(),
             history: RingHistory::default(),
+            longest_grant: Duration::ZERO,
             overload: OverloadDetector::new(settings.stall_timeout),
         }
     }

@@ -10,7 +10,7 @@ use kvfence_core::acceptance::LeaseEvidence;
 use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
-use kvfence_core::membership::subtract_drift_margin;
+use kvfence_core::membership::{Timing, subtract_drift_margin};
 use kvfence_core::message::{Request, ReservationId, ReserveOutcome, StateOrigin};
 use kvfence_core::time::Timestamp;
 
@@ -215,11 +215,13 @@ impl Store {
         // The node's clock may run faster than this one.
         let may_precede_purge = |age| time_since_purge.is_some_and(|time| age >= subtract_drift_margin(time));
         let mut refusal = may_precede_purge(age).then_some(Reason::ReservationExpired);
-        // A node that cannot judge earlier state gets none that may date from a lease after a purge. It reports
-        // only the rest of its own lease, which is over half of one while its heartbeats succeed.
+        // A node that cannot judge earlier state gets none that may date from two leases after a purge, because its
+        // release can renew a lease once before it applies the purge.
+        let member_timeout =
+            (context.router.longest_grant.saturating_mul(12) / 11).max(Timing::default().member_timeout);
         let old_node_refusal = state
             .as_ref()
-            .filter(|state| may_precede_purge(state.age + 2 * evidence.grant.remaining))
+            .filter(|state| may_precede_purge(state.age.saturating_add(member_timeout.saturating_mul(2))))
             .map(|_| Reason::ReservationExpired);
         if let Some(state) = state.as_mut().filter(|_| !history.contains_epoch(&evidence.expected_epoch)) {
             // Unlike a refusal, this ends once an earlier member has confirmed the node's join.

@@ -280,3 +280,46 @@ fn earlier_release_gets_no_state_from_a_whole_lease_after_a_purge() {
     let outcome = node.connect().store(&keys, &[0; BLOCK_BYTES], LONG_TIMEOUT).unwrap();
     assert_eq!(outcome.blocks[0].reason, Reason::ReservationExpired);
 }
+
+/// Returns whether the client refuses to give current state to a node of the previous release. The node answers a lookup
+/// with a lease of `first_remaining`, and the reserve with one of 1 s.
+fn is_state_withheld(first_remaining: Duration, time_since_purge: Duration) -> bool {
+    let node = MockNode::start(move |request| match request {
+        Request::Reserve { .. } => vec![Reply::Reserved {
+            grant: LeaseGrant { remaining: Duration::from_secs(1), ..GRANT },
+            accepted_count: 1,
+            outcomes: vec![ReserveOutcome::Granted(ReservationId(1))],
+            time_since_purge: Some(time_since_purge),
+        }],
+        Request::Probe { batch, .. } => vec![Reply::Probed {
+            grant: LeaseGrant { remaining: first_remaining, ..GRANT },
+            wait: Duration::ZERO,
+            demand_bytes: 0,
+            commits: vec![None; batch.keys.len()],
+        }],
+        Request::Commit { .. } => vec![Reply::Rejected(Rejection::Denied)],
+        _ => Vec::new(),
+    });
+    node.set_remaining_lease(Duration::from_secs(1));
+    let client = node.connect();
+    assert_eq!(client.lookup(&create_keys(1), LONG_TIMEOUT).blocks[0].reason, Reason::NotFound);
+    let keys = create_keys(1).with_state_time(kvfence_net::clock::read_clock());
+    let outcome = client.store(&keys, &[0; BLOCK_BYTES], LONG_TIMEOUT).unwrap();
+    outcome.blocks[0].reason == Reason::ReservationExpired
+}
+
+#[test]
+fn earlier_release_with_late_heartbeats_gets_no_state_from_two_leases_after_a_purge() {
+    for (lease_seconds, purge_seconds, expected) in [(1, 11, true), (1, 60, false), (55, 110, true)] {
+        let [remaining, time_since_purge] = [lease_seconds, purge_seconds].map(Duration::from_secs);
+        assert_eq!(is_state_withheld(remaining, time_since_purge), expected, "{time_since_purge:?}");
+    }
+}
+
+/// Such a node states neither its outage limit nor its member timeout.
+#[test]
+#[should_panic(expected = "known issue")]
+fn earlier_release_gets_no_state_from_a_purge_that_outlasts_two_known_leases() {
+    let is_withheld = is_state_withheld(Duration::from_secs(1), Duration::from_secs(60));
+    assert!(is_withheld, "known issue: the client sends the state");
+}

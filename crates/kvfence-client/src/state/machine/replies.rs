@@ -59,6 +59,7 @@ impl State {
         let is_hit = self.process_event(now, |state| {
             state.pool.find_open(id)?;
             state.pool.record_progress(id);
+            state.router.longest_grant = state.router.longest_grant.max(grant.remaining);
             let (node, table) = state.pool.find_open(id)?;
             let SentRequest { sent_at, pending: Pending::Get(get) } = table.find_request(request_id)? else {
                 return None;
@@ -111,6 +112,13 @@ impl State {
         if let Reply::Probed { wait, .. } | Reply::Admitted { wait, .. } = reply {
             let round_trip = self.record_round_trip(origin);
             self.router.record_reply(node, round_trip, wait, now);
+        }
+        if let Reply::Probed { grant, .. }
+        | Reply::Reserved { grant, .. }
+        | Reply::Pong { grant: Some(grant) }
+        | Reply::Ring { grant: Some(grant), .. } = reply
+        {
+            self.router.longest_grant = self.router.longest_grant.max(grant.remaining);
         }
         if let Reply::Probed { demand_bytes, commits, .. } = &mut reply {
             self.router.record_demand(node, *demand_bytes, commits, now);
