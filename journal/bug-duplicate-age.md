@@ -32,5 +32,15 @@ in `tests/cli/max_age.rs`.
 By calculation, each such block sends about 75 bytes to each other member, and takes 48 bytes of memory until the slowest has it. A reported age includes a margin for its
 transit, from 4 ms to twice the round trip, so a block can expire that much earlier. A node of the previous release closes one connection from each new node, and gets no reports.
 
-A new limit covers duplicates once the reports have arrived, and not if the first copy was evicted before. By reading, a duplicate that is in transit between two nodes
-at that moment keeps its age if the first copy has expired by the end of that pull.
+A new limit covers duplicates once the reports have arrived, and not if the first copy was evicted before.
+
+## A duplicate in transit
+
+Found by reading. A report could reach the receiver of a move before the block, and the sender after its offer, so the duplicate kept its age.
+A node now keeps all reported ages for 2 minutes (`store/reported_ages.rs`), and applies one to a moved copy that existed at the time of the report.
+Keeping only those of an open offer was rejected, because the report can also precede the offer.
+
+The tests are `age_report_between_an_offer_and_its_get_covers_the_moved_block` and `age_report_covers_a_later_move_only_if_that_copy_existed_at_the_report`.
+
+The table has at most 524,288 ages, by calculation about 35 MiB. If more arrive between a report and its block, the block keeps its age
+(`moved_block_inherits_an_age_after_any_number_of_later_reports` is expected to fail).

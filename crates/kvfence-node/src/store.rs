@@ -17,6 +17,7 @@ mod partition;
 mod policies;
 mod purge_log;
 mod put;
+mod reported_ages;
 mod reservation;
 mod reservation_table;
 #[cfg(test)]

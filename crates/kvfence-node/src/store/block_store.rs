@@ -17,6 +17,7 @@ use super::block::{BlockHandle, CommittedBlock};
 use super::claims::{ClaimTable, KeyState};
 use super::context::StoreContext;
 use super::index::{Index, Usage};
+use super::reported_ages::ReportedAges;
 
 /// The most blocks removed in one hold of the lock, so that gets do not wait for a large put or purge.
 pub(super) const MAX_REMOVALS_PER_LOCK: usize = 512;
@@ -37,6 +38,7 @@ pub(super) struct State {
     pub(super) is_closed: bool,
     /// See [`BlockStore::take_recent_commits`].
     pub(super) recent_commits: Vec<BlockHandle>,
+    pub(super) reported_ages: ReportedAges,
 }
 
 impl State {
@@ -79,6 +81,7 @@ impl BlockStore {
             has_purged_claims: false,
             is_closed: false,
             recent_commits: Vec::new(),
+            reported_ages: ReportedAges::default(),
         });
         Arc::new(Self { epoch, context, state, allocation_lock: RwLock::new(()) })
     }

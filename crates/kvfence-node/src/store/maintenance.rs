@@ -32,6 +32,7 @@ impl BlockStore {
             }
             self.apply_quota(&partition);
         }
+        self.release_reported_ages(now);
         let slots = self.state.lock().claims.list_slots(MAINTENANCE_INTERVAL, now);
         slots.iter().filter_map(|slot| slot.upgrade()).for_each(|slot| slot.erase_stale_bytes());
         self.context.arena.erase_free_memory();
@@ -66,6 +67,13 @@ impl BlockStore {
             index.get(id)?.is_expired(Some(max_age), now).then(|| index.remove(id))
         });
         self.context.counters.expired_blocks.inc_by(block_count);
+    }
+
+    fn release_reported_ages(&self, now: Timestamp) {
+        let mut state = self.state.lock();
+        while (0..MAX_REMOVALS_PER_LOCK).all(|_| state.reported_ages.remove_expired(now).is_some()) {
+            MutexGuard::bump(&mut state);
+        }
     }
 
     fn apply_quota(&self, partition: &Partition) {

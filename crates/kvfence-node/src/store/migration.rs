@@ -125,6 +125,8 @@ impl BlockStore {
         }
         let result = self.reserve_block(&name, BlockSource::Node { metadata, age_origin }, now);
         let mut state = self.state.lock();
+        // A later report finds the reservation's claim.
+        let age_origin = state.reported_ages.find_inherited_origin(name.id, age_origin);
         state.raise_age(&name, age_origin);
         state.index.set_moved(name.id, false);
         drop(state);

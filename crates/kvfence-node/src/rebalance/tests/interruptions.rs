@@ -189,9 +189,8 @@ fn joiner_that_only_an_address_check_has_reached_gets_all_its_blocks() {
     }
 }
 
-/// A known issue: the offer has the earlier age, and the receiver has no reservation yet.
+/// The offer has the earlier age, and the receiver has no reservation yet.
 #[test]
-#[should_panic(expected = "the moved block keeps its age")]
 fn age_report_between_an_offer_and_its_get_covers_the_moved_block() {
     let (cluster, mut pull) = start_pull();
     cluster.run_request(RECEIVER, &mut pull);

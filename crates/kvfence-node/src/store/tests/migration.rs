@@ -180,3 +180,19 @@ fn a_moved_block_keeps_its_age_and_is_released_before_younger_blocks() {
         assert_eq!(target.get_usage().block_count, block_count);
     }
 }
+
+#[test]
+fn age_report_covers_a_later_move_only_if_that_copy_existed_at_the_report() {
+    for (put_seconds, expected_seconds) in [(90, 80), (110, 20)] {
+        let ([source, target], namespace) = ([2 * MIB; 2].map(create_store), create_namespace("acme", 100));
+        put_block_at(&source, &namespace, 1, put_seconds * 1000);
+        let blocks = vec![(create_key(1), Duration::from_secs(50))];
+        let report = AgeReport { namespace: namespace.clone(), blocks, measured_at: get_time(100_000) };
+        target.raise_ages(&report);
+        let now = get_time(130_000);
+        target.run_maintenance(now);
+        move_block((&source, &target), source.list_blocks(|_| true)[0], (now, now)).unwrap();
+        let (_, metadata) = target.export_block(target.list_blocks(|_| true)[0], now).unwrap();
+        assert_eq!(metadata.age, Duration::from_secs(expected_seconds));
+    }
+}
