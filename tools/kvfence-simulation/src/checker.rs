@@ -137,10 +137,8 @@ struct EpochHistory {
     has_frozen_clock: bool,
     heartbeat_lease_end: Duration,
     promise_lease_end: Duration,
-    /// The epoch issues no grant from this time on.
+    /// The epoch issues no grant from this time on, and no block may move from it.
     latest_lease_end: Duration,
-    /// The true start of each lease, and its length on the node's clock. A peer counts that length on its own clock.
-    leases: Vec<(Duration, Duration)>,
     is_removed: bool,
     /// The store was wiped or restored while it had the epoch.
     has_lost_store: bool,
@@ -232,13 +230,7 @@ impl Checker {
     }
 
     /// Records that `receiver` has committed `payload`, which it read from `sender`.
-    pub fn record_move(
-        &mut self,
-        sender: Epoch,
-        (receiver, clock_rate): (Epoch, f64),
-        payload: &Payload,
-        now: Duration,
-    ) {
+    pub fn record_move(&mut self, sender: Epoch, receiver: Epoch, payload: &Payload, now: Duration) {
         self.counters.move_count += 1;
         let Some(attempt) = decode_attempt_id(payload).and_then(|id| self.attempts.get_mut(id)) else {
             return self.report_if(true, Violation::WrongBytes);
@@ -250,9 +242,7 @@ impl Checker {
         let has_frozen_clock = self.has_frozen_clock(sender) || self.has_frozen_clock(receiver);
         let is_fenced = self.is_fenced(sender) || self.is_fenced(receiver);
         self.report_if(is_fenced && !self.has_frozen_clock(receiver), Violation::MovedAfterRemoval);
-        let EpochHistory { latest_lease_end, leases, .. } = &self.epochs[&sender];
-        let has_lease_ended = now >= *latest_lease_end
-            && leases.iter().all(|&(start, length)| now >= start + length.div_f64(clock_rate));
+        let has_lease_ended = now >= self.epochs[&sender].latest_lease_end;
         self.report_if(has_lease_ended && !has_frozen_clock, Violation::MovedAfterLease);
     }
 
@@ -288,17 +278,10 @@ impl Checker {
         self.report_if(has_begun, Violation::EpochIssuedTwice);
     }
 
-    /// Records a lease that ends at the true time `lease_end`, after `length` on its node's clock.
-    pub fn record_lease(
-        &mut self,
-        epoch: Epoch,
-        (lease_end, length): (Duration, Duration),
-        is_promised: bool,
-        now: Duration,
-    ) {
+    /// Records a lease that ends at the true time `lease_end`.
+    pub fn record_lease(&mut self, epoch: Epoch, lease_end: Duration, is_promised: bool, now: Duration) {
         self.counters.promise_renewal_count += u64::from(is_promised);
         let history = self.epochs.entry(epoch).or_default();
-        history.leases.push((now, length));
         history.latest_lease_end = history.latest_lease_end.max(lease_end);
         if is_promised {
             history.promise_lease_end = lease_end;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kvfence_core::acceptance::LeaseEvidence;
 use kvfence_core::lease::{Lease, LeaseGrant};
+use kvfence_core::membership::subtract_drift_margin;
 use kvfence_core::message::moves::{Offer, OfferedBlock, Receipt};
 use kvfence_core::message::{Admission, Batch, Commit, CommitOutcome, Purpose, Refusal, Reply};
 use kvfence_core::ring::{Epoch, Ring};
@@ -162,6 +163,8 @@ impl Fetch {
             self.requested.pop_front().ok_or(Outcome::Failed)?;
         let (block, epoch) = (&self.offer.blocks[offer_index], reservation.epoch());
 
+        // The sender's clock may run faster than this one.
+        let grant = LeaseGrant { remaining: subtract_drift_margin(grant.remaining), ..grant };
         let evidence = LeaseEvidence { expected_epoch: self.sender, sent_at: self.get_sent_at, grant };
         evidence.accept(ring, now).map_err(|_| Outcome::Failed)?;
         lease.and_then(|lease| lease.check(now)).filter(|own| own.epoch == epoch).ok_or(Outcome::Failed)?;

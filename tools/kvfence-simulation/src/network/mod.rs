@@ -161,10 +161,6 @@ impl Network {
         Timestamp::from_origin(elapsed + Duration::from_secs(1000 * host_id as u64))
     }
 
-    pub fn get_clock_rate(&self, host_id: HostId) -> f64 {
-        self.hosts[host_id].clock_rate
-    }
-
     /// Returns the true time until the clock of `host_id` shows `time`.
     pub fn convert_to_delay(&self, host_id: HostId, time: Timestamp) -> Duration {
         time.duration_since(self.read_clock(host_id)).div_f64(self.hosts[host_id].clock_rate)

@@ -299,6 +299,7 @@ impl Node {
                 // Only a defect leaves a store here.
                 let previous = self.state.end_epoch();
                 self.state.set_member_timeout(context.settings.timing.member_timeout);
+                self.state.set_outage_limit(context.settings.timing.outage_limit);
                 self.state.begin_epoch(epoch, last_purge, context.network.read_clock(self.host));
                 self.last_purge = last_purge;
                 previous.inspect(|previous| self.copy_blocks(previous, context));
@@ -316,13 +317,7 @@ impl Node {
                 self.state.set_lease(lease);
                 if let Some(Lease { epoch, expires_at, .. }) = lease {
                     let lease_end = now + context.network.convert_to_delay(self.host, expires_at);
-                    let length = expires_at.duration_since(context.network.read_clock(self.host));
-                    context.checker.record_lease(
-                        epoch,
-                        (lease_end, length),
-                        self.is_handling_peer_reply,
-                        now,
-                    );
+                    context.checker.record_lease(epoch, lease_end, self.is_handling_peer_reply, now);
                 }
             }
             Output::SetPurgeRevision(revision) => self.state.set_purge_revision(revision),

@@ -102,12 +102,7 @@ impl Node {
         payload.inspect(|payload| exchange.write_payload(payload, now));
         exchange.finish_frame(&self.state.get_ring(), self.state.get_lease(), now);
         if let Some((sender, receiver, payload)) = read_block().filter(|_| !was_present) {
-            context.checker.record_move(
-                sender,
-                (receiver, context.network.get_clock_rate(self.host)),
-                &payload,
-                context.network.now,
-            );
+            context.checker.record_move(sender, receiver, &payload, context.network.now);
         }
     }
 

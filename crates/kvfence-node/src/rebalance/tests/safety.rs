@@ -42,8 +42,10 @@ fn apply_purge(cluster: &Cluster, index: usize, nonce: u64, model_version: Optio
 
 #[test]
 fn block_must_pass_the_final_check_within_the_senders_lease() {
-    assert!(is_moved_despite(|cluster, _| cluster.now += LEASE_DURATION - Duration::from_millis(1)));
-    assert!(!is_moved_despite(|cluster, _| cluster.now += LEASE_DURATION));
+    // The last twelfth covers a sender whose clock is faster than the receiver's.
+    let limit = LEASE_DURATION - LEASE_DURATION / 12;
+    assert!(is_moved_despite(|cluster, _| cluster.now += limit - Duration::from_millis(1)));
+    assert!(!is_moved_despite(|cluster, _| cluster.now += limit));
     assert!(!is_moved_despite(|cluster, _| _ = Arc::make_mut(&mut cluster.ring).members.remove(SENDER)));
 }
 
