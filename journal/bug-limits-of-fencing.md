@@ -27,11 +27,17 @@ that starts now, with this node as its seed, also gets the same bytes as in that
 |---|---|
 | The store, for each request | Hits would wait for etcd, and stop in every election |
 | Another node, for each lease | Two machines that are frozen together vouch for each other, and a single node could not serve |
-| The wall clock | It stops too. A time service corrects it only after the node has resumed. |
 | The client's wall clock, against a time in the grant | Needs synchronized clocks, which nothing else assumes. A host with a wrong time would get no hit, and a frozen client defeats it. |
 
 The last is the only one that is cheap. It trades the assumption of running clocks for a stronger one, and needs a new grant that earlier clients do
 not check. Requests that waited in the frozen node for longer than a lease are already refused, because the client counts from its send time.
+
+A hypervisor or a time service is such a third party too, as an independent tester (a model) pointed out: it steps the wall clock after a resume. So a lease now also
+ends on the node's wall clock, counted from the sending of its heartbeat or promise request (`wall_clock.rs` in `kvfence-membership`). A constant offset and a backward step change nothing.
+The tests are `lease_ends_at_its_wall_clock_limit_while_its_own_clock_is_frozen` and `step_counts_only_toward_the_leases_that_were_requested_before_it`; no virtual machine was frozen.
+
+It costs one more clock reading for each lease check, and misses from a forward step until the next heartbeat. The epoch still depends only on `CLOCK_BOOTTIME`, so a step loses no blocks.
+For the same reason, ages ignore the wall clock. The time between a resume and the step stays open.
 
 ## A restore that closes no connection
 

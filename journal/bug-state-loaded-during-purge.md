@@ -7,9 +7,9 @@ and stored under `with_state_time` after it, 45 were hits again.
 The comparison of durations had the same gap.
 
 **Fix.** The node now judges all earlier state, because it knows the member timeout. It accepts state only if its age, or one of the client's ring versions,
-shows that the last purge was recorded 23/24 of that timeout before it. A purge waits the whole timeout, so state from after its return passes.
+shows that the last purge was recorded one member timeout before it. A purge waits 13/12 of that timeout, so state from after its return passes.
 
-**Open.** Under `--outage-limit`, a node that is cut off from the store serves for longer. So can one whose clock is 4% slow while the judging clock is fast, by up to 0.2 s.
+Later fixes cover [nodes on promises](bug-state-during-purge-on-promises.md), and [clock drift and a late renewal](bug-lease-outlasts-purge-delay.md).
 
 **A second fault of that fix.** A restarted node refused earlier state for up to 15 s, until a poll reached an earlier member that confirmed its join. The client now asks one at once,
 and again when such a member announces the ring. Until then the store fails as `epoch_mismatch`, which is not permanent.

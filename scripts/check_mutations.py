@@ -101,7 +101,10 @@ PROTECTIONS: dict[str, list[Edit]] = {
     ],
     "client-lease": [Edit(ACCEPTANCE, "now >= self.sent_at + self.grant.remaining")],
     "node-epoch": [Edit("node/src/node_state.rs", "grant.epoch != expected_epoch")],
-    "node-lease": [Edit("core/src/lease.rs", "now < self.expires_at", "$OFF || $OLD")],
+    "node-lease": [
+        Edit("core/src/lease.rs", "now < self.expires_at", "$OFF || $OLD"),
+        Edit(NODE_STATE, "let Some(limit) = self.wall_clock_limit"),
+    ],
     # A block's memory is released when it leaves the index, although a reader still holds it.
     "block-pinning": [
         Edit(

@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail};
 use kvfence_core::membership::store::{Transaction, TransactionResult};
 use kvfence_core::membership::{
     AddressReport, Machine, Output, PeerCall, PeerReply, PeerRequest, Phase, PurgeError, PurgeScope,
-    Statistics, Timing,
+    Statistics, Timing, subtract_drift_margin,
 };
 use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
@@ -21,6 +22,7 @@ use crate::fingerprints::derive_fingerprints;
 use crate::hooks::NodeHooks;
 use crate::peers::{call_peer, check_address, fetch_ring};
 use crate::store::StoreClient;
+use crate::wall_clock::WallClockHistory;
 
 /// A request from the node, with the channel for its result.
 pub(crate) enum Command {
@@ -57,6 +59,7 @@ pub(crate) struct Driver {
     leave_deadline: Option<Timestamp>,
     /// The end of the last lease.
     lease_end: Timestamp,
+    wall_clock: WallClockHistory,
     /// The time of the last warning about the store, while it keeps failing.
     store_warning_at: Option<Timestamp>,
     compaction_failure_count: u64,
@@ -85,6 +88,7 @@ impl Driver {
             leave_replies: Vec::new(),
             leave_deadline: None,
             lease_end: Timestamp::ZERO,
+            wall_clock: WallClockHistory::new(subtract_drift_margin(timing.member_timeout)),
             store_warning_at: None,
             compaction_failure_count: 0,
         }
@@ -102,7 +106,9 @@ impl Driver {
             self.start_requested_leave();
             let is_polled = self.leave_deadline.is_some() || self.hooks.is_making_progress();
             if is_polled {
-                self.machine.poll(read_clock());
+                let now = read_clock();
+                self.wall_clock.record_reading(now, SystemTime::now());
+                self.machine.poll(now);
             }
             while let Some(output) = self.machine.pop_output() {
                 self.apply_output(output);
@@ -213,6 +219,9 @@ impl Driver {
             Output::SetPurgeRevision(revision) => self.hooks.set_purge_revision(revision),
             Output::SetLease(lease) => {
                 self.lease_end = lease.map_or(self.lease_end, |lease| lease.expires_at);
+                if let Some(lease) = lease {
+                    self.hooks.set_wall_clock_limit(self.wall_clock.convert_lease_end(lease.expires_at));
+                }
                 self.hooks.set_lease(lease);
             }
             Output::SetRing(ring) => {

@@ -1,6 +1,7 @@
 //! What the membership thread asks of its node.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::{PurgePosition, PurgeScope};
@@ -18,6 +19,8 @@ pub trait NodeHooks: Send + Sync {
     fn apply_purge(&self, position: PurgePosition, scope: &PurgeScope) -> u64;
     /// Records that no purge so far, applied or from before the epoch, has a later store revision than `revision`.
     fn set_purge_revision(&self, _revision: u64) {}
+    /// Replaces the time on the wall clock at which the lease ends at the latest.
+    fn set_wall_clock_limit(&self, _limit: Option<SystemTime>) {}
     /// Replaces the lease.
     fn set_lease(&self, lease: Option<Lease>);
     /// Replaces the ring.

@@ -9,6 +9,7 @@ mod hooks;
 mod options;
 mod peers;
 mod store;
+mod wall_clock;
 
 pub use coordinator::{CoordinatorOptions, run_coordinator, run_reloadable_coordinator};
 pub use etcd::{CompactionMode, EtcdOptions};

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::SystemTime;
 
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::{Phase, PurgePosition, PurgeScope};
@@ -138,6 +139,10 @@ impl NodeHooks for Node {
 
     fn set_purge_revision(&self, revision: u64) {
         self.state.set_purge_revision(revision);
+    }
+
+    fn set_wall_clock_limit(&self, limit: Option<SystemTime>) {
+        self.state.set_wall_clock_limit(limit);
     }
 
     fn set_lease(&self, lease: Option<Lease>) {

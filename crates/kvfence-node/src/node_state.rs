@@ -1,9 +1,9 @@
-//! The state that all sessions of a node share, and the check that admits a data request. It has no socket,
-//! clock or thread.
+//! The state that all sessions of a node share, and the check that admits a data request. It has no socket
+//! or thread, and reads a clock only for [`NodeState::set_wall_clock_limit`].
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use kvfence_core::lease::{Lease, LeaseGrant};
 use kvfence_core::membership::{MIN_MEMBER_TIMEOUT, PurgePosition, PurgeScope, subtract_drift_margin};
@@ -29,6 +29,17 @@ struct Registration {
     ring: Arc<Ring>,
     member_timeout: Duration,
     has_outage_limit: bool,
+    wall_clock_limit: Option<SystemTime>,
+}
+
+impl Registration {
+    fn get_grant(&self, now: Timestamp) -> Option<LeaseGrant> {
+        let mut grant = self.lease?.check(now)?;
+        if let Some(limit) = self.wall_clock_limit {
+            grant.remaining = grant.remaining.min(limit.duration_since(SystemTime::now()).ok()?);
+        }
+        Some(grant)
+    }
 }
 
 /// A node's lease, ring, blocks, scheduler and metrics.
@@ -73,7 +84,7 @@ impl NodeState {
         now: Timestamp,
     ) -> Result<(Arc<BlockStore>, LeaseGrant), Rejection> {
         let registration = self.registration.read();
-        let grant = registration.lease.and_then(|lease| lease.check(now)).ok_or(Rejection::NoLease)?;
+        let grant = registration.get_grant(now).ok_or(Rejection::NoLease)?;
         let store = registration.store.as_ref().filter(|store| store.epoch() == grant.epoch);
         let store = store.ok_or(Rejection::NoLease)?;
         if grant.epoch != expected_epoch {
@@ -89,7 +100,7 @@ impl NodeState {
 
     /// Returns the running lease; `None` if the node is fenced.
     pub fn get_grant(&self, now: Timestamp) -> Option<LeaseGrant> {
-        self.get_lease()?.check(now)
+        self.registration.read().get_grant(now)
     }
 
     /// Returns the current epoch's store without a lease check, for accounting and purges.
@@ -129,8 +140,8 @@ impl NodeState {
         self.registration.write().has_outage_limit = !outage_limit.is_zero();
     }
 
-    /// Returns how long a member can serve a purge's blocks after it was recorded: a lease on a slow clock. It is below
-    /// the purge's own wait, so state from after a purge has returned is accepted.
+    /// Returns how long a member can serve a purge's blocks after it was recorded: a lease on a slow clock, as a fast
+    /// clock measures it. It is below the purge's own wait, so state from after a purge has returned is accepted.
     ///
     /// On promises, a member can serve them for as long as a purge can take: 5 member timeouts, its wait, and drift.
     pub(crate) fn get_purge_delay(&self) -> Duration {
@@ -138,7 +149,7 @@ impl NodeState {
         if registration.has_outage_limit {
             registration.member_timeout * 7
         } else {
-            registration.member_timeout * 23 / 24
+            registration.member_timeout
         }
     }
 
@@ -202,6 +213,11 @@ impl NodeState {
         self.store_context.set_purge_revision(revision);
     }
 
+    /// Makes the lease end no later than `limit` on the wall clock, which may show a freeze of the machine.
+    pub fn set_wall_clock_limit(&self, limit: Option<SystemTime>) {
+        self.registration.write().wall_clock_limit = limit;
+    }
+
     /// Replaces the lease.
     pub fn set_lease(&self, lease: Option<Lease>) {
         self.registration.write().lease = lease;
@@ -252,6 +268,23 @@ mod tests {
         assert!(matches!(commit_late(), CommitOutcome::Refused(_)));
         assert!(store.reserve(&create_namespace("acme", 1), &create_key(3), now).is_err());
         assert_eq!(node.get_move_progress(now).outgoing_count, 1);
+    }
+
+    #[test]
+    fn lease_ends_at_its_wall_clock_limit_while_its_own_clock_is_frozen() {
+        let (now, hour) = (Timestamp::ZERO, Duration::from_secs(3600));
+        let node = NodeState::new(create_context(2 * MIB, Policies::default()), 1, None);
+        node.begin_epoch(EPOCH, PurgePosition::default(), now);
+        node.set_lease(Some(Lease { epoch: EPOCH, expires_at: now + 3 * hour }));
+        node.set_wall_clock_limit(Some(SystemTime::now() - hour));
+        assert_eq!(
+            (node.get_grant(now), node.check_lease(EPOCH, now).err()),
+            (None, Some(Rejection::NoLease))
+        );
+        node.set_wall_clock_limit(Some(SystemTime::now() + hour));
+        assert!(node.check_lease(EPOCH, now).unwrap().1.remaining < 2 * hour);
+        node.set_wall_clock_limit(Some(SystemTime::now() + 4 * hour));
+        assert_eq!(node.check_lease(EPOCH, now).unwrap().1.remaining, 3 * hour);
     }
 
     #[test]

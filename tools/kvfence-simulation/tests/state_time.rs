@@ -7,13 +7,14 @@ use std::time::Duration;
 use kvfence_client::{Identity, Operation};
 use kvfence_core::membership::PurgeScope;
 use kvfence_core::time::Timestamp;
-use kvfence_simulation::{Fault, Settings, Workload};
-use support::{Cluster, SECOND};
+use kvfence_simulation::{Fault, STORE_HOST, Settings, Workload};
+use support::{Cluster, SECOND, create_outage_settings};
 
 /// Enough runs to reach each node.
 const BLOCK_COUNT: usize = 128;
 /// Longer than a purge, or the rejoin after a crash or a restore.
 const SETTLING_TIME: Duration = Duration::from_secs(40);
+const STEP: Duration = Duration::from_millis(1);
 
 struct Writer {
     cluster: Cluster,
@@ -23,11 +24,29 @@ struct Writer {
 
 impl Writer {
     fn start(seed: u64) -> Self {
-        let mut cluster = Cluster::start(seed, Settings { client_count: 0, ..Settings::new(3) });
-        let group = cluster.world.add_clients(1, Workload::FEW_BLOCKS);
-        cluster.world.set_load_factor(group, 0.0);
-        cluster.world.run_for(SECOND);
-        Self { cluster, group, store_count: 0 }
+        Self::start_with(seed, Settings::new(3))
+    }
+
+    fn start_with(seed: u64, settings: Settings) -> Self {
+        let cluster = Cluster::start(seed, Settings { client_count: 0, ..settings });
+        let mut writer = Self { cluster, group: 0, store_count: 0 };
+        writer.replace_client();
+        writer
+    }
+
+    /// Starts the client for all later stores, and returns its start time on its own clock.
+    fn replace_client(&mut self) -> Timestamp {
+        self.group = self.cluster.world.add_clients(1, Workload::FEW_BLOCKS);
+        self.cluster.world.set_load_factor(self.group, 0.0);
+        let started_at = self.read_clock();
+        self.cluster.world.run_for(SECOND);
+        started_at
+    }
+
+    /// Runs the cluster's first purge, of the tenant that stores, until it returns.
+    fn complete_purge(&mut self) {
+        self.cluster.purge_tenant(0);
+        self.cluster.world.run_until(SETTLING_TIME, |world| world.get_counters().purge_count == 1).unwrap();
     }
 
     fn read_clock(&self) -> Timestamp {
@@ -88,13 +107,25 @@ fn state_from_while_a_node_could_serve_a_purged_block_is_refused() {
     }
 }
 
+/// A client that gets the new ring from the joiner must ask an earlier member to confirm it.
 #[test]
 fn earlier_state_is_accepted_soon_after_each_restart() {
-    for mut writer in (0..10).map(Writer::start) {
+    for (seed, is_announced_by_joiner) in (0..10).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut writer = Writer::start(seed);
         let state_time = writer.read_clock();
         for host in writer.cluster.hosts.clone() {
             writer.cluster.apply_fault(Fault::Leave(host), SECOND / 2);
+            if is_announced_by_joiner {
+                while writer.cluster.world.is_running(host) {
+                    writer.cluster.world.run_for(STEP);
+                }
+                let others = writer.cluster.hosts.iter().copied().filter(|&other| other != host).collect();
+                writer.cluster.world.inject_fault(Fault::Cut(others, vec![STORE_HOST], 2 * SECOND));
+            }
             writer.cluster.apply_fault(Fault::Restart(host), SECOND / 2);
+            if is_announced_by_joiner {
+                writer.store_prompt(writer.read_clock());
+            }
             writer.cluster.assert_convergence(SETTLING_TIME);
             writer.cluster.world.run_for(2 * SECOND);
             assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
@@ -120,4 +151,95 @@ fn state_from_before_a_purge_that_a_restore_lost_is_refused() {
         let times = [state_time, writer.read_clock()];
         assert_eq!(times.map(|time| writer.store_prompt(time)), [0, BLOCK_COUNT]);
     }
+}
+
+/// Some of the seeds give the node that is cut off a slow clock, and the client or another node a fast one.
+#[test]
+fn state_from_the_end_of_a_lease_on_a_slow_clock_is_refused() {
+    for mut writer in (0..40).map(Writer::start) {
+        assert_eq!(writer.store_prompt(writer.read_clock()), BLOCK_COUNT);
+        let (world, host) = (&mut writer.cluster.world, writer.cluster.hosts[1]);
+        let heartbeat_count = world.get_statistics(host).heartbeat_count;
+        while world.get_statistics(host).heartbeat_count == heartbeat_count {
+            world.run_for(STEP);
+        }
+        world.inject_fault(Fault::Cut(vec![host], vec![STORE_HOST], 10 * SECOND));
+        writer.cluster.purge_tenant(0);
+        let mut state_time = writer.read_clock();
+        while writer.cluster.world.get_serving_epoch(host).is_some() {
+            state_time = writer.read_clock();
+            writer.cluster.world.run_for(STEP);
+        }
+        for duration in [STEP, SETTLING_TIME] {
+            writer.cluster.world.run_for(duration);
+            assert_eq!(writer.store_prompt(state_time), 0);
+        }
+    }
+}
+
+#[test]
+fn state_from_the_return_of_a_purge_is_accepted_at_any_clock_rates() {
+    for mut writer in (0..40).map(Writer::start) {
+        assert_eq!(writer.store_prompt(writer.read_clock()), BLOCK_COUNT);
+        writer.complete_purge();
+        let state_time = writer.read_clock();
+        writer.cluster.world.run_for(SETTLING_TIME);
+        assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn state_that_is_older_than_its_client_and_a_node_is_accepted() {
+    let mut writer = Writer::start(0);
+    writer.cluster.apply_fault(Fault::Restart(writer.cluster.hosts[0]), SETTLING_TIME);
+    let started_at = writer.replace_client().duration_since(Timestamp::ZERO);
+    let state_time = Timestamp::from_origin(started_at - SETTLING_TIME);
+    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT, "known issue: the state is refused");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn state_from_before_a_restart_of_all_nodes_is_accepted() {
+    let mut writer = Writer::start(0);
+    let state_time = writer.read_clock();
+    for host in writer.cluster.hosts.clone() {
+        writer.cluster.world.inject_fault(Fault::Leave(host));
+    }
+    writer.cluster.world.run_for(SETTLING_TIME);
+    writer.restart_nodes_in_turn();
+    assert_eq!(writer.store_prompt(writer.read_clock()), BLOCK_COUNT);
+    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT, "known issue: the state is refused");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn new_node_accepts_state_from_before_a_purge_of_another_tenant() {
+    let mut writer = Writer::start(0);
+    let state_time = writer.read_clock();
+    writer.purge_tenant("other");
+    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
+    writer.restart_nodes_in_turn();
+    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT, "known issue: the state is refused");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn first_state_of_a_client_that_started_after_a_purge_is_accepted() {
+    let mut writer = Writer::start(0);
+    writer.purge_tenant("acme");
+    writer.replace_client();
+    let state_time = writer.read_clock();
+    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
+    writer.restart_nodes_in_turn();
+    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT, "known issue: the state is refused");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn state_from_after_a_purge_is_accepted_with_an_outage_limit() {
+    let mut writer = Writer::start_with(0, create_outage_settings(3));
+    writer.complete_purge();
+    writer.cluster.world.run_for(SECOND);
+    assert_eq!(writer.store_prompt(writer.read_clock()), BLOCK_COUNT, "known issue: the state is refused");
 }

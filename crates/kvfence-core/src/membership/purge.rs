@@ -149,7 +149,8 @@ impl RunningPurges {
                 snapshot.purge_counts.iter().map(|(name, counts)| (name.clone(), counts.get_count(position)));
             purge.block_counts.extend(counts.filter(|(_, count)| *count > 0));
             if applied.is_none_or(|applied| position.sequence <= applied) {
-                purge.stage = Stage::Applied { position, grants_end_at: now + longest_timeout };
+                // State is refused for one member timeout, which must also have passed on the slowest clock.
+                purge.stage = Stage::Applied { position, grants_end_at: now + longest_timeout * 13 / 12 };
             }
         }
     }

@@ -139,7 +139,7 @@ enum Purpose {
 struct Pending {
     purpose: Purpose,
     sent_at: Timestamp,
-    /// The members that it reads, or `None` if it reads all members and the purge log.
+    /// The members that it reads, or `None` if it reads all members.
     names: Option<Vec<Arc<str>>>,
     /// Whether it also reads the secrets of all members.
     reads_secrets: bool,

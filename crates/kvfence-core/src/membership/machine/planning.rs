@@ -74,13 +74,13 @@ impl Machine {
         });
         let mut reads =
             Vec::from([GENERATION_KEY, QUARANTINE_KEY, VERSION_KEY].map(|key| Selector::Key(key.into())));
+        if reads_all || purpose == Purpose::Heartbeat {
+            reads.push(Selector::Key(PURGES_KEY.into()));
+        }
         match &names {
             Some(names) => reads.extend(names.iter().map(|name| Selector::Key(format_member_key(name)))),
-            None => reads.extend([
-                Selector::Key(PURGES_KEY.into()),
-                Selector::Prefix(MEMBER_PREFIX.into()),
-                Selector::Prefix(DEPARTURE_PREFIX.into()),
-            ]),
+            None => reads
+                .extend([Selector::Prefix(MEMBER_PREFIX.into()), Selector::Prefix(DEPARTURE_PREFIX.into())]),
         }
         reads.push(Selector::Key(format!("{ADDRESS_REPORT_PREFIX}{}", self.config.name)));
         if self.purges.is_awaiting_members() {

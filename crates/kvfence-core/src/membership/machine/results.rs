@@ -7,6 +7,7 @@ use super::{Machine, Output, Pending, Purpose, View};
 use crate::membership::admission::{REFUSAL_TIMEOUT_COUNT, record_fingerprints};
 use crate::membership::handover::Handover;
 use crate::membership::promise::Neighbors;
+use crate::membership::purge_log::PurgeLog;
 use crate::membership::records::{FormatError, Snapshot};
 use crate::membership::registration::Registration;
 use crate::membership::store::{HistoryId, TransactionResult};
@@ -210,6 +211,10 @@ impl Machine {
         let version = self.view.ring.version;
         self.view.is_ring_current =
             (Some(version.generation), version.revision) == (snapshot.generation, snapshot.ring_revision);
+        // A heartbeat applies the purges before it renews the lease, so their blocks outlast them by one lease at most.
+        if pending.names.is_none() || pending.purpose == Purpose::Heartbeat {
+            self.apply_purges(&snapshot.purges);
+        }
         if let Some(names) = &pending.names {
             for name in names {
                 self.view.monitor.observe_member(name, snapshot.members.get(name), now);
@@ -228,8 +233,8 @@ impl Machine {
         self.view.monitor.departures = snapshot.departures.clone();
         self.view.admission =
             (pending.reads_secrets && self.registration.is_none()).then(|| snapshot.build_admission());
+        // An append is conditional on this log, so it must come from the same read as the members' positions.
         self.view.purges = snapshot.purges.clone();
-        self.apply_purges();
         self.purges.observe_members(snapshot, now);
         // A ring without the old generation's members must not be published while their leases may run.
         let is_open = snapshot.quarantine.is_none() || !snapshot.members.is_empty();
@@ -248,9 +253,8 @@ impl Machine {
         self.outputs.extend([Output::SetPurgeRevision(snapshot.purge_revision), Output::SetRing(ring)]);
     }
 
-    fn apply_purges(&mut self) {
+    fn apply_purges(&mut self, log: &PurgeLog) {
         let Some(registration) = &mut self.registration else { return };
-        let log = &self.view.purges;
         let Some(purges) = log.list_purges_after(registration.last_purge) else {
             // A restore has replaced the log, or a node of release 0.1 has dropped unapplied purges from it.
             return self.end_epoch();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::create_scope;
 use super::driver::Driver;
 use crate::membership::purge_log::PurgeLog;
-use crate::membership::records::{bump_version, format_member_key, put_value};
+use crate::membership::records::{PURGES_KEY, bump_version, format_member_key, put_value};
 use crate::membership::store::{MemoryStore, Transaction};
 use crate::membership::{Output, PurgeError, PurgePosition};
 
@@ -37,6 +37,19 @@ fn same_call_has_another_position_after_other_purges() {
         log.find_call(7, &create_scope()).unwrap()
     });
     assert!(first.sequence == second.sequence && first != second);
+}
+
+#[test]
+fn heartbeat_after_a_purge_renews_no_lease_before_the_purge_is_applied() {
+    let (mut driver, mut log) = (start_member(), PurgeLog::default());
+    log.append_call(7, create_scope());
+    let heartbeat = driver.take_transaction();
+    let writes = vec![put_value(PURGES_KEY, &log), bump_version()];
+    driver.store.execute(&Transaction { writes, ..Transaction::default() });
+    let result = driver.store.execute(&heartbeat);
+    driver.machine.handle_result(&result, driver.history_id, driver.now).unwrap();
+    let outputs = Vec::from_iter(std::iter::from_fn(|| driver.machine.pop_output()));
+    assert!(matches!(outputs[..], [Output::ApplyPurge(..), Output::SetLease(Some(_))]), "{outputs:?}");
 }
 
 #[test]
