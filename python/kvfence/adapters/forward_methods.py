@@ -2,12 +2,19 @@
 
 import functools
 from collections.abc import Iterator
-from types import MethodType
+from types import CodeType, MethodType
 from typing import Any
 
 import torch
 
 from kvfence.adapters import hub_kernels
+from kvfence.adapters.common import compute_digest
+
+# The fields of a code object that determine its result. File names and line numbers differ between hosts.
+_CODE_FIELDS = (
+    *("co_code", "co_consts", "co_names", "co_varnames", "co_freevars", "co_cellvars", "co_exceptiontable"),
+    *("co_argcount", "co_posonlyargcount", "co_kwonlyargcount", "co_flags"),
+)
 
 
 def has_global_hooks() -> bool:
@@ -85,6 +92,42 @@ def iterate_function_names(function: Any) -> Iterator[str]:
         yield name
     if wrapped is not None:
         yield from iterate_function_names(wrapped)
+
+
+def describe_code(function: Any) -> list[object]:
+    """Describe the bytecode and the default arguments of `function` and of each function that it wraps.
+
+    An assignment to `__code__` or `__defaults__`, as by IPython's autoreload, keeps the function's name.
+    """
+    if isinstance(function, functools.partial):
+        return describe_code(function.func)
+    wrapped = getattr(function, "__wrapped__", None)
+    package = getattr(function, "__globals__", {}).get("__name__", "").partition(".")[0]
+    if wrapped is not None and package == hub_kernels.PACKAGE_NAME:
+        return describe_code(wrapped)
+    description: list[object] = []
+    if isinstance(code := getattr(function, "__code__", None), CodeType):
+        defaults = [getattr(function, name, None) for name in ("__defaults__", "__kwdefaults__")]
+        description = [_hash_code(code), _describe_constant(defaults)]
+    return description if wrapped is None else description + describe_code(wrapped)
+
+
+@functools.lru_cache(maxsize=1024)
+def _hash_code(code: CodeType) -> str:
+    return compute_digest([_describe_constant(getattr(code, name)) for name in _CODE_FIELDS])
+
+
+def _describe_constant(value: object) -> str:
+    """Return a description that is equal in all processes: it has no address and no hash order."""
+    if isinstance(value, CodeType):
+        return _hash_code(value)
+    if isinstance(value, tuple | list):
+        return f"({','.join(map(_describe_constant, value))})"
+    if isinstance(value, frozenset | dict):
+        items = value.items() if isinstance(value, dict) else value
+        return f"{{{','.join(sorted(map(_describe_constant, items)))}}}"
+    is_scalar = isinstance(value, int | float | complex | str | bytes | torch.dtype)
+    return repr(value) if is_scalar else type(value).__qualname__
 
 
 def _is_device_hook(hook: Any) -> bool:

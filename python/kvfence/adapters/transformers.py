@@ -21,6 +21,7 @@ from kvfence.adapters import hub_kernels
 from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import STORED_STATUSES, compute_digest
 from kvfence.adapters.forward_methods import (
+    describe_code,
     describe_forward,
     has_global_hooks,
     is_compiled_wrapper,
@@ -111,6 +112,7 @@ class PrefixCache:
         self._forward_descriptions = list(map(describe_forward, self._modules))
         self._attributes = _list_attributes(self._modules)
         self._forward_methods = _list_class_methods(self._modules)
+        self._code_descriptions = self._describe_functions()
         self._child_configs = copy.deepcopy(_list_child_configs(model, self._modules))
         self._config_fields = copy.deepcopy(vars(model.config))
         self._precision = _describe_precision(model.device)
@@ -133,6 +135,7 @@ class PrefixCache:
                 "modules": compute_digest([type(module) for module in self._modules]),
                 "forward": compute_digest(
                     self._forward_descriptions,
+                    self._code_descriptions,
                     [list(iterate_function_names(each)) for each in self._forward_methods],
                 ),
                 "attributes": compute_digest(
@@ -228,6 +231,7 @@ class PrefixCache:
             or _list_class_methods(self._modules) != self._forward_methods
             or _list_child_configs(self._model, self._modules) != self._child_configs
             or _list_replaced_methods(self._modules) != self._replaced_methods
+            or self._describe_functions() != self._code_descriptions
             or has_global_hooks()
             or vars(self._model.config) != self._config_fields
             or _describe_precision(self._model.device) != self._precision
@@ -239,6 +243,10 @@ class PrefixCache:
                 f"the model changed under model_version {self.identity.model_version!r}: its weights, "
                 "modules, hooks, configuration, precision or training mode differ; create a new PrefixCache"
             )
+
+    def _describe_functions(self) -> list[object]:
+        values = [*self._forward_methods, *self._replaced_methods, *(each[2] for each in self._attributes)]
+        return [describe_code(value) for value in values if callable(value)]
 
     def _create_cache(self) -> transformers.DynamicCache:
         return transformers.DynamicCache(config=self._model.config)

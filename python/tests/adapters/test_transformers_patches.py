@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import inspect
 from types import SimpleNamespace
 
 import pytest
@@ -112,3 +113,28 @@ def test_patched_call_method_is_refused(client, tenant, monkeypatch):
     monkeypatch.setattr(type(model.model.norm), "__call__", lambda _, state: state)
     with pytest.raises(ValueError, match="patched by such a package"):
         create_cache(client, tenant, model)
+
+
+@pytest.mark.parametrize("name", ["norm", "rotary_emb"], ids=["plain", "decorated"])
+def test_code_replaced_in_place_is_guarded_and_in_the_identity(client, tenant, monkeypatch, name):
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    forward = inspect.unwrap(type(getattr(model.model, name)).forward)
+    code = forward.__code__
+    monkeypatch.setattr(forward, "__code__", code.replace(co_filename="other.py", co_firstlineno=1))
+    assert create_cache(client, tenant, model).identity == cache.identity
+    cache.prefill([1, 2])
+    names = tuple({"rsqrt": "sqrt", "sin": "tanh"}.get(each, each) for each in code.co_names)
+    monkeypatch.setattr(forward, "__code__", code.replace(co_names=names))
+    assert create_cache(client, tenant, model).identity != cache.identity
+    with pytest.raises(ValueError, match="the model changed"):
+        cache.prefill([1, 2])
+
+
+def test_replaced_default_argument_is_guarded_and_in_the_identity(client, tenant, monkeypatch):
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    monkeypatch.setattr(inspect.unwrap(type(model.model.norm).forward), "__defaults__", (0.5,))
+    assert create_cache(client, tenant, model).identity != cache.identity
+    with pytest.raises(ValueError, match="the model changed"):
+        cache.prefill([1, 2])
