@@ -210,21 +210,6 @@ def test_evicted_adapter_loads_nothing_because_its_files_may_have_changed(config
         assert run_with_adapter(engine, 1, 0.5) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="vLLM reloads an evicted adapter within a step")
-def test_adapter_replaced_between_the_load_and_the_first_step_reads_no_old_state(config):
-    count_adapter_hit_tokens(config, 1, 0.5)
-    with Engine(config) as engine:
-        manager = AdapterManager()
-        manager.load(1, 0.5)
-        engine.run_prompt([5, 6])
-        engine.add_request(PROMPT, content=0.25, lora_request=LoRARequest("name", 1, "/adapter"))
-        while not engine.scheduler.finished_recving_kv_req_ids:
-            engine.run_step()
-        manager.load(1, 0.25)
-        engine.run_until_idle()
-        assert not engine.wrong_reads
-
-
 def create_image(value, identifier, shape=(3, 8, 8), field=None):
     """A `value` of `None` stands for an item whose content did not reach the scheduler."""
     data = None

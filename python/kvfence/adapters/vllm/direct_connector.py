@@ -20,7 +20,8 @@ import kvfence
 from kvfence.adapters.vllm.acceptance import DIRECT_COVERAGE, check_configuration
 from kvfence.adapters.vllm.groups import list_groups
 from kvfence.adapters.vllm.identity import describe_worker, get_model_version
-from kvfence.adapters.vllm.messages import StepPlan, StepReport
+from kvfence.adapters.vllm.lora_restarts import install_restart_hook
+from kvfence.adapters.vllm.messages import StepPlan, StepReport, WorkerStatus
 from kvfence.adapters.vllm.metrics import ClientSampler, DirectMetrics, DirectStats
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.pages import (
@@ -58,6 +59,11 @@ class _PlanMetadata(KVConnectorMetadata):
 class _ReportMetadata(KVConnectorWorkerMetadata):
     report: StepReport
 
+    @property
+    def status(self) -> WorkerStatus:
+        """Read by `lora_restarts`."""
+        return self.report.status
+
     def aggregate(self, other: Self) -> Self:
         self.report.aggregate(other.report)
         return self
@@ -84,6 +90,8 @@ class KvfenceConnector(KVConnectorBase_V1):
         if role == KVConnectorRole.WORKER:
             self._worker_guard = WorkerGuard(vllm_config, constant_weights=self._options.constant_weights)
             self._sampler = ClientSampler(self._client, f"worker-{get_tensor_model_parallel_rank()}")
+        else:
+            install_restart_hook(vllm_config, lambda: self._scheduler_guard)
         self._step_result = StepResult()
 
     @property

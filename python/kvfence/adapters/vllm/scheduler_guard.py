@@ -4,6 +4,7 @@
 """
 
 import logging
+import uuid
 from collections.abc import Container
 from typing import Any
 
@@ -128,6 +129,20 @@ class SchedulerGuard:
         """Return the LoRA adapter of `request` if it has one whose content is known."""
         return self._adapters.find_adapter(request.lora_request) if request.lora_request else None
 
+    def has_replaced_adapter(self, request: Any) -> bool:
+        """Return whether the LoRA adapter's name became ambiguous after `request` passed `add_request`."""
+        if not request.lora_request or self.is_bypassing(request):
+            return False
+        return self._adapters.is_ambiguous(request.lora_request)
+
+    def isolate_restarted_request(self, request: Any) -> None:
+        """Make `request`, which has no pages, bypass the cache and hit no other request's pages."""
+        self.status.record_bypass("lora_request")
+        self._bypassing_request_ids.add(request.request_id)
+        isolate_request(request, f"restart {uuid.uuid4().hex}")
+        request.block_hashes.clear()
+        request.update_block_hashes()
+
     def confirm_load(self, request: Any, token_count: int) -> None:
         """Record that this connector loads `token_count` tokens into the pages that `request` just got."""
         is_foreign = self._external_token_counts.pop(request.request_id, 0) != token_count
@@ -251,8 +266,13 @@ class _AdapterTable:
                 return False
             self._entry_count += 1
             self._ids_by_name.setdefault(name, set()).add(adapter_id)
-        digests = {self._digests[each] for each in self._ids_by_name[name] if each in self._digests}
-        return len(digests) <= 1 and b"" not in digests
+        return not self.is_ambiguous(lora_request)
+
+    def is_ambiguous(self, lora_request: Any) -> bool:
+        """Return whether the name has stood for several contents, or for an unknown one."""
+        ids = self._ids_by_name.get((lora_request.lora_name, lora_request.lora_path), ())
+        digests = {self._digests[each] for each in ids if each in self._digests}
+        return len(digests) > 1 or b"" in digests
 
     def add_digest(self, adapter: Adapter) -> bool:
         """Return whether the id still stands for one known content."""

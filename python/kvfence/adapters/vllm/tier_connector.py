@@ -31,6 +31,7 @@ from kvfence.adapters.vllm.acceptance import OFFLOADING_COVERAGE, check_configur
 from kvfence.adapters.vllm.buffer_files import BufferFiles
 from kvfence.adapters.vllm.groups import MAMBA, list_groups
 from kvfence.adapters.vllm.identity import describe_worker, get_model_version, merge_values
+from kvfence.adapters.vllm.lora_restarts import install_restart_hook
 from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
 from kvfence.adapters.vllm.metrics import CLIENTS_KEY, ClientSampler, export_client_samples
 from kvfence.adapters.vllm.offload_limit import install_limit_filter
@@ -111,6 +112,7 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         else:
             install_chunk_filter()
             install_limit_filter()
+            install_restart_hook(vllm_config, lambda: self._scheduler_guard)
             (self._tier,) = self.scheduler.manager.secondary_tiers
 
     def shutdown(self) -> None:
