@@ -6,9 +6,13 @@ Found by a model that read the code. A renamed directory with a new entry below 
 
 **Fix.** vLLM copies its configuration to each worker before the load, and kvfence's marker in it then records the device, inode and ctime of each file. They must be equal after the hash.
 
-**Still open** for SGLang, which imports a back end only after its load, and for vLLM's draft model. A digest of the loaded parameters would not close it, because
-quantization methods move weights out of them.
+The marker covers the draft model too. SGLang imports a back end only after its load, so kvfence installs an SGLang plugin that records the same before it.
+On real SGLang servers, a rename between the load and the hash gave a wrong hit of 512 tokens; now the server refuses to start.
 
-**Test.** `test_model_directory_that_is_replaced_before_the_hash_is_refused`, and `test_renamed_directory_with_a_new_entry_is_refused`, whose second case is expected to fail.
+**Still open** for a change that sets no ctime and is undone before the hash, such as a mount and an unmount during the load. Both records are then equal.
+A digest of the loaded parameters would not close it, because quantization methods move weights out of them.
 
-**Cost.** One `stat` of each file for each copy of the configuration.
+**Test.** `test_model_directory_that_is_replaced_before_the_hash_is_refused`, `test_draft_model_that_is_replaced_before_the_hash_is_refused` and `test_sglang_plugin.py`,
+where `test_directory_replaced_and_restored_during_the_load_is_refused` is expected to fail.
+
+**Cost.** One `stat` of each file for each copy of the configuration. SGLang runs no plugin with `--use-ray`, so such a server can attach the back end only after its start.

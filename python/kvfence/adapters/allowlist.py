@@ -97,8 +97,9 @@ class Refusals:
 
 
 def list_plugins(*groups: str) -> list[str]:
-    """Return the distributions, with their versions, that have an entry point in one of `groups`."""
+    """Return the other distributions, with their versions, that have an entry point in one of `groups`."""
     entry_points = [each for group in groups for each in importlib.metadata.entry_points(group=group)]
+    entry_points = [each for each in entry_points if not each.value.startswith("kvfence.")]
     return sorted({f"{each.dist.name} {each.dist.version}" for each in entry_points if each.dist})
 
 

@@ -8,6 +8,7 @@ import json
 import os
 import re
 import stat
+import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -31,12 +32,17 @@ def get_process_start_time_ns() -> int:
     return time.time_ns() - age_ns
 
 
-def read_file_states(model: str) -> dict[str, tuple[int, ...]] | None:
-    """Return the inode and the ctime of each file of `model`, or `None` unless it is a local path."""
+def read_file_states(model: str, revision: str | None = None, hub_directory: str | None = None) -> object:
+    """Return the inode and the ctime of each file of a local `model`, or the path of its Hub snapshot.
+
+    The result is empty if neither exists. The parameters are those of `compute_files_digest`.
+    """
     try:
-        statuses = {name: path.stat() for name, path in _list_model_files(Path(model).absolute()).items()}
-    except (OSError, ValueError):
-        return None
+        if not (root := Path(model).absolute()).exists():
+            return _find_hub_snapshot(model, revision, hub_directory, start_ns=sys.maxsize)
+        statuses = {name: path.stat() for name, path in _list_model_files(root).items()}
+    except (ImportError, OSError, ValueError):
+        return {}
     return {name: (each.st_dev, each.st_ino, each.st_ctime_ns) for name, each in statuses.items()}
 
 
@@ -60,6 +66,8 @@ def compute_files_digest(
     root = Path(model).absolute()
     if not root.exists():
         root = _find_hub_snapshot(model, revision, hub_directory, load_start_time_ns)
+        # The engine downloads a snapshot that is not in the cache.
+        initial_states = initial_states or None
     files = _list_model_files(root)
     sizes = {name: path.stat().st_size for name, path in files.items()}
     chunks = [(files[name], offset) for name, size in sizes.items() for offset in range(0, size, CHUNK_BYTES)]
@@ -75,7 +83,8 @@ def compute_files_digest(
         _require_unchanged(root, root.stat().st_ctime_ns < load_start_time_ns)
     for path in changeable_paths:
         _check_path(path, load_start_time_ns)
-    _require_unchanged(root, initial_states is None or initial_states == read_file_states(model))
+    if initial_states is not None:
+        _require_unchanged(root, initial_states == read_file_states(model, revision, hub_directory))
     return compute_digest(sizes, content_digest)
 
 

@@ -39,6 +39,7 @@ from sglang_driver import (
 
 from kvfence.adapters.sglang import weights
 from kvfence.adapters.sglang.server import check_server, describe_server
+from kvfence.adapters.sglang_plugin import record_initial_states
 
 
 @pytest.mark.parametrize("is_mla", [False, True])
@@ -318,6 +319,7 @@ def start_scheduler_process(server: Server) -> Iterator[None]:
         mock.patch.object(communication_op, "_control_request_groups", list),
         mock.patch.object(parallel_state, "get_world_group", return_value=mock.Mock(world_size=1)),
     ):
+        record_initial_states()
         yield
 
 

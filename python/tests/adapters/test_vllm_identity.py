@@ -326,6 +326,25 @@ def test_replaced_draft_model_misses(create_config, tmp_path, method):
 
 @requires_offloading
 @pytest.mark.parametrize("route", [OFFLOADING])
+def test_draft_model_that_is_replaced_before_the_hash_is_refused(create_config, tmp_path, monkeypatch):
+    setup.save_model(tmp_path, 1, num_hidden_layers=1)
+    speculation = {"method": "eagle", "model": str(tmp_path), "num_speculative_tokens": 2}
+    config = create_config(speculative_config=speculation)
+    # No ctime reveals the change, as after a mount or with a file server's lagging clock.
+    config.instance_id = str(time.time_ns() + 3600 * 10**9)
+    create_connector = setup.create_worker_connector
+
+    def replace_draft_and_create_connector(*arguments):
+        setup.save_model(tmp_path, 2, num_hidden_layers=1)
+        return create_connector(*arguments)
+
+    monkeypatch.setattr(setup, "create_worker_connector", replace_draft_and_create_connector)
+    with pytest.raises(ValueError, match="changed after the engine started"):
+        Engine(config)
+
+
+@requires_offloading
+@pytest.mark.parametrize("route", [OFFLOADING])
 def test_other_pipeline_split_misses(create_config):
     config = create_config(pipeline_parallel_size=2)
     first_split, second_split = [["full"], ["full", "full"]], [["full", "full"], ["full"]]

@@ -237,21 +237,12 @@ def test_new_entries_in_a_shared_temporary_directory_are_accepted(tmp_path: Path
     assert compute_files_digest(str(model), start_time_ns) == expected_digest
 
 
-@pytest.mark.parametrize(
-    "has_initial_states",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="SGLang calls no back end before its load")
-        ),
-    ],
-)
-def test_renamed_directory_with_a_new_entry_is_refused(tmp_path: Path, has_initial_states: bool) -> None:
+def test_renamed_directory_with_a_new_entry_is_refused(tmp_path: Path) -> None:
     model = str(write_model(tmp_path / "live/model"))
     write_model(tmp_path / "next/model", b"new")
     tmp_path.chmod(0o1777)
     start_time_ns = start_load()
-    states = weight_files.read_file_states(model) if has_initial_states else None
+    states = weight_files.read_file_states(model)
     compute_files_digest(model, start_time_ns, initial_states=states)
     swap_parent_and_add_marker(tmp_path)
     with pytest.raises(ValueError, match="changed after the engine started"):

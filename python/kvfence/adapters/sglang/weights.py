@@ -11,6 +11,7 @@ from sglang.srt.model_executor.weight_checker import WeightChecker
 
 from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import CallCounter, compute_digest, find_caller_variable
+from kvfence.adapters.sglang_plugin import WeightSource, get_initial_states, list_weight_sources
 from kvfence.adapters.weight_files import compute_files_digest, get_process_start_time_ns
 from kvfence.adapters.weights import compute_weights_digest
 
@@ -33,27 +34,26 @@ def count_weight_updates() -> int:
 
 def compute_server_weights_digest() -> str:
     """Return a digest of the model, the KV scales and the LoRA adapters whose ids are not random."""
-    arguments = runtime_context.get_model()
     if runtime_context.publish_role() == "scheduler":
         scheduler, load_start_time_ns = _find_scheduler(), get_process_start_time_ns()
     else:
         # SGLang loads a model only in a scheduler process. A bare cache controller has no load to race with.
         scheduler, load_start_time_ns = None, time.time_ns()
-    if scheduler is None or scheduler.is_initializing:
-        model_digest = compute_files_digest(
-            arguments.model_path,
+    is_launch = scheduler is not None and scheduler.is_initializing
+
+    def hash_files(source: WeightSource) -> str:
+        return compute_files_digest(
+            source.model,
             load_start_time_ns,
-            revision=arguments.revision,
-            hub_directory=arguments.download_dir,
+            revision=source.revision,
+            hub_directory=source.hub_directory,
+            initial_states=None if scheduler is None else get_initial_states(source),
         )
-    else:
-        model_digest = _hash_running_model(scheduler)
-    paths = [arguments.quantization_param_path]
-    paths += [adapter.lora_path for adapter in runtime_context.get_lora().lora_paths or ()]
-    digest = compute_digest(
-        model_digest, [(path, compute_files_digest(path, load_start_time_ns)) for path in paths if path]
-    )
-    return _combine_launch_digests(digest) if scheduler and scheduler.is_initializing else digest
+
+    model, *other_sources = list_weight_sources()
+    model_digest = hash_files(model) if scheduler is None or is_launch else _hash_running_model(scheduler)
+    digest = compute_digest(model_digest, [(source.model, hash_files(source)) for source in other_sources])
+    return _combine_launch_digests(digest) if is_launch else digest
 
 
 def _combine_launch_digests(digest: str) -> str:

@@ -32,17 +32,18 @@ class _Marker:
     """Stored in a `ModelConfig` by the process that built it.
 
     Each process that unpickles it installs the hooks, because vLLM derives the configuration again there.
-    It also records the files of `model`, which that process has not loaded yet.
+    It also records the files of the local paths in `models`, which that process has not loaded yet.
     """
 
-    def __init__(self, is_restricted: bool, model: str) -> None:
+    def __init__(self, is_restricted: bool, models: list[str]) -> None:
         self.is_restricted = is_restricted
-        self.model = model
-        self.file_states = read_file_states(model)
+        self.file_states = {
+            model: read_file_states(model) if os.path.exists(model) else {} for model in models
+        }
         _install_hooks()
 
-    def __reduce__(self) -> tuple[type, tuple[bool, str]]:
-        return _Marker, (self.is_restricted, self.model)
+    def __reduce__(self) -> tuple[type, tuple[bool, list[str]]]:
+        return _Marker, (self.is_restricted, list(self.file_states))
 
 
 def restrict_front_end() -> None:
@@ -54,7 +55,9 @@ def restrict_front_end() -> None:
     # These two front ends decode a caller's tensors outside the code that the hooks cover.
     is_rust = os.environ.get("VLLM_USE_RUST_FRONTEND", "0") != "0"
     is_grpc = any(frame.f_code.co_name == "serve_grpc" for frame, _ in traceback.walk_stack(None))
-    config.model_config._kvfence_marker = _Marker(not is_rust and not is_grpc, config.model_config.model)
+    draft_config = getattr(getattr(config, "speculative_config", None), "draft_model_config", None)
+    models = [each.model for each in (config.model_config, draft_config) if each is not None]
+    config.model_config._kvfence_marker = _Marker(not is_rust and not is_grpc, models)
     media = getattr(config.model_config, "multimodal_config", None)
     if getattr(media, "allow_missing_mm_embeddings", False) and _has_kvfence_role(config):
         # In a process's first configuration, vLLM has already overwritten the operator's value.
@@ -72,7 +75,7 @@ def is_front_end_restricted(config: Any) -> bool:
 def find_initial_file_states(config: Any, model: str) -> object:
     """Return what `read_file_states(model)` returned on this host before the load, or `None` if unknown."""
     marker = getattr(config.model_config, "_kvfence_marker", None)
-    return marker.file_states if marker and marker.model == model else None
+    return marker.file_states.get(model) if marker else None
 
 
 def _has_kvfence_role(config: Any) -> bool:
