@@ -147,4 +147,3 @@ Between virtual machines whose tunnel gave a client 390 MB/s, it reached 190 MB/
 
 - A node of 0.2.0 neither gives nor takes blocks. It closes the connection, and its share of a drain is lost.
 - A ring change within 5 s of a join offers the joiner's blocks again. That costs metadata only, but counts as delivered twice.
-- A block whose transfer takes longer than 4 s never moves.

@@ -162,7 +162,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "node/src/age_probe.rs", "store.limit_remaining_age(namespace, key, remaining_age, sent_at);"
         )
     ],
-    "move-lease": [skip_statement(FETCH, "evidence.accept(ring, now).map_err(|_| Outcome::Failed)?;")],
+    "move-lease": [Edit(FETCH, "evidence.accept(ring, now)", "if $OFF { Ok(()) } else { $OLD }")],
     "move-purge": [
         Edit(
             FETCH,

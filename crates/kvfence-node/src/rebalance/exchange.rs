@@ -89,7 +89,7 @@ impl Exchange {
         &self.peer.address
     }
 
-    /// The time at which the exchange has failed. Each request moves it.
+    /// The time at which the exchange has failed. Each request and each piece of payload moves it.
     pub fn deadline(&self) -> Timestamp {
         self.deadline
     }
@@ -103,11 +103,11 @@ impl Exchange {
     pub fn poll_request(&mut self, now: Timestamp) -> Option<Request> {
         let request = match &mut self.state {
             State::Starting(request) => request.clone(),
-            State::Fetching(fetch) if !fetch.is_get_outstanding() => {
-                match fetch.start_get(&self.rebalancer, now) {
-                    Ok(Some(batch)) => {
+            State::Fetching(fetch) if !fetch.is_request_outstanding() => {
+                match fetch.start_request(&self.rebalancer, now) {
+                    Ok(Some(request)) => {
                         self.deadline = now + GET_TIMEOUT + REPLY_TIMEOUT;
-                        return Some(Request::Move(MoveRequest::Get(batch)));
+                        return Some(request);
                     }
                     Ok(None) if now < self.started_at + PULL_DURATION => {
                         let (sender, receiver) = (self.peer.epoch, self.rebalancer.store.epoch());
@@ -139,7 +139,7 @@ impl Exchange {
                 }
             }
             _ if request_id == 0 => return,
-            (_, Reply::Rejected(Rejection::Expired)) => Outcome::Postponed,
+            (State::Waiting(_), Reply::Rejected(Rejection::Expired)) => Outcome::Postponed,
             (State::Waiting(_), Reply::Offer(None)) => {
                 self.rebalancer.incoming.lock().record_withheld_offer(self.peer.epoch);
                 Outcome::Postponed
@@ -173,14 +173,15 @@ impl Exchange {
     pub fn write_payload(&mut self, bytes: &[u8], now: Timestamp) {
         if let State::Fetching(fetch) = &mut self.state {
             fetch.write_payload(bytes, now);
+            self.deadline = now + GET_TIMEOUT + REPLY_TIMEOUT;
         }
     }
 
-    /// Ends a frame, and commits the block that it completes. `ring` and `lease` are this node's, and `now` must
+    /// Ends a frame, and commits the blocks that it completes. `ring` and `lease` are this node's, and `now` must
     /// be read after the last byte was written.
     pub fn finish_frame(&mut self, ring: &Ring, lease: Option<Lease>, now: Timestamp) {
         if let State::Fetching(fetch) = &mut self.state
-            && let Err(outcome) = fetch.finish_block(&self.rebalancer, (ring, lease), now)
+            && let Err(outcome) = fetch.finish_blocks(&self.rebalancer, (ring, lease), now)
         {
             self.state = State::Finished(outcome);
         }

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kvfence_core::acceptance::LeaseEvidence;
+use kvfence_core::acceptance::{LeaseEvidence, Violation};
 use kvfence_core::lease::{Lease, LeaseGrant};
 use kvfence_core::membership::subtract_drift_margin;
-use kvfence_core::message::moves::{Offer, OfferedBlock, Receipt};
-use kvfence_core::message::{Admission, Batch, Commit, CommitOutcome, Purpose, Refusal, Reply};
+use kvfence_core::message::moves::{MoveRequest, Offer, OfferedBlock, Receipt};
+use kvfence_core::message::{
+    Admission, Batch, Commit, CommitOutcome, Purpose, Refusal, Rejection, Reply, Request,
+};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 
@@ -41,6 +43,10 @@ pub(super) struct Fetch {
     /// One entry for each block that has been decided or requested.
     is_held: Vec<bool>,
     requested: VecDeque<RequestedBlock>,
+    /// The blocks whose transfer outlasted the sender's lease grant. They wait for the grant of a probe.
+    unconfirmed: Vec<RequestedBlock>,
+    is_probe_outstanding: bool,
+    /// When the last get or probe was sent.
     get_sent_at: Timestamp,
     /// Whether the admissions of the outstanding get have yet to arrive.
     is_awaiting_admission: bool,
@@ -58,6 +64,8 @@ impl Fetch {
             listed_at,
             is_held: Vec::new(),
             requested: VecDeque::new(),
+            unconfirmed: Vec::new(),
+            is_probe_outstanding: false,
             get_sent_at: Timestamp::ZERO,
             is_awaiting_admission: false,
             is_incomplete: false,
@@ -65,16 +73,32 @@ impl Fetch {
         }
     }
 
-    pub(super) fn is_get_outstanding(&self) -> bool {
-        !self.requested.is_empty()
+    pub(super) fn is_request_outstanding(&self) -> bool {
+        !self.requested.is_empty() || self.is_probe_outstanding
     }
 
-    /// Reserves the next blocks and returns their get, or `None` if all blocks are decided.
-    pub(super) fn start_get(
+    /// Returns the next probe or get, or `None` if all blocks are decided.
+    pub(super) fn start_request(
         &mut self,
         rebalancer: &Rebalancer,
         now: Timestamp,
-    ) -> Result<Option<Batch>, Outcome> {
+    ) -> Result<Option<Request>, Outcome> {
+        let Some(first) = self.unconfirmed.first() else {
+            return Ok(self.start_get(rebalancer, now)?.map(|batch| Request::Move(MoveRequest::Get(batch))));
+        };
+        let batch = Batch {
+            epoch: self.sender,
+            namespace: self.offer.blocks[first.offer_index].namespace.clone(),
+            keys: self.unconfirmed.iter().map(|block| self.offer.blocks[block.offer_index].key).collect(),
+            context_count: 0,
+            timeout: GET_TIMEOUT,
+        };
+        (self.get_sent_at, self.is_probe_outstanding) = (now, true);
+        Ok(Some(Request::Probe { batch, purpose: Purpose::Recheck }))
+    }
+
+    /// Reserves the next blocks and returns their get, or `None` if all blocks are decided.
+    fn start_get(&mut self, rebalancer: &Rebalancer, now: Timestamp) -> Result<Option<Batch>, Outcome> {
         if self.is_incomplete {
             return Err(Outcome::Postponed);
         }
@@ -123,8 +147,11 @@ impl Fetch {
         rebalancer.purges.lock().is_purged_after(self.offer.last_purge, namespace).ok_or(Outcome::Postponed)
     }
 
-    /// Handles a reply to the outstanding get. The sender answers its blocks in order.
+    /// Handles a reply to the outstanding get or probe. The sender answers its blocks in order.
     pub(super) fn handle_reply(&mut self, reply: Reply) -> Result<(), Outcome> {
+        if self.is_probe_outstanding {
+            return self.handle_probe_reply(reply);
+        }
         let was_awaiting_admission = std::mem::take(&mut self.is_awaiting_admission);
         let next = self.requested.front_mut().ok_or(Outcome::Failed)?;
         match reply {
@@ -138,7 +165,21 @@ impl Fetch {
             }
             Reply::Chunk if next.header.is_some() => {}
             Reply::Missing { index } if index == next.get_index => _ = self.requested.pop_front(),
+            Reply::Rejected(Rejection::Expired) => {
+                self.is_incomplete = true;
+                self.requested.clear();
+            }
             _ => return Err(Outcome::Failed),
+        }
+        Ok(())
+    }
+
+    /// Gives the unconfirmed blocks that the sender still has the probe's grant, for [`Self::finish_blocks`].
+    fn handle_probe_reply(&mut self, reply: Reply) -> Result<(), Outcome> {
+        let Reply::Probed { grant, commits, .. } = reply else { return Err(Outcome::Failed) };
+        for (block, commit) in self.unconfirmed.drain(..).zip(commits) {
+            self.requested
+                .extend(commit.map(|commit| RequestedBlock { header: Some((grant, commit)), ..block }));
         }
         Ok(())
     }
@@ -150,23 +191,42 @@ impl Fetch {
         }
     }
 
-    /// Commits the block that is being received, if all its bytes have arrived and it passes the final check.
-    pub(super) fn finish_block(
+    /// Commits each block whose bytes have all arrived, if it passes the final check.
+    pub(super) fn finish_blocks(
         &mut self,
         rebalancer: &Rebalancer,
         (ring, lease): (&Ring, Option<Lease>),
         now: Timestamp,
     ) -> Result<(), Outcome> {
-        let header = self.requested.front().filter(|block| block.reservation.count_missing_bytes() == 0);
-        let Some((grant, commit)) = header.and_then(|block| block.header) else { return Ok(()) };
-        let RequestedBlock { offer_index, reservation, .. } =
-            self.requested.pop_front().ok_or(Outcome::Failed)?;
-        let (block, epoch) = (&self.offer.blocks[offer_index], reservation.epoch());
+        while self.requested.front().is_some_and(|block| block.reservation.count_missing_bytes() == 0) {
+            self.finish_block(rebalancer, (ring, lease), now)?;
+        }
+        // A frame that answers no request may precede the probe's reply.
+        self.is_probe_outstanding &= !self.unconfirmed.is_empty();
+        Ok(())
+    }
+
+    fn finish_block(
+        &mut self,
+        rebalancer: &Rebalancer,
+        (ring, lease): (&Ring, Option<Lease>),
+        now: Timestamp,
+    ) -> Result<(), Outcome> {
+        let requested = self.requested.pop_front().ok_or(Outcome::Failed)?;
+        let (grant, commit) = requested.header.ok_or(Outcome::Failed)?;
+        let (block, epoch) = (&self.offer.blocks[requested.offer_index], requested.reservation.epoch());
 
         // The sender's clock may run faster than this one.
         let grant = LeaseGrant { remaining: subtract_drift_margin(grant.remaining), ..grant };
         let evidence = LeaseEvidence { expected_epoch: self.sender, sent_at: self.get_sent_at, grant };
-        evidence.accept(ring, now).map_err(|_| Outcome::Failed)?;
+        let acceptance = evidence.accept(ring, now);
+        let is_grant_expired = acceptance == Err(Violation::LeaseExpired);
+        if is_grant_expired && !self.is_probe_outstanding && commit.id == block.commit_id {
+            self.unconfirmed.push(requested);
+            return Ok(());
+        }
+        let RequestedBlock { offer_index, reservation, .. } = requested;
+        acceptance.map_err(|_| Outcome::Failed)?;
         lease.and_then(|lease| lease.check(now)).filter(|own| own.epoch == epoch).ok_or(Outcome::Failed)?;
         // The reservation precedes this check, so a later purge revokes it.
         if self.is_purged(rebalancer, offer_index)? || commit.id != block.commit_id {

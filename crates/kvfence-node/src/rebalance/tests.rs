@@ -3,6 +3,7 @@
 mod cluster;
 mod interruptions;
 mod safety;
+mod slow_transfers;
 
 use std::time::Duration;
 

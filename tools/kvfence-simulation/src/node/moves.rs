@@ -16,7 +16,7 @@ use crate::network::SocketId;
 
 pub(super) struct RunningExchange {
     exchange: Exchange,
-    /// The last get, with the block size of the store.
+    /// The last get or probe, with the block size of the store.
     batch: Option<Batch>,
 }
 
@@ -60,8 +60,10 @@ impl Node {
                 Some(_) => is_open = false,
             }
             if is_open && let Some(mut request) = running.exchange.poll_request(now) {
-                if let Request::Move(MoveRequest::Get(batch)) = &mut request {
+                if matches!(request, Request::Move(MoveRequest::Get(_))) {
                     context.checker.counters.move_get_count += 1;
+                }
+                if let Request::Move(MoveRequest::Get(batch)) | Request::Probe { batch, .. } = &mut request {
                     running.batch = Some(batch.clone());
                     let block_sizes = context.groups.iter().map(|group| group.workload.block_bytes);
                     batch.namespace.block_bytes = block_sizes.max().expect("the world has a group");
@@ -91,17 +93,21 @@ impl Node {
     ) {
         let now = context.network.read_clock(self.host);
         self.apply_defect(&mut reply, payload.as_ref(), context);
-        let key = if let Reply::Block { key, .. } = reply { Some(key) } else { None };
-        let read_block = || {
+        let mut keys = match (&reply, &*batch) {
+            (Reply::Block { key, .. }, _) => vec![*key],
+            (Reply::Probed { .. }, Some(batch)) => batch.keys.clone(),
+            _ => Vec::new(),
+        };
+        let read_block = |key| {
             let (store, batch) = self.state.get_store().zip(batch.as_ref())?;
-            let (block, _) = store.get(&batch.namespace, &key?, now)?;
+            let (block, _) = store.get(&batch.namespace, &key, now)?;
             Some((batch.epoch, store.epoch(), read_payload(&block)))
         };
-        let was_present = read_block().is_some();
+        keys.retain(|key| read_block(*key).is_none());
         exchange.handle_reply(request_id, reply);
         payload.inspect(|payload| exchange.write_payload(payload, now));
         exchange.finish_frame(&self.state.get_ring(), self.state.get_lease(), now);
-        if let Some((sender, receiver, payload)) = read_block().filter(|_| !was_present) {
+        for (sender, receiver, payload) in keys.into_iter().filter_map(read_block) {
             context.checker.record_move(sender, receiver, &payload, context.network.now);
         }
     }

@@ -238,6 +238,10 @@ impl Cluster {
                     .chain(blocks)
                     .collect()
             }
+            Request::Probe { batch, purpose } => {
+                let commits = store.probe_batch(&batch, purpose, self.now).collect();
+                vec![(Reply::Probed { grant, wait: Duration::ZERO, demand_bytes: 0, commits }, Vec::new())]
+            }
             request => panic!("expected a move, not {request:?}"),
         }
     }
