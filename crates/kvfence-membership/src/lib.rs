@@ -17,4 +17,5 @@ pub use handle::Membership;
 pub use hooks::NodeHooks;
 pub use kvfence_core::membership::{Phase, PurgeError, Statistics};
 pub use options::{MembershipOptions, StoreUrl};
+pub use peers::may_come_from_member;
 pub use store::StoreClient;

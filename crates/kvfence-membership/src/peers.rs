@@ -56,7 +56,7 @@ async fn exchange_messages(connection: &mut Connection, call: &PeerCall) -> Resu
 
 /// Whether a member can end a handshake with `error`: during an upgrade or a rotation of credentials, or at
 /// its connection limit.
-fn may_come_from_member(error: &NetError) -> bool {
+pub fn may_come_from_member(error: &NetError) -> bool {
     match error {
         NetError::Refused(HandshakeRefusal::ClusterMismatch { .. }) => false,
         NetError::Frame(error) => matches!(error, FrameError::VersionMismatch(_)),

@@ -143,11 +143,16 @@ impl Rebalancer {
         self.queue_recent_commits(now);
     }
 
-    /// Records an address check for `incarnation`, which shows that this node is reachable if that is its own.
+    /// Records an address check for `incarnation`, which shows that a member reaches this node if that is its own.
     pub fn record_address_check(&self, incarnation: u64) {
         if incarnation == self.epoch().incarnation {
             self.incoming.lock().record_contact();
         }
+    }
+
+    /// Records that a client has sent this node a read or a write.
+    pub fn record_client_contact(&self) {
+        self.incoming.lock().record_client_contact();
     }
 
     /// Handles `MoveRequest::Announce`.

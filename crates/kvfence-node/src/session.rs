@@ -25,6 +25,7 @@ use authorization::{authorize_batch, authorize_namespace, authorize_purge, check
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::membership::PeerRequest;
 use kvfence_core::message::{Batch, Purpose, Rejection, Reply, Request, ReservationId, Response};
+use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use kvfence_net::Frame;
 use puts::OpenPuts;
@@ -66,6 +67,8 @@ pub struct NodeSession {
     transfers: TransferQueue,
     /// The ring changes that [`Self::take_ring_notice`] has handled.
     ring_change_count: u64,
+    /// The epoch in the last read or write of a client.
+    contacted_epoch: Option<Epoch>,
 }
 
 impl NodeSession {
@@ -80,6 +83,7 @@ impl NodeSession {
             puts: OpenPuts::new(waker),
             transfers: TransferQueue::new(scheduled, route.segment_bytes, max_write_bytes),
             ring_change_count,
+            contacted_epoch: None,
             node,
         }
     }
@@ -93,6 +97,7 @@ impl NodeSession {
         now: Timestamp,
     ) -> Result<Action, ProtocolViolation> {
         let Frame { request_id, message, payload_bytes } = frame;
+        self.record_client_contact(&message);
         let node = &*self.node;
         node.load_shedders[self.thread_index].record_delay(queue_delay, now);
         let reply = match message {
@@ -188,6 +193,23 @@ impl NodeSession {
         };
         let reply = reply.unwrap_or_else(|rejection| Some(Reply::Rejected(rejection)));
         Ok(reply.map_or(Action::None, |reply| Action::Respond(self.node.create_response(reply))))
+    }
+
+    /// Tells the rebalancer about the first read or write for each epoch. Other nodes send none of these requests.
+    fn record_client_contact(&mut self, request: &Request) {
+        let (Request::Probe { batch, purpose: Purpose::Restore | Purpose::Lookup }
+        | Request::Get { batch, .. }
+        | Request::Reserve { batch, .. }
+        | Request::ReserveUnsplit { batch, .. }) = request
+        else {
+            return;
+        };
+        if self.contacted_epoch.replace(batch.epoch) != Some(batch.epoch)
+            && let Some(rebalancer) = self.node.get_rebalancer()
+            && rebalancer.epoch() == batch.epoch
+        {
+            rebalancer.record_client_contact();
+        }
     }
 
     fn start_purge(&self, tenant: Arc<str>, model_version: Option<Arc<str>>, call_id: Option<u64>) -> Action {

@@ -127,6 +127,11 @@ impl Exchange {
         Some(Request::Move(request))
     }
 
+    /// Records that the other node has another protocol version or credential, so it cannot announce blocks either.
+    pub(crate) fn record_refused_handshake(&self) {
+        self.rebalancer.incoming.lock().record_approval(self.peer.epoch);
+    }
+
     /// Handles the message of a frame. Request id 0 marks one that answers no request.
     pub fn handle_reply(&mut self, request_id: u64, reply: Reply) {
         let outcome = match (&mut self.state, reply) {
@@ -141,12 +146,13 @@ impl Exchange {
             _ if request_id == 0 => return,
             (State::Waiting(_), Reply::Rejected(Rejection::Expired)) => Outcome::Postponed,
             (State::Waiting(_), Reply::Offer(None)) => {
-                self.rebalancer.incoming.lock().record_withheld_offer(self.peer.epoch);
+                self.rebalancer.incoming.lock().record_withheld_offer();
                 Outcome::Postponed
             }
             (State::Waiting(_), Reply::Pong { .. }) if !self.is_pull => Outcome::Complete,
             (&mut State::Waiting(listed_at), Reply::Offer(Some(offer))) if self.is_pull => {
-                self.rebalancer.incoming.lock().record_offer(self.peer.epoch, offer.pending_count);
+                let is_accepted =
+                    self.rebalancer.incoming.lock().record_offer(self.peer.epoch, offer.pending_count);
                 for blocks in offer.blocks.chunk_by(|first, second| first.namespace == second.namespace) {
                     self.age_reports.push(AgeReport {
                         namespace: blocks[0].namespace.clone(),
@@ -154,11 +160,11 @@ impl Exchange {
                         measured_at: listed_at,
                     });
                 }
-                if !offer.blocks.is_empty() {
+                if is_accepted && !offer.blocks.is_empty() {
                     self.state = State::Fetching(Fetch::new(self.peer.epoch, offer, listed_at));
                     return;
                 }
-                Outcome::Complete
+                if offer.blocks.is_empty() { Outcome::Complete } else { Outcome::Postponed }
             }
             (State::Fetching(fetch), reply) => match fetch.handle_reply(reply) {
                 Ok(()) => return,

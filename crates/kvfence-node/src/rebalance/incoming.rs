@@ -38,8 +38,6 @@ struct Source {
     is_announced: bool,
     /// Whether the member was in the ring at this node's join, and has not yet run out of blocks.
     is_initial: bool,
-    /// Whether the member has answered the last request for an offer without one.
-    is_offer_withheld: bool,
     /// The member's commits that have arrived with a wrong checksum.
     damaged_commits: HashSet<CommitId>,
 }
@@ -55,7 +53,6 @@ impl Source {
             is_running: false,
             is_announced: false,
             is_initial,
-            is_offer_withheld: false,
             damaged_commits: HashSet::new(),
         }
     }
@@ -64,6 +61,18 @@ impl Source {
         self.next_pull_at = now + first_delay * (1 << self.backoff_exponent);
         self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);
     }
+}
+
+/// What a new member knows about the reachability of its advertised address.
+#[derive(Default)]
+struct AddressEvidence {
+    /// Whether an announcement or an address check has arrived.
+    has_member_contact: bool,
+    has_client_contact: bool,
+    /// Whether a member has answered a pull. Otherwise the network may block all traffic between nodes.
+    has_reply: bool,
+    /// The members that have announced or offered blocks, or that cannot because they refuse the handshake.
+    approvals: HashSet<Epoch>,
 }
 
 #[derive(Default)]
@@ -77,7 +86,8 @@ pub(super) struct Incoming {
     /// `None` before the first ring.
     fill_deadline: Option<Timestamp>,
     is_draining: bool,
-    /// Whether an announcement or an address check has arrived, which shows that the node's advertised address is reachable.
+    evidence: AddressEvidence,
+    /// Whether `evidence` has shown that the node's advertised address is reachable.
     is_reached: bool,
 }
 
@@ -104,12 +114,36 @@ impl Incoming {
 
     /// Records that a member has connected to this node's advertised address.
     pub(super) fn record_contact(&mut self) {
-        self.is_reached = true;
+        self.evidence.has_member_contact = true;
+    }
+
+    /// Records that a client has sent this node a read or a write.
+    pub(super) fn record_client_contact(&mut self) {
+        self.evidence.has_client_contact = true;
+    }
+
+    /// Records that `member` gives no sign of being unable to reach this node.
+    pub(super) fn record_approval(&mut self, member: Epoch) {
+        self.evidence.approvals.extend((!self.is_reached).then_some(member));
+    }
+
+    /// One member is not enough, because it may share this node's host or rack. A client must have reached the node
+    /// too, or half of the members that it asks.
+    fn update_reachability(&mut self) {
+        let AddressEvidence { has_member_contact, has_client_contact, approvals, .. } = &self.evidence;
+        if !self.is_reached && *has_member_contact {
+            let missing = self
+                .sources
+                .iter()
+                .filter(|source| source.is_initial && !approvals.contains(&source.member.epoch));
+            self.is_reached = *has_client_contact || approvals.len() >= missing.count();
+        }
     }
 
     /// An announcement from outside the ring is ignored. Its sender repeats it.
     pub(super) fn handle_announcement(&mut self, sender: Epoch, block_count: u64) {
         self.record_contact();
+        self.record_approval(sender);
         if block_count > 0 {
             self.extend_sample();
         }
@@ -139,6 +173,7 @@ impl Incoming {
 
     /// Returns the members to pull from, each with its receipt. [`Self::finish_pull`] must follow.
     pub(super) fn start_pulls(&mut self, now: Timestamp) -> Vec<(Member, Option<Receipt>)> {
+        self.update_reachability();
         let due_sources =
             self.sources.iter_mut().filter(|source| !source.is_running && now >= source.next_pull_at);
         let pulls = due_sources.take(MAX_RUNNING_PULLS - self.running_count).map(|source| {
@@ -150,23 +185,30 @@ impl Incoming {
         pulls
     }
 
-    /// Records that `sender` has `block_count` blocks left, including those of its offer.
-    pub(super) fn record_offer(&mut self, sender: Epoch, block_count: u64) {
-        if let Some(index) = self.find_index(sender) {
-            let source = &mut self.sources[index];
-            (source.pending_count, source.backoff_exponent, source.is_offer_withheld) =
-                (block_count, 0, false);
-        }
+    /// Records that `sender` has `block_count` blocks left, including those of its offer. Returns whether this node
+    /// may take them. Only a draining sender's blocks are no safer there than on a node that may be unreachable.
+    pub(super) fn record_offer(&mut self, sender: Epoch, block_count: u64) -> bool {
+        self.evidence.has_reply = true;
+        self.record_approval(sender);
         if block_count > 0 {
             self.extend_sample();
         }
+        self.update_reachability();
+        let is_accepted = self.is_reached
+            || self.ring.members.iter().any(|member| member.epoch == sender && member.weight == 0);
+        if let Some(index) = self.find_index(sender) {
+            let source = &mut self.sources[index];
+            source.pending_count = block_count;
+            if is_accepted {
+                source.backoff_exponent = 0;
+            }
+        }
+        is_accepted
     }
 
-    /// Records that `sender` has not reached this node, or does not have it in its ring.
-    pub(super) fn record_withheld_offer(&mut self, sender: Epoch) {
-        if let Some(index) = self.find_index(sender) {
-            self.sources[index].is_offer_withheld = true;
-        }
+    /// Records that a member has not reached this node, or does not have it in its ring.
+    pub(super) fn record_withheld_offer(&mut self) {
+        self.evidence.has_reply = true;
     }
 
     /// Returns whether to read the commit again. A second failure suggests damage in the memory of `sender`.
@@ -195,10 +237,9 @@ impl Incoming {
     }
 
     pub(super) fn is_filling(&self, now: Timestamp) -> bool {
-        let is_awaited = |source: &Source, deadline| {
-            source.is_initial && (now < deadline || (source.is_offer_withheld && !self.is_reached))
-        };
-        self.fill_deadline
-            .is_none_or(|deadline| self.sources.iter().any(|source| is_awaited(source, deadline)))
+        let is_awaiting_blocks =
+            |deadline| now < deadline && self.sources.iter().any(|source| source.is_initial);
+        self.fill_deadline.is_none_or(is_awaiting_blocks)
+            || (self.evidence.has_reply && !self.is_reached && !self.is_draining)
     }
 }

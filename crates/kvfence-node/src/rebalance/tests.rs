@@ -2,6 +2,7 @@
 
 mod cluster;
 mod interruptions;
+mod reachability;
 mod safety;
 mod slow_transfers;
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use kvfence_core::message::{Reply, Request, Response};
-use kvfence_membership::Membership;
+use kvfence_membership::{Membership, may_come_from_member};
 use kvfence_net::clock::read_clock;
 use kvfence_net::{Connection, NetError, WorkerPool, erase_scratch_buffer};
 use tokio::time::{sleep, timeout};
@@ -148,8 +148,11 @@ async fn run_exchange(mut exchange: Exchange, node: Arc<Node>) {
 async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result<()> {
     let compute_timeout = |exchange: &Exchange| exchange.deadline().duration_since(read_clock());
     let membership = node.get_membership()?;
-    let Connection { mut receiver, mut sender } =
-        timeout(compute_timeout(exchange), membership.connect_peer(exchange.address())).await??;
+    let result = timeout(compute_timeout(exchange), membership.connect_peer(exchange.address())).await?;
+    if result.as_ref().is_err_and(may_come_from_member) {
+        exchange.record_refused_handshake();
+    }
+    let Connection { mut receiver, mut sender } = result?;
     loop {
         if let Some(request) = exchange.poll_request(read_clock()) {
             let request_id = sender.allocate_request_id();

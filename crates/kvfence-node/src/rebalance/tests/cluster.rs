@@ -10,7 +10,7 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::PurgePosition;
-use kvfence_core::message::moves::MoveRequest;
+use kvfence_core::message::moves::{MoveRequest, Receipt};
 use kvfence_core::message::{Admission, Batch, CommitOutcome, Purpose, Rejection, Reply, Request};
 use kvfence_core::placement::Placement;
 use kvfence_core::ring::{Epoch, Member, Ring};
@@ -31,6 +31,10 @@ pub struct TestNode {
     pub is_silent: bool,
     /// Whether only the connections that the node opens work.
     pub is_unreachable: bool,
+    /// The indexes of the nodes that cannot connect to this one.
+    pub blocked_indexes: Range<usize>,
+    /// Whether the node offers blocks to a member that it has not reached, as the previous release does.
+    pub is_check_skipped: bool,
     pub is_earlier_release: bool,
     /// The ring that the node has instead of the cluster's.
     pub stale_ring: Option<Arc<Ring>>,
@@ -79,6 +83,8 @@ impl Cluster {
             rebalancer,
             is_silent: false,
             is_unreachable: false,
+            blocked_indexes: 0..0,
+            is_check_skipped: false,
             is_earlier_release: false,
             stale_ring: None,
         });
@@ -199,7 +205,7 @@ impl Cluster {
         if peer.is_earlier_release {
             let cause = FrameError::Malformed("unknown variant".into()).to_string();
             exchange.handle_reply(0, Reply::Rejected(Rejection::Invalid(cause)));
-        } else if !peer.is_silent && !peer.is_unreachable {
+        } else if !peer.is_silent && !peer.is_unreachable && !peer.blocked_indexes.contains(&index) {
             self.deliver_replies(
                 exchange,
                 self.answer_request(exchange, request),
@@ -212,7 +218,7 @@ impl Cluster {
     /// Returns the replies, each with its payload.
     pub fn answer_request(&self, exchange: &Exchange, request: Request) -> Vec<(Reply, Vec<u8>)> {
         let index = exchange.address().parse().unwrap();
-        let TestNode { store, rebalancer, .. } = &self.nodes[index];
+        let TestNode { store, rebalancer, is_check_skipped, .. } = &self.nodes[index];
         let grant = self.get_lease(index).check(self.now).unwrap();
         match request {
             Request::Move(MoveRequest::Announce { sender, block_count, .. }) => {
@@ -220,6 +226,7 @@ impl Cluster {
                 vec![(Reply::Pong { grant: Some(grant) }, Vec::new())]
             }
             Request::Move(MoveRequest::List { receiver, receipt, .. }) => {
+                let receipt = receipt.or(is_check_skipped.then_some(Receipt::REACHED));
                 vec![(Reply::Offer(rebalancer.create_offer(receiver, receipt, self.now)), Vec::new())]
             }
             Request::Move(MoveRequest::Get(batch)) => {

@@ -176,10 +176,11 @@ fn purge_counts_each_moved_block_once() {
 }
 
 #[test]
-fn joiner_that_only_an_address_check_has_reached_gets_all_its_blocks() {
+fn joiner_that_only_a_client_and_an_address_check_have_reached_gets_all_its_blocks() {
     let mut cluster = Cluster::with_blocks(2);
     let joiner = cluster.add_node();
     cluster.nodes[joiner].is_unreachable = true;
+    cluster.nodes[joiner].rebalancer.record_client_contact();
     let incarnation = cluster.get_epoch(joiner).incarnation;
     for (checked_incarnation, is_filled) in [(incarnation + 1, false), (incarnation, true)] {
         cluster.nodes[joiner].rebalancer.record_address_check(checked_incarnation);

@@ -1,0 +1,59 @@
+//! The evidence that a joiner needs before it takes blocks and reports ready.
+
+use super::SECOND;
+use super::cluster::{BLOCK_COUNT, Cluster};
+use crate::rebalance::incoming::FILL_TIMEOUT;
+
+#[test]
+fn joiner_needs_a_client_or_half_of_the_members() {
+    for (blocked_indexes, is_filled) in [(0..3, false), (1..4, false), (0..2, true), (2..4, true)] {
+        let mut cluster = Cluster::with_blocks(4);
+        let joiner = cluster.add_node();
+        cluster.nodes[joiner].blocked_indexes = blocked_indexes;
+        cluster.run_for(FILL_TIMEOUT + SECOND);
+        assert_eq!(cluster.get_progress(joiner).is_filling, !is_filled);
+        assert_eq!(cluster.count_blocks(joiner) > 0, is_filled);
+        assert_eq!(cluster.count_owned_blocks() == BLOCK_COUNT, is_filled);
+        cluster.nodes[joiner].rebalancer.record_client_contact();
+        cluster.run_for(2 * SECOND);
+        assert!(!cluster.get_progress(joiner).is_filling && cluster.count_owned_blocks() == BLOCK_COUNT);
+    }
+}
+
+#[test]
+fn members_that_refuse_the_handshake_do_not_count_against_a_joiner() {
+    let mut cluster = Cluster::with_blocks(3);
+    cluster.nodes[..2].iter_mut().for_each(|node| node.is_silent = true);
+    let joiner = cluster.add_node();
+    for pull in cluster.poll_node(joiner) {
+        pull.record_refused_handshake();
+        pull.finish(cluster.now);
+    }
+    cluster.run_for(FILL_TIMEOUT + SECOND);
+    assert!(!cluster.get_progress(joiner).is_filling && cluster.count_blocks(joiner) > 0);
+}
+
+#[test]
+fn unreachable_joiner_is_not_filled_by_members_of_the_previous_release() {
+    for mut cluster in [Cluster::new(2), Cluster::with_blocks(2)] {
+        cluster.nodes.iter_mut().for_each(|node| node.is_check_skipped = true);
+        let (block_count, joiner) = (cluster.count_copies(), cluster.add_node());
+        cluster.nodes[joiner].is_unreachable = true;
+        cluster.run_for(FILL_TIMEOUT + SECOND);
+        assert!(cluster.get_progress(joiner).is_filling && cluster.count_blocks(joiner) == 0);
+        cluster.nodes[joiner].rebalancer.record_address_check(cluster.get_epoch(joiner).incarnation);
+        cluster.run_for(2 * SECOND);
+        assert!(!cluster.get_progress(joiner).is_filling && cluster.count_owned_blocks() == block_count);
+    }
+}
+
+/// A known issue: the first node is ready before any member can check its address.
+#[test]
+#[should_panic(expected = "the unreachable node is ready")]
+fn unreachable_first_node_is_not_ready_beside_other_members() {
+    let mut cluster = Cluster::new(1);
+    cluster.nodes[0].is_unreachable = true;
+    (0..2).for_each(|_| _ = cluster.add_node());
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.get_progress(0).is_filling, "the unreachable node is ready");
+}
