@@ -201,7 +201,11 @@ impl Exchange {
     /// Ends the exchange, and aborts its reservations. Call [`Rebalancer::poll`] afterwards.
     pub fn finish(self, now: Timestamp) {
         let outcome = if let State::Finished(outcome) = self.state { outcome } else { Outcome::Failed };
-        self.rebalancer.counters.failed_exchanges.inc_by(matches!(outcome, Outcome::Failed).into());
+        if matches!(outcome, Outcome::Failed)
+            && !self.rebalancer.incoming.lock().is_speculative(self.peer.epoch)
+        {
+            self.rebalancer.counters.failed_exchanges.inc();
+        }
         if self.is_pull {
             self.rebalancer.incoming.lock().finish_pull(self.peer.epoch, outcome, now);
         } else {

@@ -24,6 +24,8 @@ pub(super) const SAMPLE_COUNT: usize = 8;
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
 /// A pause doubles this often while pulls get no offer.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// A member that has drained for this long is asked for blocks, in case it cannot connect to this node.
+const DRAIN_PULL_DELAY: Duration = Duration::from_secs(5);
 
 /// A member that may have blocks for this node.
 struct Source {
@@ -38,6 +40,8 @@ struct Source {
     is_announced: bool,
     /// Whether the member was in the ring at this node's join, and has not yet run out of blocks.
     is_initial: bool,
+    /// Whether only the member's drain suggests that it has blocks. It may just as well have left.
+    is_speculative: bool,
     /// The member's commits that have arrived with a wrong checksum.
     damaged_commits: HashSet<CommitId>,
 }
@@ -53,6 +57,7 @@ impl Source {
             is_running: false,
             is_announced: false,
             is_initial,
+            is_speculative: false,
             damaged_commits: HashSet::new(),
         }
     }
@@ -82,6 +87,8 @@ pub(super) struct Incoming {
     sources: VecDeque<Source>,
     /// The members at this node's join that are not in the sample.
     unsampled: Vec<Member>,
+    /// The draining members, each with the end of its [`DRAIN_PULL_DELAY`].
+    drains: Vec<(Member, Timestamp)>,
     running_count: usize,
     /// `None` before the first ring.
     fill_deadline: Option<Timestamp>,
@@ -108,8 +115,14 @@ impl Incoming {
                 }
             }
         }
+        let known: HashSet<_> =
+            self.ring.members.iter().filter(|member| member.weight == 0).map(|member| member.epoch).collect();
+        let draining =
+            ring.members.iter().filter(|member| member.weight == 0 && !known.contains(&member.epoch));
+        self.drains.extend(draining.map(|member| (member.clone(), now + DRAIN_PULL_DELAY)));
         (self.ring, self.is_draining) = (ring.clone(), ring.members[own_index].weight == 0);
         self.sources.retain(|source| !self.is_draining && ring.contains_epoch(&source.member.epoch));
+        self.drains.retain(|(member, _)| !self.is_draining && ring.contains_epoch(&member.epoch));
     }
 
     /// Records that a member has connected to this node's advertised address.
@@ -156,6 +169,8 @@ impl Incoming {
         let source = &mut self.sources[index];
         (source.pending_count, source.is_announced, source.next_pull_at) =
             (block_count, true, Timestamp::ZERO);
+        source.is_speculative = false;
+        self.drains.retain(|(member, _)| member.epoch != sender);
     }
 
     /// Adds the members outside the sample, unless the sample has already shown that there is nothing to wait for.
@@ -174,6 +189,11 @@ impl Incoming {
     /// Returns the members to pull from, each with its receipt. [`Self::finish_pull`] must follow.
     pub(super) fn start_pulls(&mut self, now: Timestamp) -> Vec<(Member, Option<Receipt>)> {
         self.update_reachability();
+        for (member, _) in Vec::from_iter(self.drains.extract_if(.., |(_, pull_at)| now >= *pull_at)) {
+            if self.find_index(member.epoch).is_none() {
+                self.sources.push_back(Source { is_speculative: true, ..Source::new(&member, false) });
+            }
+        }
         let due_sources =
             self.sources.iter_mut().filter(|source| !source.is_running && now >= source.next_pull_at);
         let pulls = due_sources.take(MAX_RUNNING_PULLS - self.running_count).map(|source| {
@@ -198,7 +218,7 @@ impl Incoming {
             || self.ring.members.iter().any(|member| member.epoch == sender && member.weight == 0);
         if let Some(index) = self.find_index(sender) {
             let source = &mut self.sources[index];
-            source.pending_count = block_count;
+            (source.pending_count, source.is_speculative) = (block_count, false);
             if is_accepted {
                 source.backoff_exponent = 0;
             }
@@ -214,6 +234,10 @@ impl Incoming {
     /// Returns whether to read the commit again. A second failure suggests damage in the memory of `sender`.
     pub(super) fn record_damage(&mut self, sender: Epoch, commit_id: CommitId) -> bool {
         self.find_index(sender).is_some_and(|index| self.sources[index].damaged_commits.insert(commit_id))
+    }
+
+    pub(super) fn is_speculative(&self, sender: Epoch) -> bool {
+        self.find_index(sender).is_some_and(|index| self.sources[index].is_speculative)
     }
 
     pub(super) fn finish_pull(&mut self, sender: Epoch, outcome: Outcome, now: Timestamp) {

@@ -204,9 +204,17 @@ fn age_report_between_an_offer_and_its_get_covers_the_moved_block() {
     assert_eq!(metadata.age, age, "the moved block keeps its age");
 }
 
-/// A known issue: only an announcement tells a member that another one has blocks for it.
 #[test]
-#[should_panic(expected = "the blocks have not moved")]
+fn member_that_leaves_after_an_empty_drain_causes_no_failed_exchange() {
+    let mut cluster = Cluster::new(2);
+    cluster.start_drain(SENDER);
+    cluster.run_for(GRACE_PERIOD);
+    cluster.nodes[SENDER].is_silent = true;
+    cluster.run_for(6 * SECOND);
+    assert_eq!(cluster.counters.failed_exchanges.get(), 0);
+}
+
+#[test]
 fn drain_reaches_a_receiver_that_it_cannot_connect_to() {
     let mut cluster = Cluster::with_blocks(2);
     cluster.nodes[RECEIVER].is_unreachable = true;
