@@ -10,9 +10,17 @@ even if it has no block for it. A joiner that is refused an offer and has receiv
 The periodic address check alone would delay every start by up to half a member timeout.
 
 At first each sender needed its own announcement. Another tester (a model) showed that one broken link then kept 169 of 3,200 blocks from a joiner that stayed in the ring.
-A joiner that has received any announcement or address check now says so in its requests (`Receipt::REACHED`), and every sender accepts that.
+A joiner that knows that it is reachable now says so in its requests (`Receipt::REACHED`), and every sender accepts that.
 
-**Test.** `unreachable_joiner_takes_no_block`, `joiner_that_only_an_address_check_has_reached_gets_all_its_blocks` and `unreachable_joiner_is_not_filled_until_a_member_reaches_it` in `rebalance/tests/interruptions.rs`.
+Any one member's contact then counted as that knowledge, even from the joiner's own host, and members of the previous release offered blocks without any.
+The joiner now decides by itself. It takes no block and is not ready until a member has reached it, and either a client has too or half of the members
+that it asks have announced or offered blocks. A member that refuses the handshake counts among those, so that an upgrade does not stop. A draining member's blocks are always taken.
 
-**Cost.** A join takes one more exchange with each sender, about 0.2 s by calculation. Members of the previous release do not check, so the first node of an upgrade is not protected.
-A node that reaches no member either is ready after 60 s, if it is still in the ring. In an empty cluster, an unreachable joiner whose successor leaves is ready until it leaves itself.
+**Test.** `rebalance/tests/reachability.rs`, and `unreachable_joiner_takes_no_block`, `joiner_that_only_a_client_and_an_address_check_have_reached_gets_all_its_blocks` and
+`unreachable_joiner_is_not_filled_until_a_member_reaches_it` in `interruptions.rs`.
+
+**Cost.** A join takes one more exchange with each sender, about 0.2 s by calculation. Without clients it also waits until half of the members have read the ring,
+and among members of the previous release for up to half a member timeout.
+
+**Open.** A node that reaches no member either is ready after 60 s, if it is still in the ring. The first node of a ring is ready until later members report it
+(`unreachable_first_node_is_not_ready_beside_other_members`): it cannot [check itself](unreachable-addresses.md).

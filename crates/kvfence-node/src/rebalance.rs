@@ -163,6 +163,7 @@ impl Rebalancer {
     /// Answers `MoveRequest::List`, or returns `None` until `receiver` is in the ring and has answered the
     /// announcement that it needs, if any. The caller checks the lease.
     pub fn create_offer(&self, receiver: Epoch, receipt: Option<Receipt>, now: Timestamp) -> Option<Offer> {
+        self.incoming.lock().record_contact();
         let last_purge = self.purges.lock().get_last_position();
         self.outgoing.lock().create_offer(&self.store, receiver, receipt, last_purge, now)
     }

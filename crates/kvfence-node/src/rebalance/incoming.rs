@@ -24,8 +24,8 @@ pub(super) const SAMPLE_COUNT: usize = 8;
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
 /// A pause doubles this often while pulls get no offer.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
-/// A member that has drained for this long is asked for blocks, in case it cannot connect to this node.
-const DRAIN_PULL_DELAY: Duration = Duration::from_secs(5);
+/// A draining member is asked for blocks at this interval, in case it cannot connect to this node.
+const DRAIN_PULL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A member that may have blocks for this node.
 struct Source {
@@ -71,7 +71,7 @@ impl Source {
 /// What a new member knows about the reachability of its advertised address.
 #[derive(Default)]
 struct AddressEvidence {
-    /// Whether an announcement or an address check has arrived.
+    /// Whether an announcement, a pull or an address check has arrived.
     has_member_contact: bool,
     has_client_contact: bool,
     /// Whether a member has answered a pull. Otherwise the network may block all traffic between nodes.
@@ -87,7 +87,7 @@ pub(super) struct Incoming {
     sources: VecDeque<Source>,
     /// The members at this node's join that are not in the sample.
     unsampled: Vec<Member>,
-    /// The draining members, each with the end of its [`DRAIN_PULL_DELAY`].
+    /// The members that have announced nothing during their drain, each with the time of its next pull.
     drains: Vec<(Member, Timestamp)>,
     running_count: usize,
     /// `None` before the first ring.
@@ -119,7 +119,7 @@ impl Incoming {
             self.ring.members.iter().filter(|member| member.weight == 0).map(|member| member.epoch).collect();
         let draining =
             ring.members.iter().filter(|member| member.weight == 0 && !known.contains(&member.epoch));
-        self.drains.extend(draining.map(|member| (member.clone(), now + DRAIN_PULL_DELAY)));
+        self.drains.extend(draining.map(|member| (member.clone(), now + DRAIN_PULL_INTERVAL)));
         (self.ring, self.is_draining) = (ring.clone(), ring.members[own_index].weight == 0);
         self.sources.retain(|source| !self.is_draining && ring.contains_epoch(&source.member.epoch));
         self.drains.retain(|(member, _)| !self.is_draining && ring.contains_epoch(&member.epoch));
@@ -189,9 +189,10 @@ impl Incoming {
     /// Returns the members to pull from, each with its receipt. [`Self::finish_pull`] must follow.
     pub(super) fn start_pulls(&mut self, now: Timestamp) -> Vec<(Member, Option<Receipt>)> {
         self.update_reachability();
-        for (member, _) in Vec::from_iter(self.drains.extract_if(.., |(_, pull_at)| now >= *pull_at)) {
-            if self.find_index(member.epoch).is_none() {
-                self.sources.push_back(Source { is_speculative: true, ..Source::new(&member, false) });
+        for (member, pull_at) in self.drains.iter_mut().filter(|(_, pull_at)| now >= *pull_at) {
+            *pull_at = now + DRAIN_PULL_INTERVAL;
+            if !self.sources.iter().any(|source| source.member.epoch == member.epoch) {
+                self.sources.push_back(Source { is_speculative: true, ..Source::new(member, false) });
             }
         }
         let due_sources =
@@ -250,6 +251,7 @@ impl Incoming {
             Outcome::Complete | Outcome::Unsupported => return,
             Outcome::Yielded(receipt) => source.receipt = Some(receipt),
             Outcome::Postponed => source.delay_pull(POLL_INTERVAL, now),
+            Outcome::Failed if source.is_speculative => return,
             Outcome::Failed => source.delay_pull(FAILURE_DELAY, now),
         }
         source.is_running = false;
