@@ -7,10 +7,15 @@ returned. Through a draining node, it removed 1,600 blocks and printed "No block
 removed newer blocks, and had a count of its own. A stopping node also took purges that it could not finish.
 
 **Fix.** `PurgeOnce` carries a random id. An entry's nonce is a hash of that id and the previous nonce, so every node finds the entry and its counts,
-and the stored format is unchanged. The id alone would not do: after a restore, the same position could then follow other purges. A draining node
+and the log's format is unchanged. The id alone would not do: after a restore, the same position could then follow other purges. A draining node
 refuses new purges, and finishes its running ones before it leaves. The node that runs a purge keeps the counts of members that leave meanwhile.
 
-**Tests.** `membership/tests/purges.rs` in `kvfence-core`, `node_finishes_its_purge_before_it_leaves` in `kvfence-membership`, and `admin.rs` in the client's tests.
+The log has only 32 entries, so an attempt that stalled for longer than 32 other purges still ran again. The new key `purge-calls` has the last 1,024 calls.
+A longer log would not fit into a request to the coordinator, and a list in memory would be missing on a node that has joined again.
+
+**Tests.** `purges.rs` and `purge_calls.rs` in `membership/tests` of `kvfence-core`, `node_finishes_its_purge_before_it_leaves` in `kvfence-membership`, and `admin.rs` in the client's tests.
 
 **Cost.** A new request. A node of an earlier release logs a bad frame for it, and then gets the old one. A node that stops during its purge stops
-up to a purge's duration later. The log has 32 entries, so an attempt that stalls for longer than 32 other purges can still run again.
+up to a purge's duration later. Each purge writes, and each read of all members returns, up to 22 KB more.
+
+**Open.** An attempt can still run again after 1,024 other purges (`call_takes_effect_once_after_any_number_of_purges`). To refuse it, the request would need a log position.

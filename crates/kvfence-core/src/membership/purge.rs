@@ -10,8 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::purge_log::{MAX_PURGE_COUNT, PurgeLog, PurgePosition, PurgeScope};
+use super::purge_log::{MAX_PURGE_COUNT, PurgeCalls, PurgeLog, PurgePosition, PurgeScope};
 use super::records::Snapshot;
+use crate::ring::Generation;
 use crate::time::Timestamp;
 
 /// A purge fails if the members have not applied it after this many member timeouts.
@@ -78,6 +79,9 @@ pub(super) struct RunningPurges {
     purges: Vec<Purge>,
     /// The room in the log at the last read of all members.
     free_entry_count: Option<usize>,
+    /// The generation and the calls in that read.
+    generation: Option<Generation>,
+    calls: PurgeCalls,
 }
 
 impl RunningPurges {
@@ -104,16 +108,24 @@ impl RunningPurges {
         Ok(())
     }
 
-    /// Returns `log` with the unrecorded purges that it has room for, if there are any.
-    pub fn extend_log(&self, log: &PurgeLog) -> Option<PurgeLog> {
-        let mut extended: Option<PurgeLog> = None;
+    /// Returns `log` and the calls with the unrecorded purges that `log` has room for, if there are any.
+    pub fn extend_log(&self, log: &PurgeLog) -> Option<(PurgeLog, PurgeCalls)> {
+        let mut extended: Option<(PurgeLog, PurgeCalls)> = None;
         let mut free_entry_count = self.free_entry_count?;
         for purge in &self.purges {
             if let Stage::Unrecorded { call_id, scope } = &purge.stage
                 && free_entry_count > 0
-                && extended.iter().chain([log]).all(|log| log.find_call(*call_id, scope).is_none())
+                && extended
+                    .iter()
+                    .map(|(log, _)| log)
+                    .chain([log])
+                    .all(|log| log.find_call(*call_id, scope).is_none())
+                && let call_hash = PurgeCalls::hash_call(self.generation, *call_id, scope)
+                && self.calls.find_call(call_hash).is_none()
             {
-                extended.get_or_insert_with(|| log.clone()).append_call(*call_id, scope.clone());
+                let (log, calls) = extended.get_or_insert_with(|| (log.clone(), self.calls.clone()));
+                log.append_call(*call_id, scope.clone());
+                calls.append_call(call_hash, log.get_last_position());
                 free_entry_count -= 1;
             }
         }
@@ -129,6 +141,7 @@ impl RunningPurges {
     /// and their purge counts if a purge awaits them.
     pub fn observe_members(&mut self, snapshot: &Snapshot, now: Timestamp) {
         let records = || snapshot.members.values().map(|member| &member.record);
+        (self.generation, self.calls) = (snapshot.generation, snapshot.purge_calls.clone());
         self.free_entry_count =
             Some(snapshot.purges.count_free_entries(records().map(|record| record.last_purge)));
         // No lease grant is longer than the member timeout of its node.
@@ -140,7 +153,10 @@ impl RunningPurges {
         let applied = records().map(|record| get_applied_sequence(record.last_purge)).min();
         for purge in &mut self.purges {
             if let Stage::Unrecorded { call_id, scope } = &purge.stage
-                && let Some(position) = snapshot.purges.find_call(*call_id, scope)
+                && let Some(position) = snapshot
+                    .purges
+                    .find_call(*call_id, scope)
+                    .or_else(|| self.calls.find_call(PurgeCalls::hash_call(self.generation, *call_id, scope)))
             {
                 purge.stage = Stage::Recorded(position);
             }

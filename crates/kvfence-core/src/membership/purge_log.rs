@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ring::Generation;
+
 /// The number of purges in the log, and the number that one node runs at once.
 pub(super) const MAX_PURGE_COUNT: usize = 32;
 
@@ -97,6 +99,30 @@ impl PurgeLog {
 fn derive_nonce(previous: PurgePosition, call_id: u64) -> u64 {
     let hash = blake3::hash([previous.nonce, call_id].map(u64::to_le_bytes).as_flattened());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// The hash and the position of recent calls, which outlast their entries in the [`PurgeLog`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct PurgeCalls(VecDeque<(u64, PurgePosition)>);
+
+impl PurgeCalls {
+    /// This many calls and two full logs fit into one request to the coordinator.
+    pub const MAX_CALL_COUNT: usize = 1024;
+
+    /// The hash covers `generation`, because a new generation deletes the log and not the calls.
+    pub fn hash_call(generation: Option<Generation>, call_id: u64, scope: &PurgeScope) -> u64 {
+        let bytes = postcard::to_stdvec(&(generation, call_id, scope)).expect("a call is serializable");
+        u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    pub fn append_call(&mut self, call_hash: u64, position: PurgePosition) {
+        self.0.push_back((call_hash, position));
+        self.0.drain(..self.0.len().saturating_sub(Self::MAX_CALL_COUNT));
+    }
+
+    pub fn find_call(&self, call_hash: u64) -> Option<PurgePosition> {
+        self.0.iter().find(|(hash, _)| *hash == call_hash).map(|(_, position)| *position)
+    }
 }
 
 /// The number of blocks that each recent purge removed on one node. Purges that matched none are omitted.

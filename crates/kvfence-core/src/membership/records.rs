@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::admission::{Admission, MemberSecrets};
-use super::purge_log::{PurgeCounts, PurgeLog, PurgePosition};
+use super::purge_log::{PurgeCalls, PurgeCounts, PurgeLog, PurgePosition};
 use super::reachability::AddressReport;
 use super::store::{Condition, Entry, Selector, Transaction, Write};
 use crate::placement::RunLayout;
@@ -25,6 +25,8 @@ pub const QUARANTINE_KEY: &str = "quarantine";
 pub const VERSION_KEY: &str = "version";
 /// Holds the most recent purges.
 pub const PURGES_KEY: &str = "purges";
+/// Holds the calls of more purges than [`PURGES_KEY`] has. It is written only together with that key.
+pub const PURGE_CALLS_KEY: &str = "purge-calls";
 /// Followed by a node name, holds that node's [`MemberRecord`].
 pub const MEMBER_PREFIX: &str = "members/";
 /// Followed by a node name, holds the number of blocks that recent purges removed on that node.
@@ -113,6 +115,8 @@ pub struct Snapshot {
     pub(super) purges: PurgeLog,
     /// The revision of [`PURGES_KEY`].
     pub(super) purge_revision: u64,
+    /// The value of [`PURGE_CALLS_KEY`].
+    pub(super) purge_calls: PurgeCalls,
     /// The values under [`PURGE_COUNTS_PREFIX`], by name.
     pub(super) purge_counts: BTreeMap<Arc<str>, PurgeCounts>,
     /// The value under [`ADDRESS_REPORT_PREFIX`] that was read.
@@ -139,6 +143,7 @@ impl Snapshot {
                 PURGES_KEY => {
                     (snapshot.purges, snapshot.purge_revision) = (decode_value(entry)?, entry.modify_revision)
                 }
+                PURGE_CALLS_KEY => snapshot.purge_calls = decode_value(entry)?,
                 key if key.starts_with(PURGE_COUNTS_PREFIX) => {
                     snapshot
                         .purge_counts

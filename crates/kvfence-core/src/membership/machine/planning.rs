@@ -9,9 +9,9 @@ use crate::membership::admission::MemberSecrets;
 use crate::membership::reachability::AddressReport;
 use crate::membership::records::{
     ADDRESS_REPORT_PREFIX, DEPARTURE_PREFIX, FOUNDER_KEY, GENERATION_KEY, MEMBER_KEY_PREFIXES, MEMBER_PREFIX,
-    MemberRecord, PURGE_COUNTS_PREFIX, PURGES_KEY, QUARANTINE_KEY, Quarantine, SECRETS_PREFIX, VERSION_KEY,
-    bump_version, delete_key, delete_member, format_departure_key, format_member_key, put_value,
-    require_value,
+    MemberRecord, PURGE_CALLS_KEY, PURGE_COUNTS_PREFIX, PURGES_KEY, QUARANTINE_KEY, Quarantine,
+    SECRETS_PREFIX, VERSION_KEY, bump_version, delete_key, delete_member, format_departure_key,
+    format_member_key, put_value, require_value,
 };
 use crate::membership::store::{Condition, Selector, Transaction, Write};
 use crate::ring::Generation;
@@ -79,8 +79,11 @@ impl Machine {
         }
         match &names {
             Some(names) => reads.extend(names.iter().map(|name| Selector::Key(format_member_key(name)))),
-            None => reads
-                .extend([Selector::Prefix(MEMBER_PREFIX.into()), Selector::Prefix(DEPARTURE_PREFIX.into())]),
+            None => reads.extend([
+                Selector::Key(PURGE_CALLS_KEY.into()),
+                Selector::Prefix(MEMBER_PREFIX.into()),
+                Selector::Prefix(DEPARTURE_PREFIX.into()),
+            ]),
         }
         reads.push(Selector::Key(format!("{ADDRESS_REPORT_PREFIX}{}", self.config.name)));
         if self.purges.is_awaiting_members() {
@@ -258,10 +261,11 @@ impl Machine {
 
     fn plan_purge_record(&self) -> Option<Plan> {
         let current = &self.view.purges;
-        let log = self.purges.extend_log(current)?;
+        let (log, calls) = self.purges.extend_log(current)?;
         let stored = Some(current).filter(|log| log.get_last_position().sequence > 0);
         let conditions = vec![require_value(PURGES_KEY, stored)];
-        Some(Plan(Purpose::RecordPurges, conditions, vec![put_value(PURGES_KEY, &log), bump_version()]))
+        let writes = vec![put_value(PURGES_KEY, &log), put_value(PURGE_CALLS_KEY, &calls), bump_version()];
+        Some(Plan(Purpose::RecordPurges, conditions, writes))
     }
 
     /// Reports a member that sends heartbeats and fails its address checks. A silent one is removed instead.

@@ -3,6 +3,7 @@
 mod admission;
 mod drain;
 mod driver;
+mod purge_calls;
 mod purges;
 mod restores;
 mod upgrade;
