@@ -143,8 +143,8 @@ impl Driver {
     fn start_requested_leave(&mut self) {
         let is_requested = !self.leave_replies.is_empty() && self.leave_deadline.is_none();
         if is_requested && (self.purge_replies.is_empty() || !self.hooks.is_making_progress()) {
-            self.leave_deadline =
-                Some(read_clock().max(self.lease_end) + self.timing.member_timeout * 7 / 12);
+            let leave_at = read_clock().max(self.lease_end).max(self.machine.get_promise_end_time());
+            self.leave_deadline = Some(leave_at + self.timing.member_timeout * 7 / 12);
             self.machine.start_leave();
         }
     }

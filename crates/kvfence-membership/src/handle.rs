@@ -80,7 +80,7 @@ impl Membership {
     }
 
     /// Finishes the running purges, stops serving, waits out the lease and deletes the registration. Gives up about half a member
-    /// timeout after the lease, in which case peers remove the node.
+    /// timeout after the lease and the node's promises, in which case peers remove the node.
     pub async fn leave(&self) {
         self.send_command(Command::Leave).await;
     }

@@ -211,6 +211,8 @@ pub struct Machine {
     is_leaving: bool,
     /// Whether the node must not join again. Its heartbeats then have weight 0.
     is_stopping: bool,
+    /// The incarnation whose departure is still to be written, because other nodes removed it during its leave.
+    unrecorded_departure: Option<u64>,
     address_checks: AddressChecks,
     own_address: OwnAddress,
     outputs: VecDeque<Output>,
@@ -243,6 +245,7 @@ impl Machine {
             purges: RunningPurges::default(),
             is_leaving: false,
             is_stopping: false,
+            unrecorded_departure: None,
             address_checks: AddressChecks::default(),
             own_address: OwnAddress::default(),
             outputs: VecDeque::new(),
@@ -342,7 +345,12 @@ impl Machine {
 
     /// Whether a leave is complete.
     pub fn has_left(&self) -> bool {
-        self.is_stopping && self.registration.is_none()
+        self.is_stopping && self.registration.is_none() && self.unrecorded_departure.is_none()
+    }
+
+    /// Returns the end of the last promise that this node gave. No leave is complete before it.
+    pub fn get_promise_end_time(&self) -> Timestamp {
+        self.view.monitor.promises_end_at
     }
 
     /// Returns the counters and the phase at `now`.

@@ -30,7 +30,13 @@ impl Machine {
     pub(super) fn plan_transaction(&mut self, now: Timestamp) {
         let is_due = now >= self.get_transaction_time();
         let plan = match (&self.registration, self.is_leaving) {
-            (None, true) => None,
+            (None, true) => self.unrecorded_departure.filter(|_| is_due).map(|incarnation| {
+                Plan(
+                    Purpose::Other,
+                    Vec::new(),
+                    vec![put_value(&format_departure_key(incarnation), &incarnation), bump_version()],
+                )
+            }),
             (Some(_), true) if is_due => self.plan_leave(),
             (Some(_), true) => None,
             // With a slow store a heartbeat is always due, so it alternates with the other transactions.

@@ -85,8 +85,11 @@ impl Machine {
             }
             None => self.discard_waits(),
         }
+        self.unrecorded_departure = None;
         if !self.view.is_rolled_back {
+            let departure = self.find_due_departure(now).filter(|_| !result.succeeded);
             self.observe_own_record(&snapshot, now);
+            self.unrecorded_departure = departure.filter(|_| self.registration.is_none());
             self.observe_cluster(&snapshot, &pending, now);
             self.purges.confirm_history(pending.sent_at);
             if result.succeeded {
@@ -105,6 +108,13 @@ impl Machine {
 
     fn get_refusal_end(&self, now: Timestamp) -> Timestamp {
         now + self.config.timing.member_timeout * REFUSAL_TIMEOUT_COUNT
+    }
+
+    /// Returns this node's incarnation if it stops, and other nodes may count that as its vote.
+    fn find_due_departure(&self, now: Timestamp) -> Option<u64> {
+        let is_due = self.is_stopping && self.is_leaving && now >= self.get_promise_end_time();
+        let record = &self.registration.as_ref()?.record;
+        (is_due && !record.outage_limit.is_zero()).then_some(record.incarnation)
     }
 
     /// Whether the store has not answered for longer than the time between heartbeats explains.

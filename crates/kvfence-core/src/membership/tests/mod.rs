@@ -1,6 +1,7 @@
 //! Cases that the random schedules of the simulation are unlikely to reach.
 
 mod admission;
+mod departures;
 mod drain;
 mod driver;
 mod purge_calls;

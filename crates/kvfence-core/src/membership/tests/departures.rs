@@ -1,0 +1,37 @@
+//! The departure that counts as a leaving node's vote.
+
+use std::time::Duration;
+
+use super::driver::Driver;
+use super::{INCARNATION, OUTAGE_LIMIT, create_member};
+use crate::membership::records::{bump_version, delete_member, format_member_key, put_value};
+use crate::membership::store::{MemoryStore, Transaction};
+use crate::membership::{PeerReply, PeerRequest, PurgePosition, Timing};
+use crate::ring::Epoch;
+
+#[test]
+fn node_that_is_removed_while_it_waits_out_a_longer_promise_writes_its_departure() {
+    let timing = Timing { outage_limit: OUTAGE_LIMIT, ..Timing::default() };
+    let mut driver = Driver::with_timing("cache-0", MemoryStore::default(), 1, timing);
+    driver.run_until(10);
+    let own_epoch = driver.read_store().build_ring().members[0].epoch;
+    let record = create_member(1, PurgePosition::default()).record;
+    let writes = vec![put_value(&format_member_key("peer"), &record), bump_version()];
+    driver.store.execute(&Transaction { writes, ..Transaction::default() });
+    driver.run_until(12);
+
+    driver.now += Duration::from_secs(2);
+    let (remover, duration) = (own_epoch.incarnation, 3 * timing.member_timeout);
+    let (epoch, promise_end) = (Epoch { incarnation: INCARNATION, ..own_epoch }, driver.now + duration);
+    let request = PeerRequest::Promise { remover, name: "peer".into(), epoch, duration };
+    assert_eq!(driver.machine.handle_peer_request(&request, driver.now), PeerReply::Promised);
+    driver.machine.start_leave();
+    driver.store.execute(&Transaction { writes: delete_member("cache-0"), ..Transaction::default() });
+    let ring_revision = driver.read_store().ring_revision;
+    while !driver.machine.has_left() {
+        driver.execute_transaction();
+        assert!((promise_end..promise_end + timing.heartbeat_interval()).contains(&driver.now));
+    }
+    assert!(driver.read_store().departures.contains(&remover));
+    assert!(driver.read_store().ring_revision > ring_revision, "no other node reads the departure");
+}
