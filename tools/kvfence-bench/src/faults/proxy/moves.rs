@@ -1,11 +1,13 @@
 //! Parses the responses to a node that takes over blocks, to record its moves independently of both nodes and to
 //! stop them midway.
 
+use std::collections::HashMap;
+
 use anyhow::Result;
 use kvfence_core::frame::HEADER_BYTES;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::moves::MoveRequest;
-use kvfence_core::message::{Reply, Request, Response};
+use kvfence_core::message::{CommitId, Reply, Request, Response};
 use kvfence_core::ring::Epoch;
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
@@ -20,7 +22,7 @@ use crate::faults::history::{HistoryWriter, Micros, Move, Record, read_time, to_
 struct Requests {
     receiver: Epoch,
     block_bytes: usize,
-    /// When the proxy saw the last get, which is after the receiver sent it.
+    /// When the proxy saw the last get or probe, which is after the receiver sent it.
     get_time: Micros,
 }
 
@@ -41,6 +43,7 @@ impl Pull {
             (Request::Move(MoveRequest::Get(batch)), Some(requests)) => {
                 (requests.block_bytes, requests.get_time) = (batch.namespace.block_bytes, read_time());
             }
+            (Request::Probe { .. }, Some(requests)) => requests.get_time = read_time(),
             _ => {}
         }
     }
@@ -54,7 +57,8 @@ impl Pull {
         history: &HistoryWriter,
     ) -> Result<()> {
         let mut bytes = Vec::with_capacity(READ_BYTES);
-        let mut open_block = None::<(LeaseGrant, Vec<u8>)>;
+        let mut open_block = None::<(LeaseGrant, CommitId, Vec<u8>)>;
+        let mut reads = HashMap::<(Epoch, CommitId), Move>::new();
         while let Ok(1..) = reader.read_buf(&mut bytes).await {
             if self.get_requests().is_none() {
                 output.write(&mut bytes).await?;
@@ -64,15 +68,15 @@ impl Pull {
                 let payload_start = HEADER_BYTES + header.message_bytes;
                 let mut frame: Vec<_> = bytes.drain(..payload_start + header.payload_bytes).collect();
                 let response: Response = header.decode_message(&frame[HEADER_BYTES..payload_start])?;
-                if let Reply::Block { grant, .. } = response.reply {
-                    open_block = Some((grant, Vec::new()));
+                if let Reply::Block { grant, commit, .. } = response.reply {
+                    open_block = Some((grant, commit.id, Vec::new()));
                 }
-                open_block.iter_mut().for_each(|(_, block)| block.extend(&frame[payload_start..]));
+                open_block.iter_mut().for_each(|(.., block)| block.extend(&frame[payload_start..]));
                 let last_index = frame.len() - 1;
                 let (head, last_byte) = frame.split_at_mut(last_index);
                 output.write(head).await?;
-                if let Some((grant, block)) =
-                    open_block.take_if(|(_, block)| block.len() >= requests.block_bytes)
+                if let Some((grant, commit_id, block)) =
+                    open_block.take_if(|(.., block)| block.len() >= requests.block_bytes)
                     && let Some((attempt, position)) = parse_header(&block)
                 {
                     if shared.faults.borrow().traps_moves {
@@ -83,14 +87,19 @@ impl Pull {
                     let [source_epoch, target_epoch] =
                         [grant.epoch, requests.receiver].map(|epoch| history.intern_text(&epoch.to_string()));
                     let (lease_end, time) = (requests.get_time + to_micros(grant.remaining), read_time());
-                    history.append(&Record::Move(Move {
-                        attempt,
-                        position,
-                        source_epoch,
-                        target_epoch,
-                        lease_end,
-                        time,
-                    }));
+                    let read = Move { attempt, position, source_epoch, target_epoch, lease_end, time };
+                    history.append(&Record::Move(read));
+                    reads.insert((grant.epoch, commit_id), read);
+                }
+                // A probe that finds a commit which this connection has read proves as much as a second read.
+                if let Reply::Probed { grant, commits, .. } = response.reply {
+                    output.wait_for_flow().await?;
+                    let (lease_end, time) = (requests.get_time + to_micros(grant.remaining), read_time());
+                    for read in
+                        commits.iter().flatten().filter_map(|commit| reads.get(&(grant.epoch, commit.id)))
+                    {
+                        history.append(&Record::Move(Move { lease_end, time, ..*read }));
+                    }
                 }
                 output.write(last_byte).await?;
             }
