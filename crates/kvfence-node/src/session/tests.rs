@@ -1,6 +1,8 @@
 //! Drives a session on a virtual clock, as a thread with a fixed CPU time for each request.
 
 use kvfence_core::lease::Lease;
+use kvfence_core::message::moves::{MoveRequest, Receipt};
+use kvfence_core::ring::{Member, Ring};
 
 use super::*;
 use crate::store::Policies;
@@ -215,4 +217,28 @@ fn fenced_node_answers_only_a_probe_for_ages_and_grants_no_lease_time() {
         panic!("expected Probed")
     };
     assert_eq!(grant.remaining, Duration::ZERO);
+}
+
+#[test]
+fn only_a_clients_request_completes_the_evidence_of_one_address_check() {
+    let epochs = [EPOCH, Epoch { revision: EPOCH.revision + 1, ..EPOCH }];
+    let members =
+        epochs.map(|epoch| Member { name: epoch.to_string().into(), address: "".into(), epoch, weight: 1 });
+    let ring = Arc::new(Ring { members: members.into(), ..Ring::default() });
+    for (request, receipt) in [
+        (create_probe(Purpose::Lookup), Some(Receipt::REACHED)),
+        (create_get(false), Some(Receipt::REACHED)),
+        (create_reserve(), Some(Receipt::REACHED)),
+        (create_probe(Purpose::Recheck), None),
+    ] {
+        let mut thread = VirtualThread::new();
+        let rebalancer = thread.session.node.get_rebalancer().unwrap();
+        rebalancer.record_address_check(EPOCH.incarnation);
+        thread.find_rejection(request, Duration::ZERO);
+        let list = rebalancer.poll(&ring, Timestamp::ZERO).remove(0).poll_request(Timestamp::ZERO);
+        assert_eq!(
+            list,
+            Some(Request::Move(MoveRequest::List { sender: epochs[1], receiver: EPOCH, receipt }))
+        );
+    }
 }
