@@ -1,8 +1,10 @@
 """Prefill for a transformers causal language model that reuses prefixes through the cache."""
 
 import copy
+import enum
 import functools
 import logging
+import numbers
 import operator
 import threading
 import time
@@ -41,7 +43,7 @@ RELEASES = Releases(
     "transformers", ["5.19.0", "5.20.2", "5.21.1", "5.22.2", "5.23.0", "5.24.1", "5.25.1", "5.26.0", "5.27.1"]
 )
 _ATTENTION_IMPLEMENTATIONS = ("eager", "sdpa", "flash_attention_2", "flash_attention_3")
-_ATTRIBUTE_TYPES = (bool, int, float, str, type(None), torch.Tensor)
+_ATTRIBUTE_TYPES = (numbers.Number, str, bytes, type(None), enum.Enum, torch.dtype, torch.Tensor)
 # By path in `torch.backends`: the flags, or their getters, that select a kernel or its accumulator.
 _BACKEND_FLAGS = (
     *(f"cuda.{name}_sdp_enabled" for name in ("flash", "mem_efficient", "math", "cudnn")),
@@ -301,25 +303,52 @@ def _list_attributes(modules: Sequence[torch.nn.Module]) -> list[tuple[dict[str,
     """Modules copy values such as `scaling` and `act_fn` from the configuration, and use only the copies."""
     return [
         (vars(module), name, _copy_attribute(value))
+        for module, name, value in _list_public_fields(modules)
+        if _is_plain_value(value) or callable(value)
+    ]
+
+
+def _list_unknown_attributes(modules: Sequence[torch.nn.Module]) -> list[str]:
+    """Return the attributes that neither `_list_attributes` nor the configuration covers."""
+    names = {
+        f"{type(module).__name__}.{name}"
+        for module, name, value in _list_public_fields(modules)
+        if not (_is_plain_value(value) or callable(value))
+        if not isinstance(value, transformers.PreTrainedConfig | torch.device)
+    }
+    return sorted(names)
+
+
+def _list_public_fields(modules: Sequence[torch.nn.Module]) -> list[tuple[torch.nn.Module, str, object]]:
+    return [
+        (module, name, value)
         for module in modules
         if not is_compiled_wrapper(module)
         for name, value in sorted(vars(module).items())
         if not name.startswith("_") and name not in ("name_or_path", "forward")
-        # Libraries replace methods of the whole model that no forward pass calls, such as `to`.
-        if _is_plain_value(value)
-        or (callable(value) and not isinstance(module, transformers.PreTrainedModel))
+        # Libraries give the whole model methods and tables that no forward pass uses, such as `to`.
+        if not isinstance(module, transformers.PreTrainedModel)
+        or (not isinstance(value, dict | set) and _is_plain_value(value))
     ]
 
 
 def _copy_attribute(value: object) -> object:
     if isinstance(value, list | tuple):
         return [_copy_attribute(each) for each in value]
+    if isinstance(value, dict):
+        return _copy_attribute(list(value.items()))
+    if isinstance(value, set | frozenset):
+        return _copy_attribute(sorted(value, key=repr))
+    if isinstance(value, np.ndarray | np.generic):
+        return value.dtype.str, value.shape, value.tobytes().hex()
     return hash_content(value) if isinstance(value, torch.Tensor) else value
 
 
 def _is_plain_value(value: object) -> bool:
-    if isinstance(value, list | tuple):
-        return all(map(_is_plain_value, value))
+    if isinstance(value, list | tuple | set | frozenset | dict):
+        return all(map(_is_plain_value, value.items() if isinstance(value, dict) else value))
+    if isinstance(value, np.ndarray | np.generic):
+        return not value.dtype.hasobject
     return isinstance(value, _ATTRIBUTE_TYPES)
 
 
@@ -371,6 +400,13 @@ def _check_model(model: Any, verified_model_type: str | None) -> None:
     packages -= {"torch", "transformers", hub_kernels.PACKAGE_NAME}
     if verified_model_type == config.get("model_type"):
         packages -= {type(model).__module__.partition(".")[0]} - {"peft"}
+    else:
+        unknown_attributes = _list_unknown_attributes(modules)
+        refusals.refuse_if(
+            unknown_attributes,
+            f"the identity cannot cover the types of the attributes {unknown_attributes}",
+            "replace them with numbers, strings, tensors or containers of those",
+        )
     refusals.refuse_if(
         packages or getattr(model, "peft_config", None),
         f"the model has PEFT adapters or modules of {sorted(packages)}, or is patched by such a package",

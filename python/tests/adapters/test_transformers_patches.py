@@ -5,6 +5,7 @@ import functools
 import inspect
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from test_transformers import create_cache, create_model, torch
 
@@ -138,3 +139,36 @@ def test_replaced_default_argument_is_guarded_and_in_the_identity(client, tenant
     assert create_cache(client, tenant, model).identity != cache.identity
     with pytest.raises(ValueError, match="the model changed"):
         cache.prefill([1, 2])
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        (np.int64(1), np.int64(3)),
+        (np.float32(0.125), np.float32(0.25)),
+        (np.zeros(2000), np.eye(1, 2000, 1000)[0]),
+        ([1, np.int64(1)], [1, np.int64(3)]),
+        ({"factor": 1}, {"factor": 2}),
+        ({1}, {2}),
+        (torch.float16, torch.float32),
+    ],
+    ids=["integer", "float", "array", "list", "dict", "set", "dtype"],
+)
+def test_attribute_of_any_accepted_type_is_guarded_and_in_the_identity(client, tenant, values):
+    model = create_model()
+    model.model.norm.setting = values[0]
+    cache = create_cache(client, tenant, model)
+    model.model.norm.setting = copy.deepcopy(values[0])
+    assert create_cache(client, tenant, model).identity == cache.identity
+    cache.prefill([1, 2])
+    model.model.norm.setting = values[1]
+    assert create_cache(client, tenant, model).identity != cache.identity
+    with pytest.raises(ValueError, match="the model changed"):
+        cache.prefill([1, 2])
+
+
+def test_attribute_of_an_unknown_type_is_refused(client, tenant):
+    model = create_model()
+    model.model.norm.setting = SimpleNamespace(factor=1)
+    with pytest.raises(ValueError, match=r"RMSNorm\.setting"):
+        create_cache(client, tenant, model)
