@@ -139,6 +139,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A child that was forked during restores crashed or hung](bug-fork-during-restores.md)
 - [A full link carried mostly cancelled restores](bug-full-link-goodput.md)
 - [Confirmed blocks that no reader found](bug-hidden-continuations.md)
+- [A stopped process lets the host cache exceed its size](bug-host-cache-size.md)
 - [The host cache kept the state of its start](bug-host-cache-start-state.md)
 - [Split GGUF files and SGLang's kernel releases are not in the identity](bug-identity-omissions.md)
 - [Accepted maximum ages had no effect](bug-ignored-max-ages.md)
@@ -146,15 +147,20 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [An invalid certificate replaced a valid one](bug-invalid-certificate.md)
 - [`restore_async` was late with large blocks](bug-late-async-restore.md)
 - [Late calls with full CPUs and long chains](bug-late-calls.md)
+- [A node served purged blocks after the refusal of their state had ended](bug-lease-outlasts-purge-delay.md)
+- [Faults that the client misjudges](bug-limits-of-failover.md)
 - [Hits after a removal or a purge, outside the assumptions of fencing](bug-limits-of-fencing.md)
+- [An upgrade step removed a maximum age on old nodes](bug-literal-limit-on-old-nodes.md)
 - [An abort during an LMCache load ends the engine](bug-lmcache-abort.md)
 - [A forced clear of LMCache commits wrong state](bug-lmcache-forced-clear.md)
 - [An engine loses pages when its LMCache server dies](bug-lmcache-lost-pages.md)
 - [An LMCache engine with `kv_producer` loads](bug-lmcache-producer-loads.md)
 - [Equal request ids store state under another prompt's keys](bug-lmcache-request-ids.md)
+- [An engine's death left a wrong chunk in LMCache's shared memory](bug-lmcache-writer-death.md)
 - [A failed LMCache load zeroes another request's pages](bug-lmcache-zeroed-shared-pages.md)
+- [The manual overstated the refusal of state from a running purge](bug-manual-on-running-purges.md)
 - [A restore into 2 million segments was late](bug-many-segments-late-restore.md)
-- [The simulation's check of moves ignored clock drift](bug-move-checker-ignores-drift.md)
+- [A block moved after the end of its sender's lease](bug-move-checker-ignores-drift.md)
 - [Moves made blocks expire early](bug-moves-inflate-ages.md)
 - [`MultiConnector` ends the server, or fails requests](bug-multi-connector.md)
 - [A node without a lease had no substitute](bug-no-substitute-without-lease.md)
@@ -193,11 +199,14 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Nodes of the previous release accepted state from during a purge](bug-state-during-purge-on-old-nodes.md)
 - [State from a node on promises outlived a purge](bug-state-during-purge-on-promises.md)
 - [State that was loaded during a purge was stored again](bug-state-loaded-during-purge.md)
+- [A stopped reader keeps evicted blocks allocated](bug-stopped-reader-pages.md)
 - [A streamed block outlived its maximum age](bug-stream-max-age.md)
 - [One tenant took all reservations](bug-tenant-reservations.md)
 - [A tenant's sent bytes stayed zero](bug-tenant-sent-bytes.md)
 - [A decorated patch keeps a transformers model's identity](bug-transformers-decorated-patch.md)
 - [A changed transformers model keeps its identity](bug-transformers-identity.md)
+- [A NumPy attribute was outside the identity](bug-transformers-numpy-attribute.md)
+- [Code that is replaced in place keeps a transformers model's identity](bug-transformers-replaced-code.md)
 - [A write outside the sample keeps the identity](bug-uncounted-weight-writes.md)
 - [A full link was shared by connection](bug-unequal-link-share.md)
 - [An unreachable node was ready and lost its share](bug-unreachable-joiner.md)

@@ -15,4 +15,31 @@ kvfence-bench micro --sweep block-count --block-count 1,16,80 --case-duration 2s
 | Store 16 | 4.93, 4.93, 4.86 | 4.86, 4.96, 4.99 |
 | Store 80 | 16.0, 16.6, 17.0 | 17.4, 17.5, 17.9 |
 
-The store of 80 blocks takes 5% longer. The other ranges overlap. Misses, links and the recomputation after faults were not measured again.
+The store of 80 blocks takes 5% longer. The other ranges overlap. Misses and the highest load on links were not measured again.
+
+## Recomputation
+
+b38aafd and cd00bc2 ran alternately, three times each, with 8 cores for each fault. Blocks and links are divided by 64. The figures cover only the 60 s
+after the fault begins, whereas the manual's cover 240 s. Later fixes changed moves and leases.
+
+```sh
+kvfence-bench links --systems kvfence --loads --no-search --compute-time-per-block 12ms --fill-nodes --process-per-host \
+    --buffer-memory 1GiB --nodes 24 --seed 1 --timeline 70s --fault kill@10s
+```
+
+| GPU seconds | b38aafd | cd00bc2 |
+|---|---|---|
+| Crash | 210, 207, 210 | 211, 210, 209 |
+| Leave | 0, -2, -1 | -1, -1, 0 |
+| Join | 2, 2, 1 | 2, 2, 1 |
+| Rolling restart of two nodes | 6, 5, 6 | 5, 2, 5 |
+
+## Overload
+
+The same runs ended with `measure_shedding.py --clients 800 50000 100000 300000 20000`. No call was late.
+
+| Goodput in blocks a second | b38aafd | cd00bc2 |
+|---|---|---|
+| At 100,000 | 76,217; 67,586; 81,721 | 73,770; 72,156; 72,764 |
+| At 300,000 | 59,147; 86,398; 0 | 68,292; 78,283; 88,813 |
+| Hit rate in the second second after it | 1.00, 1.00, 0.00 | 1.00, 1.00, 1.00 |
