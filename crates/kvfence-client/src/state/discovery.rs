@@ -119,7 +119,9 @@ impl Discovery {
     /// Requests a refresh if `node` reported a `version` that may be newer.
     pub(super) fn observe_version(&mut self, node: NodeId, version: RingVersion, now: Timestamp) {
         let known = self.ring.version;
-        if version.generation != known.generation || version.revision > known.revision {
+        // A node that has not reached the store since its start has no ring to offer.
+        let has_ring = version != RingVersion::default();
+        if has_ring && (version.generation != known.generation || version.revision > known.revision) {
             self.hint = Some(node);
             self.request_refresh(now);
         }
@@ -258,5 +260,24 @@ impl Discovery {
         if self.hint.is_some() {
             self.request_refresh(now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfence_core::ring::Generation;
+
+    use super::*;
+
+    #[test]
+    fn node_without_a_ring_does_not_put_the_client_behind() {
+        let (node, now) = (NodeId(0), Timestamp::ZERO);
+        let version = RingVersion { generation: Generation([1; 16]), revision: 1 };
+        let mut discovery = Discovery::new(1, 0, now);
+        discovery.take_ring(Arc::new(Ring { version, ..Ring::default() }));
+        discovery.observe_version(node, RingVersion::default(), now);
+        assert!(!discovery.is_behind());
+        discovery.observe_version(node, RingVersion { generation: Generation([2; 16]), ..version }, now);
+        assert!(discovery.is_behind());
     }
 }
