@@ -160,7 +160,8 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "age-inquiry": [
         skip_statement(
             "node/src/age_probe.rs", "store.limit_remaining_age(namespace, key, remaining_age, sent_at);"
-        )
+        ),
+        skip_statement("node/src/age_probe.rs", "store.raise_age(namespace, key, age, sent_at);"),
     ],
     "move-lease": [Edit(FETCH, "evidence.accept(ring, now)", "if $OFF { Ok(()) } else { $OLD }")],
     "move-purge": [

@@ -231,6 +231,8 @@ pub enum Reply {
     Offer(Option<Offer>),
     /// The rate at which the node can send to this client's host; `None` if that route has never been saturated.
     LinkRate { bytes_per_second: Option<u64> },
+    /// The age of each key's block, if it has one.
+    Ages(Vec<Option<Duration>>),
 }
 
 /// The answer to a get, for one block.

@@ -56,6 +56,8 @@ pub(crate) struct Driver {
     last_purge_id: u64,
     /// The callers of `leave` return when these are dropped.
     leave_replies: Vec<oneshot::Sender<()>>,
+    /// The time at which a requested leave stops waiting for running purges.
+    purge_deadline: Option<Timestamp>,
     leave_deadline: Option<Timestamp>,
     /// The end of the last lease.
     lease_end: Timestamp,
@@ -86,6 +88,7 @@ impl Driver {
             purge_replies: HashMap::new(),
             last_purge_id: 0,
             leave_replies: Vec::new(),
+            purge_deadline: None,
             leave_deadline: None,
             lease_end: Timestamp::ZERO,
             wall_clock: WallClockHistory::new(subtract_drift_margin(timing.member_timeout)),
@@ -139,11 +142,18 @@ impl Driver {
         }
     }
 
-    /// A leaving node runs no transactions, so it first finishes its purges, unless it is stuck.
+    /// A leaving node runs no transactions, so it first finishes its purges, unless it is stuck, the store keeps
+    /// failing or `purge_deadline` has passed. Their callers then repeat them on another node.
     fn start_requested_leave(&mut self) {
-        let is_requested = !self.leave_replies.is_empty() && self.leave_deadline.is_none();
-        if is_requested && (self.purge_replies.is_empty() || !self.hooks.is_making_progress()) {
-            let leave_at = read_clock().max(self.lease_end).max(self.machine.get_promise_end_time());
+        let Some(purge_deadline) = self.purge_deadline.filter(|_| self.leave_deadline.is_none()) else {
+            return;
+        };
+        let now = read_clock();
+        let is_store_failing =
+            self.store_warning_at.is_some_and(|time| now >= time + self.timing.request_timeout());
+        let can_finish = now < purge_deadline && !is_store_failing && self.hooks.is_making_progress();
+        if self.purge_replies.is_empty() || !can_finish {
+            let leave_at = now.max(self.lease_end).max(self.machine.get_promise_end_time());
             self.leave_deadline = Some(leave_at + self.timing.member_timeout * 7 / 12);
             self.machine.start_leave();
         }
@@ -160,6 +170,7 @@ impl Driver {
             Command::Drain => self.machine.start_drain(),
             Command::Leave(reply) => {
                 self.leave_replies.push(reply);
+                self.purge_deadline.get_or_insert(now + self.timing.member_timeout * 2);
                 self.machine.start_drain();
             }
             Command::AnswerPeer(request, reply) => {

@@ -207,3 +207,20 @@ async fn periodic_check_finds_an_added_member() {
     let initial_count = count_connections();
     wait_until("the node searches for that member", || count_connections() > initial_count + 12).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn address_without_a_member_is_retried_between_periodic_checks() {
+    let etcd = EtcdCluster::start(EtcdConfig { member_count: 1, tls: None }).unwrap();
+    let proxy = Proxy::start(vec![format!("{}:1", EtcdCluster::get_host())]).await;
+    let cluster = TestCluster::start(&format!("{},{}", proxy.url, etcd.get_addresses()[0]), &FLAGS, 1).await;
+    cluster.wait_until_removers_are_stored().await;
+    let initial_count = proxy.activities.lock().unwrap().len();
+    // Retries are 0.5 s apart, and periodic checks 10 s.
+    wait_until("the address gets 5 connections within 9 s", || {
+        let activities = proxy.activities.lock().unwrap();
+        activities[initial_count..]
+            .windows(5)
+            .any(|window| window[4].0 - window[0].0 < Duration::from_secs(9))
+    })
+    .await;
+}

@@ -218,3 +218,31 @@ async fn outage_fences_only_the_stalled_node_and_a_restart_starts_a_new_generati
     cluster.nodes[0].set_paused(false);
     cluster.wait_for_new_generation(old_epoch).await;
 }
+
+/// Returns the duration of a leave during a purge that cannot finish. The leave must precede the purge's timeout.
+async fn measure_leave_during_purge(node: &TestNode) -> Duration {
+    let (membership, started_at) = (&node.membership, std::time::Instant::now());
+    let (result, ()) = tokio::join!(biased; membership.purge("acme".into(), None, 1), membership.leave());
+    assert_eq!(result, Err(PurgeError::NotMember));
+    started_at.elapsed()
+}
+
+#[tokio::test]
+async fn leave_does_not_wait_for_a_purge_while_the_store_is_down() {
+    let mut coordinator = TestCoordinator::start_new_cluster();
+    let cluster = TestCluster::start(&coordinator.url, &["--member-timeout", "3s"], 1).await;
+    coordinator.stop().await;
+    measure_leave_during_purge(&cluster.nodes[0]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the purge delayed the leave")]
+async fn purge_that_waits_for_lost_members_does_not_delay_a_leave() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let flags = ["--member-timeout", "3s", "--outage-limit", "900s"];
+    let cluster = TestCluster::start(&coordinator.url, &flags, 4).await;
+    cluster.wait_until_removers_are_stored().await;
+    cluster.nodes[1..].iter().for_each(|node| node.set_paused(true));
+    let duration = measure_leave_during_purge(&cluster.nodes[0]).await;
+    assert!(duration < Duration::from_secs(6), "the purge delayed the leave to {duration:?}");
+}

@@ -68,6 +68,7 @@ impl Responsiveness {
 async fn follow_peer(node: Arc<Node>, peer: Member) -> Infallible {
     let inquiries = &node.state.age_inquiries;
     let (mut key_signal, mut connection) = (inquiries.key_signal.subscribe(), None);
+    let mut is_earlier_release = false;
     let mut responsiveness = Responsiveness { previous_round_at: read_clock(), is_responsive: true };
     let mark_unresponsive = |responsiveness: &mut Responsiveness, cause: &dyn std::fmt::Display| {
         responsiveness.is_responsive = false;
@@ -83,8 +84,8 @@ async fn follow_peer(node: Arc<Node>, peer: Member) -> Infallible {
         let (started_at, is_reused) = (Instant::now(), connection.is_some());
         let answer_deadline = responsiveness.begin_round(round.first_reserved_at, read_clock());
         let result = {
-            let mut probing =
-                pin!(timeout(ROUND_TIMEOUT, probe_peer(&node, &peer, connection.take(), &round)));
+            let probe = probe_peer(&node, &peer, connection.take(), &mut is_earlier_release, &round);
+            let mut probing = pin!(timeout(ROUND_TIMEOUT, probe));
             match timeout(answer_deadline.duration_since(read_clock()), &mut probing).await {
                 Ok(result) => result,
                 Err(error) => {
@@ -117,6 +118,7 @@ async fn probe_peer(
     node: &Node,
     peer: &Member,
     idle: Option<Connection>,
+    is_earlier_release: &mut bool,
     round: &Round,
 ) -> anyhow::Result<Connection> {
     let mut connection = match idle {
@@ -125,7 +127,7 @@ async fn probe_peer(
     };
     for (namespace, all_keys) in &round.keys {
         for keys in all_keys.chunks(MAX_REQUEST_BLOCKS) {
-            probe_ages(node, peer, &mut connection, namespace, keys).await?;
+            probe_ages(node, peer, &mut connection, is_earlier_release, namespace, keys).await?;
         }
     }
     Ok(connection)

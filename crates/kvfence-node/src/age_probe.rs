@@ -5,23 +5,27 @@ use std::time::Duration;
 use anyhow::bail;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::message::moves::MoveRequest;
 use kvfence_core::message::{Batch, Purpose, Reply, Request, Response};
 use kvfence_core::ring::Member;
 use kvfence_net::Connection;
 use kvfence_net::clock::read_clock;
 
 use crate::node::Node;
+use crate::rebalance::is_unknown_request;
 
 /// A commit waits for a peer for at most this time. It is also the time between attempts.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 /// A round is abandoned after this time, and repeated on a new connection.
 pub(crate) const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Passes the ages of the peer's copies of `keys`, which fit one request, to the block store.
+/// Passes the ages of the peer's copies of `keys`, which fit one request, to the block store. Sets
+/// `is_earlier_release` if the peer does not know [`MoveRequest::GetAges`].
 pub(crate) async fn probe_ages(
     node: &Node,
     peer: &Member,
     connection: &mut Connection,
+    is_earlier_release: &mut bool,
     namespace: &Namespace,
     keys: &[BlockKey],
 ) -> anyhow::Result<()> {
@@ -39,6 +43,29 @@ pub(crate) async fn probe_ages(
         Reply::Rejected(rejection) => bail!(rejection),
         _ => bail!("the reply does not answer a probe"),
     };
+    if !*is_earlier_release && commits.iter().any(Option::is_some) {
+        let request = MoveRequest::GetAges { namespace: namespace.clone(), keys: keys.to_vec() };
+        let sent_at = read_clock();
+        match send_move_request(connection, request).await? {
+            Reply::Ages(ages) => {
+                for (key, age) in keys.iter().zip(ages) {
+                    if let Some(age) = age
+                        && let Some(store) = node.state.get_store()
+                    {
+                        store.raise_age(namespace, key, age, sent_at);
+                    }
+                }
+                return Ok(());
+            }
+            Reply::Rejected(rejection) if is_unknown_request(&rejection) => {
+                *is_earlier_release = true;
+                *connection = node.get_membership()?.connect_peer(&peer.address).await?;
+            }
+            Reply::Rejected(rejection) => bail!(rejection),
+            _ => bail!("the reply does not answer `GetAges`"),
+        }
+    }
+    // A remaining age gives the age only if both nodes have the same maximum age.
     for (key, commit) in keys.iter().zip(commits) {
         if let Some(remaining_age) = commit.and_then(|commit| commit.remaining_age)
             && let Some(store) = node.state.get_store()
@@ -50,4 +77,17 @@ pub(crate) async fn probe_ages(
         }
     }
     Ok(())
+}
+
+/// Returns the reply. `Connection::call` would skip the rejection of an unknown request, which has request id 0.
+async fn send_move_request(connection: &mut Connection, request: MoveRequest) -> anyhow::Result<Reply> {
+    let request_id = connection.sender.allocate_request_id();
+    connection.sender.queue(request_id, &Request::Move(request), 0);
+    connection.sender.flush().await?;
+    loop {
+        let frame = connection.receiver.receive::<Response>().await?;
+        if frame.request_id == request_id || matches!(frame.message.reply, Reply::Rejected(_)) {
+            return Ok(frame.message.reply);
+        }
+    }
 }

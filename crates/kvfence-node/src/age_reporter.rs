@@ -107,7 +107,8 @@ impl Reporter {
             self.transit_margin *= 2;
         }
         let keys = blocks.iter().map(|&(key, _)| key).collect::<Vec<_>>();
-        probe_ages(&self.node, &self.peer, &mut connection, namespace, &keys).await?;
+        probe_ages(&self.node, &self.peer, &mut connection, &mut self.is_earlier_release, namespace, &keys)
+            .await?;
         self.connection = Some(connection);
         Ok(())
     }

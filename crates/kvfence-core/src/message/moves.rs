@@ -26,6 +26,8 @@ pub enum MoveRequest {
     /// Makes the receiver's copies of at most [`MAX_REQUEST_BLOCKS`](crate::limits::MAX_REQUEST_BLOCKS) keys at
     /// least as old as the given ages. Answered by `Reply::Pong`, also by a fenced node.
     ReportAges { namespace: Namespace, blocks: Vec<(BlockKey, Duration)> },
+    /// Asks for the ages of the receiver's copies of `keys`. Answered by `Reply::Ages`, also by a fenced node.
+    GetAges { namespace: Namespace, keys: Vec<BlockKey> },
 }
 
 /// Blocks that the receiver may get.

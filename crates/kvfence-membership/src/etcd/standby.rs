@@ -40,6 +40,9 @@ pub struct StandbyConnections {
     opened_connections: BTreeMap<u64, MemberConnection>,
     /// The number of voting members, or 0 before the first refresh.
     member_count: usize,
+    /// The largest `member_count` so far, or the number of addresses if that is larger. A replacement lowers
+    /// `member_count` only until the new member starts.
+    expected_member_count: usize,
     refreshes: JoinSet<()>,
     sender: mpsc::UnboundedSender<Update>,
     receiver: mpsc::UnboundedReceiver<Update>,
@@ -53,6 +56,7 @@ impl StandbyConnections {
     pub fn new(connector: Arc<Connector>) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
         Self {
+            expected_member_count: connector.addresses.len(),
             connector,
             connections: BTreeMap::new(),
             opened_connections: BTreeMap::new(),
@@ -114,7 +118,8 @@ impl StandbyConnections {
         self.connections.append(&mut self.opened_connections);
         self.connections.retain(|_, connection| connection.is_open());
         let is_due = |time: Option<Instant>, interval| time.is_none_or(|time| time.elapsed() >= interval);
-        let is_complete = self.connections.len() >= self.member_count.max(1);
+        self.expected_member_count = self.expected_member_count.max(self.member_count);
+        let is_complete = self.connections.len() >= self.expected_member_count;
         let is_check_due = is_due(self.checked_at, self.get_check_interval());
         if is_complete {
             self.incomplete_refresh_count = 0;
@@ -159,9 +164,9 @@ impl Refresh {
             for member_id in JoinSet::from_iter(checks).join_all().await.into_iter().flatten() {
                 self.connections.remove(&member_id);
             }
-            // Behind a proxy, nothing else shows that members were added.
-            _ = timeout(self.connector.request_timeout, self.list_members(self.session.clone())).await;
         }
+        // Behind a proxy, nothing else shows that members were added.
+        _ = timeout(self.connector.request_timeout, self.list_members(self.session.clone())).await;
         let refresh_timeout = self.connector.request_timeout + AUTHENTICATION_TIMEOUT;
         let refresh = Arc::new(self);
         let addresses = refresh.connector.addresses.iter().cloned();

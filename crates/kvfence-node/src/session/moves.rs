@@ -41,6 +41,10 @@ impl NodeSession {
                 node.get_store().inspect(|store| store.raise_ages(&report));
                 Ok(Reply::Pong { grant: node.get_grant(now) })
             }
+            MoveRequest::GetAges { namespace, keys } => {
+                let store = node.get_store().ok_or(Rejection::NoLease)?;
+                Ok(Reply::Ages(keys.iter().map(|key| store.find_age(&namespace, key, now)).collect()))
+            }
             MoveRequest::Get(mut batch) => {
                 let (block_bytes, max_wait) =
                     (self.check_batch(&mut batch, Rights::Member, queue_delay)?, Duration::MAX);

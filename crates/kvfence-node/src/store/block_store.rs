@@ -162,6 +162,18 @@ impl BlockStore {
         self.context.get_last_purge(namespace).map(|purge| now.duration_since(purge.time))
     }
 
+    /// Returns the age of the key's block.
+    pub fn find_age(&self, namespace: &Namespace, key: &BlockKey, now: Timestamp) -> Option<Duration> {
+        let name = self.create_name(namespace, key);
+        self.state.lock().find_block(&name, now).map(|block| block.age_origin.load().compute_age(now))
+    }
+
+    /// Makes the key's block, or the one that is being written, at least `age` old at `time`.
+    pub fn raise_age(&self, namespace: &Namespace, key: &BlockKey, age: Duration, time: Timestamp) {
+        let name = self.create_name(namespace, key);
+        self.state.lock().raise_age(&name, AgeOrigin::new(age, time));
+    }
+
     /// Makes the key's block, or the one that is being written, expire no later than `remaining_age` after `time`.
     pub fn limit_remaining_age(
         &self,

@@ -253,3 +253,15 @@ fn an_exchange_of_ages_does_not_make_the_oldest_copy_older() {
     let expected_time = first.fetch_expiry_time(single_key);
     assert!([first, second].iter_mut().all(|node| node.fetch_expiry_time(key) + tolerance > expected_time));
 }
+
+#[test]
+fn a_duplicate_inherits_the_true_age_from_a_node_with_a_lower_maximum_age() {
+    let mut cluster = start_cluster(0);
+    let [mut first, mut second] = ["1h", "24h"]
+        .map(|limit| add_node_with_flags(&mut cluster, &format!("--tenant-max-age acme={limit}")));
+    let ([parent], [key, new_key]) = (first.list_owned_keys(), second.list_owned_keys());
+    first.put_block_after(Some(parent), key);
+    [key, new_key].into_iter().for_each(|key| second.put_block(key));
+    let age_difference = second.fetch_expiry_time(new_key) - second.fetch_expiry_time(key);
+    assert!(age_difference < Duration::from_secs(600), "the duplicate is {age_difference:?} older");
+}

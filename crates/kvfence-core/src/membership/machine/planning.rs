@@ -239,7 +239,11 @@ impl Machine {
         let registration = self.registration.as_mut()?;
         let weight = if self.is_stopping { 0 } else { self.config.weight };
         let mut writes = vec![put_value(&key, &registration.build_heartbeat(weight, removers))];
-        if registration.record.weight != weight {
+        // An operator's deletion of a member key leaves the version unchanged.
+        let mut predecessors = self.view.neighbors.predecessors.iter();
+        let has_deleted_member = self.view.is_ring_current
+            && predecessors.any(|member| !self.view.monitor.contains_member(&member.name));
+        if registration.record.weight != weight || has_deleted_member {
             writes.push(bump_version());
         }
         if registration.record.last_purge != registration.last_purge {

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use super::driver::Driver;
 use super::{INCARNATION, OUTAGE_LIMIT, create_member};
-use crate::membership::records::{bump_version, delete_member, format_member_key, put_value};
+use crate::membership::records::{bump_version, delete_key, delete_member, format_member_key, put_value};
 use crate::membership::store::{MemoryStore, Transaction};
-use crate::membership::{PeerReply, PeerRequest, PurgePosition, Timing};
+use crate::membership::{Output, PeerReply, PeerRequest, PurgePosition, Timing};
 use crate::ring::Epoch;
 
 #[test]
@@ -34,4 +34,24 @@ fn node_that_is_removed_while_it_waits_out_a_longer_promise_writes_its_departure
     }
     assert!(driver.read_store().departures.contains(&remover));
     assert!(driver.read_store().ring_revision > ring_revision, "no other node reads the departure");
+}
+
+#[test]
+fn member_whose_key_an_operator_deletes_leaves_the_ring_with_one_new_version() {
+    let mut driver = Driver::new("cache-0", MemoryStore::default(), 1);
+    driver.run_until(10);
+    let (key, record) = (format_member_key("peer"), create_member(1, PurgePosition::default()).record);
+    let writes = vec![put_value(&key, &record), bump_version()];
+    driver.store.execute(&Transaction { writes, ..Transaction::default() });
+    driver.run_until(30);
+    assert_eq!(driver.read_store().members.len(), 2);
+
+    driver.outputs.clear();
+    driver.store.execute(&Transaction { writes: vec![delete_key(&key)], ..Transaction::default() });
+    driver.run_until(40);
+    let member_counts = driver.outputs.iter().filter_map(|output| match output {
+        Output::SetRing(ring) => Some(ring.members.len()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(member_counts), [1]);
 }
