@@ -9,6 +9,7 @@ from test_vllm_guards import purge_tenant
 from test_vllm_lmcache import (  # noqa: F401
     CHUNK_TOKENS,
     LMCacheEngine,
+    RequestStatus,
     count_hit_tokens,
     create_config,
     model_directory,
@@ -55,3 +56,21 @@ def test_only_state_from_after_a_purge_is_stored(cluster, tenant, model_director
                         and read_prompt(salt) == 4 * CHUNK_TOKENS
                     )
                 )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="open bug: journal/bug-lmcache-locked-chunks.md"
+)
+def test_abort_releases_the_locks_of_its_lookup(cluster, tenant, model_directory):  # noqa: F811
+    """With `skip_l1`, L1 keeps a chunk only while it is locked."""
+    with start_server(cluster, tenant, model_directory) as (port, _):
+        config = create_config(model_directory, port)
+        wait_until(lambda: count_hit_tokens(config, PROMPT) == 4 * CHUNK_TOKENS)
+        with LMCacheEngine(config) as engine:
+            request, connector = engine.add_request(PROMPT).request, engine.scheduler.connector
+            wait_until(lambda: connector.get_num_new_matched_tokens(request, 0)[0] is not None)
+            assert connector.get_num_new_matched_tokens(request, 0)[0] > 0
+            engine.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED)
+            engine.run_until_idle()
+        purge_tenant(cluster, tenant)
+        assert count_hit_tokens(config, PROMPT) == 0

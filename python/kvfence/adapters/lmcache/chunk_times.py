@@ -6,10 +6,12 @@ A new chunk is therefore as old as the oldest chunk that any engine has loaded s
 
 import bisect
 import functools
+import secrets
 import threading
 import time
 from collections import OrderedDict
 from collections.abc import Iterable
+from dataclasses import replace
 from typing import Any
 
 from lmcache.v1.distributed.key_codec import encode_storage_key
@@ -78,12 +80,21 @@ class ChunkTimes:
         """Move the cutoff to the present, because the time of the purge is not known."""
         self._cutoff_time, self.cutoff_unix_milliseconds = time.monotonic(), int(time.time() * 1000)
 
-    def delete_outdated_chunks(self, manager: Any, keys: list[Any]) -> None:
-        """Delete those of the `ObjectKey`s `keys` from L1 that precede the cutoff, unless they are locked."""
-        if self._cutoff_time:
-            manager.delete_l1_keys(
-                [key for key in keys if self.get_time([encode_storage_key(key)]) < self._cutoff_time]
-            )
+    def delete_outdated_chunks(self, manager: Any, keys: list[Any]) -> set[Any]:
+        """Delete the `ObjectKey`s in `keys` that precede the cutoff from L1, and return the locked ones."""
+        if not self._cutoff_time:
+            return set()
+        keys = [key for key in keys if self.get_time([encode_storage_key(key)]) < self._cutoff_time]
+        _, locked_count = manager.delete_l1_keys(keys)
+        return {key for key in keys if manager.delete_l1_keys([key])[1]} if locked_count else set()
+
+
+def _mask_keys(group: Any, masked_keys: set[Any]) -> Any:
+    """Return a lookup's `group` with random hashes for `masked_keys`, so that those keys miss."""
+    keys = [
+        replace(key, chunk_hash=secrets.token_bytes(32)) if key in masked_keys else key for key in group.keys
+    ]
+    return replace(group, keys=keys)
 
 
 @functools.cache
@@ -102,7 +113,10 @@ def install_chunk_times() -> ChunkTimes:
         return chunks
 
     def prefetch_chunks(manager: Any, spec: Any, *arguments: Any, **keywords: Any) -> Any:
-        times.delete_outdated_chunks(manager, [key for group in spec.key_groups for key in group.keys])
+        keys = [key for group in spec.key_groups for key in group.keys]
+        if locked_keys := times.delete_outdated_chunks(manager, keys):
+            # A hit would renew the lock, and its load would make every concurrent store outdated.
+            spec = replace(spec, key_groups=[_mask_keys(group, locked_keys) for group in spec.key_groups])
         return submit_prefetch(manager, spec, *arguments, **keywords)
 
     def resolve_transfer(context: Any, key: Any, *arguments: Any, **keywords: Any) -> Any:

@@ -25,7 +25,7 @@ from kvfence.adapters.common import compute_digest, find_caller_variable
 from kvfence.adapters.lmcache.chunk_times import LOAD_OPTION, STATE_TIME_OPTION
 from kvfence.adapters.lmcache.connector import LIBRARY_RELEASES, VLLM_RELEASES
 from kvfence.adapters.lmcache.cutoff import CutoffPoller
-from kvfence.adapters.lmcache.pins import PagePins, PendingTransfers
+from kvfence.adapters.lmcache.pins import PagePins, PendingTransfers, install_restart_check
 from kvfence.adapters.lmcache.plugin import create_key_model_name
 from kvfence.adapters.releases import FATAL_SETTING, VERIFIED_SETTING
 from kvfence.adapters.state_time import PortableTime
@@ -132,6 +132,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         self._pins = PagePins(self._kv_cache_manager.block_pool, len(metadata))
         (client,) = self.scheduler_adapter.req_clients.values()
         self._cutoff = CutoffPoller(client)
+        install_restart_check(self.scheduler_adapter, client)
 
     def on_new_request(self, request: Any) -> None:
         self._scheduler_guard.add_request(request, _find_bypass_reason(request))

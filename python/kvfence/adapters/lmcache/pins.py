@@ -11,6 +11,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
+from lmcache.v1.multiprocess.futures import MessagingFuture
+
 from kvfence.adapters.lmcache.queries import SERVER_QUERY_ID, install_query
 
 
@@ -19,6 +21,29 @@ def install_server_id() -> None:
     """The server's part: it lets a worker tell a restart from a pause."""
     server_id = 1 + secrets.randbits(48)
     install_query(SERVER_QUERY_ID, lambda: server_id)
+
+
+def install_restart_check(adapter: Any, client: Any) -> None:
+    """Make one heartbeat of LMCache's `adapter` fail when the server id changes, which starts its recovery.
+
+    `client` reconnects without an error, and a new server answers the ping of an unregistered worker.
+    """
+    send_ping, server_id = client.ping, _query_server_id(client, adapter._mq_timeout)
+
+    def send_checked_ping(instance_id: int | None) -> Any:
+        nonlocal server_id
+        future = send_ping(instance_id)
+        previous_id, server_id = server_id, _query_server_id(client, adapter._heartbeat_interval)
+        if server_id is None or (server_id != previous_id and adapter.is_healthy):
+            raise ConnectionError(f"the LMCache server id is {server_id}; expected {previous_id}")
+        return future
+
+    client.ping = send_checked_ping
+
+
+def _query_server_id(client: Any, timeout: float) -> int | None:
+    future = client.query_prefetch_status(SERVER_QUERY_ID)
+    return future.result_ if future.wait(timeout) else None
 
 
 @dataclass
@@ -58,6 +83,7 @@ class PendingTransfers:
 
     def __init__(self, worker_adapter: Any) -> None:
         self._adapter = worker_adapter
+        install_restart_check(worker_adapter, worker_adapter.req_client)
         # By pin id: the future, and the id of the server that got the transfer.
         self._futures: dict[str, tuple[Any, int | None]] = {}
         self._server_id = self._query_server_id()
@@ -82,19 +108,32 @@ class PendingTransfers:
             if future is None or server_id in self._ended_server_ids or future.query()
         ]
         for pin_id in pin_ids:
-            del self._futures[pin_id]
+            future, server_id = self._futures.pop(pin_id)
+            if server_id in self._ended_server_ids:
+                self._fail_transfer(future)
         return pin_ids
+
+    def _fail_transfer(self, lost_future: Any) -> None:
+        """LMCache discards `lost_future` only if a step runs between a failed heartbeat and the recovery."""
+        failed_future = MessagingFuture()
+        failed_future.set_result(False)
+        for request_id, future in self._adapter.store_futures.items():
+            if future is lost_future:
+                self._adapter.store_futures[request_id] = failed_future
+        for request_id, (future, page_ids) in self._adapter.retrieve_futures.items():
+            if future is lost_future:
+                self._adapter.retrieve_futures[request_id] = failed_future, page_ids
 
     def _recover_server(self) -> bool:
         """The heartbeat thread calls this when a server answers again. No transfer starts meanwhile."""
         # A new server cannot access this worker's pages before the registration.
         server_id = self._query_server_id()
+        if server_id is None:
+            return False
         if self._server_id and server_id and server_id != self._server_id:
             self._ended_server_ids.add(self._server_id)
-        is_registered = bool(self._register_again())
-        self._server_id = self._query_server_id()
-        return is_registered
+        self._server_id = server_id
+        return bool(self._register_again()) and self._query_server_id() == server_id
 
     def _query_server_id(self) -> int | None:
-        future = self._adapter.req_client.query_prefetch_status(SERVER_QUERY_ID)
-        return future.result_ if future.wait(self._adapter._mq_timeout) else None
+        return _query_server_id(self._adapter.req_client, self._adapter._mq_timeout)
