@@ -27,5 +27,9 @@ other nodes stayed out even after it had stopped. A node now also accepts the fi
 the refusing members' last heartbeat. An outage of the store or a quarantine restarts that wait. Tests: `member_that_missed_a_rotation_does_not_lock_out_the_others`
 and `node_that_was_refused_joins_once_the_other_node_has_stopped`. Ending a refusal only on a refused connection would keep it forever after the loss of a host.
 
+A fourth tester showed that members then joined a *new* node with a retired secret, whose token purged them. An earlier fingerprint now counts only for a
+member of the node's last ring (`member_does_not_join_a_new_node_with_a_retired_secret`). Heartbeats of an earlier release also prolonged a refusal
+(`member_of_an_earlier_release_does_not_prolong_a_refusal`).
+
 **Open.** A node with another secret takes the ring if no member sends a heartbeat for 48 s, and keeps it until it is stopped. Admitting the former members
 again would form one ring with two secrets. Expected failure: `member_returns_from_a_long_partition_beside_a_node_with_another_secret`.

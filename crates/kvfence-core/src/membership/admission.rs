@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ring::Ring;
+
 /// Identifies a cluster secret without revealing it.
 pub type Fingerprint = [u8; 16];
 
@@ -16,11 +18,27 @@ pub(super) const REFUSAL_TIMEOUT_COUNT: u32 = 8;
 /// The largest number of replaced secrets whose fingerprints a node keeps.
 const MAX_REPLACED_SECRET_COUNT: usize = 64;
 
-/// Puts `current` at the front of `history`, which is ordered from the newest to the oldest.
-pub(super) fn record_fingerprints(history: &mut Vec<Fingerprint>, current: &[Fingerprint]) {
-    history.retain(|fingerprint| !current.contains(fingerprint));
-    history.truncate(MAX_REPLACED_SECRET_COUNT);
-    history.splice(..0, current.iter().copied());
+/// Identifies a member that missed a rotation of the node's secrets.
+#[derive(Clone, Debug, Default)]
+pub(super) struct FormerMembership {
+    /// The ring at the node's last heartbeat.
+    ring: Arc<Ring>,
+    /// The fingerprints that the node has had as a member, from the newest to the oldest.
+    fingerprints: Vec<Fingerprint>,
+}
+
+impl FormerMembership {
+    pub fn record_heartbeat(&mut self, ring: &Arc<Ring>, fingerprints: &[Fingerprint]) {
+        self.ring = ring.clone();
+        self.fingerprints.retain(|fingerprint| !fingerprints.contains(fingerprint));
+        self.fingerprints.truncate(MAX_REPLACED_SECRET_COUNT);
+        self.fingerprints.splice(..0, fingerprints.iter().copied());
+    }
+
+    fn accepts(&self, name: &str, fingerprint: &Fingerprint) -> bool {
+        self.fingerprints.contains(fingerprint)
+            && self.ring.members.iter().any(|member| *member.name == *name)
+    }
 }
 
 /// The secrets of one registration.
@@ -43,15 +61,19 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    /// Returns a member that has one of the fingerprints `own`.
-    pub fn find_match(&self, own: &[Fingerprint]) -> Option<(&Arc<str>, &MemberSecrets)> {
-        self.members
-            .iter()
-            .find(|(_, secrets)| secrets.fingerprints.iter().any(|fingerprint| own.contains(fingerprint)))
+    /// Returns a member that has one of the fingerprints `own`, or that `former` identifies.
+    pub fn find_match(
+        &self,
+        own: &[Fingerprint],
+        former: &FormerMembership,
+    ) -> Option<(&Arc<str>, &MemberSecrets)> {
+        self.members.iter().find(|(name, secrets)| {
+            secrets.fingerprints.iter().any(|each| own.contains(each) || former.accepts(name, each))
+        })
     }
 
-    /// Whether a node with the fingerprints `own` must stay out of the ring.
-    pub fn refuses(&self, own: &[Fingerprint]) -> bool {
-        !self.members.is_empty() && !self.has_unknown_member && self.find_match(own).is_none()
+    /// Whether a node without a match must stay out of the ring.
+    pub fn requires_match(&self) -> bool {
+        !self.members.is_empty() && !self.has_unknown_member
     }
 }

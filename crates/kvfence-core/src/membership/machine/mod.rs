@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::admission::{Admission, Fingerprint};
+use super::admission::{Admission, Fingerprint, FormerMembership};
 use super::handover::Handover;
 use super::monitor::Monitor;
 use super::promise::{Neighbors, PeerCall};
@@ -179,8 +179,7 @@ pub struct Machine {
     fingerprints: Vec<Fingerprint>,
     /// The fingerprints in the last join or heartbeat that the store acknowledged.
     stored_fingerprints: Vec<Fingerprint>,
-    /// The fingerprints that the node has had as a member. They identify a member that missed a rotation.
-    former_fingerprints: Vec<Fingerprint>,
+    former_membership: FormerMembership,
     /// Set once a running member has refused these fingerprints. Until this time the node neither removes members nor
     /// founds a ring, which would lock that cluster out after a partition or a wipe.
     refused_until: Option<Timestamp>,
@@ -229,7 +228,7 @@ impl Machine {
             view: View::default(),
             fingerprints: Vec::new(),
             stored_fingerprints: Vec::new(),
-            former_fingerprints: Vec::new(),
+            former_membership: FormerMembership::default(),
             refused_until: None,
             registration: None,
             join_incarnation: None,
@@ -378,15 +377,9 @@ impl Machine {
 
     fn is_refused(&self) -> bool {
         self.view.admission.as_ref().is_some_and(|admission| {
-            let accepted = self.list_accepted_fingerprints();
-            admission.refuses(&accepted)
-                || (self.refused_until.is_some() && admission.find_match(&accepted).is_none())
+            (admission.requires_match() || self.refused_until.is_some())
+                && admission.find_match(&self.fingerprints, &self.former_membership).is_none()
         })
-    }
-
-    /// Returns the fingerprints that identify a member of the node's own cluster.
-    fn list_accepted_fingerprints(&self) -> Vec<Fingerprint> {
-        [self.fingerprints.as_slice(), &self.former_fingerprints].concat()
     }
 
     /// Whether the node must read the members' secrets before it may join.

@@ -219,7 +219,7 @@ impl Machine {
         let mut writes = vec![put_value(&key, &record), bump_version()];
         if let Some(admission) = &self.view.admission {
             writes.push(self.put_secrets(incarnation));
-            if let Some((name, secrets)) = admission.find_match(&self.list_accepted_fingerprints()) {
+            if let Some((name, secrets)) = admission.find_match(&self.fingerprints, &self.former_membership) {
                 conditions.push(require_value(&format!("{SECRETS_PREFIX}{name}"), Some(secrets)));
             } else {
                 conditions.push(require_value(FOUNDER_KEY, admission.founder.as_ref()));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Machine, Output, Pending, Purpose, View};
-use crate::membership::admission::{REFUSAL_TIMEOUT_COUNT, record_fingerprints};
+use crate::membership::admission::REFUSAL_TIMEOUT_COUNT;
 use crate::membership::handover::Handover;
 use crate::membership::promise::Neighbors;
 use crate::membership::purge_log::PurgeLog;
@@ -232,7 +232,9 @@ impl Machine {
             return;
         }
         self.statistics.ring_read_count += 1;
-        let mut members = snapshot.members.iter();
+        let admission = self.view.admission.as_ref();
+        let has_secrets = |name| admission.is_some_and(|admission| admission.members.contains_key(name));
+        let mut members = snapshot.members.iter().filter(|(name, _)| has_secrets(*name));
         if self.is_refused()
             && members.any(|(name, member)| self.view.monitor.has_new_heartbeat(name, member))
         {
@@ -281,7 +283,7 @@ impl Machine {
             Purpose::Remove => self.statistics.removal_count += 1,
             Purpose::Join | Purpose::Heartbeat => {
                 self.stored_fingerprints.clone_from(&pending.fingerprints);
-                record_fingerprints(&mut self.former_fingerprints, &pending.fingerprints);
+                self.former_membership.record_heartbeat(&self.view.ring, &pending.fingerprints);
                 self.complete_heartbeat(pending.sent_at, is_history_decided, now);
             }
         }

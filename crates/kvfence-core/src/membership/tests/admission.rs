@@ -149,3 +149,25 @@ fn member_returns_from_a_long_partition_beside_a_node_with_another_secret() {
     nodes[1].now = nodes[0].now;
     assert_eq!(run_nodes(&mut nodes, 90)[1], Phase::Serving, "the member is locked out");
 }
+
+#[test]
+fn member_does_not_join_a_new_node_with_a_retired_secret() {
+    let mut nodes = vec![create_node(0, &[OLD])];
+    run_nodes(&mut nodes, 3);
+    nodes[0].machine.set_fingerprints(vec![NEW]);
+    run_nodes(&mut nodes, 3);
+    let node = Driver { store: nodes[0].store.clone(), now: nodes[0].now, ..create_node(1, &[OLD]) };
+    nodes.insert(0, node);
+    assert_eq!(run_nodes(&mut nodes[..1], 20), [Phase::Serving]);
+    nodes[1].now = nodes[0].now;
+    assert_eq!(run_nodes(&mut nodes, 20), [Phase::Serving, Phase::SecretMismatch]);
+}
+
+#[test]
+fn member_of_an_earlier_release_does_not_prolong_a_refusal() {
+    let mut nodes = vec![create_node(0, &[NEW])];
+    run_nodes(&mut nodes, 1);
+    assert_eq!(add_node(&mut nodes, &[OLD]), Phase::SecretMismatch);
+    assert_eq!(add_node(&mut nodes, &[]), Phase::Serving);
+    assert_eq!(run_nodes(&mut nodes[1..], 60), [Phase::Serving; 2]);
+}
