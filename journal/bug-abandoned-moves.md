@@ -9,6 +9,7 @@ Found by three independent testers (models), in five scripts. Each case lost blo
 | A put of the same key on the receiver | The block counted as declined, although the put could abort | The offer is repeated |
 | A store outage during a drain, or before it | The drain ended at the first moment without a lease, or after a member timeout without weight 0 | It waits until `--drain-timeout`, while its epoch lasts |
 | One block's transfer takes over 4 s (a limit that the design listed) | The get had a fixed timeout, and the sender's lease grant expired | Each piece of payload extends the timeout. A probe that finds the same commit gives a new grant, as for a client. |
+| One frame takes over 4 s (found by a tester of the previous fix) | The running timer ignored the extended timeout | It follows it (`frame_times_out_only_once_its_deadline_stops_moving`) |
 | The draining node cannot connect to one receiver | Only an announcement started a pull | Members ask a draining member every 5 s until it announces blocks |
 | The connection limit | Clients held all permits | Other nodes have 6 connections for each member above the limit |
 

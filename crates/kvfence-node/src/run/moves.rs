@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use kvfence_core::message::{Reply, Request, Response};
+use kvfence_core::time::Timestamp;
 use kvfence_membership::{Membership, may_come_from_member};
 use kvfence_net::clock::read_clock;
 use kvfence_net::{Connection, NetError, WorkerPool, erase_scratch_buffer};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
@@ -161,14 +163,34 @@ async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result
         if exchange.is_finished() {
             return Ok(());
         }
-        timeout(compute_timeout(exchange), async {
+        let deadline = watch::Sender::new(exchange.deadline());
+        run_until_deadline(|| *deadline.borrow(), async {
             sender.flush().await?;
             let frame = receiver.receive::<Response>().await?;
             exchange.handle_reply(frame.request_id, frame.message.reply);
-            anyhow::Ok(receiver.receive_payload(|bytes| exchange.write_payload(bytes, read_clock())).await?)
+            let write_payload = |bytes: &[u8]| {
+                exchange.write_payload(bytes, read_clock());
+                deadline.send_replace(exchange.deadline());
+            };
+            anyhow::Ok(receiver.receive_payload(write_payload).await?)
         })
         .await??;
         exchange.finish_frame(&node.state.get_ring(), node.state.get_lease(), read_clock());
+    }
+}
+
+/// Runs `future` until a deadline that can move meanwhile.
+async fn run_until_deadline<T>(
+    get_deadline: impl Fn() -> Timestamp,
+    future: impl Future<Output = T>,
+) -> anyhow::Result<T> {
+    let mut future = std::pin::pin!(future);
+    loop {
+        let deadline = get_deadline();
+        let result = timeout(deadline.duration_since(read_clock()), &mut future).await;
+        if result.is_ok() || get_deadline() <= deadline {
+            return Ok(result?);
+        }
     }
 }
 
@@ -184,6 +206,15 @@ mod tests {
     fn only_a_refused_connection_shows_that_a_member_has_stopped() {
         let kinds = [ErrorKind::ConnectionRefused, ErrorKind::NetworkUnreachable, ErrorKind::ConnectionReset];
         assert_eq!(kinds.map(|kind| shows_stop(Err(NetError::Io(kind.into()).into()))), [true, false, false]);
+    }
+
+    #[tokio::test]
+    async fn frame_times_out_only_once_its_deadline_stops_moving() {
+        let duration = Duration::from_millis(10);
+        let frame = tokio::time::sleep(20 * duration);
+        assert!(run_until_deadline(|| read_clock() + duration, frame).await.is_ok());
+        let deadline = read_clock() + duration;
+        assert!(run_until_deadline(|| deadline, std::future::pending::<()>()).await.is_err());
     }
 
     #[test]
