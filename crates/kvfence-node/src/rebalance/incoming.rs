@@ -199,7 +199,9 @@ impl Incoming {
             self.sources.iter_mut().filter(|source| !source.is_running && now >= source.next_pull_at);
         let pulls = due_sources.take(MAX_RUNNING_PULLS - self.running_count).map(|source| {
             (source.is_running, source.is_announced) = (true, false);
-            (source.member.clone(), source.receipt.take().or(self.is_reached.then_some(Receipt::REACHED)))
+            let is_reached = self.is_reached
+                || (self.evidence.has_member_contact && is_member_draining(&self.ring, source.member.epoch));
+            (source.member.clone(), source.receipt.take().or(is_reached.then_some(Receipt::REACHED)))
         });
         let pulls: Vec<_> = pulls.collect();
         self.running_count += pulls.len();
@@ -215,8 +217,7 @@ impl Incoming {
             self.extend_sample();
         }
         self.update_reachability();
-        let is_accepted = self.is_reached
-            || self.ring.members.iter().any(|member| member.epoch == sender && member.weight == 0);
+        let is_accepted = self.is_reached || is_member_draining(&self.ring, sender);
         if let Some(index) = self.find_index(sender) {
             let source = &mut self.sources[index];
             (source.pending_count, source.is_speculative) = (block_count, false);
@@ -268,4 +269,8 @@ impl Incoming {
         self.fill_deadline.is_none_or(is_awaiting_blocks)
             || (self.evidence.has_reply && !self.is_reached && !self.is_draining)
     }
+}
+
+fn is_member_draining(ring: &Ring, epoch: Epoch) -> bool {
+    ring.members.iter().any(|member| member.epoch == epoch && member.weight == 0)
 }

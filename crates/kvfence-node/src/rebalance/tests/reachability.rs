@@ -47,6 +47,29 @@ fn unreachable_joiner_is_not_filled_by_members_of_the_previous_release() {
     }
 }
 
+#[test]
+fn joiner_that_few_members_reach_takes_the_blocks_of_a_draining_one() {
+    let mut cluster = Cluster::with_blocks(6);
+    let joiner = cluster.add_node();
+    cluster.nodes[joiner].blocked_indexes = 0..5;
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.count_blocks(joiner), 0);
+    cluster.start_drain(0);
+    cluster.run_for(20 * SECOND);
+    assert!(cluster.count_blocks(joiner) > 0);
+}
+
+/// A known issue: a member without a block for the joiner approves it without a connection to it.
+#[test]
+#[should_panic(expected = "the joiner is ready")]
+fn joiner_that_one_member_of_an_empty_cluster_reaches_is_not_ready() {
+    let mut cluster = Cluster::new(5);
+    let joiner = cluster.add_node();
+    cluster.nodes[joiner].blocked_indexes = 1..5;
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.get_progress(joiner).is_filling, "the joiner is ready");
+}
+
 /// A known issue: the first node is ready before any member can check its address.
 #[test]
 #[should_panic(expected = "the unreachable node is ready")]
