@@ -10,13 +10,22 @@ use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Batch, CommitOutcome};
 use kvfence_core::ring::{Epoch, Generation};
 use kvfence_core::time::Timestamp;
-use kvfence_net::machine_memory::read_resident_bytes;
 use kvfence_node::arena::{Arena, GRANULE_BYTES};
 use kvfence_node::store::{BlockStore, Policies, RunOptions, StoreContext};
 
 const MEMORY: ByteSize = ByteSize::mib(128);
 const DOCUMENTED_BYTES_PER_BLOCK: u64 = 400;
 const BLOCK_COUNT: usize = MEMORY.0 as usize / GRANULE_BYTES;
+
+/// Returns the resident memory without the pages of files. Those hold the program's code, and their number varies.
+fn read_data_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let read_kibibytes = |name: &str| -> u64 {
+        let value = status.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+        value.split_whitespace().next().unwrap().parse().unwrap()
+    };
+    (read_kibibytes("VmRSS:") - read_kibibytes("RssFile:")) << 10
+}
 
 #[test]
 fn the_index_keeps_its_documented_size_after_many_evictions() {
@@ -27,7 +36,7 @@ fn the_index_keeps_its_documented_size_after_many_evictions() {
         let mut policies = Policies::default();
         policies.quotas.default = quota;
         let store = BlockStore::new(epoch, StoreContext::new(Arena::new(MEMORY).unwrap(), policies, 1));
-        let initial_bytes = read_resident_bytes().unwrap();
+        let initial_bytes = read_data_bytes();
         for store_id in 0..BLOCK_COUNT as u64 {
             let keys = (0..8).map(|_| BlockKey(rand::random())).collect();
             let batch =
@@ -43,7 +52,7 @@ fn the_index_keeps_its_documented_size_after_many_evictions() {
             store.take_recent_commits();
         }
         assert_eq!(store.get_usage().block_count, BLOCK_COUNT);
-        let bytes_per_block = (read_resident_bytes().unwrap() - initial_bytes) / BLOCK_COUNT as u64;
+        let bytes_per_block = (read_data_bytes() - initial_bytes) / BLOCK_COUNT as u64;
         println!("quota {quota:?}: {bytes_per_block} bytes for each block");
         assert!((200..=DOCUMENTED_BYTES_PER_BLOCK).contains(&bytes_per_block));
         store
