@@ -116,12 +116,14 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Clients never returned to a repaired link](bug-breaker-never-closes.md)
 - [Awaited calls hung after the thread limit](bug-callbacks-at-thread-limit.md)
 - [A node started in a cgroup without room for it](bug-cgroup-available-memory.md)
+- [Changing a maximum age node by node expired blocks with two copies](bug-changed-max-age.md)
 - [`check-engine` accepts a reference that loads from kvfence](bug-check-engine-reference.md)
 - [A client that started during a join missed blocks](bug-client-starts-during-join.md)
 - [A complete drain lost its last commits](bug-commit-at-end-of-drain.md)
 - [Clusters under a custom prefix never compacted etcd](bug-compaction-with-custom-prefix.md)
 - [A panic left a connection neither open nor closed](bug-connection-task-panic.md)
 - [A copy of a `KeyChain` lost its state time](bug-copied-keys-lose-state-time.md)
+- [Members whose keys an operator deleted stayed in the ring](bug-deleted-member-key.md)
 - [The demo failed with a cluster's variables](bug-demo-environment.md)
 - [A lost node stayed in the ring while its removers restarted](bug-departed-removers.md)
 - [The direct connector refuses a model with only window layers](bug-direct-window-refused.md)
@@ -143,6 +145,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [The host cache kept the state of its start](bug-host-cache-start-state.md)
 - [Split GGUF files and SGLang's kernel releases are not in the identity](bug-identity-omissions.md)
 - [Accepted maximum ages had no effect](bug-ignored-max-ages.md)
+- [The test of the index's size failed now and then](bug-index-test-counts-code.md)
 - [The interpreter aborted at exit, hung under gevent, or overflowed its stack](bug-interpreter-crashes.md)
 - [An invalid certificate replaced a valid one](bug-invalid-certificate.md)
 - [`restore_async` was late with large blocks](bug-late-async-restore.md)
@@ -152,7 +155,9 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Hits after a removal or a purge, outside the assumptions of fencing](bug-limits-of-fencing.md)
 - [An upgrade step removed a maximum age on old nodes](bug-literal-limit-on-old-nodes.md)
 - [An abort during an LMCache load ends the engine](bug-lmcache-abort.md)
+- [An LMCache server that restarts between two heartbeats ends all caching](bug-lmcache-fast-restart.md)
 - [A forced clear of LMCache commits wrong state](bug-lmcache-forced-clear.md)
+- [After an abort and a purge, LMCache stops storing](bug-lmcache-locked-chunks.md)
 - [An engine loses pages when its LMCache server dies](bug-lmcache-lost-pages.md)
 - [An LMCache engine with `kv_producer` loads](bug-lmcache-producer-loads.md)
 - [Equal request ids store state under another prompt's keys](bug-lmcache-request-ids.md)
@@ -165,10 +170,12 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [`MultiConnector` ends the server, or fails requests](bug-multi-connector.md)
 - [A node without a lease had no substitute](bug-no-substitute-without-lease.md)
 - [`test_node_failure_during_load_is_recomputed` fails on a real engine](bug-node-failure-test.md)
+- [A node without a ring kept other nodes' breakers open](bug-node-without-ring.md)
 - [A note beside a passphrase was a secret](bug-note-beside-passphrase.md)
 - [`max_offload_tokens` ends an engine with Mamba layers](bug-offload-limit.md)
 - [An overload of 5 s stopped all hits](bug-overload-collapse.md)
 - [A purge counted moved blocks twice](bug-purge-counts-copies.md)
+- [A running purge delayed a node's exit](bug-purge-delays-stop.md)
 - [A repeated flag narrowed a purge](bug-purge-repeated-flag.md)
 - [A purge ran twice, or printed that no block matched](bug-purge-runs-twice.md)
 - [A large purge stopped the node](bug-purge-stalls-node.md)
@@ -178,6 +185,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Small faults of the Python API](bug-python-api-edges.md)
 - [Two scans in the client were quadratic](bug-quadratic-client-scans.md)
 - [A renamed file was refused, and a recreated one trusted](bug-recreated-files.md)
+- [A replaced etcd member had no standby connection](bug-replaced-etcd-member.md)
 - [A request reads the state of a replaced LoRA adapter](bug-replaced-lora-adapter.md)
 - [A replaced model version kept its successor out](bug-replaced-version-kept.md)
 - [NaN in a reused page enters another request's state](bug-reused-page-nan.md)
