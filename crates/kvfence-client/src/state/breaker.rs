@@ -11,6 +11,7 @@
 //!
 //! A late reply or a long wait only prompts a ping. `journal/circuit-breaker.md` has the measurements.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
@@ -94,6 +95,8 @@ pub(super) struct CircuitBreaker {
     contradictions: Option<(Timestamp, u32)>,
     hold_time: Duration,
     closed_at: Option<Timestamp>,
+    /// When the node first reported that it had no lease, since the breaker last opened.
+    lease_lost_at: Option<Timestamp>,
 }
 
 impl CircuitBreaker {
@@ -105,6 +108,11 @@ impl CircuitBreaker {
     /// When the breaker last closed.
     pub(super) fn closed_at(&self) -> Option<Timestamp> {
         self.closed_at
+    }
+
+    /// Returns the last interval in which the closed breaker was open, if its node lacked a lease then.
+    pub(super) fn get_lease_gap(&self) -> Option<Range<Timestamp>> {
+        Some(self.lease_lost_at?..self.closed_at?)
     }
 
     /// While the node counts as reachable, the stall timeout covers a ping, and `ping_timeout` does not.
@@ -147,6 +155,7 @@ impl CircuitBreaker {
 
     /// Opens the breaker at once.
     pub(super) fn handle_no_lease(&mut self, now: Timestamp) {
+        self.lease_lost_at = self.cause.and(self.lease_lost_at).or(Some(now));
         // A lease proves the recovery, so this neither has a hold time nor raises the next one.
         (self.cause, self.contradictions) = (Some(Cause::Degraded(Verdict::NoLease)), None);
         // The reply with the rate does not show a lease.
@@ -227,6 +236,7 @@ impl CircuitBreaker {
         self.asks_for_rate |= matches!(cause, Cause::Degraded(_) | Cause::Unreachable(Reason::NodeStalled));
         self.contradictions = None;
         if self.cause.replace(cause).is_none() {
+            self.lease_lost_at = None;
             let is_repeated = self.closed_at.is_some_and(|time| now < time + MAX_HOLD_TIME);
             self.hold_time =
                 if is_repeated { (self.hold_time * 4).min(MAX_HOLD_TIME) } else { MIN_HOLD_TIME };

@@ -5,6 +5,7 @@
 //! are the others in that order, up to the first that is *settled*: it is not draining, and has neither joined nor
 //! closed its breaker recently. In a stable ring, the owner is settled and no other member is asked.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,8 +28,9 @@ const FALLBACK_PERIOD: Duration = Duration::from_secs(60);
 /// A member is not settled this soon after another one's breaker opened, if it was unsettled then. That lasts until a
 /// lost node is removed, and the copies of its blocks that readers found by fallback have reached their next owner.
 const LOSS_PERIOD: Duration = Duration::from_secs(15);
-/// Beyond this many members for one placement hash, only its previous owners are asked: those that drain, and those
-/// that joined before all members of a higher rank. The latter grow with the logarithm of the number of joins.
+/// Beyond this many members for one placement hash, only its previous owners are asked: those that drain, those that
+/// joined before all members of a higher rank, and those that had a lease while none of a higher rank had one. The last
+/// two groups grow with the logarithm of the number of members.
 const MAX_CANDIDATE_COUNT: usize = 4;
 /// A reply is late if it takes the stall timeout divided by this, 40 ms by default, longer than the baseline.
 const LATE_DIVISOR: u32 = 5;
@@ -203,6 +205,10 @@ impl Router {
         let (mut candidates, mut skipped_owner, mut last_resort) = (Vec::new(), None, None);
         let get_join_revision = |index: usize| view.members[index].1.epoch.revision;
         let (mut owner_position, mut oldest_index) = (None, None);
+        let is_overloaded = LazyCell::new(|| self.overload.is_overloaded(now));
+        // The interval in which all members so far lacked a lease.
+        let mut shared_gap = Some(Timestamp::ZERO..now);
+        let mut follows_joins = true;
         for index in view.placement.rank_members(hash) {
             let id = view.members[index].0;
             if let Some(cause) = self.find_cause(id) {
@@ -219,12 +225,21 @@ impl Router {
             owner_position.get_or_insert(candidates.len());
             oldest_index.take_if(|oldest| get_join_revision(index) < get_join_revision(*oldest));
             let oldest = *oldest_index.get_or_insert(index);
-            if candidates.len() < MAX_CANDIDATE_COUNT || oldest == index {
+            let previous_gap = shared_gap;
+            shared_gap = (previous_gap.as_ref().zip(self.nodes[&id].breaker.get_lease_gap()))
+                .map(|(previous, gap)| previous.start.max(gap.start)..previous.end.min(gap.end))
+                .filter(|gap| !gap.is_empty());
+            let was_substitute = shared_gap != previous_gap;
+            if candidates.len() < MAX_CANDIDATE_COUNT || (follows_joins && oldest == index) || was_substitute
+            {
                 candidates.push(index);
             }
             let is_settled = !self.nodes[&id].is_unsettled(now);
             let are_all_new = now < self.nodes[&view.members[oldest].0].unsettled_until;
-            if is_settled || (candidates.len() >= MAX_CANDIDATE_COUNT && !are_all_new) {
+            let is_full = candidates.len() >= MAX_CANDIDATE_COUNT;
+            shared_gap.take_if(|_| is_full && *is_overloaded);
+            follows_joins &= !is_full || are_all_new;
+            if is_settled || (!follows_joins && shared_gap.is_none()) {
                 break;
             }
         }
@@ -440,6 +455,60 @@ mod tests {
                 assert!(candidates.contains(&placement.find_owner(hash).unwrap()), "{candidates:?}");
             }
         }
+    }
+
+    /// Ends the leases of 24 members in turn, and renews them in another order. Returns the router, the time, and
+    /// each hash with each member that took its stores meanwhile.
+    fn simulate_store_outage() -> (Router, Timestamp, BTreeSet<(u64, usize)>) {
+        let (mut router, mut now, mut holders) = (create_router(&[Some(1); 24]), START, BTreeSet::new());
+        for step in 0..48 {
+            now += Duration::from_millis(100);
+            let id = router.view().members[if step < 24 { step } else { step * 7 % 24 }].0;
+            router.update_breaker(id, |breaker| match step {
+                ..24 => breaker.handle_no_lease(now),
+                _ => breaker.handle_pong(Verdict::Passed, true, Duration::ZERO, now),
+            });
+            let find_holder = |hash| (hash, router.find_route(router.view(), hash, now).get_first_member());
+            holders.extend((0..200).map(find_holder));
+        }
+        (router, now, holders)
+    }
+
+    #[test]
+    fn each_substitute_is_asked_after_all_members_lacked_a_lease() {
+        let (router, now, holders) = simulate_store_outage();
+        for &(hash, holder) in &holders {
+            let candidates = router.find_route(router.view(), hash, now).candidates;
+            assert!(candidates.contains(&holder), "member {holder} is not in {candidates:?}");
+            assert!(candidates[MAX_CANDIDATE_COUNT..].iter().all(|&index| holders.contains(&(hash, index))));
+            assert_eq!(router.find_route(router.view(), hash, now + FALLBACK_PERIOD).candidates.len(), 1);
+        }
+    }
+
+    #[test]
+    fn lease_gaps_add_no_candidates_in_an_overload() {
+        let (mut router, now, _) = simulate_store_outage();
+        router.view().clone().members.iter().for_each(|member| router.overload.record_stall(member.0, now));
+        for hash in 0..200 {
+            assert_eq!(router.find_route(router.view(), hash, now).candidates.len(), MAX_CANDIDATE_COUNT);
+        }
+    }
+
+    /// See `journal/bug-substitute-beyond-fallback.md`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn substitute_is_asked_after_four_members_stalled() {
+        let (mut router, now) = (create_router(&[Some(1); 24]), START + Duration::from_secs(1));
+        let ranking = Vec::from_iter(router.view().placement.rank_members(1));
+        for &index in &ranking[..4] {
+            router.update_breaker(router.view().members[index].0, |breaker| {
+                breaker.handle_unreachable(Reason::NodeStalled, START, START);
+                breaker.handle_pong(Verdict::Passed, true, Duration::ZERO, START);
+                breaker.handle_pong(Verdict::Passed, true, Duration::ZERO, now);
+            });
+        }
+        let candidates = router.find_route(router.view(), 1, now).candidates;
+        assert!(candidates.contains(&ranking[4]), "known issue: the substitute is not in {candidates:?}");
     }
 
     #[test]
