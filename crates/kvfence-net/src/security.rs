@@ -28,7 +28,7 @@ impl Default for ClientSecurity {
 
 impl ClientSecurity {
     /// Returns a number that changes with the token. A server closes the connections of an earlier token
-    /// when its secret is removed, so a client should replace them first. Never blocks.
+    /// when its secret is removed, so a client should replace them first. Blocks only after a fork, for up to 20 ms.
     pub fn get_token_version(&self) -> u64 {
         self.token_file.as_ref().map_or(0, |file| file.0.get_version())
     }

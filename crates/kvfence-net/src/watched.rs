@@ -11,7 +11,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, SystemTime};
 use std::{fmt, thread};
 
@@ -22,6 +22,8 @@ use crate::file_creations::FileCreations;
 
 /// Contents are used once two polls have seen them, so that a file in the middle of a write is not.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The first use in a forked child waits this long for a reload. A blocked file system must not make a call late.
+const FORK_RELOAD_TIMEOUT: Duration = Duration::from_millis(20);
 /// Far above a bundle of all public authorities.
 const MAX_FILE_BYTES: u64 = 16 << 20;
 
@@ -132,20 +134,20 @@ impl<T: Send + Sync + 'static> Watched<T> {
             polling_process_id: AtomicU32::new(0),
             changed: Notify::new(),
         }));
-        watched.start_polling()?;
+        watched.start_polling(Duration::ZERO)?;
         Ok(watched)
     }
 
-    /// Returns the current value, without a lock or a file access.
+    /// Returns the current value, without a lock or a file access. The first use after a fork waits up to 20 ms.
     pub fn get(&self) -> Arc<T> {
         // After a failure, the next call tries again.
-        _ = self.start_polling();
+        _ = self.start_polling(FORK_RELOAD_TIMEOUT);
         self.0.current.load().value.clone()
     }
 
     /// Returns the number of changes so far.
     pub fn get_version(&self) -> u64 {
-        _ = self.start_polling();
+        _ = self.start_polling(FORK_RELOAD_TIMEOUT);
         self.0.current.load().version
     }
 
@@ -154,19 +156,33 @@ impl<T: Send + Sync + 'static> Watched<T> {
         self.0.changed.notified().await;
     }
 
-    fn start_polling(&self) -> io::Result<()> {
+    fn start_polling(&self, reload_timeout: Duration) -> io::Result<()> {
         let process_id = std::process::id();
         if self.0.polling_process_id.swap(process_id, Relaxed) == process_id {
             return Ok(());
         }
         let shared = Arc::downgrade(&self.0);
-        let thread = crate::spawn_thread("kvfence-files", move || run_poller(&shared));
-        thread.inspect_err(|_| self.0.polling_process_id.store(0, Relaxed))
+        let (reload_sender, reload_receiver) = mpsc::channel();
+        let reload_sender = (!reload_timeout.is_zero()).then_some(reload_sender);
+        let thread = crate::spawn_thread("kvfence-files", move || run_poller(&shared, reload_sender));
+        thread.inspect_err(|_| self.0.polling_process_id.store(0, Relaxed))?;
+        _ = reload_receiver.recv_timeout(reload_timeout);
+        Ok(())
     }
 }
 
-fn run_poller<T>(shared: &Weak<Shared<T>>) {
-    let Some(mut poller) = shared.upgrade().map(|shared| Poller::new(&shared)) else { return };
+/// With `reload_sender`, first reloads the files and then drops it.
+fn run_poller<T>(shared: &Weak<Shared<T>>, reload_sender: Option<mpsc::Sender<()>>) {
+    let start_poller = |shared: Arc<Shared<T>>| {
+        let mut poller = Poller::new(&shared);
+        // An inherited value can have any age. Like the first load, this does not wait for a write to end.
+        if reload_sender.is_some() && !shared.has_truncation_check {
+            (0..2).for_each(|_| poller.poll_files(&shared));
+        }
+        poller
+    };
+    let Some(mut poller) = shared.upgrade().map(start_poller) else { return };
+    drop(reload_sender);
     while shared.upgrade().map(|shared| poller.poll_files(&shared)).is_some() {
         thread::sleep(POLL_INTERVAL);
     }
@@ -364,6 +380,18 @@ mod tests {
             }
             assert_eq!(poll_value(), expected);
         }
+    }
+
+    #[test]
+    fn first_use_after_a_fork_has_the_current_contents() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "1").unwrap();
+        // A forked child also has the value without its thread.
+        let watched =
+            Watched(Arc::new(Shared { has_truncation_check: false, ..create_unpolled(file.path()) }));
+        fs::write(&file, "2").unwrap();
+        watched.start_polling(Duration::from_secs(30)).unwrap();
+        assert_eq!((*watched.get(), watched.get_version()), (2, 1));
     }
 
     #[test]
