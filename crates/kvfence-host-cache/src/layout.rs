@@ -27,6 +27,8 @@ pub(crate) enum Counter {
     UseTime,
     /// When a client with at least the file's capacity was last attached.
     CapacityTime,
+    /// For how many milliseconds consecutive sweeps have kept unconfirmed copies. Older clients leave it unchanged.
+    UsedGraceTime,
 }
 
 impl Counter {

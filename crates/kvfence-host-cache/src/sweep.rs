@@ -2,13 +2,14 @@
 
 use std::fs::File;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::ring::Epoch;
 use rustix::fs::{SeekFrom, seek};
 
-use crate::clock::{has_expired, is_in_future, read_time_ms};
+use crate::clock::{add_duration, has_expired, is_in_future, read_time_ms};
 use crate::file::get_allocated_bytes;
 use crate::layout::Counter;
 use crate::pages::find_data;
@@ -22,6 +23,12 @@ impl Table {
     /// the number of copies.
     pub(crate) fn sweep(self: &Arc<Self>, is_in_grace_period: bool, margin: &mut Margin) -> u64 {
         let (now_ms, mut copy_count, mut group_bound) = (read_time_ms(), 0, CLAIMED);
+        // The processes share one grace period, which a series of short-lived ones would otherwise renew forever.
+        let used_grace_ms = self.read_counter(Counter::UsedGraceTime).unwrap_or(0);
+        let keeps_unconfirmed =
+            is_in_grace_period && Duration::from_millis(used_grace_ms) < self.timing.grace_period;
+        let elapsed_ms = now_ms.saturating_sub(self.read_counter(Counter::SweepTime).unwrap_or(0));
+        let mut has_unconfirmed = false;
         self.write_counter(Counter::SweepTime, now_ms);
         for slot in self.read_slots() {
             let record = &slot.record;
@@ -31,8 +38,10 @@ impl Table {
                 _ if record.deadline_ms <= now_ms || is_in_future(record.time_ms, now_ms) => true,
                 Phase::Writing | Phase::Changing => false,
                 Phase::Valid => {
-                    !is_in_grace_period
-                        && has_expired(record.time_ms, self.timing.confirmation_timeout, now_ms)
+                    let is_unconfirmed =
+                        has_expired(record.time_ms, self.timing.confirmation_timeout, now_ms);
+                    has_unconfirmed |= is_unconfirmed;
+                    is_unconfirmed && !keeps_unconfirmed
                 }
             };
             if !must_erase {
@@ -49,6 +58,12 @@ impl Table {
             if (slot.index + 1).is_multiple_of(GROUP_SLOT_COUNT) {
                 self.victims.lock().set_bound(slot.index, std::mem::replace(&mut group_bound, CLAIMED));
             }
+        }
+        if has_unconfirmed && keeps_unconfirmed {
+            let step = Duration::from_millis(elapsed_ms).min(self.timing.sweep_interval);
+            self.write_counter(Counter::UsedGraceTime, add_duration(used_grace_ms, step));
+        } else if used_grace_ms > 0 {
+            self.write_counter(Counter::UsedGraceTime, 0);
         }
         _ = self.file.access(|file| Ok(self.erase_unrecorded_data(file)));
         copy_count

@@ -5,6 +5,9 @@ use std::path::Path;
 use kvfence_core::identity::Namespace;
 
 use super::*;
+use crate::layout::get_record_offset;
+use crate::record::{Phase, Record};
+use crate::settings::Timing;
 
 const BLOCK_BYTES: u64 = 256 << 10;
 /// Has room for 31 blocks and the indexes.
@@ -55,6 +58,29 @@ impl Process {
 fn count_allocated_blocks(path: &Path) -> u64 {
     let files = file::list_files(path).unwrap();
     files.iter().map(|(_, metadata)| file::get_allocated_bytes(metadata)).sum::<u64>() / BLOCK_BYTES
+}
+
+#[test]
+fn successive_processes_share_one_grace_period() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let path = Process::start(directory.path(), "a").table.file.path.clone();
+    let timing = Timing { confirmation_timeout: Duration::ZERO, ..Timing::default() };
+    let attach_table = || Arc::new(Table::attach(&path, timing).unwrap().unwrap());
+    let sweep_in_new_process = || {
+        let table = attach_table();
+        // The time in which no process ran counts as one `sweep_interval`.
+        table.write_counter(Counter::SweepTime, 0);
+        table.sweep(true, &mut Margin::default())
+    };
+    // The second copy gets a full grace period too.
+    for _ in 0..2 {
+        let table = attach_table();
+        let record =
+            Record { phase: Phase::Valid, deadline_ms: u64::MAX, ..table.read_slot(0).unwrap().record };
+        table.file.write_bytes(get_record_offset(0), &record.encode());
+        table.raise_slot_limit(0);
+        assert_eq!((0..100).take_while(|_| sweep_in_new_process() == 1).count(), 15);
+    }
 }
 
 /// See `journal/bug-host-cache-size.md`.
