@@ -6,3 +6,9 @@
 - **Fix.** The deadline starts at the entry, and `Segments` looks for overlaps once, when it is created. A call still copies the list, which a timeout shorter than that copy does not interrupt.
 - **Test.** `test_restore_into_millions_of_segments_meets_its_deadline` in `python/tests/test_host_limits.py`.
 - **Cost.** `select_pages` pays for the sort, also for a store.
+
+## Open: a long list of buffers
+
+An independent tester (a model) restored into a list of 327,680 NumPy views with a timeout of 0.25 s. Each call was 212 to 302 ms late; the same parts as `Segments` were on time.
+A call exports every buffer of a list before it starts, and releases each before it returns. A deadline check during the export would not bound the release,
+and would make the validation of arguments depend on the time, so none was added. `test_restore_into_a_long_list_of_buffers_meets_its_deadline` in `python/tests/test_regions.py` is an expected failure.

@@ -1,4 +1,5 @@
 import gc
+import time
 import weakref
 from typing import Any
 
@@ -87,3 +88,14 @@ def test_segments_keep_their_buffer_alive() -> None:
     assert reference() is not None
     del segments
     assert reference() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a call exports every buffer of a list")
+def test_restore_into_a_long_list_of_buffers_meets_its_deadline(
+    client: kvfence.Client, identity: kvfence.Identity
+) -> None:
+    keys, state = create_prompt(identity, -(-500_000 // BLOCK_BYTES))
+    buffers, timeout = list(np.zeros((len(state), 1), np.uint8)), 0.01
+    start_time = time.thread_time()
+    client.restore(keys, buffers, timeout)
+    assert time.thread_time() - start_time < timeout + 0.05
