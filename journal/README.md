@@ -131,6 +131,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A duplicate outlived the maximum age](bug-duplicate-age.md)
 - [Earlier state was refused without a purge](bug-earlier-state-refused.md)
 - [Evicted bytes stayed in a reservation](bug-erasure-behind-reservation.md)
+- [Short-lived clients never erased unconfirmed copies](bug-erasure-with-short-lived-clients.md)
 - [With an etcd user, a stalled follower got healthy nodes removed](bug-etcd-refused-token.md)
 - [A node exited at its thread limit](bug-etcd-thread-limit.md)
 - [Nodes dropped their blocks although etcd was not restored](bug-etcd-timeout-as-restore.md)
@@ -138,6 +139,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Checks excused violations](bug-excusing-checks.md)
 - [No fallback to the previous owner in a large resize](bug-fallback-in-large-resize.md)
 - [Model files that are replaced during the start](bug-files-replaced-during-start.md)
+- [A forked child's first calls used an old token](bug-fork-after-rotation.md)
 - [A child that was forked during restores crashed or hung](bug-fork-during-restores.md)
 - [A full link carried mostly cancelled restores](bug-full-link-goodput.md)
 - [Confirmed blocks that no reader found](bug-hidden-continuations.md)
@@ -209,6 +211,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [State that was loaded during a purge was stored again](bug-state-loaded-during-purge.md)
 - [A stopped reader keeps evicted blocks allocated](bug-stopped-reader-pages.md)
 - [A streamed block outlived its maximum age](bug-stream-max-age.md)
+- [No fallback to a distant substitute after an outage of the store](bug-substitute-beyond-fallback.md)
 - [One tenant took all reservations](bug-tenant-reservations.md)
 - [A tenant's sent bytes stayed zero](bug-tenant-sent-bytes.md)
 - [A decorated patch keeps a transformers model's identity](bug-transformers-decorated-patch.md)
