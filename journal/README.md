@@ -159,6 +159,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [An abort during an LMCache load ends the engine](bug-lmcache-abort.md)
 - [An LMCache server that restarts between two heartbeats ends all caching](bug-lmcache-fast-restart.md)
 - [A forced clear of LMCache commits wrong state](bug-lmcache-forced-clear.md)
+- [LMCache could add another L2 adapter after the check](bug-lmcache-later-adapter.md)
 - [After an abort and a purge, LMCache stops storing](bug-lmcache-locked-chunks.md)
 - [An engine loses pages when its LMCache server dies](bug-lmcache-lost-pages.md)
 - [An LMCache engine with `kv_producer` loads](bug-lmcache-producer-loads.md)

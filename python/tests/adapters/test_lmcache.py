@@ -119,6 +119,14 @@ def test_other_l2_adapter_is_refused(settings: dict[str, Any], tmp_path: Any) ->
         StorageManager(parse_args(arguments)).close()
 
 
+def test_other_l2_adapter_is_refused_at_run_time(settings: dict[str, Any], tmp_path: Any) -> None:
+    arguments = ["--l1-size-gb", "0.05", "--eviction-policy", "LRU"]
+    arguments += ["--l2-adapter", json.dumps({"type": "fs", "base_path": str(tmp_path)})]
+    [config] = parse_args(arguments).l2_adapter_config.adapters
+    with start_manager(settings) as manager, pytest.raises(ValueError, match="another L2 adapter"):
+        manager.add_l2_adapter(config)
+
+
 def test_engine_state_from_before_the_server_has_no_known_age() -> None:
     earlier_time = PortableTime.from_state_time(time.monotonic() - 1)
     times = ChunkTimes()

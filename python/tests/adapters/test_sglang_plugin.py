@@ -91,7 +91,7 @@ def test_hub_download_is_accepted_and_a_changed_commit_is_refused(server, tmp_pa
             process.compute_digest()
 
 
-def test_launch_requires_the_entry_point_of_the_package(server, tmp_path, monkeypatch):
+def test_launch_requires_the_entry_point_of_the_package(server, directories, tmp_path, monkeypatch):
     project = tomllib.loads((Path(__file__).parents[3] / "pyproject.toml").read_text())["project"]
     group = plugins.GENERAL_PLUGINS_GROUP
     metadata_directory = tmp_path / "site/kvfence-1.0.dist-info"
@@ -102,7 +102,8 @@ def test_launch_requires_the_entry_point_of_the_package(server, tmp_path, monkey
     monkeypatch.syspath_prepend(metadata_directory.parent)
     monkeypatch.setattr(plugins, "_plugins_loaded", False)
     # The real module imports the dependencies of the HTTP server.
-    scheduler = SimpleNamespace(Scheduler=type("Scheduler", (), {"__init__": lambda *_: None}))
+    load_model = mock.Mock(return_value=None)
+    scheduler = SimpleNamespace(Scheduler=type("Scheduler", (), {"__init__": lambda *_: load_model()}))
     monkeypatch.setitem(sys.modules, "sglang.srt.managers.scheduler", scheduler)
     with start_scheduler_process(server):
         sglang_plugin._initial_states.clear()
@@ -112,6 +113,12 @@ def test_launch_requires_the_entry_point_of_the_package(server, tmp_path, monkey
         plugins.HookRegistry.reset()
         scheduler.Scheduler(None, None)
         Scheduler(is_initializing=True).compute_digest()
+    load_model.side_effect = lambda: swap_directories(*directories)
+    with start_with_lagging_ctimes(replace(server, model_directory=directories[0])) as process:
+        sglang_plugin._initial_states.clear()
+        scheduler.Scheduler(None, None)
+        with pytest.raises(ValueError, match=CHANGED_MESSAGE):
+            process.compute_digest()
     # The back end refuses all other plugins.
     with start_controller(server):
         pass

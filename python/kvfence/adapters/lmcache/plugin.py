@@ -6,6 +6,7 @@ model name ends in the digest that `engine_connector` computes in the engine.
 """
 
 import contextlib
+import functools
 import importlib.metadata
 import itertools
 import logging
@@ -76,6 +77,7 @@ class KvfenceConnector:
             from kvfence.adapters.lmcache.locks import install_lock_guard
             from kvfence.adapters.lmcache.pins import install_server_id
 
+            _install_adapter_guard()
             install_lock_guard()
             install_server_id()
             self._times = install_chunk_times()
@@ -93,11 +95,7 @@ class KvfenceConnector:
         )
         manager_config = find_caller_variable("config", "StorageManagerConfig")
         refusals.refuse_if(
-            manager_config
-            and any(
-                getattr(each, "module_path", None) not in (__package__, __name__)
-                for each in manager_config.l2_adapter_config.adapters
-            ),
+            manager_config and any(map(_is_other_adapter, manager_config.l2_adapter_config.adapters)),
             "the server has another L2 adapter, whose chunks can precede a purge",
             "remove it",
         )
@@ -218,6 +216,25 @@ class KvfenceConnector:
             if buffer.nbytes != chunk_bytes:
                 raise ValueError(f"a chunk has {buffer.nbytes} bytes; chunk_bytes is {chunk_bytes}")
         return buffers
+
+
+def _is_other_adapter(config: object) -> bool:
+    return getattr(config, "module_path", None) not in (__package__, __name__)
+
+
+@functools.cache
+def _install_adapter_guard() -> None:
+    """Refuse the L2 adapters that are added at run time, as LMCache's P2P mode does for each peer."""
+    from lmcache.v1.distributed.storage_manager import StorageManager
+
+    add_adapter = StorageManager.add_l2_adapter
+
+    def add_checked_adapter(manager: object, config: object) -> Any:
+        if _is_other_adapter(config):
+            raise ValueError("kvfence refuses another L2 adapter, whose chunks can precede a purge")
+        return add_adapter(manager, config)
+
+    StorageManager.add_l2_adapter = add_checked_adapter
 
 
 def _create_identity(settings: Settings) -> kvfence.Identity:
