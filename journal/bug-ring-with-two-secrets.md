@@ -33,3 +33,6 @@ member of the node's last ring (`member_does_not_join_a_new_node_with_a_retired_
 
 **Open.** A node with another secret takes the ring if no member sends a heartbeat for 48 s, and keeps it until it is stopped. Admitting the former members
 again would form one ring with two secrets. Expected failure: `member_returns_from_a_long_partition_beside_a_node_with_another_secret`.
+
+A fifth tester restarted a member with the retired secret while the others were paused, and they joined its ring. Comparing incarnations instead of names would
+bring back the lockout after a wipe, which changes them all. Expected failure: `member_does_not_join_a_member_that_restarted_with_a_retired_secret`.

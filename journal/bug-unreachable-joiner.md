@@ -28,3 +28,5 @@ and among members of the previous release for up to half a member timeout.
 A later tester (a model) showed that a draining member withheld its blocks from a joiner that it could not reach, and lost them. Once any member has reached
 the joiner, it now asks a draining one for them (`joiner_that_few_members_reach_takes_the_blocks_of_a_draining_one`). Still open: a member of the previous release,
 or one without a block for the joiner, approves it without reaching it (`joiner_that_one_member_of_an_empty_cluster_reaches_is_not_ready`, an expected failure).
+
+The next tester showed that this offer then counted as an approval. It no longer does (`offer_of_a_draining_member_is_no_approval_of_a_joiner`).

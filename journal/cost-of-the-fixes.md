@@ -15,7 +15,7 @@ kvfence-bench micro --sweep block-count --block-count 1,16,80 --case-duration 2s
 | Store 16 | 4.93, 4.93, 4.86 | 4.86, 4.96, 4.99 |
 | Store 80 | 16.0, 16.6, 17.0 | 17.4, 17.5, 17.9 |
 
-The store of 80 blocks takes 5% longer. The other ranges overlap. Misses and the highest load on links were not measured again.
+The store of 80 blocks takes 5% longer. The other ranges overlap, and in a repeat with c8633e6 all did. Misses and the highest load on links were not measured again.
 
 ## Recomputation
 

@@ -212,7 +212,10 @@ impl Incoming {
     /// may take them. Only a draining sender's blocks are no safer there than on a node that may be unreachable.
     pub(super) fn record_offer(&mut self, sender: Epoch, block_count: u64) -> bool {
         self.evidence.has_reply = true;
-        self.record_approval(sender);
+        // A draining member offers its blocks without having reached this node.
+        if !is_member_draining(&self.ring, sender) {
+            self.record_approval(sender);
+        }
         if block_count > 0 {
             self.extend_sample();
         }

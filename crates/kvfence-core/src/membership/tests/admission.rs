@@ -171,3 +171,17 @@ fn member_of_an_earlier_release_does_not_prolong_a_refusal() {
     assert_eq!(add_node(&mut nodes, &[]), Phase::Serving);
     assert_eq!(run_nodes(&mut nodes[1..], 60), [Phase::Serving; 2]);
 }
+
+#[test]
+#[should_panic(expected = "the ring has two secrets")]
+fn member_does_not_join_a_member_that_restarted_with_a_retired_secret() {
+    let mut nodes = [create_node(0, &[OLD]), create_node(1, &[OLD])];
+    run_nodes(&mut nodes, 3);
+    nodes.iter_mut().for_each(|node| node.machine.set_fingerprints(vec![NEW]));
+    run_nodes(&mut nodes, 3);
+    nodes[0] = Driver { now: nodes[0].now, ..Driver::new("cache-0", nodes[0].store.clone(), 2) };
+    nodes[0].machine.set_fingerprints(vec![OLD]);
+    run_nodes(&mut nodes[..1], 20);
+    nodes[1].now = nodes[0].now;
+    assert_ne!(run_nodes(&mut nodes, 20), [Phase::Serving; 2], "the ring has two secrets");
+}

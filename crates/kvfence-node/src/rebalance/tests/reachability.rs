@@ -59,6 +59,17 @@ fn joiner_that_few_members_reach_takes_the_blocks_of_a_draining_one() {
     assert!(cluster.count_blocks(joiner) > 0);
 }
 
+#[test]
+fn offer_of_a_draining_member_is_no_approval_of_a_joiner() {
+    let mut cluster = Cluster::with_blocks(4);
+    let joiner = cluster.add_node();
+    cluster.nodes[joiner].blocked_indexes = 0..3;
+    cluster.run_for(10 * SECOND);
+    cluster.start_drain(0);
+    cluster.run_for(FILL_TIMEOUT);
+    assert!(cluster.get_progress(joiner).is_filling);
+}
+
 /// A known issue: a member without a block for the joiner approves it without a connection to it.
 #[test]
 #[should_panic(expected = "the joiner is ready")]
