@@ -215,6 +215,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [No fallback to a distant substitute after an outage of the store](bug-substitute-beyond-fallback.md)
 - [One tenant took all reservations](bug-tenant-reservations.md)
 - [A tenant's sent bytes stayed zero](bug-tenant-sent-bytes.md)
+- [A function attribute carried state outside the identity](bug-transformers-callable-state.md)
 - [A decorated patch keeps a transformers model's identity](bug-transformers-decorated-patch.md)
 - [A changed transformers model keeps its identity](bug-transformers-identity.md)
 - [A NumPy attribute was outside the identity](bug-transformers-numpy-attribute.md)

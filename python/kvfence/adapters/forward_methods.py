@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Iterator
-from types import CodeType, MethodType
+from types import CodeType, MethodType, ModuleType
 from typing import Any
 
 import torch
@@ -72,6 +72,17 @@ def _calls_compiled_child(module: Any, function: Any) -> bool:
     return bool(
         function == child.__call__ or (is_inlined and getattr(function, "__wrapped__", None) is child)
     )
+
+
+def is_stateless_function(value: Any, module: Any) -> bool:
+    """Return whether `value` is callable, and is bound to nothing but scalars and `module`."""
+    if isinstance(value, functools.partial):
+        arguments = (*value.args, *value.keywords.values())
+        return is_stateless_function(value.func, module) and all(
+            isinstance(each, int | float | str | torch.dtype | None) for each in arguments
+        )
+    owner = getattr(value, "__self__", None)
+    return callable(value) and (owner is module or isinstance(owner, ModuleType | None))
 
 
 def iterate_function_names(function: Any) -> Iterator[str]:

@@ -27,6 +27,7 @@ from kvfence.adapters.forward_methods import (
     describe_forward,
     has_global_hooks,
     is_compiled_wrapper,
+    is_stateless_function,
     iterate_function_names,
 )
 from kvfence.adapters.processor import describe_processor
@@ -313,7 +314,7 @@ def _list_unknown_attributes(modules: Sequence[torch.nn.Module]) -> list[str]:
     names = {
         f"{type(module).__name__}.{name}"
         for module, name, value in _list_public_fields(modules)
-        if not (_is_plain_value(value) or callable(value))
+        if not (_is_plain_value(value) or is_stateless_function(value, module))
         if not isinstance(value, transformers.PreTrainedConfig | torch.device)
     }
     return sorted(names)

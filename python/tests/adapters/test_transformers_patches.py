@@ -172,3 +172,15 @@ def test_attribute_of_an_unknown_type_is_refused(client, tenant):
     model.model.norm.setting = SimpleNamespace(factor=1)
     with pytest.raises(ValueError, match=r"RMSNorm\.setting"):
         create_cache(client, tenant, model)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [torch.nn.LeakyReLU(0.5).forward, torch.ones(1).mul, functools.partial(torch.mul, other=torch.ones(1))],
+    ids=["module", "tensor", "partial"],
+)
+def test_function_attribute_with_state_is_refused(client, tenant, function):
+    model = create_model()
+    vars(model.model.layers[0].mlp)["act_fn"] = function
+    with pytest.raises(ValueError, match=r"MLP\.act_fn"):
+        create_cache(client, tenant, model)
