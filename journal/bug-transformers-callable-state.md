@@ -4,7 +4,8 @@ Found by an independent tester (a model). With `mlp.act_fn = LeakyReLU(slope).fo
 
 **Cause.** The identity had the function's name and code, but neither its `__self__` nor the whole of a partial's tensors.
 
-**Fix.** The adapter refuses a method of another object, and a partial with arguments that are not scalars.
+**Fix.** The adapter refuses a method of another object, and a partial with arguments that are not scalars. A second tester hid
+the same state behind a decorator, and in the parameters of an unregistered module. Both are refused too.
 
 **Test.** `test_function_attribute_with_state_is_refused`.
 

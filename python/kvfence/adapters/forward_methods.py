@@ -81,6 +81,14 @@ def is_stateless_function(value: Any, module: Any) -> bool:
         return is_stateless_function(value.func, module) and all(
             isinstance(each, int | float | str | torch.dtype | None) for each in arguments
         )
+    if isinstance(value, torch.nn.Module) and [*value.parameters(), *value.buffers()]:
+        return False
+    wrapped = getattr(value, "__wrapped__", None)
+    # The identity has the settings of a partial or a module only if no decorator hides it.
+    if wrapped is not None and (
+        isinstance(wrapped, functools.partial | torch.nn.Module) or not is_stateless_function(wrapped, module)
+    ):
+        return False
     owner = getattr(value, "__self__", None)
     return callable(value) and (owner is module or isinstance(owner, ModuleType | None))
 

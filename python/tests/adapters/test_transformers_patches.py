@@ -176,8 +176,15 @@ def test_attribute_of_an_unknown_type_is_refused(client, tenant):
 
 @pytest.mark.parametrize(
     "function",
-    [torch.nn.LeakyReLU(0.5).forward, torch.ones(1).mul, functools.partial(torch.mul, other=torch.ones(1))],
-    ids=["module", "tensor", "partial"],
+    [
+        torch.nn.LeakyReLU(0.5).forward,
+        torch.ones(1).mul,
+        functools.partial(torch.mul, other=torch.ones(1)),
+        torch.no_grad()(torch.nn.LeakyReLU(0.5).forward),
+        torch.no_grad()(functools.partial(torch.nn.functional.leaky_relu, negative_slope=0.5)),
+        functools.partial(torch.nn.PReLU()),
+    ],
+    ids=["module", "tensor", "partial", "wrapped_method", "wrapped_partial", "parameters"],
 )
 def test_function_attribute_with_state_is_refused(client, tenant, function):
     model = create_model()
