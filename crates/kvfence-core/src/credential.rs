@@ -267,6 +267,19 @@ mod tests {
     }
 
     #[test]
+    fn literal_prefix_keeps_the_released_tokens_of_two_passphrases() {
+        let (new, old) = ("literal:the new passphrase of a test", "literal:the old passphrase of a test");
+        for (text, released_token) in [
+            (format!("{new}\n{old}\n"), "kvf1.AAIByhWrK1R9UmfT5Rdzajf_KaRad3kpPzngqOl0qLMiYJY"),
+            (format!("{old}\n{new}\n"), "kvf1.AAIBCG3-Wc5iuP4MZf6Cs2U6zAEAfcjFVaqequ63IqlDpwo"),
+        ] {
+            let secrets: Secrets = text.parse().unwrap();
+            let token = secrets.issue_token(Claims { tenants: None, rights: Rights::Admin });
+            assert_eq!(token.encode(), released_token);
+        }
+    }
+
+    #[test]
     fn no_part_of_a_secret_or_a_token_is_accepted_as_a_new_one() {
         let (old, new) = (SECRET, "another-secret-of-this-test-only");
         let previous: Secrets = old.parse().unwrap();

@@ -53,6 +53,28 @@ fn every_tenant_name_can_have_a_limit_in_either_spelling_of_the_table() {
 }
 
 #[test]
+fn upgrade_step_keeps_the_limit_of_each_ambiguous_tenant_name() {
+    let parse_quotas = |name: &str| {
+        let config = parse_config(&format!("{REQUIRED_KEYS}[tenant_quota]\n{name:?} = 4096"), &[])?;
+        config.policies.collect_policies().map(|policies| policies.quotas)
+    };
+    for (tenant, upgraded_name) in [
+        ("team-*", "literal:team-*"),
+        ("'acme'", "literal:'acme'"),
+        ("[acme]", "literal:[acme]"),
+        ("weight", "literal:weight"),
+        (" acme ", "literal:%20acme%20"),
+        ("org=42/team", "literal:org%3D42/team"),
+        ("*%41", "literal:*%2541"),
+    ] {
+        let message = format!("{:#}", parse_quotas(tenant).unwrap_err());
+        assert!(message.contains("`literal:`"), "{tenant:?}: {message}");
+        assert_eq!(parse_quotas(upgraded_name).unwrap().get_limit(tenant), Some(4096), "{tenant:?}");
+    }
+    assert_eq!(parse_quotas("literal:literal:acme").unwrap().get_limit("literal:acme"), Some(4096));
+}
+
+#[test]
 fn a_link_rate_needs_an_unambiguous_unit() {
     let parse_rate =
         |text| parse_config(REQUIRED_KEYS, &["--link-rate", text]).map(|config| config.link_rate);
