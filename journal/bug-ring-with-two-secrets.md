@@ -8,7 +8,7 @@ Found by an independent tester (a model). Two clusters with the default name sha
 out, in the phase `secret_mismatch`, and logs why. A conditional write of `founder` decides between nodes that start together.
 
 Another tester showed that the first version let one refused node lock the cluster out, after a partition, a restore or a wipe, and in an upgrade. A
-node that has seen a running member with another secret now neither removes members nor founds a ring, and a ring with a member of an earlier release refuses nobody.
+node that has seen a running member with another secret now neither removes members nor founds a ring.
 
 | Other option | Why not |
 |---|---|
@@ -18,9 +18,8 @@ node that has seen a running member with another secret now neither removes memb
 
 **Tests.** `membership/tests/admission.rs` in `kvfence-core`, and `node_joins_only_once_it_shares_a_secret_with_a_member` on a real etcd.
 
-**Cost.** One more key for each member. A reader of etcd can test guesses of the secret offline, as an observer of the network already can. Nodes of
-earlier releases have no fingerprint, so they neither refuse nor are refused. A restart with a new secret and no rotation must stop all old nodes
-first. A node with another secret still gets the name if it *starts* while no member sends heartbeats.
+**Cost.** One more key for each member. A reader of etcd can test guesses of the secret offline, as an observer of the network already can.
+A restart with a new secret and no rotation must stop all old nodes first.
 
 **A lockout that outlived its cause.** A third tester showed that a member that misses a rotation can take the ring after a partition or a wipe, and that the
 other nodes stayed out even after it had stopped. A node now also accepts the fingerprints that it had as a member, and a refusal ends 8 member timeouts after
@@ -31,8 +30,33 @@ A fourth tester showed that members then joined a *new* node with a retired secr
 member of the node's last ring (`member_does_not_join_a_new_node_with_a_retired_secret`). Heartbeats of an earlier release also prolonged a refusal
 (`member_of_an_earlier_release_does_not_prolong_a_refusal`).
 
-**Open.** A node with another secret takes the ring if no member sends a heartbeat for 48 s, and keeps it until it is stopped. Admitting the former members
-again would form one ring with two secrets. Expected failure: `member_returns_from_a_long_partition_beside_a_node_with_another_secret`.
+## A node with another secret took the ring
 
-A fifth tester restarted a member with the retired secret while the others were paused, and they joined its ring. Comparing incarnations instead of names would
-bring back the lockout after a wipe, which changes them all. Expected failure: `member_does_not_join_a_member_that_restarted_with_a_retired_secret`.
+That fix was a regression of its own. A node with another secret removed all members if it started while they were paused or cut off, or if they stayed
+silent for 48 s. A fifth tester restarted a member with the retired secret in such a pause, and the others joined it. And a member of b38aafd admitted any node.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Silence counted as a stop of all nodes | A refused node removes only a member that has exited | `member_returns_from_a_long_partition_beside_a_node_with_another_secret` |
+| After a crash of all members, the first node to start took the ring | It removes only one, so a ring of N crashed members passes only to N nodes | `one_node_with_another_secret_does_not_take_the_ring_of_two_crashed_members` |
+| An earlier fingerprint counted for a name | It counts for a process, whose incarnations are now consecutive | `member_does_not_join_a_member_that_restarted_with_a_retired_secret` |
+| b38aafd has no fingerprints | The node tries a handshake with such members | `member_of_an_earlier_release_refuses_a_node_until_it_accepts_its_credential` |
+
+| Other option | Why not |
+|---|---|
+| One ring for each secret | Nobody is locked out, but a misconfigured node reports ready. In a rotation, two rings can accept one token, and a purge reaches only one. |
+| The first secret owns the cluster name for good | A replacement without a rotation would always need an edit of etcd |
+| A refused node removes only its predecessor | A killed node with a wrong secret would keep the name until an edit of etcd |
+
+**Cost.** To change the secret after a crash, with fewer nodes, or with new names while the old hosts are gone, the operator deletes the old keys. A node waits 6 s
+if only members of an earlier release are registered, and their addresses are silent or refuse its TLS settings or protocol version.
+
+## Open
+
+**An empty ring passes to any secret.** It is empty after a wipe, or once its last members have left or been replaced. A node that then starts with another secret
+has the inputs of the documented replacement, and a node that comes later with the first secret has those of a node that missed the replacement. So the second is
+refused until the first stops, and for 48 s after that. A node that was refused before founds a ring only after those 48 s, as it must if the stopped
+member had the wrong secret. Expected failure: `member_restarts_after_a_node_with_another_secret_has_found_the_ring_empty`.
+
+**A ring of b38aafd in which no member answers admits any node.** Such members look like those of lost hosts, which a node with the correct secret must remove.
+A b38aafd node also joins any ring. Expected failure: `node_with_another_secret_does_not_join_a_paused_member_of_an_earlier_release`.

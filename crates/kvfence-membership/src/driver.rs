@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::fingerprints::derive_fingerprints;
 use crate::hooks::NodeHooks;
-use crate::peers::{call_peer, check_address, fetch_ring};
+use crate::peers::{call_peer, check_address, classify_peer_error, fetch_ring};
 use crate::store::StoreClient;
 use crate::wall_clock::WallClockHistory;
 
@@ -202,6 +202,9 @@ impl Driver {
             Completion::PeerCall(call, Err(error)) => {
                 tracing::debug!(address = %call.address, %error, "a membership message failed");
                 self.machine.handle_peer_error(&call, &error.to_string());
+                if let Some(result) = error.downcast_ref().and_then(classify_peer_error) {
+                    self.machine.record_probe_result(&call, result, now);
+                }
             }
             Completion::PeerRing(Some(ring)) => self.machine.handle_peer_ring(&ring, now),
             Completion::PeerRing(None) => {}
@@ -328,7 +331,8 @@ impl Driver {
             }
             Phase::SecretMismatch => tracing::error!(
                 "the node does not join, because the ring's members have another secret; check --secret-file, or \
-                 give each cluster on this etcd its own --cluster-name"
+                 give each cluster on this etcd its own --cluster-name; if all those members have crashed, delete their \
+                 keys from etcd"
             ),
             Phase::ServingOnPromises => tracing::warn!("serving on peers' promises until the store answers"),
             Phase::Fenced => tracing::warn!("the node has no lease and refuses data requests"),

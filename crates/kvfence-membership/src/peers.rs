@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kvfence_core::frame::FrameError;
-use kvfence_core::membership::{PeerCall, PeerReply};
+use kvfence_core::membership::{PeerCall, PeerReply, ProbeResult};
 use kvfence_core::message::{Reply, Request, Response};
 use kvfence_core::ring::Ring;
 use kvfence_net::{ClientSecurity, Connection, HandshakeRefusal, NetError, connect};
@@ -65,6 +65,15 @@ pub fn may_come_from_member(error: &NetError) -> bool {
             ErrorKind::ConnectionReset | ErrorKind::ConnectionAborted | ErrorKind::BrokenPipe
         ),
         _ => true,
+    }
+}
+
+/// Returns what the `error` of a peer call shows about the peer's process and secret.
+pub(crate) fn classify_peer_error(error: &NetError) -> Option<ProbeResult> {
+    match error {
+        NetError::Io(error) if error.kind() == ErrorKind::ConnectionRefused => Some(ProbeResult::Exited),
+        _ if error.get_label() == "bad_credential" => Some(ProbeResult::OtherSecret),
+        _ => None,
     }
 }
 

@@ -2,13 +2,18 @@
 //!
 //! Each member stores the fingerprints of its secrets. A join is conditional on those of a member that shares one. If no
 //! member has any, it replaces the founder key instead, so of two nodes that start together only one succeeds.
+//!
+//! Silence never passes a ring to another secret. A refused node replaces at most one member, and only one that has exited.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ring::Ring;
+use super::promise::{PeerCall, PeerRequest, REMOVER_COUNT};
+use crate::ring::{Member, Ring};
+use crate::time::Timestamp;
 
 /// Identifies a cluster secret without revealing it.
 pub type Fingerprint = [u8; 16];
@@ -17,8 +22,10 @@ pub type Fingerprint = [u8; 16];
 pub(super) const REFUSAL_TIMEOUT_COUNT: u32 = 8;
 /// The largest number of replaced secrets whose fingerprints a node keeps.
 const MAX_REPLACED_SECRET_COUNT: usize = 64;
+/// A process numbers its incarnations consecutively from a random start, so two that are this close are its own.
+const MAX_INCARNATION_DISTANCE: u64 = 1 << 32;
 
-/// Identifies a member that missed a rotation of the node's secrets.
+/// Identifies a running member that missed a rotation of the node's secrets.
 #[derive(Clone, Debug, Default)]
 pub(super) struct FormerMembership {
     /// The ring at the node's last heartbeat.
@@ -35,9 +42,10 @@ impl FormerMembership {
         self.fingerprints.splice(..0, fingerprints.iter().copied());
     }
 
-    fn accepts(&self, name: &str, fingerprint: &Fingerprint) -> bool {
-        self.fingerprints.contains(fingerprint)
-            && self.ring.members.iter().any(|member| *member.name == *name)
+    fn accepts(&self, incarnation: u64, fingerprint: &Fingerprint) -> bool {
+        let is_same_process =
+            |member: &Member| incarnation.wrapping_sub(member.epoch.incarnation) < MAX_INCARNATION_DISTANCE;
+        self.fingerprints.contains(fingerprint) && self.ring.members.iter().any(is_same_process)
     }
 }
 
@@ -56,8 +64,8 @@ pub(super) struct Admission {
     pub founder: Option<u64>,
     /// The members that have fingerprints, by name.
     pub members: BTreeMap<Arc<str>, MemberSecrets>,
-    /// Whether a member has none. It is of an earlier release, and may have any secret.
-    pub has_unknown_member: bool,
+    /// The incarnations of the members that have none. They are of an earlier release, so only a probe shows their secret.
+    pub unknown_members: Vec<u64>,
 }
 
 impl Admission {
@@ -67,13 +75,74 @@ impl Admission {
         own: &[Fingerprint],
         former: &FormerMembership,
     ) -> Option<(&Arc<str>, &MemberSecrets)> {
-        self.members.iter().find(|(name, secrets)| {
-            secrets.fingerprints.iter().any(|each| own.contains(each) || former.accepts(name, each))
+        self.members.iter().find(|(_, secrets)| {
+            secrets
+                .fingerprints
+                .iter()
+                .any(|each| own.contains(each) || former.accepts(secrets.incarnation, each))
         })
     }
+}
 
-    /// Whether a node without a match must stay out of the ring.
-    pub fn requires_match(&self) -> bool {
-        !self.members.is_empty() && !self.has_unknown_member
+/// What a [`PeerRequest::Probe`] from a node without a registration has shown about a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProbeResult {
+    /// The member accepted the node's credential.
+    SharedSecret,
+    /// The handshake failed because of the credential.
+    OtherSecret,
+    /// The member's address refused the connection, or another process answered there.
+    Exited,
+}
+
+/// The probes since the node last joined or got other secrets.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Probes {
+    /// By incarnation, the time at which the node first read the member, and the last result.
+    members: BTreeMap<u64, (Timestamp, Option<ProbeResult>)>,
+    next_round_at: Timestamp,
+    probe_count: usize,
+}
+
+impl Probes {
+    pub fn observe_members(&mut self, admission: &Admission, now: Timestamp) {
+        let incarnations = admission.members.values().map(|secrets| &secrets.incarnation);
+        let get_entry =
+            |incarnation: &u64| (*incarnation, *self.members.get(incarnation).unwrap_or(&(now, None)));
+        self.members = incarnations.chain(&admission.unknown_members).map(get_entry).collect();
+    }
+
+    /// Returns whether `incarnation` is a member.
+    pub fn record_result(&mut self, incarnation: u64, result: ProbeResult) -> bool {
+        self.members.get_mut(&incarnation).map(|(_, last_result)| *last_result = Some(result)).is_some()
+    }
+
+    /// Whether `expected` is the last result for one of `incarnations`.
+    pub fn has_result(&self, incarnations: &[u64], expected: ProbeResult) -> bool {
+        incarnations
+            .iter()
+            .filter_map(|each| self.members.get(each))
+            .any(|(_, result)| *result == Some(expected))
+    }
+
+    /// Whether one of `incarnations` has no result, and was first read less than `timeout` before `now`.
+    pub fn is_awaiting_result(&self, incarnations: &[u64], timeout: Duration, now: Timestamp) -> bool {
+        let mut entries = incarnations.iter().filter_map(|each| self.members.get(each));
+        entries.any(|(read_at, result)| result.is_none() && now < *read_at + timeout)
+    }
+
+    /// Returns the probes for the next few of `members`, at most once in `interval`.
+    pub fn plan_round(&mut self, members: &[&Member], interval: Duration, now: Timestamp) -> Vec<PeerCall> {
+        if members.is_empty() || now < self.next_round_at {
+            return Vec::new();
+        }
+        let (first_index, call_count) = (self.probe_count % members.len(), members.len().min(REMOVER_COUNT));
+        (self.next_round_at, self.probe_count) = (now + interval, self.probe_count + call_count);
+        let calls = members.iter().cycle().skip(first_index).take(call_count).map(|member| PeerCall {
+            address: member.address.clone(),
+            request: PeerRequest::Probe { name: member.name.clone(), incarnation: member.epoch.incarnation },
+            sent_at: now,
+        });
+        calls.collect()
     }
 }

@@ -18,7 +18,7 @@ pub mod store;
 mod tests;
 mod timing;
 
-pub use admission::Fingerprint;
+pub use admission::{Fingerprint, ProbeResult};
 pub use machine::{Config, Machine, Output, Phase, Statistics};
 pub use promise::{PeerCall, PeerReply, PeerRequest, find_quorum_time, get_vote_quorum};
 pub use purge::PurgeError;

@@ -14,6 +14,8 @@ struct Peer {
     member: StoredMember,
     /// A time after the store applied the heartbeat in `member`.
     silent_since: Timestamp,
+    /// Whether the registration has sent a heartbeat since this node first read it.
+    has_sent_heartbeat: bool,
     /// A time after the process stopped using the registration, if a probe showed that.
     absent_since: Option<Timestamp>,
     next_probe_at: Timestamp,
@@ -62,6 +64,7 @@ impl Monitor {
             Some(peer) if peer.member.record.incarnation == member.record.incarnation => {
                 if peer.member.record.sequence != member.record.sequence {
                     peer.silent_since = now;
+                    peer.has_sent_heartbeat = true;
                     // The heartbeat cleared any vote, and a vote still in flight will fail its condition.
                     if self.votes.get(&member.record.incarnation).is_some_and(|vote| !vote.is_final) {
                         self.votes.remove(&member.record.incarnation);
@@ -73,6 +76,7 @@ impl Monitor {
                 let peer = Peer {
                     member: member.clone(),
                     silent_since: now,
+                    has_sent_heartbeat: false,
                     absent_since: None,
                     next_probe_at: now,
                     promised_until: now,
@@ -102,6 +106,11 @@ impl Monitor {
     /// Whether `member` has sent a heartbeat since the last read of `name`'s key.
     pub fn has_new_heartbeat(&self, name: &str, member: &StoredMember) -> bool {
         self.peers.get(name).is_some_and(|peer| peer.member.record.sequence != member.record.sequence)
+    }
+
+    /// Whether `name` has sent a heartbeat since this node first read its registration.
+    pub fn has_sent_heartbeat(&self, name: &str) -> bool {
+        self.peers.get(name).is_some_and(|peer| peer.has_sent_heartbeat)
     }
 
     pub fn contains_member(&self, name: &str) -> bool {

@@ -176,7 +176,9 @@ impl Snapshot {
         });
         let members: BTreeMap<_, _> =
             secrets.map(|(name, secrets)| (name.clone(), secrets.clone())).collect();
-        Admission { founder: self.founder, has_unknown_member: members.len() < self.members.len(), members }
+        let unknown_members = self.members.iter().filter(|(name, _)| !members.contains_key(*name));
+        let unknown_members = unknown_members.map(|(_, member)| member.record.incarnation).collect();
+        Admission { founder: self.founder, members, unknown_members }
     }
 
     /// Returns the ring. The snapshot must contain all members.

@@ -1,5 +1,6 @@
 //! The state of one node's membership, and its inputs and outputs.
 
+mod admission;
 mod peers;
 mod planning;
 mod results;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::admission::{Admission, Fingerprint, FormerMembership};
+use super::admission::{Admission, Fingerprint, FormerMembership, Probes};
 use super::handover::Handover;
 use super::monitor::Monitor;
 use super::promise::{Neighbors, PeerCall};
@@ -131,6 +132,8 @@ enum Purpose {
     Join,
     Heartbeat,
     Remove,
+    /// The removal of a member with another secret.
+    Replace,
     RecordPurges,
 }
 
@@ -183,7 +186,12 @@ pub struct Machine {
     /// Set once a running member has refused these fingerprints. Until this time the node neither removes members nor
     /// founds a ring, which would lock that cluster out after a partition or a wipe.
     refused_until: Option<Timestamp>,
+    probes: Probes,
+    /// Whether the node has removed a member with another secret since it last joined.
+    has_replaced_member: bool,
     registration: Option<Registration>,
+    /// The last incarnation that the node has generated.
+    last_incarnation: Option<u64>,
     /// The incarnation of the last join attempt, which may have succeeded without an answer.
     join_incarnation: Option<u64>,
     /// Leases of an earlier generation may have been extended since the quarantine was last written.
@@ -230,7 +238,10 @@ impl Machine {
             stored_fingerprints: Vec::new(),
             former_membership: FormerMembership::default(),
             refused_until: None,
+            probes: Probes::default(),
+            has_replaced_member: false,
             registration: None,
+            last_incarnation: None,
             join_incarnation: None,
             must_extend_quarantine: false,
             handovers: Vec::new(),
@@ -260,6 +271,7 @@ impl Machine {
             self.outputs.push_back(Output::FinishPurge(id, result));
         }
         self.check_addresses(now);
+        self.probe_members(now);
         if self.pending.is_none() && !has_unapplied_purge {
             self.plan_transaction(now);
         }
@@ -269,8 +281,10 @@ impl Machine {
     /// Replaces the fingerprints of the node's secrets. A machine that has never had any joins any ring, which suits a
     /// store that checks the secret itself.
     pub fn set_fingerprints(&mut self, fingerprints: Vec<Fingerprint>) {
-        self.refused_until = self.refused_until.filter(|_| self.fingerprints == fingerprints);
-        self.fingerprints = fingerprints;
+        if self.fingerprints != fingerprints {
+            self.reset_admission();
+            self.fingerprints = fingerprints;
+        }
     }
 
     /// Records that the node is too busy to answer in time, so that missing checks say nothing about its address.
@@ -373,20 +387,6 @@ impl Machine {
         };
         let is_store_unreachable = !self.is_store_reachable && self.statistics.store_error_count > 0;
         Statistics { phase, is_store_unreachable, ..self.statistics }
-    }
-
-    fn is_refused(&self) -> bool {
-        self.view.admission.as_ref().is_some_and(|admission| {
-            (admission.requires_match() || self.refused_until.is_some())
-                && admission.find_match(&self.fingerprints, &self.former_membership).is_none()
-        })
-    }
-
-    /// Whether the node must read the members' secrets before it may join.
-    fn needs_admission(&self) -> bool {
-        self.registration.is_none()
-            && !self.fingerprints.is_empty()
-            && (self.view.admission.is_none() || self.is_refused())
     }
 
     fn publish_lease(&mut self) {

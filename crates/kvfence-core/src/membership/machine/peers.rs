@@ -1,6 +1,7 @@
 //! Sends and answers the messages between nodes.
 
 use super::{Machine, Output};
+use crate::membership::admission::ProbeResult;
 use crate::membership::promise::{PeerCall, PeerReply, PeerRequest};
 use crate::ring::Ring;
 use crate::time::Timestamp;
@@ -64,7 +65,9 @@ impl Machine {
         match (&call.request, reply) {
             (PeerRequest::Probe { name, incarnation }, PeerReply::Absent) => {
                 self.view.monitor.mark_absent(name, *incarnation, now);
+                self.record_probe_result(call, ProbeResult::Exited, now);
             }
+            (PeerRequest::Probe { .. }, _) => self.record_probe_result(call, ProbeResult::SharedSecret, now),
             (PeerRequest::EndGeneration { generation, incarnation }, PeerReply::Absent) => {
                 self.handovers
                     .iter_mut()

@@ -105,13 +105,14 @@ impl Machine {
         self.outputs.push_back(Output::Transact(Transaction { conditions, writes, reads }));
     }
 
-    /// Returns the members that this node may remove: its predecessor under the same name and the members with
-    /// other secrets while it has no registration, and a few peers afterwards.
+    /// Returns the members that this node may remove: its predecessor under the same name, or a member that it
+    /// replaces, while it has no registration, and a few peers afterwards.
     fn list_monitored_names(&self) -> BTreeSet<Arc<str>> {
         let Some(registration) = &self.registration else {
-            let refusing = self.view.admission.iter().filter(|_| self.is_refused());
-            let names = refusing.flat_map(|admission| admission.members.keys());
-            return names.chain([&self.config.name]).cloned().collect();
+            if self.is_refused() {
+                return BTreeSet::from_iter(self.list_replaceable_names());
+            }
+            return BTreeSet::from([self.config.name.clone()]);
         };
         let dependents = self.view.monitor.list_dependents(registration.epoch.incarnation);
         let predecessors = self.view.neighbors.predecessors.iter().map(|member| &member.name);
@@ -130,9 +131,6 @@ impl Machine {
         }
         if let Some((quarantine, seen_at)) = self.view.quarantine {
             return self.plan_quarantine_step(quarantine, seen_at, now);
-        }
-        if self.refused_until.is_some() && self.needs_admission() {
-            return None;
         }
         if self.view.monitor.contains_member(&self.config.name) || self.needs_admission() {
             return self.plan_removal(now);
@@ -197,8 +195,9 @@ impl Machine {
     }
 
     fn plan_join(&mut self) -> Plan {
-        let incarnation = u64::from_le_bytes(self.generate_random());
-        self.join_incarnation = Some(incarnation);
+        let random_incarnation = u64::from_le_bytes(self.generate_random());
+        let incarnation = self.last_incarnation.map_or(random_incarnation, |last| last.wrapping_add(1));
+        (self.last_incarnation, self.join_incarnation) = (Some(incarnation), Some(incarnation));
         let record = MemberRecord {
             address: self.config.address.clone(),
             weight: self.config.weight,
@@ -307,6 +306,7 @@ impl Machine {
         let conditions = vec![require_value(&key, Some(&removal.expected))];
         Some(match removal.replacement {
             Some(record) => Plan(Purpose::Other, conditions, vec![put_value(&key, &record)]),
+            None if self.is_refused() => Plan(Purpose::Replace, conditions, delete_member(&removal.name)),
             None => Plan(Purpose::Remove, conditions, delete_member(&removal.name)),
         })
     }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Machine, Output, Pending, Purpose, View};
-use crate::membership::admission::REFUSAL_TIMEOUT_COUNT;
 use crate::membership::handover::Handover;
 use crate::membership::promise::Neighbors;
 use crate::membership::purge_log::PurgeLog;
@@ -106,10 +105,6 @@ impl Machine {
         Ok(())
     }
 
-    fn get_refusal_end(&self, now: Timestamp) -> Timestamp {
-        now + self.config.timing.member_timeout * REFUSAL_TIMEOUT_COUNT
-    }
-
     /// Returns this node's incarnation if it stops, and other nodes may count that as its vote.
     fn find_due_departure(&self, now: Timestamp) -> Option<u64> {
         let is_due = self.is_stopping && self.is_leaving && now >= self.get_promise_end_time();
@@ -184,7 +179,8 @@ impl Machine {
             (Some(own), Some((epoch, record))) if own.epoch == epoch => own.observe_record(record),
             (Some(_), _) => self.end_epoch(),
             (None, Some((epoch, record))) if self.join_incarnation == Some(epoch.incarnation) => {
-                (self.join_incarnation, self.view.admission, self.refused_until) = (None, None, None);
+                (self.join_incarnation, self.has_replaced_member) = (None, false);
+                self.reset_admission();
                 self.registration = Some(Registration::new(epoch, record.clone()));
                 self.next_poll_at = Timestamp::ZERO;
                 self.own_address.restart_timer(now);
@@ -245,6 +241,9 @@ impl Machine {
         self.view.monitor.departures = snapshot.departures.clone();
         self.view.admission =
             (pending.reads_secrets && self.registration.is_none()).then(|| snapshot.build_admission());
+        if let Some(admission) = &self.view.admission {
+            self.probes.observe_members(admission, now);
+        }
         // An append is conditional on this log, so it must come from the same read as the members' positions.
         self.view.purges = snapshot.purges.clone();
         self.purges.observe_members(snapshot, now);
@@ -281,6 +280,10 @@ impl Machine {
             Purpose::Other | Purpose::RecordPurges => {}
             Purpose::ExtendQuarantine => self.must_extend_quarantine = false,
             Purpose::Remove => self.statistics.removal_count += 1,
+            Purpose::Replace => {
+                self.statistics.removal_count += 1;
+                self.has_replaced_member = true;
+            }
             Purpose::Join | Purpose::Heartbeat => {
                 self.stored_fingerprints.clone_from(&pending.fingerprints);
                 self.former_membership.record_heartbeat(&self.view.ring, &pending.fingerprints);

@@ -3,7 +3,7 @@
 use super::driver::Driver;
 use crate::membership::records::{build_new_cluster_transaction, format_member_key, put_value};
 use crate::membership::store::{MemoryStore, Transaction};
-use crate::membership::{Fingerprint, Phase, PurgePosition};
+use crate::membership::{Fingerprint, Phase, ProbeResult, PurgePosition};
 use crate::ring::Generation;
 
 const OLD: Fingerprint = [1; 16];
@@ -35,6 +35,32 @@ fn add_node(nodes: &mut Vec<Driver>, fingerprints: &[Fingerprint]) -> Phase {
     *run_nodes(nodes, 20).last().unwrap()
 }
 
+/// Adds a node whose probes of the member `name` have `result`.
+fn add_probing_node(
+    nodes: &mut Vec<Driver>,
+    fingerprint: Fingerprint,
+    name: &'static str,
+    result: ProbeResult,
+) -> Phase {
+    let node = create_node(nodes.len() as u8, &[fingerprint]);
+    nodes.push(Driver { now: nodes[0].now, probe_results: [(name, result)].into(), ..node });
+    *run_nodes(nodes, 20).last().unwrap()
+}
+
+/// Replaces the process of `node` with one that has the same name and `fingerprint`.
+fn restart_node(node: &mut Driver, index: u8, fingerprint: Fingerprint) {
+    *node =
+        Driver { now: node.now, ..Driver::new(&format!("cache-{index}"), node.store.clone(), index + 100) };
+    node.machine.set_fingerprints(vec![fingerprint]);
+}
+
+/// Gives all `nodes` the store and the time of the last one, and runs them.
+fn resume_nodes(nodes: &mut [Driver]) -> Vec<Phase> {
+    let (store, now) = nodes.last().map(|node| (node.store.clone(), node.now)).unwrap();
+    nodes.iter_mut().for_each(|node| (node.store, node.now) = (store.clone(), now));
+    run_nodes(nodes, 20)
+}
+
 #[test]
 fn only_one_secret_forms_the_ring_if_nodes_start_together() {
     let mut nodes = [create_node(0, &[OLD]), create_node(1, &[NEW]), create_node(2, &[OLD])];
@@ -58,23 +84,101 @@ fn rotation_admits_the_new_secret_and_then_refuses_the_old_one() {
 }
 
 #[test]
-fn node_with_another_secret_replaces_members_that_have_crashed() {
+fn as_many_nodes_with_another_secret_replace_members_that_have_crashed() {
     let mut nodes = [create_node(0, &[OLD]), create_node(1, &[OLD])];
     run_nodes(&mut nodes, 1);
-    let mut nodes = [Driver { store: nodes[0].store.clone(), ..create_node(2, &[NEW]) }];
-    assert_eq!(run_nodes(&mut nodes, 4), [Phase::SecretMismatch]);
-    assert_eq!(run_nodes(&mut nodes, 5), [Phase::Serving]);
+    let mut nodes = [2, 3].map(|index| Driver {
+        store: nodes[0].store.clone(),
+        probe_results: ["cache-0", "cache-1"].map(|name| (name, ProbeResult::Exited)).into(),
+        ..create_node(index, &[NEW])
+    });
+    assert_eq!(run_nodes(&mut nodes, 4), [Phase::SecretMismatch; 2]);
+    assert_eq!(run_nodes(&mut nodes, 5), [Phase::Serving; 2]);
 }
 
 #[test]
-fn member_of_an_earlier_release_refuses_nobody_even_under_a_name_with_fingerprints() {
+fn crashed_members_restart_with_another_secret_at_new_addresses() {
+    let mut nodes = [0, 1, 2].map(|index| create_node(index, &[OLD]));
+    run_nodes(&mut nodes, 1);
+    nodes.iter_mut().zip(0..).for_each(|(node, index)| restart_node(node, index, NEW));
+    assert_eq!(run_nodes(&mut nodes, 10), [Phase::Serving; 3]);
+}
+
+#[test]
+fn one_node_with_another_secret_does_not_take_the_ring_of_two_crashed_members() {
+    let mut nodes = [create_node(0, &[OLD]), create_node(1, &[OLD]), create_node(2, &[NEW])];
+    run_nodes(&mut nodes[..2], 1);
+    nodes[2].store = nodes[0].store.clone();
+    nodes[2].probe_results = ["cache-0", "cache-1"].map(|name| (name, ProbeResult::Exited)).into();
+    run_nodes(&mut nodes[2..], 100);
+    nodes[..2].iter_mut().zip(0..).for_each(|(node, index)| restart_node(node, index, OLD));
+    assert_eq!(resume_nodes(&mut nodes), [Phase::Serving, Phase::Serving, Phase::SecretMismatch]);
+}
+
+#[test]
+fn node_with_another_secret_that_starts_beside_a_silent_member_does_not_remove_it() {
+    let mut nodes = [create_node(0, &[OLD]), create_node(1, &[NEW])];
+    run_nodes(&mut nodes[..1], 1);
+    nodes[1].store = nodes[0].store.clone();
+    run_nodes(&mut nodes[1..], 100);
+    assert_eq!(resume_nodes(&mut nodes), [Phase::Serving, Phase::SecretMismatch]);
+    assert_eq!(nodes[0].count_epochs(), 1);
+}
+
+#[test]
+fn node_with_another_secret_does_not_remove_a_member_that_has_run_under_its_name() {
+    let mut nodes = [create_node(0, &[OLD]), create_node(1, &[])];
+    restart_node(&mut nodes[1], 0, NEW);
+    run_nodes(&mut nodes, 5);
+    run_nodes(&mut nodes[1..], 100);
+    assert_eq!(resume_nodes(&mut nodes), [Phase::Serving, Phase::SecretMismatch]);
+}
+
+#[test]
+#[should_panic(expected = "the member is locked out")]
+fn member_restarts_after_a_node_with_another_secret_has_found_the_ring_empty() {
+    let mut nodes = [create_node(0, &[OLD]), create_node(1, &[NEW])];
+    run_nodes(&mut nodes[..1], 1);
+    nodes[0].machine.start_leave();
+    nodes[0].execute_transaction();
+    nodes[1].store = nodes[0].store.clone();
+    run_nodes(&mut nodes[1..], 20);
+    restart_node(&mut nodes[0], 0, OLD);
+    assert_eq!(resume_nodes(&mut nodes)[0], Phase::Serving, "the member is locked out");
+}
+
+#[test]
+fn member_of_an_earlier_release_admits_a_node_at_once_even_under_a_name_with_other_fingerprints() {
     let mut nodes = [create_node(0, &[OLD])];
     run_nodes(&mut nodes, 1);
     let mut driver = Driver { store: nodes[0].store.clone(), ..create_node(1, &[NEW]) };
     let record = super::create_member(1, PurgePosition::default()).record;
     let writes = vec![put_value(&format_member_key("cache-0"), &record)];
     driver.store.execute(&Transaction { writes, ..Transaction::default() });
+    driver.probe_results.insert("cache-0", ProbeResult::SharedSecret);
     assert_eq!(run_nodes(&mut [driver], 1), [Phase::Serving]);
+}
+
+#[test]
+fn member_of_an_earlier_release_refuses_a_node_until_it_accepts_its_credential() {
+    let mut nodes = vec![create_node(0, &[])];
+    run_nodes(&mut nodes, 1);
+    assert_eq!(add_probing_node(&mut nodes, NEW, "cache-0", ProbeResult::OtherSecret), Phase::SecretMismatch);
+    nodes[1].probe_results.clear();
+    assert_eq!(run_nodes(&mut nodes[1..], 100), [Phase::SecretMismatch]);
+    nodes[1].probe_results.insert("cache-0", ProbeResult::SharedSecret);
+    assert_eq!(resume_nodes(&mut nodes), [Phase::Serving; 2]);
+}
+
+#[test]
+#[should_panic(expected = "the ring has two secrets")]
+fn node_with_another_secret_does_not_join_a_paused_member_of_an_earlier_release() {
+    let mut nodes = [create_node(0, &[]), create_node(1, &[NEW])];
+    run_nodes(&mut nodes[..1], 1);
+    nodes[1].store = nodes[0].store.clone();
+    run_nodes(&mut nodes[1..], 20);
+    nodes[1].probe_results.insert("cache-0", ProbeResult::OtherSecret);
+    assert_ne!(resume_nodes(&mut nodes), [Phase::Serving; 2], "the ring has two secrets");
 }
 
 #[test]
@@ -92,8 +196,8 @@ fn refused_node_takes_the_ring_neither_from_silent_members_nor_after_a_wipe() {
 fn node_with_another_secret_does_not_block_an_upgrade() {
     let mut nodes = vec![create_node(0, &[])];
     run_nodes(&mut nodes, 1);
-    add_node(&mut nodes, &[NEW]);
-    assert_eq!(add_node(&mut nodes, &[OLD]), Phase::Serving);
+    assert_eq!(add_node(&mut nodes, &[NEW]), Phase::Serving);
+    assert_eq!(add_probing_node(&mut nodes, OLD, "cache-0", ProbeResult::SharedSecret), Phase::Serving);
 }
 
 #[test]
@@ -101,6 +205,7 @@ fn node_that_was_refused_joins_once_the_other_node_has_stopped() {
     let mut nodes = vec![create_node(0, &[NEW])];
     run_nodes(&mut nodes, 1);
     assert_eq!(add_node(&mut nodes, &[OLD]), Phase::SecretMismatch);
+    nodes[1].probe_results.insert("cache-0", ProbeResult::Exited);
     assert_eq!(run_nodes(&mut nodes[1..], 60), [Phase::Serving], "the node stays out");
 }
 
@@ -109,6 +214,7 @@ fn outage_of_the_store_does_not_end_a_refusal() {
     let mut nodes = vec![create_node(0, &[OLD])];
     run_nodes(&mut nodes, 1);
     assert_eq!(add_node(&mut nodes, &[NEW]), Phase::SecretMismatch);
+    nodes[1].probe_results.insert("cache-0", ProbeResult::Exited);
     nodes[1].now += std::time::Duration::from_secs(600);
     assert_eq!(run_nodes(&mut nodes[1..], 40), [Phase::SecretMismatch]);
 }
@@ -139,7 +245,6 @@ fn secret_that_a_node_never_had_as_a_member_does_not_admit_it_later() {
 }
 
 #[test]
-#[should_panic(expected = "the member is locked out")]
 fn member_returns_from_a_long_partition_beside_a_node_with_another_secret() {
     let mut nodes = vec![create_node(0, &[OLD])];
     run_nodes(&mut nodes, 1);
@@ -156,7 +261,7 @@ fn member_does_not_join_a_new_node_with_a_retired_secret() {
     run_nodes(&mut nodes, 3);
     nodes[0].machine.set_fingerprints(vec![NEW]);
     run_nodes(&mut nodes, 3);
-    let node = Driver { store: nodes[0].store.clone(), now: nodes[0].now, ..create_node(1, &[OLD]) };
+    let node = Driver { store: MemoryStore::default(), now: nodes[0].now, ..create_node(1, &[OLD]) };
     nodes.insert(0, node);
     assert_eq!(run_nodes(&mut nodes[..1], 20), [Phase::Serving]);
     nodes[1].now = nodes[0].now;
@@ -169,19 +274,24 @@ fn member_of_an_earlier_release_does_not_prolong_a_refusal() {
     run_nodes(&mut nodes, 1);
     assert_eq!(add_node(&mut nodes, &[OLD]), Phase::SecretMismatch);
     assert_eq!(add_node(&mut nodes, &[]), Phase::Serving);
+    nodes[1].probe_results.insert("cache-0", ProbeResult::Exited);
     assert_eq!(run_nodes(&mut nodes[1..], 60), [Phase::Serving; 2]);
 }
 
 #[test]
-#[should_panic(expected = "the ring has two secrets")]
 fn member_does_not_join_a_member_that_restarted_with_a_retired_secret() {
-    let mut nodes = [create_node(0, &[OLD]), create_node(1, &[OLD])];
-    run_nodes(&mut nodes, 3);
-    nodes.iter_mut().for_each(|node| node.machine.set_fingerprints(vec![NEW]));
-    run_nodes(&mut nodes, 3);
-    nodes[0] = Driver { now: nodes[0].now, ..Driver::new("cache-0", nodes[0].store.clone(), 2) };
-    nodes[0].machine.set_fingerprints(vec![OLD]);
-    run_nodes(&mut nodes[..1], 20);
-    nodes[1].now = nodes[0].now;
-    assert_ne!(run_nodes(&mut nodes, 20), [Phase::Serving; 2], "the ring has two secrets");
+    for is_wiped in [false, true] {
+        let mut nodes = [create_node(0, &[OLD]), create_node(1, &[OLD])];
+        run_nodes(&mut nodes, 3);
+        nodes.iter_mut().for_each(|node| node.machine.set_fingerprints(vec![NEW]));
+        run_nodes(&mut nodes, 3);
+        restart_node(&mut nodes[1], 1, OLD);
+        let mut expected = [Phase::Serving, Phase::SecretMismatch];
+        if is_wiped {
+            nodes[1].store = MemoryStore::default();
+            expected.reverse();
+        }
+        run_nodes(&mut nodes[1..], 20);
+        assert_eq!(resume_nodes(&mut nodes), expected, "is_wiped: {is_wiped}");
+    }
 }

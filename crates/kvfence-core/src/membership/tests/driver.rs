@@ -1,10 +1,11 @@
 //! One machine on an in-memory store, without peers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::membership::records::Snapshot;
 use crate::membership::store::{HistoryId, MemoryStore, Selector, Transaction};
-use crate::membership::{Config, Machine, Output, Timing};
+use crate::membership::{Config, Machine, Output, PeerRequest, ProbeResult, Timing};
 use crate::placement::RunLayout;
 use crate::time::Timestamp;
 
@@ -19,6 +20,8 @@ pub struct Driver {
     pub latency: Duration,
     /// All outputs except transactions.
     pub outputs: Vec<Output>,
+    /// The result of each probe, by the member's name. Other probes time out.
+    pub probe_results: BTreeMap<&'static str, ProbeResult>,
 }
 
 impl Driver {
@@ -37,6 +40,7 @@ impl Driver {
             now: Timestamp::ZERO,
             latency: Duration::ZERO,
             outputs: Vec::new(),
+            probe_results: BTreeMap::new(),
         }
     }
 
@@ -46,6 +50,12 @@ impl Driver {
             self.now += STEP;
             self.machine.poll(self.now);
             while let Some(output) = self.machine.pop_output() {
+                if let Output::CallPeer(call) = &output
+                    && let PeerRequest::Probe { name, .. } = &call.request
+                    && let Some(result) = self.probe_results.get(&**name)
+                {
+                    self.machine.record_probe_result(call, *result, self.now);
+                }
                 match output {
                     Output::Transact(transaction) => return transaction,
                     output => self.outputs.push(output),
