@@ -1,8 +1,9 @@
-"""Request ids and aborts with the LMCache connector."""
+"""Request ids, aborts and LoRA requests with the LMCache connector."""
 
 import pytest
 import test_vllm_lmcache as base
 from test_vllm_lmcache import model_directory, port, pytestmark  # noqa: F401
+from test_vllm_lora_restarts import check_repeated_replacements, remove_adapter_hooks  # noqa: F401
 
 
 def test_ids_that_can_repeat_are_refused(model_directory, port, monkeypatch):  # noqa: F811
@@ -22,3 +23,7 @@ def test_abort_during_a_load_affects_no_other_request(model_directory, port, ten
         engine.scheduler.update_from_output(plan, engine._execute_plan(plan))
         engine.run_prompt(base.PROMPT, 50, cache_salt=tenant)
         assert not engine.scheduler.requests
+
+
+def test_replaced_lora_adapter_outputs_no_token_from_old_state(model_directory, port):  # noqa: F811
+    check_repeated_replacements(base.create_config(model_directory, port, enable_lora=True), (1, 1, 1, 2))

@@ -18,7 +18,7 @@ from vllm_simulation import Engine, generate_tokens
 
 # ruff: noqa: F811
 
-OLD_WEIGHTS, NEW_WEIGHTS = 0.5, 0.25
+OLD_WEIGHTS, INTERMEDIATE_WEIGHTS, NEW_WEIGHTS = 0.5, 0.375, 0.25
 # `generate_tokens` never returns it.
 WRONG_TOKEN = 1
 OUTPUT_COUNT = 6
@@ -37,11 +37,15 @@ class ReloadingEngine(Engine):
         self.run_prompt([5, 6])
         self._forward_count = 0
 
-    def add_lora_request(self, adapter_id=1, content=OLD_WEIGHTS, output_count=OUTPUT_COUNT):
+    def add_lora_request(self, adapter_id=1, content=OLD_WEIGHTS, output_count=OUTPUT_COUNT, **fields):
         lora_request = LoRARequest("name", adapter_id, "/adapter")
-        return self.add_request(PROMPT, output_count, content=content, lora_request=lora_request)
+        return self.add_request(PROMPT, output_count, content=content, lora_request=lora_request, **fields)
 
     def _execute_plan(self, plan):
+        if not getattr(self.scheduler, "use_v2_model_runner", True):
+            # The model runner reads the tokens of each resumed request from this field.
+            cached_requests = plan.scheduled_cached_reqs
+            assert cached_requests.resumed_req_ids <= cached_requests.all_token_ids.keys()
         if plan.num_scheduled_tokens:
             if self._forward_count == self.reload_index:
                 self.manager.load(1, NEW_WEIGHTS)
@@ -131,3 +135,54 @@ def test_reload_of_equal_weights_restarts_no_request(config):
         engine.run_until_idle()
     check_output(run)
     assert (run.hit_tokens, run.request.num_preemptions) == (ALL_TOKENS, 0)
+
+
+@pytest.mark.skipif(setup.HAS_OFFLOADING, reason="only vLLM 0.33 has the V1 model runner")
+def test_restarted_request_sends_its_tokens_to_the_v1_model_runner(config):
+    with ReloadingEngine(config, 2) as engine:
+        engine.scheduler.use_v2_model_runner = False
+        engine.reload_index = 3
+        run = engine.add_lora_request()
+        engine.run_until_idle()
+    check_output(run)
+    assert run.request.num_preemptions == 1
+
+
+def check_repeated_replacements(config, adapter_ids, **fields):
+    """Each version of the adapter must hit its own pages in vLLM's prefix cache, and no others."""
+    with ReloadingEngine(config, 1) as engine:
+        for index, adapter_id in enumerate(adapter_ids):
+            weights = OLD_WEIGHTS + index
+            engine.manager.load(adapter_id, weights)
+            for _ in range(3):
+                run = engine.add_lora_request(adapter_id, weights, **fields)
+                engine.run_until_idle()
+                check_output(run)
+            assert run.hit_tokens >= ALL_TOKENS
+            assert run.request.num_preemptions == 0
+
+
+@pytest.mark.parametrize("adapter_ids", [(1, 1, 1, 1), (1, 2, 3, 4)], ids=["same_id", "new_ids"])
+@pytest.mark.parametrize("extra_args", [None, {"unknown": 1}], ids=["cacheable", "bypassing"])
+def test_repeated_replacements_output_no_token_from_old_state(config, adapter_ids, extra_args):
+    check_repeated_replacements(config, adapter_ids, extra_args=extra_args)
+
+
+@pytest.mark.parametrize("overlap", [1, 2])
+def test_second_replacement_restarts_a_running_request(config, overlap):
+    with ReloadingEngine(config, overlap) as engine:
+        engine.manager.load(1, INTERMEDIATE_WEIGHTS)
+        engine.run_prompt([5, 6])
+        engine.reload_index = 5
+        run = engine.add_lora_request(content=INTERMEDIATE_WEIGHTS)
+        engine.run_until_idle()
+    assert engine.wrong_reads
+    check_output(run)
+
+
+def test_request_with_load_inplace_hits_no_local_pages(config):
+    lora_request = LoRARequest("name", 1, "/adapter", load_inplace=True)
+    with ReloadingEngine(config, 1) as engine:
+        for weights in (OLD_WEIGHTS, NEW_WEIGHTS):
+            engine.manager.load(1, weights)
+            assert engine.run_prompt(PROMPT, content=weights, lora_request=lora_request) == 0

@@ -11,7 +11,7 @@ import os
 import re
 import sys
 import uuid
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
@@ -32,6 +32,7 @@ from kvfence.adapters.state_time import PortableTime
 from kvfence.adapters.vllm import groups
 from kvfence.adapters.vllm.acceptance import Coverage, check_configuration
 from kvfence.adapters.vllm.identity import describe_worker
+from kvfence.adapters.vllm.lora_restarts import install_restart_hook
 from kvfence.adapters.vllm.messages import WorkerStatus
 from kvfence.adapters.vllm.metrics import CLIENTS_KEY, ClientSampler, export_client_samples
 from kvfence.adapters.vllm.options import Options
@@ -57,9 +58,6 @@ _LMCACHE_SETTINGS = tuple(
         *("mp_transfer_mode", "isolated_ipc", "use_vmm_api", "hash_algorithm", "save_decode_cache"),
     )
 )
-# LMCache merges the workers' failed and completed stores, and reads them only with `lazy_offload`. The
-# failed stores carry this marker, and the completed stores carry the ids of released pins.
-_CHANGED_WEIGHTS_MARKER = "kvfence: the weights have changed"
 # LMCache raises in the scheduler for any other salt, and not every endpoint of vLLM refuses one.
 _SALT_PATTERN = re.compile(r"[^@/\\\0\ud800-\udfff]{0,128}")
 
@@ -67,6 +65,16 @@ _SALT_PATTERN = re.compile(r"[^@/\\\0\ud800-\udfff]{0,128}")
 @dataclass
 class _Handshake(KVConnectorHandshakeMetadata):
     model_name: str
+
+
+@dataclass
+class _WorkerMetadata(LMCacheMPWorkerMetadata):
+    """LMCache reads `completed_store_requests` only with `lazy_offload`, so it carries the released pins."""
+
+    status: WorkerStatus = field(default_factory=WorkerStatus)
+
+    def aggregate(self, other: "_WorkerMetadata") -> "_WorkerMetadata":
+        return _WorkerMetadata(**vars(super().aggregate(other)), status=self.status.aggregate(other.status))
 
 
 class _Stats(LMCacheMPConnectorStats):
@@ -107,6 +115,8 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
             # By request id: the pages of a local hit that a running load lists, but does not write.
             self._skipped_page_ids: dict[str, list[int]] = {}
             self._worker_guard = WorkerGuard(vllm_config, constant_weights=self._options.constant_weights)
+        else:
+            install_restart_hook(vllm_config, lambda: self._scheduler_guard)
 
     @classmethod
     def build_prom_metrics(cls, *arguments: Any) -> _Metrics:
@@ -169,8 +179,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
     def update_connector_output(self, connector_output: Any) -> None:
         if metadata := connector_output.kv_connector_worker_meta:
             self._pins.release_pages(metadata.completed_store_requests)
-            if _CHANGED_WEIGHTS_MARKER in metadata.failed_store_requests:
-                self._scheduler_guard.apply_status(WorkerStatus(has_changed_weights=True))
+            self._scheduler_guard.apply_status(metadata.status)
         self._loading_request_ids.difference_update(connector_output.finished_recving or ())
         sent_ids = self._sending_request_ids.intersection(connector_output.finished_sending or ())
         self._sending_request_ids -= sent_ids
@@ -278,9 +287,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
     def build_connector_worker_meta(self) -> Any:
         metadata = super().build_connector_worker_meta() or LMCacheMPWorkerMetadata({})
         metadata.completed_store_requests |= dict.fromkeys(self._pending_transfers.take_ended_pin_ids(), 1)
-        if self._worker_guard.take_status().has_changed_weights:
-            metadata.failed_store_requests.add(_CHANGED_WEIGHTS_MARKER)
-        return metadata
+        return _WorkerMetadata(**vars(metadata), status=self._worker_guard.take_status())
 
 
 def _find_bypass_reason(request: Any) -> str | None:

@@ -29,6 +29,7 @@ def install_restart_hook(config: Any, get_guard: Callable[[], SchedulerGuard]) -
         if connector_output := model_runner_output.kv_connector_output:
             for status in _iterate_statuses(connector_output.kv_connector_worker_meta):
                 guard.apply_status(status)
+                guard.record_replacements(status.replaced_adapter_ids)
         # A preemption prepends the request to the waiting queue.
         for request_id in reversed(scheduler_output.num_scheduled_tokens):
             request = scheduler.requests.get(request_id)

@@ -65,11 +65,14 @@ class WorkerStatus:
 
     has_changed_weights: bool = False
     loaded_adapters: set[Adapter] = field(default_factory=set)
+    # The ids whose weights may differ from those of their previous load.
+    replaced_adapter_ids: set[int] = field(default_factory=set)
 
     def aggregate(self, other: "WorkerStatus") -> Self:
         """Add another worker's status."""
         self.has_changed_weights |= other.has_changed_weights
         self.loaded_adapters |= other.loaded_adapters
+        self.replaced_adapter_ids |= other.replaced_adapter_ids
         return self
 
 

@@ -5,6 +5,7 @@
 
 import logging
 import uuid
+from collections import Counter
 from collections.abc import Container
 from typing import Any
 
@@ -54,6 +55,9 @@ class SchedulerGuard:
         self._is_decode_engine = is_decode_engine
         self._adapters = _AdapterTable()
         self._bypassing_request_ids: set[str] = set()
+        # By LoRA id: the number of replacements. By request id: that number when it got its hashes.
+        self._adapter_versions: Counter[int] = Counter()
+        self._request_adapter_versions: dict[str, int] = {}
         # By request id: the first token that this step's forward pass is to write, and the request's pages.
         self._allocations: dict[str, tuple[int, list[list[Any]]]] = {}
         # By request id: the tokens for which vLLM expects a load from some connector.
@@ -74,17 +78,32 @@ class SchedulerGuard:
 
     def add_request(self, request: Any, bypass_reason: str | None = None) -> None:
         """Call it before any other use of `request.block_hashes`. A connector can add its own reason."""
+        self._record_adapter_version(request)
         if discard_malformed_options(request):
             bypass_reason = "kv_transfer_params"
         if bypass_reason := self._check_request(request, bypass_reason):
-            self.status.record_bypass(bypass_reason)
-            self._bypassing_request_ids.add(request.request_id)
-            isolate_request(request, bypass_reason)
+            self._start_bypass(request, bypass_reason)
             escape_media_names(request)
             self._discard_position_delta(request)
         if bypass_reason or request.mm_features:
             request.block_hashes.clear()
             request.update_block_hashes()
+
+    def _record_adapter_version(self, request: Any) -> None:
+        # With `load_inplace`, each step reloads the adapter, so requests could restart each other forever.
+        if (lora_request := request.lora_request) and not lora_request.load_inplace:
+            version = self._adapter_versions[lora_request.lora_int_id]
+            self._request_adapter_versions[request.request_id] = version
+
+    def _start_bypass(self, request: Any, reason: str) -> None:
+        if not self.is_bypassing(request):
+            self.status.record_bypass(reason)
+            self._bypassing_request_ids.add(request.request_id)
+        if request.lora_request:
+            # vLLM's hashes cover only the name and the path. A request without a version shares no pages.
+            version = self._request_adapter_versions.get(request.request_id, uuid.uuid4())
+            reason = f"{reason} {request.lora_request.lora_int_id} {version}"
+        isolate_request(request, reason)
 
     def _discard_position_delta(self, request: Any) -> None:
         if not self._is_decode_engine:
@@ -114,6 +133,7 @@ class SchedulerGuard:
         self.page_times.remove_request(request_id)
         self._bypassing_request_ids.discard(request_id)
         self._external_token_counts.pop(request_id, None)
+        self._request_adapter_versions.pop(request_id, None)
 
     def is_bypassing(self, request: Any) -> bool:
         """Return whether `request` never loads or stores, and no cacheable one hits its pages."""
@@ -129,17 +149,23 @@ class SchedulerGuard:
         """Return the LoRA adapter of `request` if it has one whose content is known."""
         return self._adapters.find_adapter(request.lora_request) if request.lora_request else None
 
+    def record_replacements(self, adapter_ids: set[int]) -> None:
+        """Advance the version of each LoRA adapter in `adapter_ids`. Call it once for each `WorkerStatus`."""
+        self._adapter_versions.update(adapter_ids)
+
     def has_replaced_adapter(self, request: Any) -> bool:
-        """Return whether the LoRA adapter's name became ambiguous after `request` passed `add_request`."""
-        if not request.lora_request or self.is_bypassing(request):
+        """Return whether the hashes of `request` may stand for other LoRA weights than the workers have."""
+        version = self._request_adapter_versions.get(request.request_id)
+        if version is None:
             return False
-        return self._adapters.is_ambiguous(request.lora_request)
+        if version != self._adapter_versions[request.lora_request.lora_int_id]:
+            return True
+        return not self.is_bypassing(request) and self._adapters.is_ambiguous(request.lora_request)
 
     def isolate_restarted_request(self, request: Any) -> None:
-        """Make `request`, which has no pages, bypass the cache and hit no other request's pages."""
-        self.status.record_bypass("lora_request")
-        self._bypassing_request_ids.add(request.request_id)
-        isolate_request(request, f"restart {uuid.uuid4().hex}")
+        """Make `request`, which has no pages, bypass the cache and hit no pages of other LoRA weights."""
+        self._record_adapter_version(request)
+        self._start_bypass(request, "lora_request")
         request.block_hashes.clear()
         request.update_block_hashes()
 

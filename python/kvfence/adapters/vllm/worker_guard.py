@@ -37,7 +37,8 @@ class WorkerGuard:
         self._detect_direct_write: Callable[[], bool] = lambda: False
         self._has_direct_write = False
         self._adapter_digests: dict[int, bytes] = {}
-        self._unreported_adapters: set[Adapter] = set()
+        self._latest_adapter_digests: dict[int, bytes] = {}
+        self._unreported_status = WorkerStatus()
         self._adapter_manager: Any = None
         # The only call in which vLLM passes through the worker, and so its model, to the connector.
         _observe_method(Worker, "get_kv_connector_handshake_metadata", self._inspect_worker)
@@ -69,8 +70,9 @@ class WorkerGuard:
 
     def take_status(self) -> WorkerStatus:
         """Return the status, with the adapters that were loaded since the last call."""
-        adapters, self._unreported_adapters = self._unreported_adapters, set()
-        return WorkerStatus(self._has_changed_weights(), adapters)
+        status, self._unreported_status = self._unreported_status, WorkerStatus()
+        status.has_changed_weights = self._has_changed_weights()
+        return status
 
     def _has_changed_weights(self) -> bool:
         return self._updates.call_count > 0 or self._has_direct_write
@@ -99,10 +101,14 @@ class WorkerGuard:
             digest = hash_content(vars(adapter) | {"id": None})
         except TypeError:
             digest = b""
+        previous_digest = self._latest_adapter_digests.get(adapter.id)
+        if previous_digest is not None and (digest != previous_digest or not digest):
+            self._unreported_status.replaced_adapter_ids.add(adapter.id)
+        self._latest_adapter_digests[adapter.id] = digest
         if self._adapter_digests.setdefault(adapter.id, digest) != digest:
             # Pages of both versions may exist, so the id has no known weights from now on.
             digest = self._adapter_digests[adapter.id] = b""
-        self._unreported_adapters.add(Adapter(adapter.id, digest))
+        self._unreported_status.loaded_adapters.add(Adapter(adapter.id, digest))
 
 
 def _watch_parameters(model: Any, is_sampled: bool) -> Callable[[], bool]:
