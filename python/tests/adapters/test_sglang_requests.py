@@ -94,6 +94,8 @@ def test_ordinary_request_loads_and_stores(server):
         ("external_cache_hit_length", {"message_fields": {"external_cache_hit_length": 4}}),
         ("cache_salt", {"cache_salt": "\ud800"}),
         ("extra_key", {"extra_key": "kvfence-bypass:"}),
+        ("lora_id", {"extra_key": "0" * 32, "lora_id": ""}),
+        ("lora_id", {"extra_key": "0" * 31, "lora_id": "0"}),
     ],
 )
 def test_unsafe_request_neither_loads_nor_stores_nor_shares_local_pages(server, reason, fields):

@@ -32,6 +32,7 @@ _BYPASS_MARKER = "kvfence-bypass:"
 # `--lora-paths` is the same on every server. A key that ends like an id therefore gets a `|`. So does one
 # that ends like such a result, which keeps keys distinct.
 _AMBIGUOUS_END_PATTERN = re.compile(r"[0-9a-f]{32}\|*\Z")
+_LORA_ID_PATTERN = re.compile(r"[0-9a-f]{32}")
 
 # The arguments of `Req`, and the fields of the message from which the scheduler creates it.
 SAFE_REQUEST_FIELDS = {
@@ -150,6 +151,9 @@ def _find_bypass_reason(request: Any, arguments: Mapping[str, Any]) -> str | Non
         return str(name)
     if not are_options_safe(parameters.custom_params, _CUSTOM_PARAMETERS):
         return "custom_params"
+    # A caller can set `lora_id`. With a shorter one, `extra_key` could supply the rest of an adapter's id.
+    if (lora_id := arguments.get("lora_id")) is not None and not _LORA_ID_PATTERN.fullmatch(str(lora_id)):
+        return "lora_id"
     return next((name for name in ("extra_key", "cache_salt") if not _is_key_safe(arguments.get(name))), None)
 
 
