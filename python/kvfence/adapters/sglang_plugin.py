@@ -8,7 +8,8 @@ import logging
 import sys
 from typing import Any, NamedTuple
 
-from kvfence.adapters.weight_files import read_file_states
+from kvfence.adapters.mounts import start_mount_watcher
+from kvfence.adapters.weight_files import FileStates, read_file_states
 
 _logger = logging.getLogger(__name__)
 
@@ -23,7 +24,7 @@ class WeightSource(NamedTuple):
     hub_directory: str | None = None
 
 
-_initial_states: dict[WeightSource, object] = {}
+_initial_states: dict[WeightSource, FileStates] = {}
 
 
 def register_hooks() -> None:
@@ -40,7 +41,9 @@ def record_initial_states(*arguments: Any, **keywords: Any) -> None:
     """Record the file states of each weight source. It ignores the arguments of `Scheduler.__init__`."""
     _initial_states.clear()
     try:
-        _initial_states.update({source: read_file_states(*source) for source in list_weight_sources()})
+        states = {source: read_file_states(*source) for source in list_weight_sources()}
+        start_mount_watcher()
+        _initial_states.update(states)
     except Exception:
         # The server may not use the back end. If it does, `get_initial_states` raises.
         _logger.warning("kvfence could not record the model's file states", exc_info=True)
@@ -57,7 +60,7 @@ def list_weight_sources() -> list[WeightSource]:
     return [model, *(WeightSource(path) for path in paths if path)]
 
 
-def get_initial_states(source: WeightSource) -> object:
+def get_initial_states(source: WeightSource) -> FileStates:
     """Return the file states of `source` from before the load. Raise `ValueError` if there are none."""
     if source not in _initial_states:
         raise ValueError(

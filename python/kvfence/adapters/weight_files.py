@@ -1,7 +1,8 @@
 """The digest of a model's files, with evidence that they did not change between the load and the hash.
 
 The evidence is the status change time (ctime), which every write, rename and link sets and which no
-program can set back. It must precede the start of the load, for each file and along its path.
+program can set back. It must precede the start of the load, for each file and along its path. A mount
+sets no ctime, so `mounts` records those.
 """
 
 import json
@@ -10,10 +11,12 @@ import re
 import stat
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from kvfence.adapters.common import compute_digest
+from kvfence.adapters.mounts import get_mount_change_time_ns
 from kvfence.adapters.weights import CHUNK_BYTES, hash_chunks
 
 _WEIGHT_SUFFIXES = (".safetensors", ".bin", ".pt", ".pth", ".gguf")
@@ -32,18 +35,28 @@ def get_process_start_time_ns() -> int:
     return time.time_ns() - age_ns
 
 
-def read_file_states(model: str, revision: str | None = None, hub_directory: str | None = None) -> object:
-    """Return the inode and the ctime of each file of a local `model`, or the path of its Hub snapshot.
+class FileStates(NamedTuple):
+    """The result of `read_file_states`. Both fields are empty if the model does not exist."""
 
-    The result is empty if neither exists. The parameters are those of `compute_files_digest`.
-    """
+    # The device, inode and ctime of each file of a local model, or the path of a Hub snapshot.
+    files: object
+    # The ctime of each directory and symbolic link on the path of a local model.
+    path_ctimes_ns: dict[Path, int]
+
+
+def read_file_states(model: str, revision: str | None = None, hub_directory: str | None = None) -> FileStates:
+    """Return the present states. The parameters are those of `compute_files_digest`."""
     try:
         if not (root := Path(model).absolute()).exists():
-            return _find_hub_snapshot(model, revision, hub_directory, start_ns=sys.maxsize)
+            return FileStates(_find_hub_snapshot(model, revision, hub_directory, start_ns=sys.maxsize), {})
         statuses = {name: path.stat() for name, path in _list_model_files(root).items()}
+        path_ctimes_ns = {
+            path: path.lstat().st_ctime_ns for path in (*_iterate_path_entries(root), Path("/"))
+        }
     except (ImportError, OSError, ValueError):
-        return {}
-    return {name: (each.st_dev, each.st_ino, each.st_ctime_ns) for name, each in statuses.items()}
+        return FileStates({}, {})
+    files = {name: (each.st_dev, each.st_ino, each.st_ctime_ns) for name, each in statuses.items()}
+    return FileStates(files, path_ctimes_ns)
 
 
 def compute_files_digest(
@@ -52,7 +65,7 @@ def compute_files_digest(
     *,
     revision: str | None = None,
     hub_directory: str | None = None,
-    initial_states: object = None,
+    initial_states: FileStates | None = None,
 ) -> str:
     """Return a digest of the names and all bytes of the files that an engine loaded for `model`.
 
@@ -67,7 +80,9 @@ def compute_files_digest(
     if not root.exists():
         root = _find_hub_snapshot(model, revision, hub_directory, load_start_time_ns)
         # The engine downloads a snapshot that is not in the cache.
-        initial_states = initial_states or None
+        if initial_states and not initial_states.files:
+            initial_states = None
+    initial_ctimes_ns = initial_states.path_ctimes_ns if initial_states else {}
     files = _list_model_files(root)
     sizes = {name: path.stat().st_size for name, path in files.items()}
     chunks = [(files[name], offset) for name, size in sizes.items() for offset in range(0, size, CHUNK_BYTES)]
@@ -80,11 +95,15 @@ def compute_files_digest(
     else:
         changeable_paths = list(files.values())
         # This also detects a file that was loaded and then removed.
-        _require_unchanged(root, root.stat().st_ctime_ns < load_start_time_ns)
+        _require_unchanged(root, not _has_new_ctime(root.resolve(), load_start_time_ns, initial_ctimes_ns))
     for path in changeable_paths:
-        _check_path(path, load_start_time_ns)
+        _check_path(path, load_start_time_ns, initial_ctimes_ns)
+    for entry in {entry for path in files.values() for entry in _iterate_path_entries(path)}:
+        _require_unchanged(entry, get_mount_change_time_ns(entry) < load_start_time_ns)
     if initial_states is not None:
-        _require_unchanged(root, initial_states == read_file_states(model, revision, hub_directory))
+        _require_unchanged(
+            root, initial_states.files == read_file_states(model, revision, hub_directory).files
+        )
     return compute_digest(sizes, content_digest)
 
 
@@ -102,7 +121,7 @@ def _find_hub_snapshot(name: str, revision: str | None, hub_directory: str | Non
         commit = reference.read_text().strip()
         # With only one commit in the cache, the engine cannot have loaded another.
         if len(list(repository.glob("snapshots/*"))) > 1:
-            _check_path(reference, start_ns)
+            _check_path(reference, start_ns, {})
     if not (snapshot := repository.absolute() / "snapshots" / commit).is_dir():
         raise ValueError(
             f"kvfence cannot hash the weights of {name!r}: neither that path nor {snapshot} exists; "
@@ -151,22 +170,31 @@ def _read_chunk(chunk: tuple[Path, int]) -> bytes:
         return file.read(CHUNK_BYTES)
 
 
-def _check_path(path: Path, start_ns: int) -> None:
+def _has_new_ctime(path: Path, start_ns: int, initial_ctimes_ns: dict[Path, int]) -> bool:
+    """The comparison with `initial_ctimes_ns` also holds if a file server's clock lags."""
+    ctime_ns = path.lstat().st_ctime_ns
+    return ctime_ns >= start_ns or ctime_ns != initial_ctimes_ns.get(path, ctime_ns)
+
+
+def _check_path(path: Path, start_ns: int, initial_ctimes_ns: dict[Path, int]) -> None:
+    def has_new_ctime(entry: Path) -> bool:
+        return _has_new_ctime(entry, start_ns, initial_ctimes_ns)
+
     # On overlayfs, a file can have another device than its directory.
     device = path.resolve().parent.stat().st_dev
     for entry in _iterate_path_entries(path):
         status = entry.lstat()
-        if status.st_ctime_ns >= start_ns:
+        if has_new_ctime(entry):
             _require_unchanged(
-                entry, stat.S_ISDIR(status.st_mode) and not _may_be_renamed(entry, device, start_ns)
+                entry, stat.S_ISDIR(status.st_mode) and not _may_be_renamed(entry, device, has_new_ctime)
             )
 
 
-def _may_be_renamed(directory: Path, device: int, start_ns: int) -> bool:
+def _may_be_renamed(directory: Path, device: int, has_new_ctime: Callable[[Path], bool]) -> bool:
     """Tell a rename from a new entry: both set the ctime of `directory`. The model is on `device`."""
     status, parent_status = directory.stat(), directory.parent.stat()
     # A rename also sets the ctime of the new parent. A mount point cannot be renamed.
-    if parent_status.st_ctime_ns < start_ns or parent_status.st_dev != status.st_dev:
+    if not has_new_ctime(directory.parent) or parent_status.st_dev != status.st_dev:
         return False
     # A new entry sets both times, and hides an earlier rename. That is accepted only where parents change at
     # every start: in a shared temporary directory, and in a container's home above the model's volume.
@@ -178,7 +206,7 @@ def _may_be_renamed(directory: Path, device: int, start_ns: int) -> bool:
 def _iterate_path_entries(path: Path) -> Iterator[Path]:
     """Yield each directory, symbolic link and file that the resolution of the absolute `path` visits."""
     for entry in (path, *path.parents[:-1]):
-        yield entry
+        yield entry.parent.resolve() / entry.name
         if entry.is_symlink():
             yield from _iterate_path_entries(entry.parent.resolve() / entry.readlink())
 

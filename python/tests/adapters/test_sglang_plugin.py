@@ -16,7 +16,7 @@ from test_sglang import LoRARef, Scheduler, start_scheduler_process, weights
 from sglang.srt import plugins
 from sglang_driver import Server, create_server, provide_server, start_controller  # noqa: F401
 
-from kvfence.adapters import sglang_plugin
+from kvfence.adapters import mounts, sglang_plugin
 
 CHANGED_MESSAGE = "changed after the engine started"
 
@@ -59,9 +59,6 @@ def test_directory_replaced_during_the_load_is_refused(server, directories, argu
             process.compute_digest()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="nothing reads the states during the load"
-)
 def test_directory_replaced_and_restored_during_the_load_is_refused(server, directories):
     with start_with_lagging_ctimes(replace(server, model_directory=directories[0])) as process:
         swap_directories(*directories)
@@ -69,6 +66,14 @@ def test_directory_replaced_and_restored_during_the_load_is_refused(server, dire
         swap_directories(*directories)
         with pytest.raises(ValueError, match=CHANGED_MESSAGE):
             process.compute_digest()
+
+
+def test_mount_during_the_load_is_refused(server, monkeypatch):
+    watcher = mock.Mock(get_change_time_ns=lambda _: sys.maxsize)
+    monkeypatch.setattr(mounts, "_watcher", None)
+    monkeypatch.setattr(mounts, "MountWatcher", lambda: watcher)
+    with start_with_lagging_ctimes(server) as process, pytest.raises(ValueError, match=CHANGED_MESSAGE):
+        process.compute_digest()
 
 
 def test_hub_download_is_accepted_and_a_changed_commit_is_refused(server, tmp_path):

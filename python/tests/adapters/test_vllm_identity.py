@@ -262,6 +262,14 @@ def test_model_directory_that_is_replaced_before_the_hash_is_refused(cluster, tm
         Engine(config)
 
 
+def test_mount_during_the_load_is_refused(cluster, model_directory, monkeypatch):
+    watcher = mock.Mock(get_change_time_ns=lambda _: time.time_ns() + 3600 * 10**9)
+    monkeypatch.setattr("kvfence.adapters.mounts._watcher", None)
+    monkeypatch.setattr("kvfence.adapters.mounts.MountWatcher", lambda: watcher)
+    with pytest.raises(ValueError, match="changed after the engine started"):
+        Engine(setup.create_config(model_directory, setup.create_transfer(cluster, "acme", DIRECT)))
+
+
 def test_block_above_the_limit_is_refused(cluster, model_directory):
     config = setup.create_config(
         model_directory, setup.create_transfer(cluster, "acme", DIRECT, block_tokens=1 << 20)

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -247,6 +248,16 @@ def test_renamed_directory_with_a_new_entry_is_refused(tmp_path: Path) -> None:
     swap_parent_and_add_marker(tmp_path)
     with pytest.raises(ValueError, match="changed after the engine started"):
         compute_files_digest(model, start_time_ns, initial_states=states)
+
+
+def test_parent_replaced_and_restored_is_refused_with_a_lagging_clock(tmp_path: Path) -> None:
+    model = str(write_model(tmp_path / "live/model"))
+    start_load()
+    states = weight_files.read_file_states(model)
+    compute_files_digest(model, sys.maxsize, initial_states=states)
+    (tmp_path / "live").rename(tmp_path / "previous").rename(tmp_path / "live")
+    with pytest.raises(ValueError, match="changed after the engine started"):
+        compute_files_digest(model, sys.maxsize, initial_states=states)
 
 
 def test_directory_without_weights_is_refused(tmp_path: Path) -> None:

@@ -17,9 +17,10 @@ import traceback
 from typing import Any
 
 from kvfence.adapters.common import find_caller_variable
+from kvfence.adapters.mounts import start_mount_watcher
 from kvfence.adapters.vllm.siblings import iterate_connectors
 from kvfence.adapters.vllm.window_layers import keep_window_pages
-from kvfence.adapters.weight_files import read_file_states
+from kvfence.adapters.weight_files import FileStates, read_file_states
 
 # vLLM configures handlers only for loggers below its own.
 _logger = logging.getLogger("vllm.kvfence")
@@ -38,8 +39,10 @@ class _Marker:
     def __init__(self, is_restricted: bool, models: list[str]) -> None:
         self.is_restricted = is_restricted
         self.file_states = {
-            model: read_file_states(model) if os.path.exists(model) else {} for model in models
+            model: read_file_states(model) if os.path.exists(model) else FileStates({}, {})
+            for model in models
         }
+        start_mount_watcher()
         _install_hooks()
 
     def __reduce__(self) -> tuple[type, tuple[bool, list[str]]]:
@@ -72,7 +75,7 @@ def is_front_end_restricted(config: Any) -> bool:
     return bool(marker and marker.is_restricted)
 
 
-def find_initial_file_states(config: Any, model: str) -> object:
+def find_initial_file_states(config: Any, model: str) -> FileStates | None:
     """Return what `read_file_states(model)` returned on this host before the load, or `None` if unknown."""
     marker = getattr(config.model_config, "_kvfence_marker", None)
     return marker.file_states.get(model) if marker else None
