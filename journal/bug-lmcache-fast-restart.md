@@ -7,4 +7,4 @@ Found by an independent tester (a model).
 - **Fix.** Each heartbeat of a worker or the scheduler queries the server id, and fails once when it changes. The worker fails the previous server's transfers. An unanswered cutoff query, which blocked all later ones, is repeated after 10 s. The same script ends with 127 free pages, and stores resume.
 - **Test.** `python/tests/adapters/test_vllm_lmcache_restart.py`.
 - **Cost.** One query per heartbeat. Caching resumes up to two heartbeat intervals after the restart.
-- **Open.** With `engine_driven`, LMCache waits inside the step for the dead server's answer until `mq_timeout`. No fix was attempted. `test_engine_driven_step_does_not_wait_for_a_dead_server` is expected to fail.
+- **Related.** [Waits for lost answers](bug-lmcache-lost-answers.md).

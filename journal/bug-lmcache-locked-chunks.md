@@ -7,4 +7,10 @@ Found by an independent tester (a model).
 - **Fix.** An outdated chunk that is locked misses, whatever holds the lock. The same script commits 3,911 of 3,921 blocks.
 - **Test.** `test_outdated_chunk_misses_while_it_is_locked` in `python/tests/adapters/test_lmcache_locks.py`.
 - **Cost.** One more deletion per key in a lookup that includes such a chunk.
-- **Open.** The locks remain for their TTL of 300 s, and those chunks cannot be stored again meanwhile. Releasing them was not attempted: they are anonymous counts, so a wrong release frees another reader's memory. `test_abort_releases_the_locks_of_its_lookup` is expected to fail.
+
+The locks still remained for their TTL of 300 s, and those chunks could not be stored again meanwhile.
+
+- **Fix.** The scheduler keeps an aborted request's lookup until its result arrives, releases exactly its hits, and then ends the session. The locks are anonymous counts, so a release without a result could free another reader's memory.
+- **Test.** `test_abort_releases_the_locks_of_its_lookup` and `test_abort_before_the_lookup_result_releases_only_its_own_locks`.
+- **Cost.** An idle engine runs empty steps until that result arrives.
+- **Open.** The locks of an engine that dies, or whose heartbeat fails, between a lookup and its load still last 300 s. `test_locks_of_a_stopped_engine_are_released` is expected to fail.

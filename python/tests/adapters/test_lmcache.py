@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
+from unittest import mock
 
 import pytest
 from engine_releases import get_metric, replace_version
@@ -26,6 +27,10 @@ from lmcache.v1.distributed.api import GroupedObjectKeys, MemoryLayoutDesc, Obje
 from lmcache.v1.distributed.config import parse_args
 from lmcache.v1.distributed.key_codec import encode_storage_key
 from lmcache.v1.distributed.storage_manager import StorageManager, l1_owners_of
+from lmcache.v1.multiprocess.modules.engine_driven_transfer import EngineDrivenTransferModule
+from lmcache.v1.multiprocess.modules.management import ManagementModule
+from lmcache.v1.multiprocess.session import Session
+from lmcache.v1.multiprocess.token_codec import pack_token_ids
 from lmcache.v1.multiprocess.token_hasher import TokenHasher
 
 from kvfence.adapters.lmcache.chunk_times import ChunkTimes
@@ -201,3 +206,26 @@ def test_untested_release_serves_without_the_cache(settings, monkeypatch):
         assert get_metric("lmcache", "untested_release") == 0
     with pytest.raises(ValueError, match="fail_on_untested_release"):
         KvfenceConnector(**settings, fail_on_untested_release=True)
+
+
+def test_one_ping_of_a_reaped_worker_fails(settings: dict[str, Any]) -> None:
+    """A worker registers again only after a failed ping."""
+    KvfenceConnector(**settings).close()
+    module = EngineDrivenTransferModule(mock.Mock())
+    module._engine_driven_contexts[1] = mock.Mock(last_seen=0.0)
+    assert module.reap_stale_instances(0, 0) == [1]
+    management = mock.Mock(_liveness_targets=[module])
+    assert [ManagementModule.ping(management, instance_id) for instance_id in (2, 1, 1)] == [
+        True,
+        False,
+        True,
+    ]
+    module.close()
+
+
+def test_earlier_store_of_another_rank_does_not_truncate_the_session(settings: dict[str, Any]) -> None:
+    KvfenceConnector(**settings).close()
+    session = Session("request", TokenHasher(256, "blake3"))
+    for token_count in (512, 256):
+        session.set_tokens(pack_token_ids(list(range(token_count))))
+    assert len(session.get_hashes(256, 512)) == 1

@@ -1,5 +1,7 @@
 """State that an engine or an LMCache server holds from before a purge."""
 
+from unittest import mock
+
 import pytest
 
 pytest.importorskip("lmcache")
@@ -58,9 +60,6 @@ def test_only_state_from_after_a_purge_is_stored(cluster, tenant, model_director
                 )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="open bug: journal/bug-lmcache-locked-chunks.md"
-)
 def test_abort_releases_the_locks_of_its_lookup(cluster, tenant, model_directory):  # noqa: F811
     """With `skip_l1`, L1 keeps a chunk only while it is locked."""
     with start_server(cluster, tenant, model_directory) as (port, _):
@@ -72,5 +71,41 @@ def test_abort_releases_the_locks_of_its_lookup(cluster, tenant, model_directory
             assert connector.get_num_new_matched_tokens(request, 0)[0] > 0
             engine.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED)
             engine.run_until_idle()
+        purge_tenant(cluster, tenant)
+        assert count_hit_tokens(config, PROMPT) == 0
+
+
+def test_abort_before_the_lookup_result_releases_only_its_own_locks(cluster, tenant, model_directory):  # noqa: F811
+    with start_server(cluster, tenant, model_directory) as (port, _):
+        config = create_config(model_directory, port)
+        wait_until(lambda: count_hit_tokens(config, PROMPT) == 4 * CHUNK_TOKENS)
+        with LMCacheEngine(config) as reader, LMCacheEngine(config) as engine:
+            run, connector = reader.add_request(PROMPT), reader.scheduler.connector
+            wait_until(lambda: connector.get_num_new_matched_tokens(run.request, 0)[0] is not None)
+            # The engines must not share a request id.
+            next(engine._request_ids)
+            request = engine.add_request(PROMPT).request
+            adapter = engine.scheduler.connector.scheduler_adapter
+            with mock.patch.object(adapter, "check_lookup_result", return_value=None):
+                engine.run_step()
+                engine.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED)
+                engine.run_step()
+            engine.run_until_idle()
+            reader.run_until_idle()
+            assert (run.hit_tokens, reader.wrong_reads) == (4 * CHUNK_TOKENS, [])
+            purge_tenant(cluster, tenant)
+            wait_until(lambda: count_hit_tokens(config, PROMPT) == 0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="open bug: journal/bug-lmcache-locked-chunks.md"
+)
+def test_locks_of_a_stopped_engine_are_released(cluster, tenant, model_directory):  # noqa: F811
+    with start_server(cluster, tenant, model_directory) as (port, _):
+        config = create_config(model_directory, port)
+        wait_until(lambda: count_hit_tokens(config, PROMPT) == 4 * CHUNK_TOKENS)
+        with LMCacheEngine(config) as engine:
+            request, connector = engine.add_request(PROMPT).request, engine.scheduler.connector
+            wait_until(lambda: connector.get_num_new_matched_tokens(request, 0)[0])
         purge_tenant(cluster, tenant)
         assert count_hit_tokens(config, PROMPT) == 0

@@ -25,5 +25,6 @@ def test_abort_during_a_load_affects_no_other_request(model_directory, port, ten
         assert not engine.scheduler.requests
 
 
-def test_replaced_lora_adapter_outputs_no_token_from_old_state(model_directory, port):  # noqa: F811
+def test_replaced_lora_adapter_outputs_no_token_from_old_state(model_directory, port, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(base.Engine, "_list_lookups", base.LMCacheEngine._list_lookups)
     check_repeated_replacements(base.create_config(model_directory, port, enable_lora=True), (1, 1, 1, 2))

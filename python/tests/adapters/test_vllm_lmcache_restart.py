@@ -1,10 +1,12 @@
-"""An LMCache server that restarts between two heartbeats."""
+"""An LMCache server that dies, restarts between two heartbeats, or drops a worker's registration."""
 
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -17,6 +19,7 @@ from support import wait_until
 from test_vllm_lmcache import model_directory, pytestmark  # noqa: F401
 
 from kvfence.adapters.lmcache import cutoff
+from kvfence.adapters.lmcache.pins import PendingTransfers
 
 
 def test_engine_recovers_without_a_missed_heartbeat(cluster, model_directory, tenant, monkeypatch):  # noqa: F811
@@ -39,6 +42,7 @@ def test_engine_recovers_without_a_missed_heartbeat(cluster, model_directory, te
         engine.scheduler.update_from_output(plan, engine._execute_plan(plan))
         while engine.scheduler.running:
             engine.run_step()
+        scheduler_adapter.maybe_submit_lookup_request("lost", bytes(4 * base.CHUNK_TOKENS))
         server.kill()
         server.wait()
         assert pool.get_num_free_blocks() < free_page_count
@@ -48,6 +52,7 @@ def test_engine_recovers_without_a_missed_heartbeat(cluster, model_directory, te
             for heartbeat in heartbeats:
                 heartbeat._execute()
             assert worker_adapter.is_healthy == scheduler_adapter.is_healthy == expected_health
+        assert not scheduler_adapter._lookups
         engine.run_prompt(base.PROMPT, cache_salt="new")
         wait_until(lambda: engine.run_prompt([3, 4]) == 0 and pool.get_num_free_blocks() == free_page_count)
         wait_until(lambda: base.count_hit_tokens(config, cache_salt="new") == base.HIT_TOKENS)
@@ -67,7 +72,6 @@ def test_unanswered_cutoff_query_is_repeated(monkeypatch):
     assert poller.is_outdated(50)
 
 
-@pytest.mark.xfail(strict=True, reason="open bug: journal/bug-lmcache-fast-restart.md")
 def test_engine_driven_step_does_not_wait_for_a_dead_server(cluster, model_directory, tenant):  # noqa: F811
     timeout = 4
     settings = {"lmcache.mp.mp_transfer_mode": "engine_driven", "lmcache.mp.heartbeat_interval": 1}
@@ -82,3 +86,51 @@ def test_engine_driven_step_does_not_wait_for_a_dead_server(cluster, model_direc
             start_time = time.monotonic()
             engine._execute_plan(plan)
             assert time.monotonic() - start_time < timeout
+
+
+def test_preemption_does_not_wait_for_the_stores_of_a_paused_server(cluster, model_directory, tenant):  # noqa: F811
+    settings = {"lmcache.mp.mp_transfer_mode": "lmcache_driven", "lmcache.mp.heartbeat_interval": 120}
+    with (
+        mock.patch.object(HeartbeatThread, "start"),
+        base.start_server(cluster, tenant, model_directory) as (port, server),
+        base.LMCacheEngine(base.create_config(model_directory, port, settings)) as engine,
+        ThreadPoolExecutor() as executor,
+        ExitStack() as stack,
+    ):
+        plan = base.schedule_first_chunk(engine)
+        server.send_signal(signal.SIGSTOP)
+        stack.callback(server.send_signal, signal.SIGCONT)
+        os.waitpid(server.pid, os.WUNTRACED)
+        engine.scheduler.update_from_output(plan, engine._execute_plan(plan))
+        plan.kv_connector_metadata.need_flush_before_forward = True
+        flush = executor.submit(engine.workers[0].handle_preemptions, plan.kv_connector_metadata)
+        # The effect of a failed heartbeat.
+        engine.workers[0].worker_adapter._health_event.clear()
+        flush.result(timeout=30)
+
+
+@pytest.mark.parametrize(
+    "method_name", ["query_prefetch_status", "get_chunk_size", "negotiate_chunk_size", "register_kv_cache"]
+)
+def test_recovery_does_not_wait_for_a_server_that_restarts_again(method_name):
+    server_ids = [1]
+
+    def answer_query(_):
+        future = MessagingFuture()
+        if server_id := server_ids.pop() if len(server_ids) > 1 else server_ids[0]:
+            future.set_result(server_id)
+        return future
+
+    def register_worker():
+        server_ids[0] = 2
+        return getattr(client, method_name)().wait(adapter._mq_timeout)
+
+    client = mock.Mock(**{method_name: MessagingFuture, "query_prefetch_status": answer_query})
+    adapter = SimpleNamespace(req_client=client, is_healthy=False, _mq_timeout=30, _heartbeat_interval=0.01)
+    adapter._reregister_kv_caches_callback = register_worker
+    PendingTransfers(adapter)
+    if method_name == "query_prefetch_status":
+        server_ids.append(None)
+    start_time = time.monotonic()
+    assert not adapter._reregister_kv_caches_callback()
+    assert time.monotonic() - start_time < adapter._mq_timeout

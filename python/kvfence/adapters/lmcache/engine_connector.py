@@ -25,8 +25,10 @@ from kvfence.adapters.common import compute_digest, find_caller_variable
 from kvfence.adapters.lmcache.chunk_times import LOAD_OPTION, STATE_TIME_OPTION
 from kvfence.adapters.lmcache.connector import LIBRARY_RELEASES, VLLM_RELEASES
 from kvfence.adapters.lmcache.cutoff import CutoffPoller
-from kvfence.adapters.lmcache.pins import PagePins, PendingTransfers, install_restart_check
+from kvfence.adapters.lmcache.lookups import AbortedLookups, discard_lookups
+from kvfence.adapters.lmcache.pins import PagePins, PendingTransfers
 from kvfence.adapters.lmcache.plugin import create_key_model_name
+from kvfence.adapters.lmcache.server_monitor import ServerMonitor
 from kvfence.adapters.releases import FATAL_SETTING, VERIFIED_SETTING
 from kvfence.adapters.state_time import PortableTime
 from kvfence.adapters.vllm import groups
@@ -142,7 +144,8 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         self._pins = PagePins(self._kv_cache_manager.block_pool, len(metadata))
         (client,) = self.scheduler_adapter.req_clients.values()
         self._cutoff = CutoffPoller(client)
-        install_restart_check(self.scheduler_adapter, client)
+        self._aborted_lookups = AbortedLookups(self.scheduler_adapter)
+        ServerMonitor(self.scheduler_adapter, client, lambda: discard_lookups(self.scheduler_adapter))
 
     def on_new_request(self, request: Any) -> None:
         self._scheduler_guard.add_request(request, _find_bypass_reason(request))
@@ -165,6 +168,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:
         self._scheduler_guard.finish_schedule(scheduler_output.num_scheduled_tokens)
+        self._aborted_lookups.release_locks()
         metadata = super().build_connector_meta(scheduler_output)
         metadata.requests = [each for each in metadata.requests if self._prepare_transfer(each)]
         if self._is_disabled():
@@ -191,12 +195,17 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
             # With `cached_token_stats`, LMCache raises for a request that ends before its first lookup.
             self._get_or_create_request_tracker(request)
         self._scheduler_guard.remove_request(request.request_id)
+        self._aborted_lookups.add_tracker(self.request_trackers[request.request_id])
         is_sending, parameters = super().request_finished(request, block_ids)
         # LMCache reports a request that ends during its load twice, and vLLM raises at the second report.
         is_sending = is_sending and request.request_id not in self._loading_request_ids
         if is_sending:
             self._sending_request_ids.add(request.request_id)
         return is_sending, parameters
+
+    def has_pending_push_work(self) -> bool:
+        """vLLM runs steps without requests while this holds."""
+        return self._aborted_lookups.has_pending_lookups()
 
     def reset_cache(self) -> Any:
         if self.role == KVConnectorRole.SCHEDULER:

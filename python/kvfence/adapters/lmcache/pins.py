@@ -4,46 +4,14 @@ LMCache releases them when the server misses a heartbeat or a timeout. A server 
 stores another request's state under the transfer's keys, or loads into another request's pages.
 """
 
-import functools
 import itertools
-import secrets
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
 from lmcache.v1.multiprocess.futures import MessagingFuture
 
-from kvfence.adapters.lmcache.queries import SERVER_QUERY_ID, install_query
-
-
-@functools.cache
-def install_server_id() -> None:
-    """The server's part: it lets a worker tell a restart from a pause."""
-    server_id = 1 + secrets.randbits(48)
-    install_query(SERVER_QUERY_ID, lambda: server_id)
-
-
-def install_restart_check(adapter: Any, client: Any) -> None:
-    """Make one heartbeat of LMCache's `adapter` fail when the server id changes, which starts its recovery.
-
-    `client` reconnects without an error, and a new server answers the ping of an unregistered worker.
-    """
-    send_ping, server_id = client.ping, _query_server_id(client, adapter._mq_timeout)
-
-    def send_checked_ping(instance_id: int | None) -> Any:
-        nonlocal server_id
-        future = send_ping(instance_id)
-        previous_id, server_id = server_id, _query_server_id(client, adapter._heartbeat_interval)
-        if server_id is None or (server_id != previous_id and adapter.is_healthy):
-            raise ConnectionError(f"the LMCache server id is {server_id}; expected {previous_id}")
-        return future
-
-    client.ping = send_checked_ping
-
-
-def _query_server_id(client: Any, timeout: float) -> int | None:
-    future = client.query_prefetch_status(SERVER_QUERY_ID)
-    return future.result_ if future.wait(timeout) else None
+from kvfence.adapters.lmcache.server_monitor import ServerMonitor
 
 
 @dataclass
@@ -83,10 +51,10 @@ class PendingTransfers:
 
     def __init__(self, worker_adapter: Any) -> None:
         self._adapter = worker_adapter
-        install_restart_check(worker_adapter, worker_adapter.req_client)
+        self._monitor = ServerMonitor(worker_adapter, worker_adapter.req_client)
         # By pin id: the future, and the id of the server that got the transfer.
         self._futures: dict[str, tuple[Any, int | None]] = {}
-        self._server_id = self._query_server_id()
+        self._server_id = self._monitor.query_server_id(worker_adapter._mq_timeout)
         self._ended_server_ids: set[int] = set()
         self._register_again = worker_adapter._reregister_kv_caches_callback
         worker_adapter._reregister_kv_caches_callback = self._recover_server
@@ -136,4 +104,4 @@ class PendingTransfers:
         return bool(self._register_again()) and self._query_server_id() == server_id
 
     def _query_server_id(self) -> int | None:
-        return _query_server_id(self._adapter.req_client, self._adapter._mq_timeout)
+        return self._monitor.query_server_id(self._adapter._heartbeat_interval)

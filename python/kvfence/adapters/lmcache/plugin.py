@@ -74,12 +74,18 @@ class KvfenceConnector:
         else:
             # An untested release may lack the classes that these modules import.
             from kvfence.adapters.lmcache.chunk_times import install_chunk_times
+            from kvfence.adapters.lmcache.inline_writes import install_inline_write_guard
             from kvfence.adapters.lmcache.locks import install_lock_guard
-            from kvfence.adapters.lmcache.pins import install_server_id
+            from kvfence.adapters.lmcache.reaped_workers import install_reap_report
+            from kvfence.adapters.lmcache.server_monitor import install_server_id
+            from kvfence.adapters.lmcache.sessions import install_session_guard
 
             _install_adapter_guard()
+            install_inline_write_guard()
             install_lock_guard()
+            install_reap_report()
             install_server_id()
+            install_session_guard()
             self._times = install_chunk_times()
         refusals = Refusals("LMCache")
         refusals.require_one_of(
