@@ -93,9 +93,12 @@ impl NodeState {
         Ok((store.clone(), grant))
     }
 
-    /// Returns the last lease that was set, even if it has ended.
+    /// Returns the last lease that was set, unless its wall clock limit has passed. The caller checks `expires_at`.
     pub fn get_lease(&self) -> Option<Lease> {
-        self.registration.read().lease
+        let registration = self.registration.read();
+        registration
+            .lease
+            .filter(|_| registration.wall_clock_limit.is_none_or(|limit| SystemTime::now() <= limit))
     }
 
     /// Returns the running lease; `None` if the node is fenced.
@@ -281,7 +284,9 @@ mod tests {
             (node.get_grant(now), node.check_lease(EPOCH, now).err()),
             (None, Some(Rejection::NoLease))
         );
+        assert!(node.get_lease().is_none(), "a move can commit after the wall clock limit");
         node.set_wall_clock_limit(Some(SystemTime::now() + hour));
+        assert!(node.get_lease().is_some());
         assert!(node.check_lease(EPOCH, now).unwrap().1.remaining < 2 * hour);
         node.set_wall_clock_limit(Some(SystemTime::now() + 4 * hour));
         assert_eq!(node.check_lease(EPOCH, now).unwrap().1.remaining, 3 * hour);
