@@ -27,11 +27,12 @@ impl BlockStore {
     /// Makes each block of `report` that is present, being written or about to move here at least as old as `report` says.
     pub fn raise_ages(&self, report: &AgeReport) {
         let create_name = self.prepare_names(&report.namespace);
+        let namespace_hash = self.context.compute_hash(&report.namespace);
         for (key, age) in &report.blocks {
             let (name, origin) = (create_name(key), AgeOrigin::new(*age, report.measured_at));
             let mut state = self.state.lock();
             state.raise_age(&name, origin);
-            state.reported_ages.record_origin(name.id, origin, report.measured_at);
+            state.reported_ages.record_origin((name.id, namespace_hash), origin, report.measured_at);
         }
     }
 

@@ -74,6 +74,8 @@ impl BlockStore {
         while (0..MAX_REMOVALS_PER_LOCK).all(|_| state.reported_ages.remove_expired(now).is_some()) {
             MutexGuard::bump(&mut state);
         }
+        let sketch = state.reported_ages.sketch.take_if_expired(now);
+        drop((state, sketch));
     }
 
     fn apply_quota(&self, partition: &Partition) {

@@ -9,39 +9,54 @@ use kvfence_core::eviction::BlockId;
 use kvfence_core::time::Timestamp;
 
 use super::age::AgeOrigin;
+use super::age_sketch::{AgeSketch, RETENTION_TIME};
 
-/// By this time, a reachable sender has the report too, and its earlier offers have ended.
-const RETENTION_TIME: Duration = Duration::from_secs(120);
-/// Limits the memory to about 35 MiB. Beyond it, the oldest entry is dropped.
+/// Limits the memory to about 40 MiB. Beyond it, the oldest entry moves to the sketch.
 const MAX_ENTRY_COUNT: usize = 1 << 19;
 
 #[derive(Default)]
 pub(super) struct ReportedAges {
     /// By the block and the time of the report.
     origins: BTreeMap<(BlockId, Timestamp), AgeOrigin>,
-    /// The keys of `origins` in the order of their insertion.
-    order: VecDeque<(BlockId, Timestamp)>,
+    /// The keys of `origins` in the order of their insertion, each with the hash of its namespace.
+    order: VecDeque<(BlockId, Timestamp, u64)>,
+    /// The entries that exceeded [`MAX_ENTRY_COUNT`].
+    pub(super) sketch: AgeSketch,
 }
 
 impl ReportedAges {
-    pub(super) fn record_origin(&mut self, id: BlockId, origin: AgeOrigin, reported_at: Timestamp) {
+    pub(super) fn record_origin(
+        &mut self,
+        (id, namespace_hash): (BlockId, u64),
+        origin: AgeOrigin,
+        reported_at: Timestamp,
+    ) {
         if let Some(known) = self.origins.get_mut(&(id, reported_at)) {
             *known = origin.min(*known);
             return;
         }
-        if self.order.len() == MAX_ENTRY_COUNT {
-            self.remove_oldest();
+        if self.order.len() == MAX_ENTRY_COUNT
+            && let Some(&(id, reported_at, namespace_hash)) = self.order.front()
+            && let Some(origin) = self.remove_oldest()
+        {
+            self.sketch.record_origin((id, namespace_hash), origin, reported_at);
         }
         self.origins.insert((id, reported_at), origin);
-        self.order.push_back((id, reported_at));
+        self.order.push_back((id, reported_at, namespace_hash));
     }
 
     /// Returns the origin that a copy with `origin` inherits. A report from before its write does not apply to it.
-    pub(super) fn find_inherited_origin(&self, id: BlockId, origin: AgeOrigin) -> AgeOrigin {
+    pub(super) fn find_inherited_origin(
+        &self,
+        (id, namespace_hash): (BlockId, u64),
+        origin: AgeOrigin,
+    ) -> AgeOrigin {
         let entries = self.origins.range((id, Timestamp::ZERO)..).take_while(|(key, _)| key.0 == id);
         entries
             .filter(|(key, _)| origin <= AgeOrigin::new(Duration::ZERO, key.1))
-            .fold(origin, |earliest, (_, &reported)| earliest.min(reported))
+            .map(|(_, &reported)| reported)
+            .chain(self.sketch.find_origin((id, namespace_hash), origin))
+            .fold(origin, Ord::min)
     }
 
     /// Removes one entry whose retention time has passed. Returns `None` if there is none.
@@ -51,37 +66,62 @@ impl ReportedAges {
     }
 
     fn remove_oldest(&mut self) -> Option<AgeOrigin> {
-        self.origins.remove(&self.order.pop_front()?)
+        let (id, reported_at, _) = self.order.pop_front()?;
+        self.origins.remove(&(id, reported_at))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
+    const NAMESPACE_HASH: u64 = 1;
+    const REPORTED_AT: Timestamp = Timestamp::from_origin(Duration::from_secs(5));
+
     fn create_origin(age_seconds: u64) -> AgeOrigin {
-        AgeOrigin::new(Duration::from_secs(age_seconds), Timestamp::ZERO)
+        AgeOrigin::new(Duration::from_secs(age_seconds), REPORTED_AT)
     }
 
-    fn create_overflowed_ages() -> ReportedAges {
+    fn generate_reports() -> impl Iterator<Item = (BlockId, AgeOrigin)> {
+        let mut generator = StdRng::seed_from_u64(1);
+        std::iter::repeat_with(move || (generator.random(), create_origin(generator.random_range(2..1000))))
+    }
+
+    /// The first `overflow_count` reports are in the sketch.
+    fn create_overflowed_ages(overflow_count: usize) -> ReportedAges {
         let mut ages = ReportedAges::default();
-        (0..=MAX_ENTRY_COUNT as u64).for_each(|id| ages.record_origin(id, create_origin(9), Timestamp::ZERO));
+        for (id, origin) in generate_reports().take(MAX_ENTRY_COUNT + overflow_count) {
+            ages.record_origin((id, NAMESPACE_HASH), origin, REPORTED_AT);
+        }
         ages
     }
 
     #[test]
     fn entries_are_limited_in_count_and_time() {
-        let mut ages = create_overflowed_ages();
+        let mut ages = create_overflowed_ages(1);
         assert_eq!(ages.origins.len(), MAX_ENTRY_COUNT);
-        assert_eq!(ages.remove_expired(Timestamp::ZERO + RETENTION_TIME / 2), None);
-        while ages.remove_expired(Timestamp::ZERO + RETENTION_TIME).is_some() {}
+        assert_eq!(ages.remove_expired(REPORTED_AT + RETENTION_TIME / 2), None);
+        assert!(ages.sketch.take_if_expired(REPORTED_AT + RETENTION_TIME / 2).is_none());
+        while ages.remove_expired(REPORTED_AT + RETENTION_TIME).is_some() {}
         assert!(ages.origins.is_empty());
+        assert!(ages.sketch.take_if_expired(REPORTED_AT + RETENTION_TIME).is_some());
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn moved_block_inherits_an_age_after_any_number_of_later_reports() {
-        let origin = create_overflowed_ages().find_inherited_origin(0, create_origin(1));
-        assert_eq!(origin, create_origin(9), "known issue: the report was dropped");
+    fn overflow_makes_no_block_younger_and_few_blocks_older() {
+        let ages = create_overflowed_ages(MAX_ENTRY_COUNT);
+        let (own_origin, mut older_count) = (create_origin(1), 0);
+        let later_origin = AgeOrigin::new(Duration::ZERO, REPORTED_AT + Duration::from_secs(1));
+        for (id, reported_origin) in generate_reports().take(MAX_ENTRY_COUNT) {
+            let origin = ages.find_inherited_origin((id, NAMESPACE_HASH), own_origin);
+            assert!(origin <= reported_origin, "block {id} lacks the reported age");
+            older_count += usize::from(origin < reported_origin);
+            assert_eq!(ages.sketch.find_origin((id, NAMESPACE_HASH + 1), own_origin), None);
+            assert_eq!(ages.sketch.find_origin((id, NAMESPACE_HASH), later_origin), None);
+        }
+        assert!(older_count < MAX_ENTRY_COUNT / 16, "{older_count} blocks have the age of another key");
     }
 }

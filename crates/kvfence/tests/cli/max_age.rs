@@ -8,6 +8,8 @@ use kvfence_client::{ClientConfig, Identity};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::limits::MAX_REQUEST_BLOCKS;
+use kvfence_core::message::moves::MoveRequest;
 use kvfence_core::message::{
     Batch, Commit, CommitOutcome, Purpose, Reply, Request, ReserveOutcome, Response,
 };
@@ -264,4 +266,29 @@ fn a_duplicate_inherits_the_true_age_from_a_node_with_a_lower_maximum_age() {
     [key, new_key].into_iter().for_each(|key| second.put_block(key));
     let age_difference = second.fetch_expiry_time(new_key) - second.fetch_expiry_time(key);
     assert!(age_difference < Duration::from_secs(600), "the duplicate is {age_difference:?} older");
+}
+
+#[test]
+fn moved_block_inherits_an_age_after_any_number_of_later_reports() {
+    let mut cluster = start_cluster(0);
+    let [mut sender, mut receiver] =
+        [(); 2].map(|()| add_node_with_flags(&mut cluster, "--tenant-max-age acme=1h"));
+    let ([key, unreported_key], age) = (sender.list_owned_keys(), Duration::from_secs(1800));
+    [key, unreported_key].into_iter().for_each(|key| sender.put_block(key));
+    let other_keys = (0..1u64 << 19).map(|number| {
+        let mut bytes = [u8::MAX; 32];
+        bytes[..8].copy_from_slice(&number.to_le_bytes());
+        BlockKey(bytes)
+    });
+    let blocks: Vec<_> = [key].into_iter().chain(other_keys).map(|key| (key, age)).collect();
+    let namespace = receiver.create_batch(key).namespace;
+    for blocks in blocks.chunks(MAX_REQUEST_BLOCKS) {
+        let report = MoveRequest::ReportAges { namespace: namespace.clone(), blocks: blocks.to_vec() };
+        assert!(matches!(receiver.call(Request::Move(report)), Reply::Pong { .. }));
+    }
+    cluster.nodes[0].process.request_termination().unwrap();
+    wait_until("both blocks have moved", || receiver.has_block(key) && receiver.has_block(unreported_key));
+    let deadline = Instant::now() + age;
+    assert!(receiver.fetch_expiry_time(key) < deadline, "the block lacks the reported age");
+    assert!(receiver.fetch_expiry_time(unreported_key) > deadline, "the block has the age of another key");
 }
