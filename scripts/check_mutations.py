@@ -159,7 +159,8 @@ PROTECTIONS: dict[str, list[Edit]] = {
     ],
     "age-inquiry": [
         skip_statement(
-            "node/src/age_probe.rs", "store.limit_remaining_age(namespace, key, remaining_age, sent_at);"
+            "node/src/age_probe.rs",
+            "store.limit_remaining_age(namespace, key, remaining_age, peer_max_age, sent_at);",
         ),
         skip_statement("node/src/age_probe.rs", "store.raise_age(namespace, key, age, sent_at);"),
     ],

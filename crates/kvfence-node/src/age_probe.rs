@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::message::moves::MoveRequest;
-use kvfence_core::message::{Batch, Purpose, Reply, Request, Response};
+use kvfence_core::message::{Batch, Commit, Purpose, Reply, Request, Response};
 use kvfence_core::ring::Member;
 use kvfence_net::Connection;
 use kvfence_net::clock::read_clock;
 
 use crate::node::Node;
 use crate::rebalance::is_unknown_request;
+use crate::status::NodeStatus;
 
 /// A commit waits for a peer for at most this time. It is also the time between attempts.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
@@ -29,20 +30,7 @@ pub(crate) async fn probe_ages(
     namespace: &Namespace,
     keys: &[BlockKey],
 ) -> anyhow::Result<()> {
-    let batch = Batch {
-        epoch: peer.epoch,
-        namespace: namespace.clone(),
-        keys: keys.to_vec(),
-        // A fenced peer also answers a probe that has only context.
-        context_count: keys.len() as u32,
-        timeout: ROUND_TIMEOUT,
-    };
-    let (request, sent_at) = (Request::Probe { batch, purpose: Purpose::Recheck }, read_clock());
-    let commits = match connection.call::<Response>(&request).await?.reply {
-        Reply::Probed { commits, .. } => commits,
-        Reply::Rejected(rejection) => bail!(rejection),
-        _ => bail!("the reply does not answer a probe"),
-    };
+    let commits = probe_commits(peer, connection, namespace, keys).await?;
     if !*is_earlier_release && commits.iter().any(Option::is_some) {
         let request = MoveRequest::GetAges { namespace: namespace.clone(), keys: keys.to_vec() };
         let sent_at = read_clock();
@@ -65,7 +53,17 @@ pub(crate) async fn probe_ages(
             _ => bail!("the reply does not answer `GetAges`"),
         }
     }
-    // A remaining age gives the age only if both nodes have the same maximum age.
+    if commits.iter().flatten().all(|commit| commit.remaining_age.is_none()) {
+        return Ok(());
+    }
+    // A remaining age gives the age only with the maximum age that the peer had during the probe.
+    let peer_max_age = fetch_max_age(connection, &namespace.tenant).await?;
+    let sent_at = read_clock();
+    let commits = probe_commits(peer, connection, namespace, keys).await?;
+    ensure!(
+        fetch_max_age(connection, &namespace.tenant).await? == peer_max_age,
+        "the peer's maximum age changed during the probe"
+    );
     for (key, commit) in keys.iter().zip(commits) {
         if let Some(remaining_age) = commit.and_then(|commit| commit.remaining_age)
             && let Some(store) = node.state.get_store()
@@ -73,10 +71,42 @@ pub(crate) async fn probe_ages(
             // This undoes the twelfth that the answer lacks for a client's clock. The expiry has its own drift margin,
             // and a second one would add up whenever two copies of a block exchange their ages.
             let remaining_age = remaining_age.saturating_add(remaining_age / 11);
-            store.limit_remaining_age(namespace, key, remaining_age, sent_at);
+            store.limit_remaining_age(namespace, key, remaining_age, peer_max_age, sent_at);
         }
     }
     Ok(())
+}
+
+async fn probe_commits(
+    peer: &Member,
+    connection: &mut Connection,
+    namespace: &Namespace,
+    keys: &[BlockKey],
+) -> anyhow::Result<Vec<Option<Commit>>> {
+    let batch = Batch {
+        epoch: peer.epoch,
+        namespace: namespace.clone(),
+        keys: keys.to_vec(),
+        // A fenced peer also answers a probe that has only context.
+        context_count: keys.len() as u32,
+        timeout: ROUND_TIMEOUT,
+    };
+    match connection.call::<Response>(&Request::Probe { batch, purpose: Purpose::Recheck }).await?.reply {
+        Reply::Probed { commits, .. } => Ok(commits),
+        Reply::Rejected(rejection) => bail!(rejection),
+        _ => bail!("the reply does not answer a probe"),
+    }
+}
+
+/// Returns the peer's maximum age for `tenant`, if its status lists one.
+async fn fetch_max_age(connection: &mut Connection, tenant: &str) -> anyhow::Result<Option<Duration>> {
+    let Reply::Status { json } = connection.call::<Response>(&Request::GetStatus).await?.reply else {
+        bail!("the reply does not answer `GetStatus`")
+    };
+    let tenants = serde_json::from_str::<NodeStatus>(&json)?.tenants;
+    let seconds =
+        tenants.iter().find(|status| status.name == tenant).and_then(|status| status.max_age_seconds);
+    Ok(seconds.map(|seconds| Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)))
 }
 
 /// Returns the reply. `Connection::call` would skip the rejection of an unknown request, which has request id 0.

@@ -238,7 +238,7 @@ mod tests {
 
         let (store, round) = (node.get_store().unwrap(), node.age_inquiries.begin_round(peer).unwrap());
         assert_eq!(round.keys, [(limited.clone(), vec![key])].into());
-        store.limit_remaining_age(&limited, &key, Duration::from_secs(12), now);
+        store.limit_remaining_age(&limited, &key, Duration::from_secs(12), None, now);
         assert!(puts.take_deferred_reply(&node, now).is_none() && store.get(&limited, &key, now).is_none());
         node.age_inquiries.finish_round(peer, &round, true);
         assert_eq!(puts.take_deferred_reply(&node, now), Some((7, committed)));

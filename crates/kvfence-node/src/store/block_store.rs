@@ -174,16 +174,18 @@ impl BlockStore {
         self.state.lock().raise_age(&name, AgeOrigin::new(age, time));
     }
 
-    /// Makes the key's block, or the one that is being written, expire no later than `remaining_age` after `time`.
+    /// Makes the key's block, or the one that is being written, at least as old as a copy that has `remaining_age` of
+    /// `peer_max_age` left at `time`. `peer_max_age` defaults to this node's maximum age.
     pub fn limit_remaining_age(
         &self,
         namespace: &Namespace,
         key: &BlockKey,
         remaining_age: Duration,
+        peer_max_age: Option<Duration>,
         time: Timestamp,
     ) {
         let name = self.create_name(namespace, key);
-        if let Some(max_age) = name.max_age {
+        if let Some(max_age) = peer_max_age.or(name.max_age) {
             self.state.lock().raise_age(&name, AgeOrigin::from_remaining_age(max_age, remaining_age, time));
         }
     }
