@@ -164,7 +164,7 @@ impl Exchange {
                     self.state = State::Fetching(Fetch::new(self.peer.epoch, offer, listed_at));
                     return;
                 }
-                if offer.blocks.is_empty() { Outcome::Complete } else { Outcome::Postponed }
+                if offer.blocks.is_empty() { Outcome::Complete } else { Outcome::Unaccepted }
             }
             (State::Fetching(fetch), reply) => match fetch.handle_reply(reply) {
                 Ok(()) => return,

@@ -11,6 +11,7 @@ use kvfence_core::time::Timestamp;
 
 use super::POLL_INTERVAL;
 use super::outcome::Outcome;
+use super::outgoing::ANNOUNCEMENT_INTERVAL;
 
 /// Each pull has one get outstanding. Two keep the link busy, and bound the queue before this node's ingress.
 pub(crate) const MAX_RUNNING_PULLS: usize = 2;
@@ -26,6 +27,8 @@ const FAILURE_DELAY: Duration = Duration::from_secs(1);
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// A draining member is asked for blocks at this interval, in case it cannot connect to this node.
 const DRAIN_PULL_INTERVAL: Duration = Duration::from_secs(5);
+/// A node that no member has contacted, and that has no source, asks one member at this interval.
+const CONTACT_PULL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A member that may have blocks for this node.
 struct Source {
@@ -40,7 +43,7 @@ struct Source {
     is_announced: bool,
     /// Whether the member was in the ring at this node's join, and has not yet run out of blocks.
     is_initial: bool,
-    /// Whether only the member's drain suggests that it has blocks. It may just as well have left.
+    /// Whether the member is asked only because of its drain, or for a contact. It may just as well have left.
     is_speculative: bool,
     /// The member's commits that have arrived with a wrong checksum.
     damaged_commits: HashSet<CommitId>,
@@ -76,7 +79,8 @@ struct AddressEvidence {
     has_client_contact: bool,
     /// Whether a member has answered a pull. Otherwise the network may block all traffic between nodes.
     has_reply: bool,
-    /// The members that have announced or offered blocks, or that cannot because they refuse the handshake.
+    /// The members whose announcement has arrived, or that cannot send one because they refuse the handshake.
+    /// An offer does not count: the previous release, and a draining member, make it without reaching this node.
     approvals: HashSet<Epoch>,
 }
 
@@ -92,6 +96,10 @@ pub(super) struct Incoming {
     running_count: usize,
     /// `None` before the first ring.
     fill_deadline: Option<Timestamp>,
+    /// See [`CONTACT_PULL_INTERVAL`].
+    next_contact_pull_at: Timestamp,
+    contact_pull_count: usize,
+    own_index: usize,
     is_draining: bool,
     evidence: AddressEvidence,
     /// Whether `evidence` has shown that the node's advertised address is reachable.
@@ -120,6 +128,10 @@ impl Incoming {
         let draining =
             ring.members.iter().filter(|member| member.weight == 0 && !known.contains(&member.epoch));
         self.drains.extend(draining.map(|member| (member.clone(), now + DRAIN_PULL_INTERVAL)));
+        if self.ring.members.len() <= 1 {
+            self.next_contact_pull_at = now + CONTACT_PULL_INTERVAL;
+        }
+        self.own_index = own_index;
         (self.ring, self.is_draining) = (ring.clone(), ring.members[own_index].weight == 0);
         self.sources.retain(|source| !self.is_draining && ring.contains_epoch(&source.member.epoch));
         self.drains.retain(|(member, _)| !self.is_draining && ring.contains_epoch(&member.epoch));
@@ -150,6 +162,9 @@ impl Incoming {
                 .iter()
                 .filter(|source| source.is_initial && !approvals.contains(&source.member.epoch));
             self.is_reached = *has_client_contact || approvals.len() >= missing.count();
+            if self.is_reached {
+                self.sources.iter_mut().for_each(|source| source.next_pull_at = Timestamp::ZERO);
+            }
         }
     }
 
@@ -166,11 +181,16 @@ impl Incoming {
             self.sources.push_back(Source::new(member, false));
             self.sources.len() - 1
         });
+        self.drains.retain(|(member, _)| member.epoch != sender);
         let source = &mut self.sources[index];
+        // Such an announcement stands for the empty offer that its sender has withheld.
+        if block_count == 0 && source.pending_count == 0 && !source.is_running {
+            self.sources.remove(index);
+            return;
+        }
         (source.pending_count, source.is_announced, source.next_pull_at) =
             (block_count, true, Timestamp::ZERO);
         source.is_speculative = false;
-        self.drains.retain(|(member, _)| member.epoch != sender);
     }
 
     /// Adds the members outside the sample, unless the sample has already shown that there is nothing to wait for.
@@ -182,6 +202,19 @@ impl Incoming {
         }
     }
 
+    /// The first node of a ring had no member to ask at its join. A pull makes a later member check its address.
+    fn request_contact(&mut self, now: Timestamp) {
+        let member_count = self.ring.members.len();
+        let is_needed = !self.evidence.has_member_contact && !self.is_draining && self.sources.is_empty();
+        if is_needed && member_count > 1 && now >= self.next_contact_pull_at {
+            let index = (self.own_index + 1 + self.contact_pull_count % (member_count - 1)) % member_count;
+            self.sources
+                .push_back(Source { is_speculative: true, ..Source::new(&self.ring.members[index], false) });
+            self.contact_pull_count += 1;
+            self.next_contact_pull_at = now + CONTACT_PULL_INTERVAL;
+        }
+    }
+
     fn find_index(&self, sender: Epoch) -> Option<usize> {
         self.sources.iter().position(|source| source.member.epoch == sender)
     }
@@ -189,6 +222,7 @@ impl Incoming {
     /// Returns the members to pull from, each with its receipt. [`Self::finish_pull`] must follow.
     pub(super) fn start_pulls(&mut self, now: Timestamp) -> Vec<(Member, Option<Receipt>)> {
         self.update_reachability();
+        self.request_contact(now);
         for (member, pull_at) in self.drains.iter_mut().filter(|(_, pull_at)| now >= *pull_at) {
             *pull_at = now + DRAIN_PULL_INTERVAL;
             if !self.sources.iter().any(|source| source.member.epoch == member.epoch) {
@@ -212,10 +246,6 @@ impl Incoming {
     /// may take them. Only a draining sender's blocks are no safer there than on a node that may be unreachable.
     pub(super) fn record_offer(&mut self, sender: Epoch, block_count: u64) -> bool {
         self.evidence.has_reply = true;
-        // A draining member offers its blocks without having reached this node.
-        if !is_member_draining(&self.ring, sender) {
-            self.record_approval(sender);
-        }
         if block_count > 0 {
             self.extend_sample();
         }
@@ -254,7 +284,11 @@ impl Incoming {
             Outcome::Complete if source.is_announced => source.is_initial = false,
             Outcome::Complete | Outcome::Unsupported => return,
             Outcome::Yielded(receipt) => source.receipt = Some(receipt),
-            Outcome::Postponed => source.delay_pull(POLL_INTERVAL, now),
+            // Each offer postpones the announcement that this node needs, so a shorter delay would prevent it.
+            Outcome::Unaccepted if !self.is_reached => {
+                source.next_pull_at = now + ANNOUNCEMENT_INTERVAL * 3 / 2
+            }
+            Outcome::Postponed | Outcome::Unaccepted => source.delay_pull(POLL_INTERVAL, now),
             Outcome::Failed if source.is_speculative => return,
             Outcome::Failed => source.delay_pull(FAILURE_DELAY, now),
         }

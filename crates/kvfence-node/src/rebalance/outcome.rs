@@ -10,6 +10,8 @@ pub(super) enum Outcome {
     /// The sender is busy or has yet to reach the receiver, a put is in progress, or one node has yet to read the
     /// other's ring or purge.
     Postponed,
+    /// The receiver takes no offered block until it knows that it is reachable.
+    Unaccepted,
     /// The other node runs a release without moves.
     Unsupported,
     Failed,

@@ -36,7 +36,7 @@ pub(super) const SUBSTITUTE_IDLE_TIME: Duration = Duration::from_secs(20);
 /// The most blocks that wait for all avoided owners together. Later ones stay here.
 const MAX_DEFERRED_BLOCKS: usize = 1 << 18;
 /// An owner that has blocks waiting and asks for none is reminded after this time.
-const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RUNNING_ANNOUNCEMENTS: usize = 16;
 
 /// The blocks for one member.
@@ -277,9 +277,7 @@ impl Outgoing {
             self.apply_receipt(store, index, &receipt, now);
         }
         let destination = &mut self.destinations[index];
-        // A joiner always asks its successor in the ring, which checks its address even without a block for it.
-        let is_successor = (index + 1) % self.ring.members.len() == self.own_index;
-        if !destination.is_reachable && (is_successor || destination.count_pending_blocks() > 0) {
+        if !destination.is_reachable {
             // The last announcement may have preceded the receiver's first lease.
             destination.is_announcement_requested = true;
             return None;

@@ -128,6 +128,21 @@ fn joiner_is_not_ready_while_a_member_has_not_answered() {
     cluster.wait_until_ready(index).unwrap();
 }
 
+/// A known issue: no other member can check the address.
+#[test]
+#[should_panic(expected = "the node is ready")]
+fn only_member_with_a_wrong_advertised_address_is_not_ready() {
+    let (mut cluster, listener) = (start_cluster(0), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut spec = cluster.create_node_spec(0).unwrap();
+    spec.arguments.push(format!("--advertise={}", listener.local_addr().unwrap()));
+    cluster.add_nodes(vec![spec]).unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while Instant::now() < deadline {
+        assert!(fetch_page(&cluster.nodes[0].admin_address, "/readyz").is_err(), "the node is ready");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
 #[test]
 fn blocked_drain_shows_its_progress_and_ends_at_the_second_signal() {
     let mut cluster = start_cluster_with_flags(1, "--drain-timeout=1h");

@@ -2,6 +2,7 @@
 
 use super::SECOND;
 use super::cluster::{BLOCK_COUNT, Cluster};
+use crate::rebalance::POLL_INTERVAL;
 use crate::rebalance::incoming::FILL_TIMEOUT;
 
 #[test]
@@ -43,6 +44,12 @@ fn unreachable_joiner_is_not_filled_by_members_of_the_previous_release() {
         assert!(cluster.get_progress(joiner).is_filling && cluster.count_blocks(joiner) == 0);
         cluster.nodes[joiner].rebalancer.record_address_check(cluster.get_epoch(joiner).incarnation);
         cluster.run_for(2 * SECOND);
+        assert_eq!(
+            (cluster.get_progress(joiner).is_filling, cluster.count_blocks(joiner)),
+            (block_count > 0, 0)
+        );
+        cluster.nodes[joiner].is_unreachable = false;
+        cluster.run_for(4 * SECOND);
         assert!(!cluster.get_progress(joiner).is_filling && cluster.count_owned_blocks() == block_count);
     }
 }
@@ -70,9 +77,7 @@ fn offer_of_a_draining_member_is_no_approval_of_a_joiner() {
     assert!(cluster.get_progress(joiner).is_filling);
 }
 
-/// A known issue: a member without a block for the joiner approves it without a connection to it.
 #[test]
-#[should_panic(expected = "the joiner is ready")]
 fn joiner_that_one_member_of_an_empty_cluster_reaches_is_not_ready() {
     let mut cluster = Cluster::new(5);
     let joiner = cluster.add_node();
@@ -81,13 +86,53 @@ fn joiner_that_one_member_of_an_empty_cluster_reaches_is_not_ready() {
     assert!(cluster.get_progress(joiner).is_filling, "the joiner is ready");
 }
 
-/// A known issue: the first node is ready before any member can check its address.
 #[test]
-#[should_panic(expected = "the unreachable node is ready")]
+fn joiner_that_one_member_of_the_previous_release_reaches_takes_no_block() {
+    let mut cluster = Cluster::with_blocks(5);
+    cluster.nodes.iter_mut().for_each(|node| node.is_check_skipped = true);
+    let joiner = cluster.add_node();
+    cluster.nodes[joiner].blocked_indexes = 1..5;
+    cluster.run_for(FILL_TIMEOUT + SECOND);
+    assert!(cluster.get_progress(joiner).is_filling && cluster.count_blocks(joiner) == 0);
+    cluster.nodes[joiner].blocked_indexes = 3..5;
+    cluster.run_for(4 * SECOND);
+    assert!(!cluster.get_progress(joiner).is_filling && cluster.count_owned_blocks() == BLOCK_COUNT);
+}
+
+/// A known issue: such a member connects to the joiner only if it has a block for it.
+#[test]
+#[should_panic(expected = "the joiner is ready")]
+fn joiner_that_one_member_of_an_empty_cluster_of_the_previous_release_reaches_is_not_ready() {
+    let mut cluster = Cluster::new(5);
+    cluster.nodes.iter_mut().for_each(|node| node.is_check_skipped = true);
+    let joiner = cluster.add_node();
+    cluster.nodes[joiner].blocked_indexes = 1..5;
+    cluster.nodes[joiner].rebalancer.record_address_check(cluster.get_epoch(joiner).incarnation);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.get_progress(joiner).is_filling, "the joiner is ready");
+}
+
+#[test]
 fn unreachable_first_node_is_not_ready_beside_other_members() {
     let mut cluster = Cluster::new(1);
     cluster.nodes[0].is_unreachable = true;
     (0..2).for_each(|_| _ = cluster.add_node());
     cluster.run_for(10 * SECOND);
     assert!(cluster.get_progress(0).is_filling, "the unreachable node is ready");
+    cluster.nodes[0].is_unreachable = false;
+    cluster.run_for(2 * SECOND);
+    assert!(!cluster.get_progress(0).is_filling);
+}
+
+#[test]
+fn first_node_stays_ready_beside_a_joiner_with_or_without_traffic_between_nodes() {
+    for is_unreachable in [false, true] {
+        let mut cluster = Cluster::new(1);
+        cluster.add_node();
+        cluster.nodes.iter_mut().for_each(|node| node.is_unreachable = is_unreachable);
+        for _ in 0..200 {
+            cluster.run_for(POLL_INTERVAL);
+            assert!(!cluster.get_progress(0).is_filling);
+        }
+    }
 }
