@@ -177,7 +177,7 @@ impl Rebalancer {
             incoming_count: incoming.count_pending_blocks(),
             is_filling: incoming.is_filling(now),
             is_draining: outgoing.is_draining(),
-            is_drained: outgoing.is_drained(now),
+            is_drained: outgoing.is_drained(&self.store, now),
         }
     }
 }

@@ -29,6 +29,8 @@ use crate::store::{BlockHandle, BlockStore};
 pub(super) const MAX_BATCH_BLOCKS: usize = 128;
 /// A moved block stays readable for this long, for a reader that has missed it on its new owner.
 pub(super) const GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// If all members drain, one with blocks waits for this long, because a node that has started may have yet to register.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Within this time of a ring change, a commit on the previous owner is taken to come from an older ring.
 const RING_PROPAGATION_TIME: Duration = Duration::from_secs(5);
 /// Clients are taken to use an owner again once none has stored its blocks here for this long.
@@ -82,6 +84,8 @@ pub(super) struct Outgoing {
     /// When this node saw its weight of 0, and the end of the last grace period that the drain waits for.
     marked_at: Timestamp,
     grace_end: Timestamp,
+    /// See [`JOIN_TIMEOUT`]. `None` while any member has a weight.
+    join_deadline: Option<Timestamp>,
     last_offer_id: u64,
     running_announcement_count: usize,
 }
@@ -98,6 +102,7 @@ impl Outgoing {
             retained_commits: HashSet::new(),
             marked_at: Timestamp::ZERO,
             grace_end: Timestamp::ZERO,
+            join_deadline: None,
             last_offer_id: 0,
             running_announcement_count: 0,
         }
@@ -173,6 +178,8 @@ impl Outgoing {
         if self.is_draining() && !was_draining {
             (self.marked_at, self.grace_end) = (now, now + GRACE_PERIOD);
         }
+        let has_receiver = self.ring.members.iter().any(|member| member.weight > 0);
+        self.join_deadline = (!has_receiver).then(|| self.join_deadline.unwrap_or(now + JOIN_TIMEOUT));
     }
 
     /// Queues those of the store's new commits that another member owns.
@@ -325,8 +332,10 @@ impl Outgoing {
     }
 
     /// If all members drain, the whole cluster stops and no reader needs a grace period.
-    pub(super) fn is_drained(&self, now: Timestamp) -> bool {
-        let has_receiver = self.ring.members.iter().any(|member| member.weight > 0);
-        self.is_draining() && (!has_receiver || (self.count_pending_blocks() == 0 && now >= self.grace_end))
+    pub(super) fn is_drained(&self, store: &BlockStore, now: Timestamp) -> bool {
+        match self.join_deadline {
+            Some(deadline) => now >= deadline || store.get_usage().block_count == 0,
+            None => self.is_draining() && self.count_pending_blocks() == 0 && now >= self.grace_end,
+        }
     }
 }

@@ -120,12 +120,34 @@ fn blocks_of_a_receiver_that_starts_to_drain_go_to_the_remaining_member() {
 }
 
 #[test]
-fn cluster_in_which_all_members_drain_is_drained_at_once() {
-    let mut cluster = Cluster::with_blocks(3);
-    (0..3).for_each(|index| cluster.start_drain(index));
-    assert!(
-        (0..3).all(|index| cluster.poll_node(index).is_empty() && cluster.get_progress(index).is_drained)
-    );
+fn cluster_in_which_all_members_drain_waits_for_a_joiner_only_if_it_has_blocks() {
+    for (mut cluster, delay) in [(Cluster::new(3), Duration::ZERO), (Cluster::with_blocks(3), 3 * SECOND)] {
+        (0..3).for_each(|index| cluster.start_drain(index));
+        assert!((0..3).all(|index| cluster.poll_node(index).is_empty()));
+        assert!((0..3).all(|index| cluster.get_progress(index).is_drained == delay.is_zero()));
+        cluster.now += delay;
+        assert!(
+            (0..3).all(|index| cluster.poll_node(index).is_empty() && cluster.get_progress(index).is_drained)
+        );
+    }
+}
+
+#[test]
+fn node_that_registers_just_after_all_members_began_to_drain_gets_their_blocks() {
+    for member_count in [1, 3] {
+        let mut cluster = Cluster::with_blocks(member_count);
+        (0..member_count).for_each(|index| cluster.start_drain(index));
+        let join_time = cluster.now + SECOND * 5 / 2;
+        while !(0..member_count).any(|index| cluster.get_progress(index).is_drained) {
+            assert!(cluster.now < join_time + 5 * SECOND, "no drain has ended");
+            if cluster.now == join_time {
+                cluster.add_node();
+            }
+            cluster.run_for(super::POLL_INTERVAL);
+        }
+        assert!(cluster.now > join_time, "a drain ended before the join");
+        assert_eq!(cluster.count_blocks(member_count), BLOCK_COUNT);
+    }
 }
 
 #[test]

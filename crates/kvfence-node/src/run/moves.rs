@@ -60,7 +60,7 @@ pub(super) async fn drain_node(node: &Node, membership: &Membership, drain: Drai
     let block_count = node.state.get_store().map_or(0, |store| store.get_usage().block_count);
     let has_receiver = node.state.get_ring().members.iter().any(|member| member.weight > 0);
     match end {
-        DrainEnd::Complete if !has_receiver && block_count > 0 => {
+        DrainEnd::Complete | DrainEnd::TimedOut if !has_receiver && block_count > 0 => {
             tracing::info!(block_count, "the drain ended because all members stop; the blocks are lost")
         }
         DrainEnd::Complete if declined_count > 0 => {
