@@ -117,8 +117,9 @@ impl Rebalancer {
         self.queue_recent_commits(now);
         let plan = self.outgoing.lock().prepare_plan(ring, own_index);
         if let Some(mut plan) = plan {
-            plan.scan_store(&self.store);
+            let owned_handles = plan.scan_store(&self.store);
             self.outgoing.lock().install_plan(plan, now);
+            owned_handles.into_iter().for_each(|handle| self.store.set_moved(handle, false));
             self.incoming.lock().follow_ring(ring, own_index, now);
         }
         while self.outgoing.lock().remove_due_blocks(&self.store, now) {}

@@ -219,9 +219,10 @@ impl Outgoing {
         let due_count = self.removals.partition_point(|&(time, ..)| time <= now).min(MAX_BATCH_BLOCKS);
         for &(_, receiver, handle) in self.removals.range(..due_count) {
             let owner = self.find_other_owner(&handle).map(|index| self.ring.members[index].epoch);
-            if owner != Some(receiver) || self.retained_commits.contains(&handle.commit_id) {
-                store.set_moved(handle, self.is_draining() && owner.is_some());
-            } else if !self.is_draining() {
+            if owner == Some(receiver)
+                && !self.retained_commits.contains(&handle.commit_id)
+                && !self.is_draining()
+            {
                 store.remove_block(handle);
             }
         }
@@ -308,17 +309,14 @@ impl Outgoing {
     }
 
     fn apply_receipt(&mut self, store: &BlockStore, index: usize, receipt: &Receipt, now: Timestamp) {
-        let (receiver, is_draining) = (self.ring.members[index].epoch, self.is_draining());
+        let receiver = self.ring.members[index].epoch;
         for (entry, &is_held) in self.destinations[index].offered.drain(..).zip(&receipt.is_held) {
+            store.set_moved(entry.handle, is_held);
             if !is_held {
                 self.counters.declined_blocks.inc();
                 continue;
             }
             self.counters.delivered_blocks.inc();
-            if is_draining || (entry.is_removable && !self.retained_commits.contains(&entry.handle.commit_id))
-            {
-                store.set_moved(entry.handle, true);
-            }
             // A client that never stops storing here must not keep the drain running.
             if entry.is_removable || now < self.marked_at + RING_PROPAGATION_TIME {
                 self.grace_end = now + GRACE_PERIOD;

@@ -30,18 +30,25 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    /// Queues the blocks of each run together, at the rank of its most valuable block.
-    pub(super) fn scan_store(&mut self, store: &BlockStore) {
+    /// Queues the blocks of each run together, at the rank of its most valuable block. Returns the blocks that this
+    /// node now owns in place of a lost member.
+    pub(super) fn scan_store(&mut self, store: &BlockStore) -> Vec<BlockHandle> {
         if self.queues.iter().all(Option::is_none) && self.lost_indexes.is_empty() {
-            return;
+            return Vec::new();
         }
         let find_owner = |hash| self.placement.find_owner(hash).filter(|&index| index != self.own_index);
         let is_inherited = |hash| {
-            self.previous_placement.find_owner(hash).is_some_and(|index| self.lost_indexes.contains(&index))
+            !self.lost_indexes.is_empty()
+                && self
+                    .previous_placement
+                    .find_owner(hash)
+                    .is_some_and(|index| self.lost_indexes.contains(&index))
         };
         let mut handles = store.list_blocks(|hash| {
-            find_owner(hash).is_some_and(|index| self.queues[index].is_some() || is_inherited(hash))
+            find_owner(hash).is_some_and(|index| self.queues[index].is_some()) || is_inherited(hash)
         });
+        let owned_handles =
+            handles.extract_if(.., |handle| find_owner(handle.placement_hash).is_none()).collect();
         let mut run_ranks = HashMap::new();
         for (rank, handle) in handles.iter().enumerate() {
             run_ranks.entry(handle.placement_hash).or_insert(rank);
@@ -54,5 +61,6 @@ impl Plan {
                 None => self.inherited_entries[index].push(Entry { handle, is_removable: false }),
             }
         }
+        owned_handles
     }
 }

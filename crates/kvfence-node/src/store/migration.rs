@@ -91,7 +91,7 @@ impl BlockStore {
         Some((block.clone(), metadata))
     }
 
-    /// Records whether the commit of `handle` has moved to another node. A purge does not count it then.
+    /// Records whether the owner of the commit of `handle` has confirmed a copy. A purge does not count it then.
     pub fn set_moved(&self, handle: BlockHandle, is_moved: bool) {
         let mut state = self.state.lock();
         if state.index.get(handle.id).is_some_and(|block| block.commit_id == handle.commit_id) {
@@ -129,7 +129,6 @@ impl BlockStore {
         // A later report finds the reservation's claim.
         let age_origin = state.reported_ages.find_inherited_origin((name.id, namespace_hash), age_origin);
         state.raise_age(&name, age_origin);
-        state.index.set_moved(name.id, false);
         drop(state);
         result
     }

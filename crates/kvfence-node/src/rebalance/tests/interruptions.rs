@@ -168,10 +168,7 @@ fn purge_counts_each_moved_block_once() {
         let mut cluster = Cluster::with_blocks(2);
         change(&mut cluster);
         cluster.run_for(SECOND);
-        let (position, scope) = (PurgePosition { sequence: 1, nonce: 1 }, create_purge_scope("acme"));
-        let counts =
-            cluster.nodes.iter().map(|node| node.rebalancer.apply_purge(position, &scope, cluster.now));
-        assert_eq!(counts.sum::<usize>(), BLOCK_COUNT);
+        assert_eq!(count_purged_blocks(&cluster), BLOCK_COUNT);
     }
 }
 
@@ -223,14 +220,48 @@ fn drain_reaches_a_receiver_that_it_cannot_connect_to() {
     assert_eq!(cluster.count_blocks(RECEIVER), BLOCK_COUNT, "the blocks have not moved");
 }
 
-/// A known issue: a copy that is left to eviction counts on its node too.
+fn count_purged_blocks(cluster: &Cluster) -> usize {
+    let (position, scope) = (PurgePosition { sequence: 1, nonce: 1 }, create_purge_scope("acme"));
+    cluster.nodes.iter().map(|node| node.rebalancer.apply_purge(position, &scope, cluster.now)).sum()
+}
+
+#[test]
+fn purge_counts_a_substitutes_copy_once() {
+    let changes: [fn(&mut Cluster); 3] =
+        [|_| (), Cluster::remove_last_node, |cluster| cluster.start_drain(2)];
+    for change in changes {
+        let mut cluster = Cluster::new(3);
+        (0..BLOCK_COUNT as u64).for_each(|number| cluster.put_block(0, number));
+        cluster.run_for(2 * SUBSTITUTE_IDLE_TIME);
+        change(&mut cluster);
+        cluster.run_for(SECOND);
+        assert_eq!(count_purged_blocks(&cluster), BLOCK_COUNT);
+    }
+}
+
+#[test]
+fn purge_counts_each_block_once_after_overlapping_joins() {
+    for interval in [1, 2, 6, 15].map(|tenths| SECOND / 10 * tenths) {
+        for delay in [SECOND, 10 * SECOND] {
+            let mut cluster = Cluster::with_blocks(2);
+            for _ in 0..3 {
+                cluster.nodes[0].stale_ring = Some(cluster.ring.clone());
+                cluster.add_node();
+                cluster.run_for(interval);
+            }
+            cluster.nodes[0].stale_ring = None;
+            cluster.run_for(delay);
+            assert_eq!(count_purged_blocks(&cluster), BLOCK_COUNT, "{interval:?}, {delay:?}");
+        }
+    }
+}
+
+/// A known issue: neither node knows of the other's copy before the substitute offers it.
 #[test]
 #[should_panic(expected = "the purge counts copies")]
-fn purge_counts_a_substitutes_copy_once() {
+fn purge_counts_a_duplicate_once_before_its_substitute_offers_it() {
     let mut cluster = Cluster::new(2);
-    cluster.put_block(1 - cluster.find_owner(0), 0);
-    cluster.run_for(2 * SUBSTITUTE_IDLE_TIME);
-    let (position, scope) = (PurgePosition { sequence: 1, nonce: 1 }, create_purge_scope("acme"));
-    let counts = cluster.nodes.iter().map(|node| node.rebalancer.apply_purge(position, &scope, cluster.now));
-    assert_eq!(counts.sum::<usize>(), 1, "the purge counts copies");
+    (0..2).for_each(|index| cluster.put_block(index, 0));
+    cluster.run_for(SUBSTITUTE_IDLE_TIME / 2);
+    assert_eq!(count_purged_blocks(&cluster), 1, "the purge counts copies");
 }
