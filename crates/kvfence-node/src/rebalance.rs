@@ -169,6 +169,13 @@ impl Rebalancer {
         self.outgoing.lock().create_offer(&self.store, receiver, receipt, last_purge, now)
     }
 
+    /// Returns the number of blocks that their current owners have declined during this node's drain, and that are
+    /// still readable at `now`.
+    pub fn count_declined_blocks(&self, now: Timestamp) -> usize {
+        let handles = self.outgoing.lock().list_declined_blocks();
+        handles.into_iter().filter_map(|handle| self.store.export_block(handle, now)).count()
+    }
+
     /// Returns the progress at `now`.
     pub fn get_progress(&self, now: Timestamp) -> Progress {
         let (outgoing, incoming) = (self.outgoing.lock(), self.incoming.lock());

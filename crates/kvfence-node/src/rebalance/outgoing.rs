@@ -50,6 +50,8 @@ struct Destination {
     /// The blocks of the last offer, until its receipt.
     offered: Vec<Entry>,
     offer_id: u64,
+    /// The blocks that the member did not take during this node's drain.
+    declined: Vec<BlockHandle>,
     /// The blocks that clients stored here while they avoided the member, and the time of the last one.
     deferred: Vec<BlockHandle>,
     deferred_at: Timestamp,
@@ -262,11 +264,13 @@ impl Outgoing {
     pub(super) fn finish_announcement(&mut self, receiver: Epoch, outcome: Outcome) {
         self.running_announcement_count -= 1;
         let Some(index) = self.find_index(receiver) else { return };
-        let destination = &mut self.destinations[index];
+        let (is_draining, destination) = (self.is_draining(), &mut self.destinations[index]);
         destination.is_reachable |= matches!(outcome, Outcome::Complete);
         if matches!(outcome, Outcome::Unsupported) {
             self.counters.declined_blocks.inc_by(destination.count_pending_blocks());
-            *destination = Destination { is_unsupported: true, ..Destination::default() };
+            let mut declined = std::mem::take(&mut destination.declined);
+            declined.extend(destination.queue.iter().filter(|_| is_draining).map(|entry| entry.handle));
+            *destination = Destination { is_unsupported: true, declined, ..Destination::default() };
         }
     }
 
@@ -309,20 +313,27 @@ impl Outgoing {
     }
 
     fn apply_receipt(&mut self, store: &BlockStore, index: usize, receipt: &Receipt, now: Timestamp) {
-        let receiver = self.ring.members[index].epoch;
-        for (entry, &is_held) in self.destinations[index].offered.drain(..).zip(&receipt.is_held) {
+        let (receiver, is_draining) = (self.ring.members[index].epoch, self.is_draining());
+        let Destination { offered, declined, .. } = &mut self.destinations[index];
+        for (entry, &is_held) in offered.drain(..).zip(&receipt.is_held) {
             store.set_moved(entry.handle, is_held);
-            if !is_held {
-                self.counters.declined_blocks.inc();
-                continue;
-            }
-            self.counters.delivered_blocks.inc();
-            // A client that never stops storing here must not keep the drain running.
+            // A client that never stops storing here must not keep the drain running. For a declined block, the grace
+            // period lets this node apply a purge that the receiver has applied first.
             if entry.is_removable || now < self.marked_at + RING_PROPAGATION_TIME {
                 self.grace_end = now + GRACE_PERIOD;
             }
+            if !is_held {
+                self.counters.declined_blocks.inc();
+                declined.extend(is_draining.then_some(entry.handle));
+                continue;
+            }
+            self.counters.delivered_blocks.inc();
             self.removals.extend(entry.is_removable.then_some((now + GRACE_PERIOD, receiver, entry.handle)));
         }
+    }
+
+    pub(super) fn list_declined_blocks(&self) -> Vec<BlockHandle> {
+        self.destinations.iter().flat_map(|destination| &destination.declined).copied().collect()
     }
 
     pub(super) fn count_pending_blocks(&self) -> u64 {

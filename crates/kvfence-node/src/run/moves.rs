@@ -46,8 +46,6 @@ pub(super) fn run_moves(node: Arc<Node>) -> anyhow::Result<impl Future<Output = 
 /// Gives the node weight 0, and returns when it should leave.
 pub(super) async fn drain_node(node: &Node, membership: &Membership, drain: Drain) {
     tracing::info!("draining; a second signal stops the node at once");
-    let declined_blocks = &node.state.move_counters.declined_blocks;
-    let initial_declined_count = declined_blocks.get();
     node.is_stopping.store(true, Ordering::Relaxed);
     membership.start_drain().await;
     let mut pending_count = 0;
@@ -56,7 +54,8 @@ pub(super) async fn drain_node(node: &Node, membership: &Membership, drain: Drai
         end = wait_for_drain_end(&node.state, drain, &mut pending_count) => end,
         () = wait_until_no_receiver(node, membership, drain) => DrainEnd::NoReceiver,
     };
-    let declined_count = declined_blocks.get() - initial_declined_count;
+    let declined_count =
+        node.state.get_rebalancer().map_or(0, |rebalancer| rebalancer.count_declined_blocks(read_clock()));
     let block_count = node.state.get_store().map_or(0, |store| store.get_usage().block_count);
     let has_receiver = node.state.get_ring().members.iter().any(|member| member.weight > 0);
     match end {

@@ -8,6 +8,7 @@ use kvfence_core::message::Reply;
 
 use super::cluster::{Cluster, LEASE_DURATION};
 use crate::rebalance::Exchange;
+use crate::rebalance::outgoing::GRACE_PERIOD;
 
 pub const SENDER: usize = 0;
 pub const RECEIVER: usize = 1;
@@ -112,4 +113,17 @@ fn offer_does_not_describe_a_later_commit_of_its_key() {
     cluster.put_block(SENDER, 0);
     cluster.run_request(RECEIVER, &mut pull);
     assert_eq!(cluster.count_blocks(RECEIVER), 0);
+}
+
+#[test]
+fn drain_does_not_count_a_declined_block_as_lost_once_it_is_purged() {
+    let (mut cluster, pull) = start_pull();
+    cluster.now += GRACE_PERIOD;
+    apply_purge(&cluster, RECEIVER, 1, None);
+    cluster.run_exchange(RECEIVER, pull);
+    cluster.run_for(GRACE_PERIOD / 2);
+    let count_declined_blocks = || cluster.nodes[SENDER].rebalancer.count_declined_blocks(cluster.now);
+    assert_eq!((count_declined_blocks(), cluster.get_progress(SENDER).is_drained), (1, false));
+    apply_purge(&cluster, SENDER, 1, None);
+    assert_eq!((count_declined_blocks(), cluster.counters.declined_blocks.get()), (0, 1));
 }
