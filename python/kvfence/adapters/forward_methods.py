@@ -1,6 +1,8 @@
 """Tells whether the forward pass of a `torch.nn.Module` runs only the code of its class."""
 
+import contextlib
 import functools
+import inspect
 from collections.abc import Iterator
 from types import CodeType, MethodType, ModuleType
 from typing import Any
@@ -15,6 +17,7 @@ _CODE_FIELDS = (
     *("co_code", "co_consts", "co_names", "co_varnames", "co_freevars", "co_cellvars", "co_exceptiontable"),
     *("co_argcount", "co_posonlyargcount", "co_kwonlyargcount", "co_flags"),
 )
+_NAMED_CALLABLE_TYPES = (type, torch.nn.Module, torch._ops.OpOverload)
 
 
 def has_global_hooks() -> bool:
@@ -89,8 +92,10 @@ def is_stateless_function(value: Any, module: Any) -> bool:
         isinstance(wrapped, functools.partial | torch.nn.Module) or not is_stateless_function(wrapped, module)
     ):
         return False
+    # Another callable object, such as a TorchScript function, has no code that `describe_code` can read.
+    is_function = inspect.isroutine(value) or isinstance(value, _NAMED_CALLABLE_TYPES) or wrapped is not None
     owner = getattr(value, "__self__", None)
-    return callable(value) and (owner is module or isinstance(owner, ModuleType | None))
+    return is_function and (owner is module or isinstance(owner, ModuleType | None))
 
 
 def iterate_function_names(function: Any) -> Iterator[str]:
@@ -114,7 +119,7 @@ def iterate_function_names(function: Any) -> Iterator[str]:
 
 
 def describe_code(function: Any) -> list[object]:
-    """Describe the bytecode and the default arguments of `function` and of each function that it wraps.
+    """Describe the bytecode, defaults and bound settings of `function` and of each function that it wraps.
 
     An assignment to `__code__` or `__defaults__`, as by IPython's autoreload, keeps the function's name.
     """
@@ -127,8 +132,21 @@ def describe_code(function: Any) -> list[object]:
     description: list[object] = []
     if isinstance(code := getattr(function, "__code__", None), CodeType):
         defaults = [getattr(function, name, None) for name in ("__defaults__", "__kwdefaults__")]
-        description = [_hash_code(code), _describe_constant(defaults)]
+        description = [_hash_code(code), _describe_constant(defaults), _describe_closure(function)]
     return description if wrapped is None else description + describe_code(wrapped)
+
+
+def _describe_closure(function: Any) -> list[str]:
+    """Return the settings that a decorator such as `torch.autocast` has bound to its wrapper `function`."""
+    settings = []
+    for cell in getattr(function, "__closure__", None) or ():
+        # An empty cell raises.
+        with contextlib.suppress(ValueError):
+            if isinstance(value := cell.cell_contents, torch.autocast):
+                settings.append(f"{value.device} {value.fast_dtype} {value._enabled}")
+            elif isinstance(value, int | float | torch.dtype):
+                settings.append(repr(value))
+    return settings
 
 
 @functools.lru_cache(maxsize=1024)

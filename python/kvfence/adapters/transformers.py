@@ -114,7 +114,7 @@ class PrefixCache:
         self._replaced_methods = _list_replaced_methods(self._modules)
         self._forward_descriptions = list(map(describe_forward, self._modules))
         self._attributes = _list_attributes(self._modules)
-        self._forward_methods = _list_class_methods(self._modules)
+        self._forward_methods = _list_class_methods(self._modules) + _list_registered_functions(model)
         self._code_descriptions = self._describe_functions()
         self._child_configs = copy.deepcopy(_list_child_configs(model, self._modules))
         self._config_fields = copy.deepcopy(vars(model.config))
@@ -135,7 +135,9 @@ class PrefixCache:
                 "experts": str(getattr(model.config, "_experts_implementation", None)),
                 "kernels": hub_kernels.describe_kernels(self._modules),
                 "weights": compute_weights_digest(model),
-                "modules": compute_digest([type(module) for module in self._modules]),
+                "modules": compute_digest(
+                    [type(module) for module in self._modules], _list_module_aliases(model)
+                ),
                 "forward": compute_digest(
                     self._forward_descriptions,
                     self._code_descriptions,
@@ -231,7 +233,8 @@ class PrefixCache:
         if (
             self._guard.has_changed()
             or any(_copy_attribute(fields.get(name)) != value for fields, name, value in self._attributes)
-            or _list_class_methods(self._modules) != self._forward_methods
+            or _list_class_methods(self._modules) + _list_registered_functions(self._model)
+            != self._forward_methods
             or _list_child_configs(self._model, self._modules) != self._child_configs
             or _list_replaced_methods(self._modules) != self._replaced_methods
             or self._describe_functions() != self._code_descriptions
@@ -275,6 +278,34 @@ def _list_modules(model: Any) -> list[Any]:
     modules = list(model.modules())
     # `eval()` does not reach these, and the mode has no effect on a function.
     return modules + [each.eval() for each in hub_kernels.list_kernel_functions(modules)]
+
+
+def _list_module_aliases(model: Any) -> list[tuple[str, str]]:
+    """Pair each further name of a shared module with its first: `modules()` has only one of them."""
+    first_names = {id(module): name for name, module in model.named_modules()}
+    pairs = [(name, first_names[id(module)]) for name, module in model.named_modules(remove_duplicate=False)]
+    return [(name, first_name) for name, first_name in pairs if name != first_name]
+
+
+def _list_registered_functions(model: Any) -> list[Any]:
+    """Return the functions that the configuration selects by name. A program can register others."""
+    # An untested release may lack these modules.
+    from transformers.integrations.moe import ALL_EXPERTS_FUNCTIONS
+    from transformers.masking_utils import ALL_MASK_ATTENTION_FUNCTIONS
+    from transformers.modeling_utils import ALL_ATTENTION_FUNCTIONS
+
+    functions = [
+        ALL_ATTENTION_FUNCTIONS.get(model.config._attn_implementation),
+        ALL_MASK_ATTENTION_FUNCTIONS.get(model.config._attn_implementation),
+        ALL_EXPERTS_FUNCTIONS.get(getattr(model.config, "_experts_implementation", None)),
+    ]
+    return [each for each in functions if each is not None]
+
+
+def _has_script_state(module: torch.nn.Module) -> bool:
+    return isinstance(module, torch.jit.ScriptModule) or any(
+        isinstance(each, torch.ScriptObject) for each in vars(module).values()
+    )
 
 
 def _list_class_methods(modules: Sequence[torch.nn.Module]) -> list[Any]:
@@ -392,9 +423,15 @@ def _check_model(model: Any, verified_model_type: str | None) -> None:
         "load it without quantization",
     )
     modules = _list_modules(model)
+    refusals.refuse_if(
+        any(map(_has_script_state, modules)),
+        "a module is quantized by torch.ao or compiled by torch.jit, so its weights or code cannot be hashed",
+        "use the original module",
+    )
+    modules = [each for each in modules if not _has_script_state(each)]
     # The identity has the versions of these packages. Custom model code is the operator's to verify.
     classes: set[Any] = set(map(type, modules))
-    functions = _list_class_methods(modules)
+    functions = _list_class_methods(modules) + _list_registered_functions(model)
     functions += [value for _, _, value in _list_attributes(modules) if callable(value)]
     names = [name for function in functions for name in iterate_function_names(function)]
     packages = {name.partition(".")[0] for name in (*names, *(each.__module__ for each in classes))}

@@ -10,6 +10,7 @@ import pytest
 from test_transformers import create_cache, create_model, torch
 
 # isort: split
+from transformers import AttentionInterface, AttentionMaskInterface
 from transformers.utils import can_return_tuple
 
 
@@ -190,4 +191,50 @@ def test_function_attribute_with_state_is_refused(client, tenant, function):
     model = create_model()
     vars(model.model.layers[0].mlp)["act_fn"] = function
     with pytest.raises(ValueError, match=r"MLP\.act_fn"):
+        create_cache(client, tenant, model)
+
+
+@pytest.mark.parametrize("dtype", [torch.qint8, torch.float16])
+def test_dynamic_quantization_is_refused(client, tenant, dtype):
+    model = torch.ao.quantization.quantize_dynamic(create_model(), {torch.nn.Linear}, dtype=dtype).eval()
+    with pytest.raises(ValueError, match=r"quantized by torch\.ao"):
+        create_cache(client, tenant, model)
+
+
+@pytest.mark.parametrize("activation", [torch.nn.ReLU().eval(), torch.relu], ids=["module", "function"])
+def test_traced_activation_is_refused(client, tenant, activation):
+    model = create_model()
+    del model.model.layers[0].mlp.act_fn
+    model.model.layers[0].mlp.act_fn = torch.jit.trace(activation, torch.ones(1))
+    with pytest.raises(ValueError, match="refuses"):
+        create_cache(client, tenant, model)
+
+
+def test_positions_of_a_shared_module_are_in_the_identity(client, tenant):
+    model, identities = create_model(), set()
+    activations = [layer.mlp.act_fn for layer in model.model.layers]
+    for activation in activations[:2]:
+        model.model.norm.activation = activation
+        identities.add(create_cache(client, tenant, model).identity)
+    assert len(identities) == 2
+
+
+def test_settings_of_an_autocast_decorator_are_in_the_identity(client, tenant, monkeypatch):
+    model, identities = create_model(), set()
+    mlp_class = type(model.model.layers[0].mlp)
+    forward = mlp_class.forward
+    for is_enabled in (False, True, True):
+        monkeypatch.setattr(mlp_class, "forward", torch.autocast("cpu", enabled=is_enabled)(forward))
+        identities.add(create_cache(client, tenant, model).identity)
+    assert len(identities) == 2
+
+
+@pytest.mark.parametrize("interface", [AttentionInterface, AttentionMaskInterface])
+def test_registered_attention_function_is_a_change_and_is_refused(client, tenant, monkeypatch, interface):
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    monkeypatch.setitem(interface._global_mapping, model.config._attn_implementation, lambda: None)
+    with pytest.raises(ValueError, match="the model changed"):
+        cache.prefill([1, 2])
+    with pytest.raises(ValueError, match="refuses"):
         create_cache(client, tenant, model)
