@@ -129,6 +129,8 @@ impl Driver {
             } else {
                 now + self.timing.retry_interval()
             };
+            let wake_at =
+                self.purge_deadline.or(self.leave_deadline).map_or(wake_at, |time| time.min(wake_at));
             tokio::select! {
                 command = commands.recv() => match command {
                     Some(command) => self.handle_command(command),
@@ -142,19 +144,22 @@ impl Driver {
         }
     }
 
-    /// A leaving node runs no transactions, so it first finishes its purges, unless it is stuck, the store keeps
-    /// failing or `purge_deadline` has passed. Their callers then repeat them on another node.
+    /// Stops serving. Running purges get the time in which the lease runs out, and most of the leave's own timeout.
+    fn request_leave(&mut self, now: Timestamp) {
+        let member_timeout = self.timing.member_timeout;
+        let purge_deadline = if self.purge_replies.is_empty() { now } else { now + member_timeout * 4 / 3 };
+        let leave_at = now.max(self.lease_end).max(self.machine.get_promise_end_time());
+        self.leave_deadline =
+            Some((leave_at + member_timeout * 7 / 12).max(purge_deadline + member_timeout / 4));
+        self.purge_deadline = Some(purge_deadline);
+        self.machine.release_lease();
+    }
+
+    /// A leaving node runs no transactions, so it first finishes its purges. After `purge_deadline`, their callers
+    /// repeat them on another node.
     fn start_requested_leave(&mut self) {
-        let Some(purge_deadline) = self.purge_deadline.filter(|_| self.leave_deadline.is_none()) else {
-            return;
-        };
-        let now = read_clock();
-        let is_store_failing =
-            self.store_warning_at.is_some_and(|time| now >= time + self.timing.request_timeout());
-        let can_finish = now < purge_deadline && !is_store_failing && self.hooks.is_making_progress();
-        if self.purge_replies.is_empty() || !can_finish {
-            let leave_at = now.max(self.lease_end).max(self.machine.get_promise_end_time());
-            self.leave_deadline = Some(leave_at + self.timing.member_timeout * 7 / 12);
+        let is_due = |deadline: &mut Timestamp| self.purge_replies.is_empty() || read_clock() >= *deadline;
+        if self.purge_deadline.take_if(is_due).is_some() {
             self.machine.start_leave();
         }
     }
@@ -170,8 +175,9 @@ impl Driver {
             Command::Drain => self.machine.start_drain(),
             Command::Leave(reply) => {
                 self.leave_replies.push(reply);
-                self.purge_deadline.get_or_insert(now + self.timing.member_timeout * 2);
-                self.machine.start_drain();
+                if self.leave_deadline.is_none() {
+                    self.request_leave(now);
+                }
             }
             Command::AnswerPeer(request, reply) => {
                 let _ = reply.send(self.machine.handle_peer_request(&request, now));

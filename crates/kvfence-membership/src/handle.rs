@@ -79,8 +79,8 @@ impl Membership {
         _ = self.commands.send(Command::Drain).await;
     }
 
-    /// Finishes the running purges, stops serving, waits out the lease and deletes the registration. Gives up about half a member
-    /// timeout after the lease and the node's promises, in which case peers remove the node.
+    /// Stops serving, waits out the lease and deletes the registration. Running purges continue for at most 4/3 member timeouts.
+    /// Gives up about half a member timeout after the lease and the node's promises, in which case peers remove the node.
     pub async fn leave(&self) {
         self.send_command(Command::Leave).await;
     }

@@ -236,7 +236,6 @@ async fn leave_does_not_wait_for_a_purge_while_the_store_is_down() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the purge delayed the leave")]
 async fn purge_that_waits_for_lost_members_does_not_delay_a_leave() {
     let coordinator = TestCoordinator::start_new_cluster();
     let flags = ["--member-timeout", "3s", "--outage-limit", "900s"];

@@ -21,6 +21,8 @@ pub(super) struct Registration {
     /// The send time of the last heartbeat that renewed the lease.
     pub renewed_at: Option<Timestamp>,
     pub lease_end: Timestamp,
+    /// The value of `lease_end` when the node stopped serving. It publishes no later renewal.
+    pub served_until: Option<Timestamp>,
     pub next_promise_round_at: Timestamp,
     last_sequence: u64,
     /// The remover lists in heartbeats that may still replace `record`.
@@ -37,6 +39,7 @@ impl Registration {
             purge_counts: PurgeCounts::default(),
             renewed_at: None,
             lease_end: Timestamp::ZERO,
+            served_until: None,
             next_promise_round_at: Timestamp::ZERO,
             last_sequence: record.sequence,
             proposed_removers: Vec::new(),

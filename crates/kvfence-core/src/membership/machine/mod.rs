@@ -339,6 +339,16 @@ impl Machine {
         }
     }
 
+    /// Stops serving, but keeps sending heartbeats and running purges. The lease thus runs out before
+    /// [`Machine::start_leave`].
+    pub fn release_lease(&mut self) {
+        self.start_drain();
+        self.outputs.push_back(Output::SetLease(None));
+        if let Some(registration) = &mut self.registration {
+            registration.served_until.get_or_insert(registration.lease_end);
+        }
+    }
+
     /// Stops serving. The machine deletes the registration once the lease has run out.
     pub fn start_leave(&mut self) {
         self.is_stopping = true;
@@ -350,7 +360,8 @@ impl Machine {
         self.outputs.push_back(Output::SetLease(None));
         if let Some(registration) = &self.registration {
             // The margin covers clients whose clocks are slower than this node's.
-            let grants_end_at = registration.lease_end + self.config.timing.member_timeout / 12;
+            let grants_end_at = registration.served_until.unwrap_or(registration.lease_end)
+                + self.config.timing.member_timeout / 12;
             // Other nodes count the departure as a vote, so the node's promises must have ended too.
             self.next_poll_at = grants_end_at.max(self.view.monitor.promises_end_at);
         }
@@ -375,7 +386,7 @@ impl Machine {
             None if self.is_refused() => Phase::SecretMismatch,
             None if self.view.monitor.contains_member(&self.config.name) => Phase::WaitingForPredecessor,
             None => Phase::Joining,
-            Some(_) if self.is_leaving => Phase::Leaving,
+            Some(_) if self.has_stopped_serving() => Phase::Leaving,
             Some(registration) if now >= registration.lease_end => Phase::Fenced,
             Some(_) if self.is_stopping => Phase::Draining,
             Some(Registration { renewed_at: Some(renewed_at), .. })
@@ -389,8 +400,12 @@ impl Machine {
         Statistics { phase, is_store_unreachable, ..self.statistics }
     }
 
+    fn has_stopped_serving(&self) -> bool {
+        self.is_leaving || self.registration.as_ref().is_some_and(|own| own.served_until.is_some())
+    }
+
     fn publish_lease(&mut self) {
-        if let Some(registration) = self.registration.as_ref().filter(|_| !self.is_leaving) {
+        if let Some(registration) = self.registration.as_ref().filter(|_| !self.has_stopped_serving()) {
             self.outputs.push_back(Output::SetLease(Some(registration.get_lease())));
         }
     }

@@ -51,7 +51,7 @@ impl Machine {
                     .is_some_and(|own| (own.generation, own.incarnation) == (epoch.generation, *remover));
                 // A remover that reaches the store declines, so a node that alone is cut off is removed.
                 let is_granted = is_named
-                    && !self.is_leaving
+                    && !self.has_stopped_serving()
                     && self.has_missed_results(now)
                     && self.view.monitor.grant_promise(name, epoch.incarnation, *duration, now);
                 self.statistics.promise_count += u64::from(is_granted);

@@ -260,6 +260,11 @@ impl Machine {
     fn plan_leave(&self) -> Option<Plan> {
         let (key, record) = (format_member_key(&self.config.name), &self.registration.as_ref()?.record);
         let mut writes = delete_member(&self.config.name);
+        if self.purges.get_wake_time().is_some() {
+            // The node that takes over a running purge needs this node's count.
+            let deletion = delete_key(&format!("{PURGE_COUNTS_PREFIX}{}", self.config.name));
+            writes.retain(|write| *write != deletion);
+        }
         let unused = self.view.monitor.list_unused_departures().take(MAX_DELETED_DEPARTURE_COUNT);
         writes.extend(unused.map(|incarnation| delete_key(&format_departure_key(incarnation))));
         if !self.config.timing.outage_limit.is_zero() {

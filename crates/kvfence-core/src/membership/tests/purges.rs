@@ -85,3 +85,35 @@ fn heartbeats_that_are_always_due_delay_no_removal() {
     }
     assert_eq!(driver.read_store().members.len(), 1);
 }
+
+#[test]
+fn purge_finishes_while_the_released_lease_runs_out() {
+    let mut driver = Driver::new("cache-0", MemoryStore::default(), 1);
+    driver.run_until(10);
+    driver.outputs.clear();
+    driver.machine.start_purge(1, 7, create_scope(), driver.now);
+    driver.machine.release_lease();
+    driver.run_until(18);
+    assert!(driver.outputs.contains(&Output::FinishPurge(1, Ok(0))));
+    let mut outputs = driver.outputs.iter().skip_while(|output| **output != Output::SetLease(None));
+    assert!(outputs.next().is_some() && !outputs.any(|output| matches!(output, Output::SetLease(Some(_)))));
+    let leave_requested_at = driver.now;
+    driver.machine.start_leave();
+    driver.execute_transaction();
+    assert!(driver.machine.has_left() && driver.now < leave_requested_at + Duration::from_millis(100));
+}
+
+#[test]
+fn node_that_leaves_during_its_purge_waits_out_the_released_lease_and_keeps_its_count() {
+    let mut driver = Driver::new("cache-0", MemoryStore::default(), 1);
+    driver.run_until(10);
+    let released_at = driver.now;
+    driver.machine.start_purge(1, 7, create_scope(), driver.now);
+    driver.machine.release_lease();
+    driver.run_until(12);
+    driver.machine.start_leave();
+    driver.execute_transaction();
+    assert!(driver.now >= released_at + Duration::from_secs(6));
+    let snapshot = driver.read_store();
+    assert!(snapshot.members.is_empty() && snapshot.purge_counts.contains_key("cache-0"));
+}
