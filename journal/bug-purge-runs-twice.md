@@ -18,4 +18,6 @@ A longer log would not fit into a request to the coordinator, and a list in memo
 **Cost.** A new request. A node of an earlier release logs a bad frame for it, and then gets the old one. A node that stops during its purge stops
 up to a purge's duration later. Each purge writes, and each read of all members returns, up to 22 KB more.
 
-**Open.** An attempt can still run again after 1,024 other purges (`call_takes_effect_once_after_any_number_of_purges`). To refuse it, the request would need a log position.
+**After 1,024 other purges** an attempt still ran again. The request now carries a ring version from before the first attempt. Each node remembers the revisions
+of the logs that it has read, and refuses an unknown call that is older than the last dropped one (`call_takes_effect_once_after_any_number_of_purges`).
+A node knows no revision from before its start, so after a cluster's first 1,024 purges it can also refuse a call that began before its start. The command then tries another node.

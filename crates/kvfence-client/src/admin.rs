@@ -151,13 +151,14 @@ pub async fn purge(
     model_version: Option<&str>,
     timeout: Duration,
 ) -> Result<u64, AdminError> {
+    let (mut config, started_at) = (config.clone(), Instant::now());
+    let seed = find_best_seed(&config, timeout).await?;
     let request = Request::PurgeOnce {
         tenant: tenant.into(),
         model_version: model_version.map(Into::into),
         call_id: rand::random(),
+        ring_version: seed.offer.ring.version,
     };
-    let (mut config, started_at) = (config.clone(), Instant::now());
-    let seed = find_best_seed(&config, timeout).await?;
     // A draining member has weight 0, and refuses a purge.
     let members = seed.offer.ring.members.iter().filter(|member| member.weight > 0);
     let members = members.choose_multiple(&mut rand::rng(), EXTRA_SEED_COUNT);

@@ -166,7 +166,8 @@ pub enum Request {
     /// granted to this client. It may overtake the reserves for the blocks in between.
     ReserveUnsplit { batch: Batch, first_position: Option<u32>, store_id: u64 },
     /// A [`Request::Purge`] that takes effect once, however many nodes get it with the same random `call_id`.
-    PurgeOnce { tenant: Arc<str>, model_version: Option<Arc<str>>, call_id: u64 },
+    /// `ring_version` is from before the first attempt.
+    PurgeOnce { tenant: Arc<str>, model_version: Option<Arc<str>>, call_id: u64, ring_version: RingVersion },
     /// Says that the write began at most `age` before the reservation. With `state`, the node releases the
     /// reservation if a purge of its namespace may cover that state. No answer.
     SetWriteStart { reservation: ReservationId, age: Duration, state: Option<StateOrigin> },

@@ -75,7 +75,12 @@ fn values_match_the_golden_vectors() {
         ),
         (
             "purge once",
-            format_frame(&Request::PurgeOnce { tenant: "acme".into(), model_version: None, call_id: 7 }),
+            format_frame(&Request::PurgeOnce {
+                tenant: "acme".into(),
+                model_version: None,
+                call_id: 7,
+                ring_version: Default::default(),
+            }),
         ),
         (
             "set write start",

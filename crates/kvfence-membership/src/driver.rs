@@ -7,8 +7,8 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail};
 use kvfence_core::membership::store::{Transaction, TransactionResult};
 use kvfence_core::membership::{
-    AddressReport, Machine, Output, PeerCall, PeerReply, PeerRequest, Phase, PurgeError, PurgeScope,
-    Statistics, Timing, subtract_drift_margin,
+    AddressReport, Machine, Output, PeerCall, PeerReply, PeerRequest, Phase, PurgeCall, PurgeError,
+    PurgeScope, Statistics, Timing, subtract_drift_margin,
 };
 use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
@@ -26,8 +26,7 @@ use crate::wall_clock::WallClockHistory;
 
 /// A request from the node, with the channel for its result.
 pub(crate) enum Command {
-    /// With the id of the call.
-    Purge(u64, PurgeScope, oneshot::Sender<Result<u64, PurgeError>>),
+    Purge(PurgeCall, PurgeScope, oneshot::Sender<Result<u64, PurgeError>>),
     Drain,
     Leave(oneshot::Sender<()>),
     AnswerPeer(PeerRequest, oneshot::Sender<PeerReply>),
@@ -167,10 +166,10 @@ impl Driver {
     fn handle_command(&mut self, command: Command) {
         let now = read_clock();
         match command {
-            Command::Purge(call_id, scope, reply) => {
+            Command::Purge(call, scope, reply) => {
                 self.last_purge_id += 1;
                 self.purge_replies.insert(self.last_purge_id, reply);
-                self.machine.start_purge(self.last_purge_id, call_id, scope, now);
+                self.machine.start_purge(self.last_purge_id, call, scope, now);
             }
             Command::Drain => self.machine.start_drain(),
             Command::Leave(reply) => {

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use kvfence_core::limits::MAX_NAME_BYTES;
-use kvfence_core::membership::{Config, Machine, PeerReply, PeerRequest, PurgeError, PurgeScope, Statistics};
+use kvfence_core::membership::{
+    Config, Machine, PeerReply, PeerRequest, PurgeCall, PurgeError, PurgeScope, Statistics,
+};
 use kvfence_core::placement::RunLayout;
 use kvfence_net::{ClientSecurity, Connection, NetError};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -61,15 +63,15 @@ impl Membership {
     }
 
     /// Purges the whole cluster. Returns the number of removed blocks, once no matching block can pass a
-    /// client's final check. Repetitions with the same `call_id` take effect once.
+    /// client's final check. Repetitions with the same `call` take effect once.
     pub async fn purge(
         &self,
         tenant: Arc<str>,
         model_version: Option<Arc<str>>,
-        call_id: u64,
+        call: impl Into<PurgeCall>,
     ) -> Result<u64, PurgeError> {
         let scope = PurgeScope { tenant, model_version };
-        self.send_command(|reply| Command::Purge(call_id, scope, reply))
+        self.send_command(|reply| Command::Purge(call.into(), scope, reply))
             .await
             .unwrap_or(Err(PurgeError::NotMember))
     }

@@ -23,7 +23,7 @@ use std::time::Duration;
 pub use action::{Action, NodeCall, OutgoingFrame, Payload, ProtocolViolation};
 use authorization::{authorize_batch, authorize_namespace, authorize_purge, check_ping};
 use kvfence_core::credential::{Claims, Rights};
-use kvfence_core::membership::PeerRequest;
+use kvfence_core::membership::{PeerRequest, PurgeCall};
 use kvfence_core::message::{Batch, Purpose, Rejection, Reply, Request, ReservationId, Response};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
@@ -187,8 +187,9 @@ impl NodeSession {
             Request::Purge { tenant, model_version } => {
                 return Ok(self.start_purge(tenant, model_version, None));
             }
-            Request::PurgeOnce { tenant, model_version, call_id } => {
-                return Ok(self.start_purge(tenant, model_version, Some(call_id)));
+            Request::PurgeOnce { tenant, model_version, call_id, ring_version } => {
+                let call = PurgeCall { id: call_id, ring_version: Some(ring_version) };
+                return Ok(self.start_purge(tenant, model_version, Some(call)));
             }
         };
         let reply = reply.unwrap_or_else(|rejection| Some(Reply::Rejected(rejection)));
@@ -212,9 +213,14 @@ impl NodeSession {
         }
     }
 
-    fn start_purge(&self, tenant: Arc<str>, model_version: Option<Arc<str>>, call_id: Option<u64>) -> Action {
+    fn start_purge(
+        &self,
+        tenant: Arc<str>,
+        model_version: Option<Arc<str>>,
+        call: Option<PurgeCall>,
+    ) -> Action {
         match authorize_purge(&tenant, model_version.as_deref(), &self.claims) {
-            Ok(()) => Action::Call(NodeCall::Purge { tenant, model_version, call_id }),
+            Ok(()) => Action::Call(NodeCall::Purge { tenant, model_version, call }),
             Err(rejection) => Action::Respond(self.node.create_response(Reply::Rejected(rejection))),
         }
     }

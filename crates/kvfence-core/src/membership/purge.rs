@@ -4,15 +4,16 @@
 //! has been removed, and the lease grants issued before that have run out. The store must keep one history
 //! during that wait, because another history may have other members.
 //!
-//! Several nodes can run the same call. They find it in the log by its id, so it takes effect once.
+//! Several nodes can run the same call. They find it in the log by its id, so it takes effect once. A node refuses
+//! a call that began before a purge whose id the store has dropped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::purge_log::{MAX_PURGE_COUNT, PurgeCalls, PurgeLog, PurgePosition, PurgeScope};
 use super::records::Snapshot;
-use crate::ring::Generation;
+use crate::ring::{Generation, RingVersion};
 use crate::time::Timestamp;
 
 /// A purge fails if the members have not applied it after this many member timeouts.
@@ -32,6 +33,23 @@ pub enum PurgeError {
     StoreUnavailable,
     #[error("the purge is recorded, but not every member confirmed it before the timeout")]
     Unconfirmed,
+    #[error("too many purges have followed the call for the node to tell whether it has taken effect")]
+    CallExpired,
+}
+
+/// Identifies a purge across its repetitions on other nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PurgeCall {
+    /// A random number.
+    pub id: u64,
+    /// A ring version from before the first attempt.
+    pub ring_version: Option<RingVersion>,
+}
+
+impl From<u64> for PurgeCall {
+    fn from(id: u64) -> Self {
+        Self { id, ring_version: None }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -82,9 +100,29 @@ pub(super) struct RunningPurges {
     /// The generation and the calls in that read.
     generation: Option<Generation>,
     calls: PurgeCalls,
+    /// The last sequence number and the revision of each log that the node has read in `generation`, from the first
+    /// that includes all calls which `calls` has dropped.
+    log_revisions: VecDeque<(u64, u64)>,
 }
 
 impl RunningPurges {
+    /// Whether the store may have dropped the record of an earlier attempt of `call`.
+    pub fn is_call_expired(&self, call: PurgeCall, scope: &PurgeScope) -> bool {
+        let version = call.ring_version.filter(|version| Some(version.generation) == self.generation);
+        self.calls.get_last_dropped_sequence() > 0
+            && version.zip(self.log_revisions.front()).is_some_and(|(version, log)| version.revision < log.1)
+            && self.calls.find_call(PurgeCalls::hash_call(self.generation, call.id, scope)).is_none()
+    }
+
+    fn record_log_revision(&mut self, snapshot: &Snapshot) {
+        let sequence = snapshot.purges.get_last_position().sequence;
+        let sequences = snapshot.purge_calls.get_last_dropped_sequence()..sequence;
+        self.log_revisions.retain(|log| self.generation == snapshot.generation && sequences.contains(&log.0));
+        // Purges of an earlier release add no calls.
+        self.log_revisions.truncate(PurgeCalls::MAX_CALL_COUNT);
+        self.log_revisions.push_back((sequence, snapshot.purge_revision));
+    }
+
     pub fn start_purge(
         &mut self,
         id: u64,
@@ -141,6 +179,7 @@ impl RunningPurges {
     /// and their purge counts if a purge awaits them.
     pub fn observe_members(&mut self, snapshot: &Snapshot, now: Timestamp) {
         let records = || snapshot.members.values().map(|member| &member.record);
+        self.record_log_revision(snapshot);
         (self.generation, self.calls) = (snapshot.generation, snapshot.purge_calls.clone());
         self.free_entry_count =
             Some(snapshot.purges.count_free_entries(records().map(|record| record.last_purge)));

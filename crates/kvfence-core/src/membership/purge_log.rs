@@ -109,7 +109,7 @@ impl PurgeCalls {
     /// This many calls and two full logs fit into one request to the coordinator.
     pub const MAX_CALL_COUNT: usize = 1024;
 
-    /// The hash covers `generation`, because a new generation deletes the log and not the calls.
+    /// The hash covers `generation`, because an earlier release starts one without deleting the calls.
     pub fn hash_call(generation: Option<Generation>, call_id: u64, scope: &PurgeScope) -> u64 {
         let bytes = postcard::to_stdvec(&(generation, call_id, scope)).expect("a call is serializable");
         u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
@@ -118,6 +118,12 @@ impl PurgeCalls {
     pub fn append_call(&mut self, call_hash: u64, position: PurgePosition) {
         self.0.push_back((call_hash, position));
         self.0.drain(..self.0.len().saturating_sub(Self::MAX_CALL_COUNT));
+    }
+
+    /// Returns an upper bound of the sequence numbers of the dropped calls, or 0 if there are none.
+    pub fn get_last_dropped_sequence(&self) -> u64 {
+        let first = self.0.front().filter(|_| self.0.len() == Self::MAX_CALL_COUNT);
+        first.map_or(0, |(_, position)| position.sequence.saturating_sub(1))
     }
 
     pub fn find_call(&self, call_hash: u64) -> Option<PurgePosition> {

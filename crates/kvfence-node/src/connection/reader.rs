@@ -92,11 +92,11 @@ impl<'a> Reader<'a> {
                     Reply::Peer(membership.handle_peer_request(request).await)
                 })
             }
-            NodeCall::Purge { tenant, model_version, call_id } => {
+            NodeCall::Purge { tenant, model_version, call } => {
+                let call = call.unwrap_or_else(|| rand::random::<u64>().into());
                 let membership = self.node.get_membership()?;
                 self.spawn_call(request_id, async move {
-                    match membership.purge(tenant, model_version, call_id.unwrap_or_else(rand::random)).await
-                    {
+                    match membership.purge(tenant, model_version, call).await {
                         Ok(block_count) => Reply::Purged { block_count },
                         Err(error) => Reply::Rejected(Rejection::Failed(error.to_string())),
                     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use kvfence_core::membership::PeerRequest;
+use kvfence_core::membership::{PeerRequest, PurgeCall};
 use kvfence_core::message::{ReservationId, Response};
 
 use crate::store::CommittedBlock;
@@ -29,7 +29,7 @@ pub enum Action {
 pub enum NodeCall {
     CollectStatus,
     Peer(PeerRequest),
-    Purge { tenant: Arc<str>, model_version: Option<Arc<str>>, call_id: Option<u64> },
+    Purge { tenant: Arc<str>, model_version: Option<Arc<str>>, call: Option<PurgeCall> },
 }
 
 /// A request that ends its connection.

@@ -15,7 +15,7 @@ use super::admission::{Admission, Fingerprint, FormerMembership, Probes};
 use super::handover::Handover;
 use super::monitor::Monitor;
 use super::promise::{Neighbors, PeerCall};
-use super::purge::{PurgeError, RunningPurges};
+use super::purge::{PurgeCall, PurgeError, RunningPurges};
 use super::purge_log::{PurgeLog, PurgePosition, PurgeScope};
 use super::reachability::{AddressChecks, AddressReport, OwnAddress};
 use super::records::Quarantine;
@@ -308,12 +308,14 @@ impl Machine {
             .min()
     }
 
-    /// Starts a cluster-wide purge. [`Output::FinishPurge`] reports its end under `id`. Purges with the same `call_id`
+    /// Starts a cluster-wide purge. [`Output::FinishPurge`] reports its end under `id`. Purges with the same `call`
     /// and `scope` take effect once, on whichever nodes they are started.
-    pub fn start_purge(&mut self, id: u64, call_id: u64, scope: PurgeScope, now: Timestamp) {
+    pub fn start_purge(&mut self, id: u64, call: impl Into<PurgeCall>, scope: PurgeScope, now: Timestamp) {
+        let call = call.into();
         let result = match self.registration {
+            Some(_) if self.purges.is_call_expired(call, &scope) => Err(PurgeError::CallExpired),
             Some(_) if !self.is_leaving && !self.is_stopping => {
-                self.purges.start_purge(id, call_id, scope, now, self.config.timing.member_timeout)
+                self.purges.start_purge(id, call.id, scope, now, self.config.timing.member_timeout)
             }
             _ => Err(PurgeError::NotMember),
         };

@@ -155,6 +155,7 @@ impl Machine {
             put_value(GENERATION_KEY, &generation),
             put_value(QUARANTINE_KEY, &Quarantine { nonce, duration: self.config.timing.member_timeout }),
             delete_key(PURGES_KEY),
+            delete_key(PURGE_CALLS_KEY),
             bump_version(),
         ];
         writes.extend(MEMBER_KEY_PREFIXES.map(|prefix| Write::Delete(Selector::Prefix(prefix.into()))));

@@ -8,7 +8,7 @@ use crate::limits::{MAX_NAME_BYTES, MAX_REQUEST_BYTES};
 use crate::membership::purge_log::{MAX_PURGE_COUNT, PurgeCalls};
 use crate::membership::records::{GENERATION_KEY, delete_key};
 use crate::membership::store::{MemoryStore, Transaction};
-use crate::membership::{Output, PurgeScope};
+use crate::membership::{Output, PurgeCall, PurgeError, PurgeScope};
 
 const MAX_CALL_COUNT: u64 = PurgeCalls::MAX_CALL_COUNT as u64;
 
@@ -42,11 +42,50 @@ fn call_that_has_left_the_log_takes_effect_once() {
     check_repetition(MAX_CALL_COUNT);
 }
 
-/// A known issue: a call has no time or position that would show that it is older than the recorded ones.
+/// Returns a call whose first attempt starts now.
+fn create_call(driver: &Driver, id: u64) -> PurgeCall {
+    PurgeCall { id, ring_version: Some(driver.read_store().build_ring().version) }
+}
+
+fn run_call(driver: &mut Driver, call: PurgeCall) -> Option<Result<u64, PurgeError>> {
+    driver.outputs.clear();
+    driver.machine.start_purge(0, call, create_scope(), driver.now);
+    (0..30).for_each(|_| driver.execute_transaction());
+    driver.outputs.drain(..).find_map(|output| match output {
+        Output::FinishPurge(_, result) => Some(result),
+        _ => None,
+    })
+}
+
 #[test]
-#[should_panic(expected = "the purge ran twice")]
 fn call_takes_effect_once_after_any_number_of_purges() {
-    check_repetition(MAX_CALL_COUNT + 1);
+    for (call_count, expected) in
+        [(MAX_CALL_COUNT, Ok(0)), (MAX_CALL_COUNT + 1, Err(PurgeError::CallExpired))]
+    {
+        let mut driver = start_member(MemoryStore::default(), 1);
+        let call = create_call(&driver, 0);
+        assert_eq!(run_call(&mut driver, call), Some(Ok(0)));
+        run_purges(&mut driver, 1..call_count, &create_scope());
+        for mut driver in [start_member(driver.store.clone(), 2), driver] {
+            assert_eq!(run_call(&mut driver, call), Some(expected.clone()));
+            assert_eq!(
+                driver.read_store().purges.get_last_position().sequence,
+                call_count,
+                "the purge ran twice"
+            );
+            let new_call = create_call(&driver, call_count);
+            assert_eq!(run_call(&mut driver, new_call), Some(Ok(0)));
+        }
+    }
+}
+
+#[test]
+fn first_attempt_succeeds_after_later_purges_that_the_store_still_has() {
+    let mut driver = start_member(MemoryStore::default(), 1);
+    run_purges(&mut driver, 1..MAX_CALL_COUNT, &create_scope());
+    let call = create_call(&driver, 0);
+    run_purges(&mut driver, MAX_CALL_COUNT..2 * MAX_CALL_COUNT, &create_scope());
+    assert_eq!(run_call(&mut driver, call), Some(Ok(0)));
 }
 
 #[test]
