@@ -224,3 +224,30 @@ async fn address_without_a_member_is_retried_between_periodic_checks() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn open_connection_to_a_removed_member_does_not_delay_the_search_for_its_replacement() {
+    let etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
+    let addresses = etcd.get_addresses();
+    let proxy = Proxy::start(addresses[2..].to_vec()).await;
+    let cluster = TestCluster::start(&format!("{},{}", proxy.url, addresses[..2].join(",")), &FLAGS, 1).await;
+    cluster.wait_until_removers_are_stored().await;
+    let members = etcd.run_etcdctl(0, &["member", "list"]).unwrap();
+    let line = members.lines().find(|line| line.contains(&format!("{},", addresses[2]))).unwrap();
+    proxy.is_suspended.send_replace(true);
+    let member_id = line.split(',').next().unwrap();
+    wait_until("etcd removes the member", || {
+        _ = etcd.run_etcdctl(0, &["member", "remove", member_id]);
+        etcd.run_etcdctl(0, &["member", "list"]).is_ok_and(|members| !members.contains(member_id))
+    })
+    .await;
+    let initial_count = proxy.activities.lock().unwrap().len();
+    // Retries are 0.5 s apart, and periodic checks 10 s.
+    wait_until("the address gets 8 connections within 19 s", || {
+        let activities = proxy.activities.lock().unwrap();
+        activities[initial_count..]
+            .windows(8)
+            .any(|window| window[7].0 - window[0].0 < Duration::from_secs(19))
+    })
+    .await;
+}

@@ -18,6 +18,8 @@ use super::wire::{MEMBER_LIST_METHOD, MemberListResponse};
 /// An open standby connection is checked once in this many request timeouts, because a host that loses
 /// power does not close it. A closed or missing one is opened again once in every request timeout.
 const REFRESH_INTERVAL_FACTOR: u32 = 20;
+/// While no connection is missing, the members are listed once in this many request timeouts.
+const LIST_INTERVAL_FACTOR: u32 = 2;
 /// Proxies close connections that are idle for 30 s or more.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 /// The new connections with which a keepalive checks the target of one standby connection.
@@ -29,7 +31,10 @@ const SEARCH_INTERVAL_FACTOR: u32 = 5;
 enum Update {
     /// A new connection to the member with this id.
     Connection(u64, MemberConnection),
-    MemberCount(usize),
+    /// The ids of the voting members.
+    Members(BTreeSet<u64>),
+    /// The connection to the member with this id has failed a check.
+    SilentMember(u64),
 }
 
 pub struct StandbyConnections {
@@ -38,10 +43,12 @@ pub struct StandbyConnections {
     connections: BTreeMap<u64, MemberConnection>,
     /// Connections that become standby connections after the next result of a known history.
     opened_connections: BTreeMap<u64, MemberConnection>,
-    /// The number of voting members, or 0 before the first refresh.
-    member_count: usize,
-    /// The largest `member_count` so far, or the number of addresses if that is larger. A replacement lowers
-    /// `member_count` only until the new member starts.
+    /// The ids of the voting members, or none before the first refresh.
+    member_ids: BTreeSet<u64>,
+    /// The members whose connections are open, but failed the last check.
+    silent_member_ids: BTreeSet<u64>,
+    /// The largest member count so far, or the number of addresses if that is larger. A replacement lowers
+    /// the count only until the new member starts.
     expected_member_count: usize,
     refreshes: JoinSet<()>,
     sender: mpsc::UnboundedSender<Update>,
@@ -60,7 +67,8 @@ impl StandbyConnections {
             connector,
             connections: BTreeMap::new(),
             opened_connections: BTreeMap::new(),
-            member_count: 0,
+            member_ids: BTreeSet::new(),
+            silent_member_ids: BTreeSet::new(),
             refreshes: JoinSet::new(),
             sender,
             receiver,
@@ -72,7 +80,7 @@ impl StandbyConnections {
     }
 
     pub fn get_member_count(&self) -> usize {
-        self.member_count
+        self.member_ids.len()
     }
 
     pub fn list_connections(&self) -> impl Iterator<Item = &MemberConnection> {
@@ -85,9 +93,11 @@ impl StandbyConnections {
         while let Ok(update) = self.receiver.try_recv() {
             match update {
                 Update::Connection(member_id, connection) => {
-                    _ = self.opened_connections.insert(member_id, connection)
+                    self.silent_member_ids.remove(&member_id);
+                    self.opened_connections.insert(member_id, connection);
                 }
-                Update::MemberCount(member_count) => self.member_count = member_count,
+                Update::Members(member_ids) => self.member_ids = member_ids,
+                Update::SilentMember(member_id) => _ = self.silent_member_ids.insert(member_id),
             }
         }
     }
@@ -118,15 +128,18 @@ impl StandbyConnections {
         self.connections.append(&mut self.opened_connections);
         self.connections.retain(|_, connection| connection.is_open());
         let is_due = |time: Option<Instant>, interval| time.is_none_or(|time| time.elapsed() >= interval);
-        self.expected_member_count = self.expected_member_count.max(self.member_count);
-        let is_complete = self.connections.len() >= self.expected_member_count;
+        self.expected_member_count = self.expected_member_count.max(self.member_ids.len());
+        let is_complete = self.list_working_connections().count() >= self.expected_member_count;
         let is_check_due = is_due(self.checked_at, self.get_check_interval());
         if is_complete {
             self.incomplete_refresh_count = 0;
         }
+        let interval_factor = if is_complete { LIST_INTERVAL_FACTOR } else { 1 };
         if is_check_due {
             self.checked_at = Some(Instant::now());
-        } else if is_complete || !is_due(self.refreshed_at, self.connector.request_timeout) {
+            self.silent_member_ids.clear();
+        } else if !is_due(self.refreshed_at, self.connector.request_timeout * interval_factor * 9 / 10) {
+            // Results are one request timeout apart, so without the margin, jitter would often add an interval.
             return;
         }
         self.refreshed_at = Some(Instant::now());
@@ -136,11 +149,25 @@ impl StandbyConnections {
         let refresh = Refresh {
             connector: self.connector.clone(),
             session: session.clone(),
-            connections: self.connections.clone(),
-            searched_member_count: if is_search_due { self.member_count } else { 0 },
+            connections: self
+                .list_working_connections()
+                .map(|(id, connection)| (*id, connection.clone()))
+                .collect(),
+            searched_member_count: if is_search_due { self.member_ids.len() } else { 0 },
             sender: self.sender.clone(),
         };
-        self.refreshes.spawn(refresh.open_missing_connections(is_check_due));
+        if is_complete && !is_check_due {
+            self.refreshes.spawn(async move { refresh.update_members().await });
+        } else {
+            self.refreshes.spawn(refresh.open_missing_connections(is_check_due));
+        }
+    }
+
+    /// The connection to a lost host stays open, also after its member was replaced.
+    fn list_working_connections(&self) -> impl Iterator<Item = (&u64, &MemberConnection)> {
+        self.connections
+            .iter()
+            .filter(|(id, _)| self.member_ids.contains(id) && !self.silent_member_ids.contains(id))
     }
 }
 
@@ -163,15 +190,20 @@ impl Refresh {
             });
             for member_id in JoinSet::from_iter(checks).join_all().await.into_iter().flatten() {
                 self.connections.remove(&member_id);
+                _ = self.sender.send(Update::SilentMember(member_id));
             }
         }
-        // Behind a proxy, nothing else shows that members were added.
-        _ = timeout(self.connector.request_timeout, self.list_members(self.session.clone())).await;
+        self.update_members().await;
         let refresh_timeout = self.connector.request_timeout + AUTHENTICATION_TIMEOUT;
         let refresh = Arc::new(self);
         let addresses = refresh.connector.addresses.iter().cloned();
         let attempts = JoinSet::from_iter(addresses.map(|address| refresh.clone().connect_address(address)));
         _ = timeout(refresh_timeout, attempts.join_all()).await;
+    }
+
+    /// Nothing else shows that members were added behind a proxy, or replaced without closing their connections.
+    async fn update_members(&self) {
+        _ = timeout(self.connector.request_timeout, self.list_members(self.session.clone())).await;
     }
 
     async fn connect_address(self: Arc<Self>, address: String) -> Result<()> {
@@ -203,13 +235,12 @@ impl Refresh {
         Ok(())
     }
 
-    /// Reports the number of voting members, and returns the id of the member that answered.
+    /// Reports the voting members, and returns the id of the member that answered.
     async fn list_members(&self, mut session: Session) -> Result<u64> {
         let list: MemberListResponse =
             self.connector.call_authenticated(&mut session, MEMBER_LIST_METHOD, ()).await?;
-        _ = self
-            .sender
-            .send(Update::MemberCount(list.members.iter().filter(|member| !member.is_learner).count()));
+        let voting_members = list.members.iter().filter(|member| !member.is_learner);
+        _ = self.sender.send(Update::Members(voting_members.map(|member| member.id).collect()));
         Ok(list.header.unwrap_or_default().member_id)
     }
 }

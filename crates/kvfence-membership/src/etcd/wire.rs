@@ -146,6 +146,8 @@ pub struct AuthenticateResponse {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Member {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
     #[prost(bool, tag = "5")]
     pub is_learner: bool,
 }
