@@ -11,8 +11,10 @@ The node compares that version with the revision of the namespace's last purge. 
 A restore of etcd can lose a purge and keep the generation. It ends every epoch that knew the purge, so the client's history continues only through rings that an
 earlier member confirms. Passing purge times between nodes was rejected, because each step would add the margin again.
 
-**Remaining refusals.** State that is older than a node is still refused if it is older than the client too, if no node survived, or if any tenant was purged between the
-state time and the node's start. The first two cannot exclude a lost purge. The third would need a revision for each entry of the purge log.
+**Purges of other tenants** before a node's start still counted for every tenant. While the log has all purges, the node now gives their revision only to their scopes.
+
+**Remaining refusals.** State that is older than a node is still refused if it is older than the client too, or if no node survived. Neither case can exclude a lost purge.
+Once the log has dropped an entry, after 32 purges, a purge of any tenant between the state time and the node's start also counts. That would need a stored revision for each entry.
 
 **Test.** `tools/kvfence-simulation/tests/state_time.rs`.
 

@@ -12,4 +12,7 @@ Withholding the renewal until the next full read was rejected: with a slow store
 **Tests.** `state_from_the_end_of_a_lease_on_a_slow_clock_is_refused` and `heartbeat_after_a_purge_renews_no_lease_before_the_purge_is_applied`.
 
 **Cost.** A purge takes 0.5 s longer. After a cluster's first purge, each heartbeat's reply carries the log of up to 32 tenant and version names.
-A member of the previous release still renews first, so the second case remains until all nodes are upgraded.
+
+**Beside the previous release,** which still renews first, new nodes now refuse state from two member timeouts after the record. They recognize such a member by its
+heartbeat number, and store the purge's revision for nodes that join after the upgrade (`nodes_know_which_purges_ran_beside_an_earlier_release_even_if_they_join_later`).
+In such a ring, state from up to 6 s after a purge has returned is refused too.

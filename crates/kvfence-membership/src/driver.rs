@@ -235,7 +235,7 @@ impl Driver {
                 let block_count = self.hooks.apply_purge(position, &scope);
                 self.machine.record_purge_count(position, block_count);
             }
-            Output::SetPurgeRevision(revision) => self.hooks.set_purge_revision(revision),
+            Output::SetPurgeHistory(history) => self.hooks.set_purge_history(&history),
             Output::SetLease(lease) => {
                 self.lease_end = lease.map_or(self.lease_end, |lease| lease.expires_at);
                 if let Some(lease) = lease {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use kvfence_core::lease::Lease;
-use kvfence_core::membership::{PurgePosition, PurgeScope};
+use kvfence_core::membership::{PurgeHistory, PurgePosition, PurgeScope};
 use kvfence_core::ring::{Epoch, Ring};
 
 /// The node as the membership thread sees it. Calls come from that one thread and delay heartbeats,
@@ -17,8 +17,8 @@ pub trait NodeHooks: Send + Sync {
     fn end_epoch(&self);
     /// Makes the matching blocks and reservations unusable, and returns the number of those blocks.
     fn apply_purge(&self, position: PurgePosition, scope: &PurgeScope) -> u64;
-    /// Records that no purge so far, applied or from before the epoch, has a later store revision than `revision`.
-    fn set_purge_revision(&self, _revision: u64) {}
+    /// Records the revisions of the purges so far.
+    fn set_purge_history(&self, _history: &PurgeHistory) {}
     /// Replaces the time on the wall clock at which the lease ends at the latest.
     fn set_wall_clock_limit(&self, _limit: Option<SystemTime>) {}
     /// Replaces the lease.

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::SystemTime;
 
 use kvfence_core::lease::Lease;
-use kvfence_core::membership::{Phase, PurgePosition, PurgeScope};
+use kvfence_core::membership::{Phase, PurgeHistory, PurgePosition, PurgeScope};
 use kvfence_core::message::Rejection;
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
@@ -137,8 +137,8 @@ impl NodeHooks for Node {
         block_count
     }
 
-    fn set_purge_revision(&self, revision: u64) {
-        self.state.set_purge_revision(revision);
+    fn set_purge_history(&self, history: &PurgeHistory) {
+        self.state.set_purge_history(history);
     }
 
     fn set_wall_clock_limit(&self, limit: Option<SystemTime>) {

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use kvfence_core::lease::{Lease, LeaseGrant};
-use kvfence_core::membership::{MIN_MEMBER_TIMEOUT, PurgePosition, PurgeScope, subtract_drift_margin};
+use kvfence_core::membership::{
+    MIN_MEMBER_TIMEOUT, PurgeHistory, PurgePosition, PurgeScope, subtract_drift_margin,
+};
 use kvfence_core::message::{Rejection, Reply, Response};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
@@ -18,7 +20,7 @@ use crate::load_shedder::LoadShedder;
 use crate::metrics::Metrics;
 use crate::rebalance::{Drain, DrainEnd, MoveCounters, Progress, Rebalancer};
 use crate::shared_scheduler::SharedScheduler;
-use crate::store::{BlockStore, StoreContext};
+use crate::store::{BlockStore, PurgeDelay, StoreContext};
 
 /// What the membership protocol has granted.
 #[derive(Default)]
@@ -147,13 +149,11 @@ impl NodeState {
     /// clock measures it. It is below the purge's own wait, so state from after a purge has returned is accepted.
     ///
     /// On promises, a member can serve them for as long as a purge can take: 5 member timeouts, its wait, and drift.
-    pub(crate) fn get_purge_delay(&self) -> Duration {
+    pub(crate) fn get_purge_delay(&self) -> PurgeDelay {
         let registration = self.registration.read();
-        if registration.has_outage_limit {
-            registration.member_timeout * 7
-        } else {
-            registration.member_timeout
-        }
+        let factors = if registration.has_outage_limit { [7, 7] } else { [1, 2] };
+        let [regular, in_mixed_ring] = factors.map(|factor| registration.member_timeout * factor);
+        PurgeDelay { regular, in_mixed_ring }
     }
 
     /// Returns the node's ring.
@@ -211,9 +211,9 @@ impl NodeState {
         block_count as u64
     }
 
-    /// Records that no purge so far, applied or from before the epoch, has a later store revision than `revision`.
-    pub fn set_purge_revision(&self, revision: u64) {
-        self.store_context.set_purge_revision(revision);
+    /// Records the revisions of the purges so far.
+    pub fn set_purge_history(&self, history: &PurgeHistory) {
+        self.store_context.set_purge_history(history);
     }
 
     /// Makes the lease end no later than `limit` on the wall clock, which may show a freeze of the machine.

@@ -213,14 +213,38 @@ fn state_from_before_a_restart_of_all_nodes_is_accepted() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn new_node_accepts_state_from_before_a_purge_of_another_tenant() {
     let mut writer = Writer::start(0);
     let state_time = writer.read_clock();
     writer.purge_tenant("other");
     assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
     writer.restart_nodes_in_turn();
-    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT, "known issue: the state is refused");
+    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
+}
+
+/// Returns the confirmed blocks of state from before a purge of `scope`, `later_purge_count` others, and restarts.
+fn store_after_purges_and_restarts(scope: PurgeScope, later_purge_count: usize) -> usize {
+    let mut writer = Writer::start(0);
+    let state_time = writer.read_clock();
+    writer.cluster.apply_fault(Fault::Purge(writer.cluster.hosts[0], scope), SETTLING_TIME);
+    (0..later_purge_count).for_each(|_| writer.purge_tenant("other"));
+    writer.restart_nodes_in_turn();
+    writer.store_prompt(state_time)
+}
+
+#[test]
+fn new_node_refuses_state_from_before_a_purge_of_its_version_whether_or_not_the_log_has_it() {
+    for (version, later_purge_count, expected) in [("v1", 31, 0), ("v1", 32, 0), ("v2", 31, BLOCK_COUNT)] {
+        let scope = PurgeScope { tenant: "acme".into(), model_version: Some(version.into()) };
+        assert_eq!(store_after_purges_and_restarts(scope, later_purge_count), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn new_node_accepts_state_from_before_33_purges_of_another_tenant() {
+    let scope = PurgeScope { tenant: "other".into(), model_version: None };
+    assert_eq!(store_after_purges_and_restarts(scope, 32), BLOCK_COUNT, "known issue: the state is refused");
 }
 
 #[test]

@@ -31,6 +31,17 @@ pub struct PurgePosition {
     pub nonce: u64,
 }
 
+/// What a node needs to compare the purges so far, applied or from before its epoch, with a client's ring versions.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PurgeHistory {
+    /// No purge has a later store revision.
+    pub revision: u64,
+    /// The purges up to this revision may have run beside a member that renews its lease before it applies a purge.
+    pub mixed_ring_revision: u64,
+    /// The scopes of all purges, unless the log has dropped one.
+    pub scopes: Option<Vec<PurgeScope>>,
+}
+
 /// The most recent purges.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct PurgeLog {
@@ -78,6 +89,11 @@ impl PurgeLog {
     pub fn list_purges_after(&self, position: PurgePosition) -> Option<Vec<(PurgePosition, PurgeScope)>> {
         let indexes = self.count_entries_through(position)?..self.entries.len();
         Some(indexes.map(|index| (self.get_position(index + 1), self.entries[index].1.clone())).collect())
+    }
+
+    /// Returns the scopes of all purges, unless the log has dropped one.
+    pub fn list_all_scopes(&self) -> Option<Vec<PurgeScope>> {
+        (self.base.sequence == 0).then(|| self.entries.iter().map(|(_, scope)| scope.clone()).collect())
     }
 
     pub fn count_entries_through(&self, position: PurgePosition) -> Option<usize> {

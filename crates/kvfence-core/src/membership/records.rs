@@ -27,6 +27,8 @@ pub const VERSION_KEY: &str = "version";
 pub const PURGES_KEY: &str = "purges";
 /// Holds the calls of more purges than [`PURGES_KEY`] has. It is written only together with that key.
 pub const PURGE_CALLS_KEY: &str = "purge-calls";
+/// Holds [`PurgeHistory::mixed_ring_revision`](super::PurgeHistory), for the nodes that join after an upgrade.
+pub const MIXED_RING_PURGE_KEY: &str = "mixed-ring-purge";
 /// Followed by a node name, holds that node's [`MemberRecord`].
 pub const MEMBER_PREFIX: &str = "members/";
 /// Followed by a node name, holds the number of blocks that recent purges removed on that node.
@@ -43,6 +45,9 @@ pub const DEPARTURE_PREFIX: &str = "departed/";
 /// The prefixes of all keys that belong to one member, and are deleted with it.
 pub(super) const MEMBER_KEY_PREFIXES: [&str; 4] =
     [MEMBER_PREFIX, PURGE_COUNTS_PREFIX, ADDRESS_REPORT_PREFIX, SECRETS_PREFIX];
+
+/// The first [`MemberRecord::sequence`]. Earlier releases, which renew a lease before they apply a purge, start at 0.
+pub(super) const FIRST_SEQUENCE: u64 = 1 << 40;
 
 /// The first byte of every value.
 const FORMAT_VERSION: u8 = 1;
@@ -115,6 +120,8 @@ pub struct Snapshot {
     pub(super) purges: PurgeLog,
     /// The revision of [`PURGES_KEY`].
     pub(super) purge_revision: u64,
+    /// The value of [`MIXED_RING_PURGE_KEY`].
+    pub(super) mixed_ring_revision: Option<u64>,
     /// The value of [`PURGE_CALLS_KEY`].
     pub(super) purge_calls: PurgeCalls,
     /// The values under [`PURGE_COUNTS_PREFIX`], by name.
@@ -143,6 +150,7 @@ impl Snapshot {
                 PURGES_KEY => {
                     (snapshot.purges, snapshot.purge_revision) = (decode_value(entry)?, entry.modify_revision)
                 }
+                MIXED_RING_PURGE_KEY => snapshot.mixed_ring_revision = Some(decode_value(entry)?),
                 PURGE_CALLS_KEY => snapshot.purge_calls = decode_value(entry)?,
                 key if key.starts_with(PURGE_COUNTS_PREFIX) => {
                     snapshot

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use kvfence_core::eviction::VersionId;
 use kvfence_core::identity::Namespace;
+use kvfence_core::membership::PurgeHistory;
 use kvfence_core::time::Timestamp;
 use parking_lot::RwLock;
 use prometheus_client::metrics::counter::Counter;
 
 use super::policies::Policies;
-use super::purge_log::{PurgeBound, PurgeLog};
+use super::purge_log::{PurgeBound, PurgeDelay, PurgeLog};
 use crate::arena::Arena;
 
 /// Counts what the stores of all epochs removed or moved.
@@ -77,9 +78,27 @@ impl StoreContext {
         self.purge_log.write().record_unknown_purge(time);
     }
 
-    /// Records that no purge so far has a later store revision than `revision`.
-    pub fn set_purge_revision(&self, revision: u64) {
-        self.purge_log.write().set_revision(revision);
+    /// Records the revisions of the purges so far.
+    pub fn set_purge_history(&self, history: &PurgeHistory) {
+        let scopes = history.scopes.as_ref().map(|scopes| {
+            scopes.iter().map(|scope| self.compute_hash((&*scope.tenant, scope.model_version.as_deref())))
+        });
+        let mut purge_log = self.purge_log.write();
+        if let Some(scopes) = scopes {
+            purge_log.limit_unknown_purge(scopes);
+        }
+        purge_log.mixed_ring_revision = history.mixed_ring_revision;
+        purge_log.set_revision(history.revision);
+    }
+
+    /// Returns how long after its record a member can serve the blocks of `purge`.
+    pub(super) fn select_purge_delay(&self, purge: PurgeBound, delay: PurgeDelay) -> Duration {
+        match purge.revision {
+            // This stands only for lost purges that have returned.
+            0 => Duration::ZERO,
+            revision if revision <= self.purge_log.read().mixed_ring_revision => delay.in_mixed_ring,
+            _ => delay.regular,
+        }
     }
 
     pub(super) fn get_last_purge(&self, namespace: &Namespace) -> Option<PurgeBound> {

@@ -1,6 +1,7 @@
 //! When each tenant and model version was last purged.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 
@@ -8,6 +9,15 @@ use kvfence_core::time::Timestamp;
 pub(super) const MAX_SCOPE_COUNT: usize = 1 << 16;
 /// The revision of a purge until [`PurgeLog::set_revision`].
 const UNKNOWN_REVISION: u64 = u64::MAX;
+
+/// How long a member can serve a purge's blocks after it was recorded.
+#[derive(Clone, Copy, Debug)]
+pub struct PurgeDelay {
+    /// If all members apply a purge before they renew their leases.
+    pub regular: Duration,
+    /// If a member is of an earlier release, which can renew its lease once before that.
+    pub in_mixed_ring: Duration,
+}
 
 /// A time, and a revision of the current epoch's membership store, that are no earlier than a purge.
 #[derive(Clone, Copy)]
@@ -34,6 +44,8 @@ pub(super) struct PurgeLog {
     last_sequence_with_revision: u64,
     /// The bound of all purges that this node has forgotten or never seen. It stands in for every scope.
     forgotten: Option<PurgeBound>,
+    /// The purges up to this revision need [`PurgeDelay::in_mixed_ring`].
+    pub mixed_ring_revision: u64,
 }
 
 impl PurgeLog {
@@ -55,6 +67,16 @@ impl PurgeLog {
     pub(super) fn record_unknown_purge(&mut self, time: Timestamp) {
         self.forgotten = Some(create_bound(self.forgotten, time));
         self.last_sequence_with_revision = 0;
+    }
+
+    /// Records that the membership store has only purges of `scopes`. Other scopes get the bound of an empty log. Call it
+    /// before [`PurgeLog::set_revision`].
+    pub(super) fn limit_unknown_purge(&mut self, scopes: impl Iterator<Item = u64>) {
+        if let Some(bound) = self.forgotten.as_mut().filter(|bound| bound.revision == UNKNOWN_REVISION) {
+            bound.revision = 0;
+            let time = bound.time;
+            scopes.for_each(|scope| self.record_purge(scope, time));
+        }
     }
 
     /// Gives `revision` to the purges that have none.

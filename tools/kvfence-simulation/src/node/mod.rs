@@ -320,7 +320,7 @@ impl Node {
                     context.checker.record_lease(epoch, lease_end, self.is_handling_peer_reply, now);
                 }
             }
-            Output::SetPurgeRevision(revision) => self.state.set_purge_revision(revision),
+            Output::SetPurgeHistory(history) => self.state.set_purge_history(&history),
             Output::ReportUnreachable(_) => {}
             Output::SetRing(ring) => {
                 self.state.set_ring(ring);

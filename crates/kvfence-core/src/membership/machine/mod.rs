@@ -16,7 +16,7 @@ use super::handover::Handover;
 use super::monitor::Monitor;
 use super::promise::{Neighbors, PeerCall};
 use super::purge::{PurgeCall, PurgeError, RunningPurges};
-use super::purge_log::{PurgeLog, PurgePosition, PurgeScope};
+use super::purge_log::{PurgeHistory, PurgeLog, PurgePosition, PurgeScope};
 use super::reachability::{AddressChecks, AddressReport, OwnAddress};
 use super::records::Quarantine;
 use super::registration::Registration;
@@ -57,8 +57,8 @@ pub enum Output {
     EndEpoch,
     /// Remove the matching blocks and reservations, then call [`Machine::record_purge_count`].
     ApplyPurge(PurgePosition, PurgeScope),
-    /// Record that no purge so far, applied or from before the epoch, has a later store revision.
-    SetPurgeRevision(u64),
+    /// Record the revisions of the purges so far.
+    SetPurgeHistory(PurgeHistory),
     /// Replace the lease.
     SetLease(Option<Lease>),
     /// Replace the ring.
@@ -164,6 +164,11 @@ struct View {
     is_ring_current: bool,
     neighbors: Neighbors,
     purges: PurgeLog,
+    /// Whether a member of `ring` is of an earlier release.
+    is_ring_mixed: bool,
+    /// See [`PurgeHistory::mixed_ring_revision`]. Heartbeats write it while the store has a lower value.
+    mixed_ring_revision: u64,
+    stored_mixed_ring_revision: u64,
     /// `None` unless the last read of all members included their secrets, and the node has not joined since.
     admission: Option<Admission>,
     monitor: Monitor,

@@ -8,10 +8,10 @@ use crate::limits::MAX_MEMBER_COUNT;
 use crate::membership::admission::MemberSecrets;
 use crate::membership::reachability::AddressReport;
 use crate::membership::records::{
-    ADDRESS_REPORT_PREFIX, DEPARTURE_PREFIX, FOUNDER_KEY, GENERATION_KEY, MEMBER_KEY_PREFIXES, MEMBER_PREFIX,
-    MemberRecord, PURGE_CALLS_KEY, PURGE_COUNTS_PREFIX, PURGES_KEY, QUARANTINE_KEY, Quarantine,
-    SECRETS_PREFIX, VERSION_KEY, bump_version, delete_key, delete_member, format_departure_key,
-    format_member_key, put_value, require_value,
+    ADDRESS_REPORT_PREFIX, DEPARTURE_PREFIX, FIRST_SEQUENCE, FOUNDER_KEY, GENERATION_KEY,
+    MEMBER_KEY_PREFIXES, MEMBER_PREFIX, MIXED_RING_PURGE_KEY, MemberRecord, PURGE_CALLS_KEY,
+    PURGE_COUNTS_PREFIX, PURGES_KEY, QUARANTINE_KEY, Quarantine, SECRETS_PREFIX, VERSION_KEY, bump_version,
+    delete_key, delete_member, format_departure_key, format_member_key, put_value, require_value,
 };
 use crate::membership::store::{Condition, Selector, Transaction, Write};
 use crate::ring::Generation;
@@ -82,6 +82,9 @@ impl Machine {
             Vec::from([GENERATION_KEY, QUARANTINE_KEY, VERSION_KEY].map(|key| Selector::Key(key.into())));
         if reads_all || purpose == Purpose::Heartbeat {
             reads.push(Selector::Key(PURGES_KEY.into()));
+        }
+        if reads_all || self.view.mixed_ring_revision > self.view.stored_mixed_ring_revision {
+            reads.push(Selector::Key(MIXED_RING_PURGE_KEY.into()));
         }
         match &names {
             Some(names) => reads.extend(names.iter().map(|name| Selector::Key(format_member_key(name)))),
@@ -204,7 +207,7 @@ impl Machine {
             weight: self.config.weight,
             run_layout: self.config.run_layout,
             incarnation,
-            sequence: 0,
+            sequence: FIRST_SEQUENCE,
             member_timeout: self.config.timing.member_timeout,
             outage_limit: self.config.timing.outage_limit,
             last_purge: self.view.purges.get_last_position(),
@@ -254,6 +257,9 @@ impl Machine {
             (require_value(&key, Some(&registration.record)), registration.epoch.incarnation);
         if self.stored_fingerprints != self.fingerprints {
             writes.push(self.put_secrets(incarnation));
+        }
+        if self.view.mixed_ring_revision > self.view.stored_mixed_ring_revision {
+            writes.push(put_value(MIXED_RING_PURGE_KEY, &self.view.mixed_ring_revision));
         }
         Some(Plan(Purpose::Heartbeat, vec![condition], writes))
     }

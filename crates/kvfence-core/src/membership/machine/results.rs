@@ -6,8 +6,8 @@ use std::time::Duration;
 use super::{Machine, Output, Pending, Purpose, View};
 use crate::membership::handover::Handover;
 use crate::membership::promise::Neighbors;
-use crate::membership::purge_log::PurgeLog;
-use crate::membership::records::{FormatError, Snapshot};
+use crate::membership::purge_log::{PurgeHistory, PurgeLog};
+use crate::membership::records::{FIRST_SEQUENCE, FormatError, Snapshot};
 use crate::membership::registration::Registration;
 use crate::membership::store::{HistoryId, TransactionResult};
 use crate::time::Timestamp;
@@ -214,6 +214,10 @@ impl Machine {
                 .filter_map(|mut handover| handover.plan_round(&self.config.timing, now));
             self.outputs.extend(rounds.flatten().map(Output::CallPeer));
         }
+        if let Some(revision) = snapshot.mixed_ring_revision {
+            self.view.stored_mixed_ring_revision = revision;
+            self.view.mixed_ring_revision = self.view.mixed_ring_revision.max(revision);
+        }
         let version = self.view.ring.version;
         self.view.is_ring_current =
             (Some(version.generation), version.revision) == (snapshot.generation, snapshot.ring_revision);
@@ -261,7 +265,16 @@ impl Machine {
         self.poll_interval =
             self.config.timing.heartbeat_interval() / 256 * (ring.members.len() as u32).max(8);
         (self.view.ring, self.view.is_ring_current) = (ring.clone(), true);
-        self.outputs.extend([Output::SetPurgeRevision(snapshot.purge_revision), Output::SetRing(ring)]);
+        let is_ring_mixed = snapshot.members.values().any(|member| member.record.sequence < FIRST_SEQUENCE);
+        if std::mem::replace(&mut self.view.is_ring_mixed, is_ring_mixed) || is_ring_mixed {
+            self.view.mixed_ring_revision = self.view.mixed_ring_revision.max(snapshot.purge_revision);
+        }
+        let history = PurgeHistory {
+            revision: snapshot.purge_revision,
+            mixed_ring_revision: self.view.mixed_ring_revision,
+            scopes: snapshot.purges.list_all_scopes(),
+        };
+        self.outputs.extend([Output::SetPurgeHistory(history), Output::SetRing(ring)]);
     }
 
     fn apply_purges(&mut self, log: &PurgeLog) {

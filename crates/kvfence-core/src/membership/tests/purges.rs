@@ -117,3 +117,31 @@ fn node_that_leaves_during_its_purge_waits_out_the_released_lease_and_keeps_its_
     let snapshot = driver.read_store();
     assert!(snapshot.members.is_empty() && snapshot.purge_counts.contains_key("cache-0"));
 }
+
+#[test]
+fn nodes_know_which_purges_ran_beside_an_earlier_release_even_if_they_join_later() {
+    let get_revisions = |driver: &Driver| {
+        let revisions = driver.outputs.iter().rev().find_map(|output| match output {
+            Output::SetPurgeHistory(history) => Some((history.revision, history.mixed_ring_revision)),
+            _ => None,
+        });
+        revisions.unwrap()
+    };
+    let mut driver = Driver::new("cache-1", MemoryStore::default(), 1);
+    driver.run_until(10);
+    let mut record = super::create_member(1, PurgePosition::default()).record;
+    record.removers.clear();
+    let writes = vec![put_value(&format_member_key("cache-0"), &record), bump_version()];
+    driver.store.execute(&Transaction { writes, ..Transaction::default() });
+    driver.machine.start_purge(1, 1, create_scope(), driver.now);
+    driver.run_until(30);
+    let (first_revision, _) = get_revisions(&driver);
+    assert!(first_revision > 0 && !driver.read_store().members.contains_key("cache-0"));
+    driver.machine.start_purge(2, 2, create_scope(), driver.now);
+    driver.run_until(40);
+    let mut joiner = Driver::new("cache-2", driver.store.clone(), 2);
+    joiner.run_until(1);
+    let expected = (driver.read_store().purge_revision, first_revision);
+    assert!(expected.0 > expected.1);
+    assert_eq!([get_revisions(&driver), get_revisions(&joiner)], [expected; 2]);
+}
