@@ -9,8 +9,11 @@ state its member timeout, so the client takes the default, or more if a member's
 
 **Tests.** `earlier_release_gets_no_state_from_a_whole_lease_after_a_purge` and `earlier_release_with_late_heartbeats_gets_no_state_from_two_leases_after_a_purge`.
 
-**Cost.** Until the nodes are upgraded, state from about 12 s after a purge is refused, also with a shorter member timeout.
+With `--outage-limit`, old nodes serve on promises for as long as a purge can take. The client cannot see that setting, so it now takes 7 member timeouts, as
+[new nodes do](bug-state-during-purge-on-promises.md) (`earlier_release_gets_no_state_from_a_purge_that_waits_for_members_on_promises`).
 
-**Open.** Old nodes serve for longer on promises, or with a raised member timeout of which the client has seen only short rests. The client cannot see either setting.
-The only safe bound is a purge at the largest member timeout, about an hour. An old node reports its own start as a purge, so engines would store nothing for that long after each start.
-The expected failure is `earlier_release_gets_no_state_from_a_purge_that_outlasts_two_known_leases`.
+**Cost.** If clients are upgraded before the nodes, an old node gets no state with a state time from about 45 s after a purge or its own start.
+
+**Open.** The member timeout may be raised, while the client has seen only short rests of a lease. A node with a timeout of 10 minutes and 1 s left of its lease sends the
+same bytes as one with the default. So the only safe bound is a purge at the largest member timeout, about an hour. An old node reports its own start as a purge, so engines
+would store nothing for that long after each start. The expected failure is `earlier_release_gets_no_state_from_a_purge_that_outlasts_seven_known_leases`.

@@ -215,17 +215,18 @@ impl Store {
         // The node's clock may run faster than this one.
         let may_precede_purge = |age| time_since_purge.is_some_and(|time| age >= subtract_drift_margin(time));
         let mut refusal = may_precede_purge(age).then_some(Reason::ReservationExpired);
-        // A node that cannot judge earlier state gets none that may date from two leases after a purge, because its
-        // release can renew a lease once before it applies the purge.
+        // A node that cannot judge earlier state gets none from the longest time that a purge can take, because it may
+        // serve on promises until then.
         let member_timeout =
             (context.router.longest_grant.saturating_mul(12) / 11).max(Timing::default().member_timeout);
-        let old_node_refusal = state
-            .as_ref()
-            .filter(|state| may_precede_purge(state.age.saturating_add(member_timeout.saturating_mul(2))))
-            .map(|_| Reason::ReservationExpired);
+        let [is_near_purge, may_overlap_purge] = [2, 7].map(|timeout_count| {
+            let delay = member_timeout.saturating_mul(timeout_count);
+            state.as_ref().is_some_and(|state| may_precede_purge(state.age.saturating_add(delay)))
+        });
+        let old_node_refusal = may_overlap_purge.then_some(Reason::ReservationExpired);
         if let Some(state) = state.as_mut().filter(|_| !history.contains_epoch(&evidence.expected_epoch)) {
             // Unlike a refusal, this ends once an earlier member has confirmed the node's join.
-            let is_pending = !state.ring_versions.is_empty() && old_node_refusal.is_some();
+            let is_pending = !state.ring_versions.is_empty() && is_near_purge;
             refusal = refusal.or(is_pending.then_some(Reason::EpochMismatch));
             state.ring_versions.clear();
         }

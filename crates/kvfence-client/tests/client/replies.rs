@@ -316,10 +316,15 @@ fn earlier_release_with_late_heartbeats_gets_no_state_from_two_leases_after_a_pu
     }
 }
 
-/// Such a node states neither its outage limit nor its member timeout.
+#[test]
+fn earlier_release_gets_no_state_from_a_purge_that_waits_for_members_on_promises() {
+    assert!(is_state_withheld(Duration::from_secs(5), Duration::from_secs(37)));
+}
+
+/// Such a node does not state its member timeout.
 #[test]
 #[should_panic(expected = "known issue")]
-fn earlier_release_gets_no_state_from_a_purge_that_outlasts_two_known_leases() {
+fn earlier_release_gets_no_state_from_a_purge_that_outlasts_seven_known_leases() {
     let is_withheld = is_state_withheld(Duration::from_secs(1), Duration::from_secs(60));
     assert!(is_withheld, "known issue: the client sends the state");
 }
