@@ -29,3 +29,9 @@ The node gets the same bytes in both, so if it resumes in the first run, it serv
 `TrustKnownPeers` are that run ([etcd-restore.md](etcd-restore.md)). The same holds once etcd's own TCP keepalive, after minutes of a partition, or a proxy
 has closed the standby connections. And a connection that stays silent must count as closed at some time, or a restore on other hosts would fence the
 nodes for good. `nodes_keep_their_blocks_through_a_long_restart_of_the_store` is the expected failure.
+
+| Other evidence | Why it does not separate the runs |
+|---|---|
+| The revision, Raft term and index, or a value that the node wrote | The copy is made after the node's last result, and has all of them |
+| All peers of the ring confirm that they have removed nobody | They can be cut off too, while a new node removes them all, purges and crashes |
+| etcd's addresses refused connections during the whole outage | A firewall that rejects packets, or a proxy that is down, gives the same errors while etcd runs |

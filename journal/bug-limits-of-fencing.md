@@ -39,11 +39,22 @@ The tests are `lease_ends_at_its_wall_clock_limit_while_its_own_clock_is_frozen`
 It costs one more clock reading for each lease check, and misses from a forward step until the next heartbeat. The epoch still depends only on `CLOCK_BOOTTIME`, so a step loses no blocks.
 For the same reason, ages ignore the wall clock. The time between a resume and the step stays open.
 
+No rule closes that time. Run A freezes all nodes of a ring for 20 s, in which a new node removes them and completes a purge. Then a partition separates them and a new
+client from etcd and the new node, and they resume. Run B has no freeze and no purge, the client's wall clock is 20 s ahead, and etcd elects a leader. The old nodes and the
+client have the same inputs in both runs for 3 s, and in run B the manual promises hits.
+
 ## A restore that closes no connection
 
-If etcd's machine is reverted with its memory while a node is paused, the node afterwards talks to the very process state that it last saw, on the same
-connection. Its clock shows that the lease has ended, as after any outage, through which it must keep its blocks. Its peers can have been replaced
-([etcd-restore.md](etcd-restore.md)). The only safe rule is to drop the blocks whenever a lease ends. A generic HTTP/2 proxy that forwards the health
+Cut off a node for 20 s, while its peers crash at the end of that time.
+
+1. etcd's machine is frozen for those 20 s. The manual promises that the node resumes with its blocks.
+2. etcd's machine is saved with its memory. The peers remove the node and complete a purge, and the machine is reverted.
+
+Afterwards every running process has the same state in both runs, including etcd's TCP connections, Raft index and monotonic clock. So a node that resumes in the first
+run serves purged blocks in the second. A peer that survives does detect the revert, and starts a new generation. To resume only if all known peers vouch for it is not enough,
+because the remover can be a node that none of them has seen ([etcd-restore.md](etcd-restore.md)).
+
+The only safe rule is to drop the blocks whenever a lease ends. A generic HTTP/2 proxy that forwards the health
 service has the same effect, and so do two stores that different nodes use at the same time.
 
 ## A node that joined after the restored snapshot
@@ -51,3 +62,5 @@ service has the same effect, and so do two stores that different nodes use at th
 The restored store, and each node that starts on it, has the state of a run in which the missing node never joined. There a new node must serve at
 once. The missing node, if it is cut off, has the inputs of an election, through which it must keep serving. It therefore serves for the rest of its
 lease, at most 5.5 s. No purge returns in that time, and its epoch cannot resume.
+
+A wait of 6 s before each join would not end this. The restored ring lacks the node from the moment of the restore, before any node has taken a step.
