@@ -157,9 +157,13 @@ impl Driver {
     /// A leaving node runs no transactions, so it first finishes its purges. After `purge_deadline`, their callers
     /// repeat them on another node.
     fn start_requested_leave(&mut self) {
-        let is_due = |deadline: &mut Timestamp| self.purge_replies.is_empty() || read_clock() >= *deadline;
-        if self.purge_deadline.take_if(is_due).is_some() {
+        let now = read_clock();
+        if self.purge_deadline.take_if(|deadline| now >= *deadline).is_some() {
             self.machine.start_leave();
+        } else if self.purge_replies.is_empty() {
+            // The node must send the last purge's reply before it exits.
+            self.purge_deadline =
+                self.purge_deadline.map(|time| time.min(now + self.timing.retry_interval()));
         }
     }
 
