@@ -48,7 +48,8 @@ silent for 48 s. A fifth tester restarted a member with the retired secret in su
 | The first secret owns the cluster name for good | A replacement without a rotation would always need an edit of etcd |
 | A refused node removes only its predecessor | A killed node with a wrong secret would keep the name until an edit of etcd |
 
-**Cost.** To change the secret after a crash, with fewer nodes, or with new names while the old hosts are gone, the operator deletes the old keys. A node waits 6 s
+**Cost.** To change the secret after a crash, with fewer nodes, or with new names while the old hosts are gone, the operator deletes the old keys. The same holds
+if nodes start on a snapshot from before a rotation, and it has members that no longer exist. A node waits 6 s
 if only members of an earlier release are registered, and their addresses are silent or refuse its TLS settings or protocol version.
 
 ## Open

@@ -44,7 +44,7 @@ impl FormerMembership {
 
     fn accepts(&self, incarnation: u64, fingerprint: &Fingerprint) -> bool {
         let is_same_process =
-            |member: &Member| incarnation.wrapping_sub(member.epoch.incarnation) < MAX_INCARNATION_DISTANCE;
+            |member: &Member| incarnation.abs_diff(member.epoch.incarnation) < MAX_INCARNATION_DISTANCE;
         self.fingerprints.contains(fingerprint) && self.ring.members.iter().any(is_same_process)
     }
 }
