@@ -56,13 +56,24 @@ fn clients_that_grow_at_once_leave_half_of_a_small_file_system_and_give_memory_b
         })
         .collect();
     let blocks = ["a", "b", "c", "d"].map(|tenant| create_blocks(tenant, 2 * MIB, 16, 1)).concat();
-    let mut full_round_count = 0;
-    wait_until("the cache has been full for a while", || {
-        caches.iter().for_each(|cache| blocks.iter().for_each(|block| drop(block.begin_insert(cache))));
-        let used_bytes = measure_used_bytes();
-        assert!(used_bytes <= 33 * MIB, "{used_bytes} bytes are in use");
-        full_round_count += usize::from(used_bytes >= 28 * MIB);
-        full_round_count == 50
+    // A sweep frees the slot of a dropped insertion, so the cache is sure to fill only while they stay open.
+    let fill_with_insertions = || {
+        wait_until("the cache has room", || measure_used_bytes() < 28 * MIB);
+        let (mut insertions, mut full_round_count) = (Vec::new(), 0);
+        wait_until("the cache has been full for a while", || {
+            for cache in &caches {
+                insertions.extend(blocks.iter().filter_map(|block| block.begin_insert(cache)));
+                let used_bytes = measure_used_bytes();
+                assert!(used_bytes <= 33 * MIB, "{used_bytes} bytes are in use");
+            }
+            full_round_count += usize::from(measure_used_bytes() >= 28 * MIB);
+            full_round_count == 20
+        });
+        insertions
+    };
+    (0..10).for_each(|_| drop(fill_with_insertions()));
+    wait_until("the cache is full of copies", || {
+        count_hits(&caches[0], &blocks) > 0 && measure_used_bytes() >= 28 * MIB
     });
     fs::write(directory.join("engine"), vec![1; 20 * MIB]).unwrap();
     wait_until("half is free again", || measure_used_bytes() <= 32 * MIB);
