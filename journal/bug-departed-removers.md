@@ -13,6 +13,7 @@ could write the key. It now waits for its promises, and writes the key even afte
 
 **Tests.** `membership/tests/departures.rs`, `lost_node_is_removed_although_its_removers_restart` and `leaving_remover_extends_no_lease_beyond_its_departure` in the simulation, and
 `fencing_holds_while_removers_leave` in the model, which has a counterexample for each of the two conditions.
+`leave_outlasts_a_promise_that_is_longer_than_the_lease_and_writes_the_departure` in `kvfence-membership` covers the deadline of the leave.
 
 **Cost.** A new key, which earlier releases neither read nor write. A node that stops during an outage no longer promises in its last 6 s,
 and its stop can take the longest member timeout of its peers.

@@ -101,10 +101,8 @@ PROTECTIONS: dict[str, list[Edit]] = {
     ],
     "client-lease": [Edit(ACCEPTANCE, "now >= self.sent_at + self.grant.remaining")],
     "node-epoch": [Edit("node/src/node_state.rs", "grant.epoch != expected_epoch")],
-    "node-lease": [
-        Edit("core/src/lease.rs", "now < self.expires_at", "$OFF || $OLD"),
-        Edit(NODE_STATE, "let Some(limit) = self.wall_clock_limit"),
-    ],
+    "node-lease": [Edit("core/src/lease.rs", "now < self.expires_at", "$OFF || $OLD")],
+    "wall-clock-limit": [Edit(NODE_STATE, "let Some(limit) = self.wall_clock_limit")],
     # A block's memory is released when it leaves the index, although a reader still holds it.
     "block-pinning": [
         Edit(
@@ -288,7 +286,7 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
     ("client-lease", Scenario("node-pause", "I3")),
     ("client-lease,client-ring,connection-retirement", Scenario("trickle", "I3")),
     ("node-epoch", Test("restarted_node_refuses")),
-    ("node-lease", Scenario("node-pause", "I3")),
+    ("node-lease,wall-clock-limit", Scenario("node-pause", "I3")),
     ("block-pinning", Test("slow_read_keeps_its_block")),
     ("buffer-revocation", Scenario("cancellation-storm", "I5")),
     ("buffer-revocation", Test("get_that_ends_mid_payload")),
@@ -321,6 +319,12 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
     ("client-max-age", Scenario("max-age", "MaxAge")),
     ("node-max-age", Scenario("max-age", "MaxAge")),
     ("host-cache-size", Scenario("identity-change", "I6")),
+]
+
+# Either of two protections must suffice, so these checks must pass. Otherwise one would hide the other's loss.
+REDUNDANCY_CONTROLS: list[tuple[str, Scenario | Test]] = [
+    ("node-lease", Scenario("node-pause", "I3")),
+    ("wall-clock-limit", Scenario("node-pause", "I3")),
 ]
 
 
@@ -382,9 +386,10 @@ def count_failures(
     with ThreadPoolExecutor(job_count) as executor:
         results = executor.map(lambda run: is_violation_found(executables, *run), runs)
         for (protections, check), is_found in zip(runs, results, strict=True):
-            labels = ("MISSED", "caught") if protections else ("passed", "FAILED")
+            is_expected = (protections, check) in MUTATIONS
+            labels = ("MISSED", "caught") if is_expected else ("passed", "FAILED")
             print(f"{labels[is_found]}  {protections or '(control)':34} {check}", flush=True)
-            failure_count += is_found != bool(protections)
+            failure_count += is_found != is_expected
     return failure_count
 
 
@@ -406,6 +411,7 @@ def main(arguments: Sequence[str]) -> int:
     mutations = [mutation for mutation in MUTATIONS if selected & set(mutation[0].split(","))]
     # A check proves nothing unless it passes with every protection enabled.
     controls = [("", check) for check in dict.fromkeys(check for _, check in mutations)]
+    controls += [control for control in REDUNDANCY_CONTROLS if control[0] in selected]
     runs = [*mutations, *controls]
     # I4 excuses the time that a process has no core, so other jobs can hide a late call.
     timed_runs = [run for run in runs if isinstance(run[1], Scenario) and run[1].invariant == "I4"]

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::{PurgePosition, PurgeScope};
@@ -71,6 +71,9 @@ impl TestCoordinator {
 pub struct NodeState {
     pub epoch: Option<Epoch>,
     pub lease: Option<Lease>,
+    pub wall_clock_limit: Option<SystemTime>,
+    /// Each lease, with the wall clock limit that was in effect when it was set.
+    pub leases: Vec<(Lease, Option<SystemTime>)>,
     pub ring: Arc<Ring>,
     pub purges: Vec<(String, Option<String>)>,
     /// The number of blocks of each tenant, which its next purge reports.
@@ -129,11 +132,17 @@ impl NodeHooks for Hooks {
         state.block_counts.remove(tenant).unwrap_or(0)
     }
 
+    fn set_wall_clock_limit(&self, limit: Option<SystemTime>) {
+        self.state.lock().unwrap().wall_clock_limit = limit;
+    }
+
     fn set_lease(&self, lease: Option<Lease>) {
         lease.inspect(|lease| self.history.record_lease(*lease));
         let mut state = self.state.lock().unwrap();
         state.lapse_count += usize::from(state.lease.is_some_and(|old| old.check(read_clock()).is_none()));
         state.lease = lease;
+        let limit = state.wall_clock_limit;
+        state.leases.extend(lease.map(|lease| (lease, limit)));
     }
 
     fn set_ring(&self, ring: Arc<Ring>) {
