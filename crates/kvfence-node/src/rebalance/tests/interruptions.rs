@@ -187,6 +187,38 @@ fn joiner_that_only_a_client_and_an_address_check_have_reached_gets_all_its_bloc
     }
 }
 
+/// Returns a cluster, and its joiner that no announcement and no client has reached.
+fn start_join_with_only_an_address_check() -> (Cluster, usize) {
+    let mut cluster = Cluster::with_blocks(2);
+    let joiner = cluster.add_node();
+    cluster.nodes[joiner].is_unreachable = true;
+    cluster.run_for(2 * SECOND);
+    cluster.nodes[joiner].rebalancer.record_address_check(cluster.get_epoch(joiner).incarnation);
+    (cluster, joiner)
+}
+
+#[test]
+fn joiner_that_only_an_address_check_has_reached_gets_all_its_blocks_at_its_first_client() {
+    for idle_time in [2 * SECOND, 10 * FILL_TIMEOUT] {
+        let (mut cluster, joiner) = start_join_with_only_an_address_check();
+        cluster.run_for(idle_time);
+        assert!(cluster.get_progress(joiner).is_filling);
+        assert_eq!((cluster.count_blocks(joiner), cluster.count_copies()), (0, BLOCK_COUNT));
+        cluster.nodes[joiner].rebalancer.record_client_contact();
+        cluster.run_for(2 * SECOND);
+        assert!(!cluster.get_progress(joiner).is_filling);
+        assert_eq!(cluster.count_owned_blocks(), BLOCK_COUNT, "idle_time is {idle_time:?}");
+    }
+}
+
+#[test]
+fn joiner_that_only_an_address_check_has_reached_gets_all_blocks_of_draining_members() {
+    let (mut cluster, joiner) = start_join_with_only_an_address_check();
+    (0..joiner).for_each(|index| cluster.start_drain(index));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.count_blocks(joiner), BLOCK_COUNT);
+}
+
 /// The offer has the earlier age, and the receiver has no reservation yet.
 #[test]
 fn age_report_between_an_offer_and_its_get_covers_the_moved_block() {
