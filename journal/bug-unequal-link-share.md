@@ -11,5 +11,17 @@ The smaller share is now 0.50 at 200 MB/s, and 0.49 at 10 Gbit/s.
 
 **Cost.** Up to about 15% of a full link, if several tenants have only hosts that are slower than it.
 
-**Still open.** The rule needs the link's rate. With only two client hosts, the node does not estimate it: `tenants_on_only_two_hosts_get_equal_shares` is expected to fail.
-The rule also uses `--link-rate`, which was not measured.
+## Two client hosts
+
+The rule needs the link's rate, which the node estimates only from three hosts. A tenant with one connection got 0.15 and 0.17 of 200 MB/s beside one with four.
+
+**Fix.** Without that rate, the rule uses the sum of the hosts' rates, while the routes to all hosts with a backlog are saturated.
+The smaller share was then 0.46 and 0.42, and 0.46 with one connection each. The link stayed full, also beside a host with a fifth of its rate.
+
+**Failed attempt.** Estimating the link from two hosts while two tenants compete also gave equal shares in the model. But two slow hosts then lowered the estimate,
+and the other readers' p99 rose from 9 to 100 ms.
+
+**Tests.** `tenants_on_only_two_hosts_get_equal_shares` and `tenants_on_two_slow_hosts_fill_both_routes_and_leave_the_link_without_an_estimate`.
+
+**Still open.** Beside faster uploads no path gets a rate, because the node takes each queue for theirs: `tenants_get_equal_shares_beside_faster_uploads` is expected to fail.
+A tenant's reads on the node's own host count toward its share of the link. The rule also uses `--link-rate`, which was not measured.

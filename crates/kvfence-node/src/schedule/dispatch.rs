@@ -110,7 +110,7 @@ impl Scheduler {
             return resuming.min();
         }
         let groups = idle_threads.flat_map(Thread::iter_candidates);
-        let leading_shares = self.list_leading_shares();
+        let leading_shares = self.list_leading_shares(now);
         resuming
             .chain(groups.filter_map(|candidates| self.choose_candidate(candidates, &leading_shares, now)))
             .min()
@@ -118,9 +118,12 @@ impl Scheduler {
 
     /// Returns the tenants that are sending on a full link, and have sent more than another one with a backlog. The
     /// kernel shares a link by socket, so they get no further one. That ends if it leaves the link idle.
-    fn list_leading_shares(&self) -> Vec<ShareId> {
+    fn list_leading_shares(&self, now: Timestamp) -> Vec<ShareId> {
         if self.shares.count_competitors(None) < 2
-            || self.get_link_rate().is_none_or(|rate| self.link.mean_rate() < rate * FULL_LINK_SHARE)
+            || self
+                .get_link_rate()
+                .or_else(|| self.sum_host_rates(now))
+                .is_none_or(|rate| self.link.mean_rate() < rate * FULL_LINK_SHARE)
         {
             return Vec::new();
         }
@@ -136,6 +139,14 @@ impl Scheduler {
             .filter_map(|flow| flow.charged_share)
             .filter(|&share| self.shares.get_virtual_bytes(share) > min_bytes)
             .collect()
+    }
+
+    /// Returns the total rate to the hosts with a backlog, if the routes to all of them are saturated. With too few
+    /// hosts for an estimate of the link, that shows whether it may be full. Their own links may be the limit
+    /// instead, so no admission uses this rate.
+    fn sum_host_rates(&self, now: Timestamp) -> Option<f64> {
+        let hosts = self.hosts.iter().filter(|(_, host)| host.backlogged_count > 0 && !host.is_same_host);
+        hosts.map(|(_, host)| host.path.bytes_per_second().filter(|_| host.path.is_saturated(now))).sum()
     }
 
     /// Returns the oldest of one tenant's `candidates` whose host's window has room. A connection that cannot fill

@@ -212,15 +212,53 @@ fn tenants_get_equal_shares_although_the_kernel_shares_the_link_by_socket() {
     }
 }
 
-/// A known issue: the link's rate is estimated only from three client hosts.
 #[test]
-#[should_panic(expected = "unequal shares")]
 fn tenants_on_only_two_hosts_get_equal_shares() {
     let mut model = Model::new(2, 8, LINK_RATE / 16.0, BLOCK_BYTES / 4);
     model.max_queued_bytes = 128 << 10;
     let gets = model.run(5.0, |model| {
         model.offer_load("few", 0..1, model.link_rate);
         model.offer_load("many", CONNECTIONS_PER_HOST..2 * CONNECTIONS_PER_HOST, model.link_rate);
+    });
+    let [few, many] = ["few", "many"].map(|tenant| {
+        gets.iter().filter(|get| get.tenant == tenant && get.finished_at.is_some()).count() as f64
+    });
+    assert!(few > 0.42 * (few + many), "unequal shares: {few} and {many} gets");
+}
+
+#[test]
+fn tenants_on_two_slow_hosts_fill_both_routes_and_leave_the_link_without_an_estimate() {
+    let mut model = Model::new(2, 8, LINK_RATE / 8.0, BLOCK_BYTES / 8);
+    model.max_queued_bytes = 128 << 10;
+    model.host_rates = [(0, model.link_rate / 10.0), (1, model.link_rate / 2.0)].into();
+    let gets = model.run(10.0, |model| {
+        model.offer_load("few", 0..1, model.link_rate);
+        model.offer_load("many", CONNECTIONS_PER_HOST..2 * CONNECTIONS_PER_HOST, model.link_rate);
+    });
+    for (host_index, tenant) in ["few", "many"].into_iter().enumerate() {
+        let gets = gets.iter().filter(|get| get.tenant == tenant && get.finished_at.is_some());
+        let byte_count: u64 = gets.map(|get| get.decision.block_count as u64 * model.block_bytes).sum();
+        let share = byte_count as f64 / 10.0 / model.host_rates[&host_index];
+        assert!(share > 0.95, "{tenant} gets {share:.2} of its host's rate");
+    }
+    assert_eq!(model.scheduler.collect_load(model.now).link_bytes_per_second, None);
+}
+
+/// A known issue: a queue beside faster uploads is taken for theirs, so no path gets a rate.
+#[test]
+#[should_panic(expected = "unequal shares")]
+fn tenants_get_equal_shares_beside_faster_uploads() {
+    let mut model = Model::new(HOST_COUNT, 8, LINK_RATE / 16.0, BLOCK_BYTES / 4);
+    let (start, mut uploaded_bytes) = (model.now, 0);
+    model.max_queued_bytes = 128 << 10;
+    let gets = model.run(5.0, |model| {
+        let total_bytes = (model.now.duration_since(start).as_secs_f64() * 1.5 * model.link_rate) as u64;
+        let byte_count = total_bytes - std::mem::replace(&mut uploaded_bytes, total_bytes);
+        model.scheduler.record_upload(ConnectionId(0), byte_count, model.now);
+        if model.now > start + Duration::from_secs(1) {
+            model.offer_load("few", 0..1, model.link_rate);
+            model.offer_load("many", CONNECTIONS_PER_HOST..5 * CONNECTIONS_PER_HOST, model.link_rate);
+        }
     });
     let [few, many] = ["few", "many"].map(|tenant| {
         gets.iter().filter(|get| get.tenant == tenant && get.finished_at.is_some()).count() as f64
