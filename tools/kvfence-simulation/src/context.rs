@@ -19,6 +19,17 @@ use crate::workload::{ClientGroup, Workload};
 /// The largest error of a clock's rate that the protocol tolerates.
 const MAX_DRIFT: f64 = 0.04;
 
+/// The CPU time that a node's only core needs.
+#[derive(Clone, Copy, Debug)]
+pub struct CpuCosts {
+    /// For each new connection.
+    pub handshake: Duration,
+    /// For each other frame, also a rejected request.
+    pub frame: Duration,
+    /// For each block that it receives, and each block of a get that it does not reject.
+    pub block: Duration,
+}
+
 /// The configuration of a [`World`](crate::World).
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -34,6 +45,8 @@ pub struct Settings {
     pub host_cache_blocks: usize,
     /// Every client's `stall_timeout`.
     pub stall_timeout: Duration,
+    /// With `None`, nodes take no CPU time.
+    pub cpu_costs: Option<CpuCosts>,
     /// Each node's link.
     pub node_link: Link,
     /// Each client host's link.
@@ -66,6 +79,7 @@ impl Settings {
             clients_per_host: 1,
             host_cache_blocks: 0,
             stall_timeout: kvfence_client::ClientConfig::new([""]).stall_timeout,
+            cpu_costs: None,
             node_link: Link::from_gigabits(25.0),
             client_link: Link::from_gigabits(100.0),
             memory: ByteSize::mib(16),

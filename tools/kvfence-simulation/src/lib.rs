@@ -20,7 +20,7 @@ mod workload;
 mod world;
 
 pub use checker::{Counters, Violation};
-pub use context::Settings;
+pub use context::{CpuCosts, Settings};
 pub use experiment::{Figures, Report, Scenario, Setup};
 pub use fault::{Defect, Fault};
 pub use network::{HostId, Link, STORE_HOST};

@@ -52,6 +52,10 @@ pub enum NodeMessage {
     MoveTimer {
         process_id: u64,
     },
+    /// The node's core has finished a frame.
+    CpuIdle {
+        process_id: u64,
+    },
     /// The socket has a frame or room to write, or a timer of its session is due.
     Ready(SocketId),
     /// The process paused after it had read this request, with its id, and then this time from its clock.

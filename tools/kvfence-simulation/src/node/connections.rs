@@ -89,28 +89,32 @@ impl Connection {
         self.session.close(now);
     }
 
-    /// Passes a request to the session, and tells the checker about reservations and commits.
+    /// Passes a request to the session, and tells the checker about reservations and commits. Returns whether the
+    /// session rejected it.
     pub(super) fn handle_request(
         &mut self,
         request_id: u64,
         request: Request,
+        queue_delay: Duration,
         now: Timestamp,
         context: &mut Context,
-    ) {
+    ) -> bool {
         let message = request.clone();
         let frame = kvfence_net::Frame { request_id, message, payload_bytes: 0 };
         let response = match self
             .session
-            .handle_request(frame, Duration::ZERO, now)
+            .handle_request(frame, queue_delay, now)
             .expect("clients follow the protocol")
         {
             Action::Respond(response) => response,
-            Action::None | Action::Yield => return,
+            Action::None | Action::Yield => return false,
             action => panic!("no simulated client causes {action:?}"),
         };
         self.record_put(&request, &response.reply, context);
+        let is_rejected = matches!(response.reply, Reply::Rejected { .. });
         context.network.draw_pause_before_write(self.socket);
         context.network.write_frame(self.socket, Frame::Response(request_id, response, None));
+        is_rejected
     }
 
     /// Commits the reservation that `request` aborts, if the run has [`Defect::CommitWithoutRequest`].
@@ -121,7 +125,13 @@ impl Connection {
             let attempt_id = context.checker.get_attempt_id(self.socket, reservation);
             let checksum =
                 Checksum::compute(&context.checker.attempts[attempt_id].key, &generate_payload(attempt_id));
-            self.handle_request(u64::MAX, Request::Commit { reservation, checksum }, now, context);
+            self.handle_request(
+                u64::MAX,
+                Request::Commit { reservation, checksum },
+                Duration::ZERO,
+                now,
+                context,
+            );
         }
     }
 

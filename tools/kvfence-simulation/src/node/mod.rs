@@ -1,6 +1,7 @@
 //! A node process: the driver of the production membership machine, sessions and rebalancer.
 
 mod connections;
+mod cpu;
 mod history;
 mod moves;
 
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use connections::{Connection, WakeQueue};
+use cpu::FrameQueue;
 use history::History;
 use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
@@ -31,7 +33,7 @@ use crate::fault::Defect;
 use crate::message::{Frame, Message, NodeMessage};
 use crate::network::{HostId, STORE_HOST, SocketId};
 
-/// The I/O threads of a node. They take no time.
+/// The I/O threads of a node. They take no time. A run with CPU costs uses only the first.
 const THREAD_COUNT: usize = 4;
 /// The default of `--drain-timeout`.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(45);
@@ -43,6 +45,7 @@ pub struct Node {
     pub state: Arc<NodeState>,
     connections: BTreeMap<SocketId, Box<Connection>>,
     wake_queue: WakeQueue,
+    frame_queue: FrameQueue,
     exchanges: BTreeMap<SocketId, RunningExchange>,
     drain: Option<Drain>,
     last_purge: PurgePosition,
@@ -80,6 +83,7 @@ impl Node {
             state: NodeState::new(store_context, THREAD_COUNT, None),
             connections: BTreeMap::new(),
             wake_queue: WakeQueue::default(),
+            frame_queue: FrameQueue::default(),
             exchanges: BTreeMap::new(),
             drain: None,
             last_purge: PurgePosition::default(),
@@ -129,6 +133,13 @@ impl Node {
                 }
                 return None;
             }
+            NodeMessage::CpuIdle { process_id } => {
+                if process_id == self.process_id {
+                    let socket = self.handle_next_frame(context);
+                    self.advance_connections(socket, context);
+                }
+                return None;
+            }
             NodeMessage::Ready(socket) if self.exchanges.contains_key(&socket) => {
                 self.advance_exchange(socket, context);
                 return None;
@@ -136,7 +147,13 @@ impl Node {
             NodeMessage::Ready(socket) => socket,
             NodeMessage::PausedRequest(paused) => {
                 let (socket, request_id, request, read_at) = *paused;
-                self.connections.get_mut(&socket)?.handle_request(request_id, request, read_at, context);
+                self.connections.get_mut(&socket)?.handle_request(
+                    request_id,
+                    request,
+                    Duration::ZERO,
+                    read_at,
+                    context,
+                );
                 socket
             }
             message => return Some(message),
@@ -144,7 +161,7 @@ impl Node {
         while !context.network.is_paused(self.host)
             && let Some(frame) = context.network.read_frame(socket)
         {
-            self.handle_frame(socket, frame, now, context);
+            self.submit_frame(socket, frame, context);
         }
         if context.network.is_paused(self.host) {
             context.network.schedule(self.host, Duration::ZERO, Message::Node(NodeMessage::Ready(socket)));
@@ -154,10 +171,19 @@ impl Node {
         None
     }
 
-    fn handle_frame(&mut self, socket: SocketId, frame: Frame, now: Timestamp, context: &mut Context) {
+    /// Returns whether `frame` is a request that the node rejected.
+    fn handle_frame(
+        &mut self,
+        socket: SocketId,
+        frame: Frame,
+        queue_delay: Duration,
+        context: &mut Context,
+    ) -> bool {
+        let now = context.network.read_clock(self.host);
         match (frame, self.connections.get_mut(&socket)) {
             (Frame::Hello, _) => {
-                let thread_index = self.connections.len() % THREAD_COUNT;
+                let thread_count = if context.settings.cpu_costs.is_some() { 1 } else { THREAD_COUNT };
+                let thread_index = self.connections.len() % thread_count;
                 let connection =
                     Connection::open(socket, &self.state, thread_index, &self.wake_queue, context);
                 self.connections.insert(socket, Box::new(connection));
@@ -170,7 +196,7 @@ impl Node {
             }
             (Frame::Request(request_id, request), Some(connection)) => {
                 connection.commit_aborted_put(&request, now, context);
-                connection.handle_request(request_id, request, now, context);
+                return connection.handle_request(request_id, request, queue_delay, now, context);
             }
             (Frame::Data(id, payload), Some(connection)) => {
                 connection.get_session().receive_data(id, &payload, now)
@@ -180,6 +206,7 @@ impl Node {
                 context.network.close_socket(socket);
             }
         }
+        false
     }
 
     /// Advances the connection of `socket`, and then each one whose session was woken.
