@@ -22,7 +22,7 @@ from typing import Any
 NODE_COUNT = 4
 LOAD_SECONDS = 100
 # Indexes of `Record` variants, which both releases' history files share.
-START_RECORD, PURGE_RECORD = 0, 10
+START_RECORD, PURGE_RECORD, CHECKSUMS_RECORD = 0, 10, 23
 
 
 def find_free_address() -> str:
@@ -40,6 +40,15 @@ def encode_record(*fields: int | str) -> bytes:
             number >>= 7
         content += bytes([number]) + (field.encode() if isinstance(field, str) else b"")
     return len(content).to_bytes(4, "little") + content
+
+
+def has_checksums(history_file: Path) -> bool:
+    """Return whether the load that wrote `history_file` recorded the checksums of its puts."""
+    with history_file.open("rb") as file:
+        while record := file.read(int.from_bytes(file.read(4), "little")):
+            if record[0] == CHECKSUMS_RECORD:
+                return True
+    return False
 
 
 class Cluster:
@@ -131,8 +140,10 @@ def run_upgrade(cluster: Cluster, old: Path, new: Path) -> bool:
     exit_codes = [load.wait() for load in loads]
     new_report, joint_report = (cluster.check_histories(new, names) for names in (["new"], ["old", "new"]))
     # Loads of 0.2.0 record no checksums, so the moves of their puts cannot be traced.
+    is_traceable = any(map(has_checksums, (cluster.directory / "old").glob("*.history")))
+    excused_count = 0 if is_traceable else joint_report["untraced_violation_counts_by_writer"].get("old", 0)
     violation_count = sum(violations["count"] for violations in joint_report["violations"].values())
-    is_joint_valid = violation_count == joint_report["untraced_violation_counts_by_writer"].get("old", 0)
+    is_joint_valid = violation_count == excused_count
     return exit_codes == [0, 0] and not new_report["violations"] and is_joint_valid
 
 

@@ -120,7 +120,12 @@ mod tests {
         let to_instant = |milliseconds| origin + Duration::from_millis(milliseconds);
         let is_explained = |start, end, delay| {
             let delay = Duration::from_millis(delay);
-            let stall = Stall { start: to_instant(start), end: to_instant(end), delay };
+            let stall = Stall {
+                start: to_instant(start),
+                end: to_instant(end),
+                delay,
+                stop_duration: Duration::ZERO,
+            };
             is_explained_by(&(to_instant(100)..to_instant(180)), &[stall])
         };
         assert!(is_explained(100, 180, 30) && is_explained(0, 130, 130));

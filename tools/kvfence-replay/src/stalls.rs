@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
 /// Names the threads that record their own delay, which a [`StallSampler`] skips.
 pub const CALLER_THREAD_NAME: &str = "caller";
-/// The threads that a blocking call waits for: it cannot end during a copy to or from its buffer.
+/// The threads that copy and accept blocks.
 pub const COPYING_THREAD_NAMES: &[&str] = &["kvfence-io"];
 /// The threads that an awaited call waits for.
 pub(crate) const AWAITED_THREAD_NAMES: &[&str] = &["kvfence-io", "kvfence-control", "replay", "peer-client"];
@@ -27,7 +27,16 @@ impl RunQueueClock {
         Self::open(Path::new("/proc/thread-self"))
     }
 
-    fn open(task_directory: &Path) -> Self {
+    /// Opens the clock of the thread that was created after `index` others with the same `name`.
+    pub fn for_named_thread(name: &str, index: usize) -> Option<Self> {
+        let directories = fs::read_dir("/proc/self/task").ok()?.flatten().map(|task| task.path());
+        let has_name =
+            |path: &PathBuf| fs::read_to_string(path.join("comm")).is_ok_and(|text| text.trim_end() == name);
+        directories.filter(has_name).nth(index).map(|path| Self::open(&path))
+    }
+
+    /// Opens the clock of the thread that has `task_directory` in procfs.
+    pub fn open(task_directory: &Path) -> Self {
         Self(File::open(task_directory.join("schedstat")).ok())
     }
 
@@ -46,6 +55,8 @@ pub struct Stall {
     pub start: Instant,
     pub end: Instant,
     pub delay: Duration,
+    /// The time for which the whole process was stopped, until `end`.
+    pub stop_duration: Duration,
 }
 
 /// Samples how long the process was stopped, and the [`RunQueueClock`] of each thread that it has scanned.
@@ -101,9 +112,15 @@ impl StallSampler {
         // This thread's own wait for a core delays no call.
         let previous_own_delay = std::mem::replace(&mut self.own_delay, self.own_clock.read_delay());
         let own_wait = Duration::from_micros(self.own_delay.saturating_sub(previous_own_delay));
-        let delay = thread_delay.max((end - previous_end).saturating_sub(interval + own_wait));
+        let stop_duration = (end - previous_end).saturating_sub(interval + own_wait);
+        let delay = thread_delay.max(stop_duration);
         // The kernel adds a wait to the total when the wait ends, so it may predate the last sample.
-        (delay >= MIN_STALL_DELAY).then(|| Stall { start: previous_end - thread_delay, end, delay })
+        (delay >= MIN_STALL_DELAY).then(|| Stall {
+            start: previous_end - thread_delay,
+            end,
+            delay,
+            stop_duration,
+        })
     }
 }
 

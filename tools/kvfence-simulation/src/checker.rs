@@ -159,6 +159,7 @@ pub struct Checker {
     pub attempt_ids: BTreeMap<(SocketId, u64), usize>,
     /// The latest epoch of each node.
     latest_epochs: BTreeMap<HostId, Epoch>,
+    /// The nodes whose clocks have stopped since their latest epochs began.
     frozen_hosts: BTreeSet<HostId>,
     epochs: BTreeMap<Epoch, EpochHistory>,
     stored_epochs: BTreeSet<Epoch>,
@@ -256,7 +257,7 @@ impl Checker {
         self.epochs[&epoch].has_frozen_clock
     }
 
-    /// Exempts `host` from the invariants on time. That includes later epochs, because a join may be under way.
+    /// Exempts the epoch of `host` from the invariants on time, and its next one, whose join may be under way.
     pub fn record_frozen_clock(&mut self, host: HostId) {
         self.frozen_hosts.insert(host);
         if let Some(&epoch) = self.latest_epochs.get(&host) {
@@ -273,7 +274,7 @@ impl Checker {
 
     pub fn record_epoch_begin(&mut self, host: HostId, epoch: Epoch) {
         self.latest_epochs.insert(host, epoch);
-        self.epochs.entry(epoch).or_default().has_frozen_clock = self.frozen_hosts.contains(&host);
+        self.epochs.entry(epoch).or_default().has_frozen_clock = self.frozen_hosts.remove(&host);
         let has_begun = std::mem::replace(&mut self.epochs.entry(epoch).or_default().has_begun, true);
         self.report_if(has_begun, Violation::EpochIssuedTwice);
     }
@@ -411,6 +412,17 @@ fn list_epochs(snapshot: &Snapshot) -> BTreeSet<Epoch> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn frozen_clock_exempts_no_epoch_whose_join_began_later() {
+        let mut checker = Checker::default();
+        checker.record_frozen_clock(0);
+        for (revision, is_exempt) in [(1, true), (2, false)] {
+            let epoch = Epoch { generation: Default::default(), revision, incarnation: 0 };
+            checker.record_epoch_begin(0, epoch);
+            assert_eq!(checker.has_frozen_clock(epoch), is_exempt);
+        }
+    }
 
     #[test]
     fn frozen_clock_exempts_only_its_node() {

@@ -245,7 +245,7 @@ pub enum Record {
     End,
     Text(String),
     Call(Call),
-    /// The process was without a core for `delay` during `span`.
+    /// The process or one of its I/O threads was without a core for `delay` during `span`.
     Stall {
         span: Span,
         delay: Micros,
@@ -323,5 +323,12 @@ pub enum Record {
         attempt: AttemptId,
         first_position: u8,
         checksums: Vec<u64>,
+    },
+    /// The whole process was stopped.
+    Stop(Span),
+    /// The threads that ended the call with `span` had no core for `delay` after its deadline.
+    Overrun {
+        span: Span,
+        delay: Micros,
     },
 }

@@ -26,7 +26,8 @@ use super::history::{
     AttemptId, Call, Content, HistoryWriter, MAX_PROMPT_BLOCKS, Micros, Operation, Record, Run, Span, Status,
     read_time, to_micros,
 };
-use super::procfs::{CALLER_THREAD_NAME, RunQueueClock, monitor_scheduling};
+use super::overrun::{OverrunClock, open_completion_clocks};
+use super::procfs::{CALLER_THREAD_NAME, monitor_scheduling};
 
 /// A buffer is reused only after this many later calls of its thread, so that late writes show.
 const QUARANTINE_LENGTH: usize = 4;
@@ -184,8 +185,17 @@ impl Load {
     /// Makes calls on `thread_count` threads until `control` returns, and completes the history.
     pub fn run(&self, thread_count: usize, control: impl FnOnce() -> Result<()>) -> Result<()> {
         let have_callers_ended = AtomicBool::new(false);
+        let (completion_clocks, clocks) = (open_completion_clocks(), RwLock::new(Vec::new()));
+        let run_caller = |index| {
+            let clock = Arc::new(OverrunClock::for_current_thread(completion_clocks.clone()));
+            clocks.write().push(clock.clone());
+            Caller::new(self, index, clock).run()
+        };
+        let sample_calls = || clocks.read().iter().for_each(|clock| clock.take_sample(read_time));
         thread::scope(|scope| {
-            scope.spawn(|| monitor_scheduling(&self.history, || have_callers_ended.load(Ordering::Relaxed)));
+            scope.spawn(|| {
+                monitor_scheduling(&self.history, sample_calls, || have_callers_ended.load(Ordering::Relaxed))
+            });
             let flusher = scope.spawn(|| {
                 while !self.is_stopping.load(Ordering::Relaxed) {
                     thread::sleep(FLUSH_INTERVAL);
@@ -195,7 +205,7 @@ impl Load {
             });
             let spawn_caller = |index| {
                 let builder = thread::Builder::new().name(CALLER_THREAD_NAME.to_owned());
-                builder.spawn_scoped(scope, move || Caller::new(self, index).run()).expect("a thread starts")
+                builder.spawn_scoped(scope, move || run_caller(index)).expect("a thread starts")
             };
             let callers: Vec<_> = (0..thread_count).map(spawn_caller).collect();
             let result = control();
@@ -222,18 +232,18 @@ struct Caller<'a> {
     load: &'a Load,
     workload: Arc<Workload>,
     random: StdRng,
-    clock: RunQueueClock,
+    clock: Arc<OverrunClock>,
     quarantine: VecDeque<Vec<u8>>,
     scratch: Vec<u8>,
 }
 
 impl<'a> Caller<'a> {
-    fn new(load: &'a Load, index: usize) -> Self {
+    fn new(load: &'a Load, index: usize, clock: Arc<OverrunClock>) -> Self {
         Self {
             load,
             workload: load.workload.read().clone(),
             random: StdRng::seed_from_u64(u64::from(load.history.process_id()) << 32 | index as u64),
-            clock: RunQueueClock::for_current_thread(),
+            clock,
             quarantine: vec![Vec::new(); QUARANTINE_LENGTH].into(),
             scratch: Vec::new(),
         }
@@ -263,7 +273,7 @@ impl<'a> Caller<'a> {
             return self.store(client, &prompt, 0);
         }
         if self.random.random_bool(0.1) {
-            let start = self.start_call(Operation::Lookup, 0);
+            let start = self.start_call(Operation::Lookup, 0, false);
             let outcome = client.lookup(&prompt.keys, start.options);
             self.record_call(&start, self.finish_call(&start), &prompt, &outcome, |_, _| {
                 Content::Unspecified
@@ -278,7 +288,7 @@ impl<'a> Caller<'a> {
         let mut buffer = self.take_buffer(prompt.keys.len() * block_bytes);
         let split = self.random.random_range(0..=buffer.len());
         let cancel_delay = self.draw_cancel_delay();
-        let start = self.start_call(Operation::Restore, 0);
+        let start = self.start_call(Operation::Restore, 0, cancel_delay.is_some());
         let outcome = if let Some(delay) = cancel_delay {
             cancel_call(
                 client.submit_restore(&prompt.keys, std::mem::take(&mut buffer), start.options)?,
@@ -323,7 +333,7 @@ impl<'a> Caller<'a> {
         });
         let split = self.random.random_range(0..=buffer.len());
         let cancel_delay = self.draw_cancel_delay();
-        let mut start = self.start_call(Operation::Store, first_position);
+        let mut start = self.start_call(Operation::Store, first_position, cancel_delay.is_some());
         let outcome = if self.workload.holds_stores {
             self.store_stream(client, &keys, &buffer, &mut start)?
         } else if let Some(delay) = cancel_delay {
@@ -363,6 +373,7 @@ impl<'a> Caller<'a> {
         batch.buffer_mut().copy_from_slice(blocks);
         ring.release([batch]);
         start.options.timeout += Duration::from_micros(read_time() - start.time);
+        self.clock.start_call(start.time + to_micros(start.options.timeout), true);
         let Some(Event::End(_, outcome)) = ring.receive(START_TIMEOUT).pop() else {
             bail!("the stream did not end")
         };
@@ -393,21 +404,26 @@ impl<'a> Caller<'a> {
         self.quarantine.push_back(buffer);
     }
 
-    fn start_call(&mut self, operation: Operation, first_position: usize) -> CallStart {
+    fn start_call(&mut self, operation: Operation, first_position: usize, is_awaited: bool) -> CallStart {
         let allow_holes = operation != Operation::Store && self.random.random_bool(0.25);
         let options = CallOptions { timeout: self.workload.timeout, allow_holes };
+        self.clock.start_call(read_time() + to_micros(options.timeout), is_awaited);
         CallStart {
             operation,
             first_position,
             options,
-            run_queue_delay: self.clock.read_delay(),
+            run_queue_delay: self.clock.read_caller_delay(),
             time: read_time(),
         }
     }
 
     /// Returns the call's span and its thread's time without a core.
     fn finish_call(&self, start: &CallStart) -> (Span, Micros) {
-        (Span::until_now(start.time), self.clock.read_delay().saturating_sub(start.run_queue_delay))
+        let span = Span::until_now(start.time);
+        if let Some(delay) = self.clock.finish_call(span.end) {
+            self.load.history.append(&Record::Overrun { span, delay });
+        }
+        (span, self.clock.read_caller_delay().saturating_sub(start.run_queue_delay))
     }
 
     fn record_call(

@@ -14,6 +14,7 @@ mod host_cache;
 mod load;
 mod load_only;
 mod observer;
+mod overrun;
 pub mod procfs;
 pub mod proxy;
 pub mod raw_client;

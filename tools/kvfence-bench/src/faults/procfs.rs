@@ -12,18 +12,26 @@ use super::history::{HistoryWriter, Record, Span, Usage, read_time, to_micros};
 const SAMPLES_PER_THREAD_SCAN: usize = 200;
 
 /// Records the periods in which this process was stopped or one of its I/O threads had no core.
-/// The measurement involves no client code. Returns after a last sample once `is_done` holds.
-pub fn monitor_scheduling(history: &HistoryWriter, is_done: impl Fn() -> bool) {
+/// The measurement involves no client code. `sample_calls` runs with each sample.
+/// Returns after a last sample once `is_done` holds.
+pub fn monitor_scheduling(history: &HistoryWriter, sample_calls: impl Fn(), is_done: impl Fn() -> bool) {
     let mut sampler = StallSampler::default();
     for sample_index in 0.. {
         if sample_index % SAMPLES_PER_THREAD_SCAN == 0 {
             sampler.scan_threads(COPYING_THREAD_NAMES);
         }
         let is_last_sample = is_done();
-        if let Some(Stall { start, end, delay }) = sampler.take_sample(SAMPLE_INTERVAL) {
+        sample_calls();
+        if let Some(Stall { start, end, delay, stop_duration }) = sampler.take_sample(SAMPLE_INTERVAL) {
             let end_time = read_time() - to_micros(end.elapsed());
             let span = Span { start: end_time - to_micros(end - start), end: end_time };
             history.append(&Record::Stall { span, delay: to_micros(delay) });
+            if stop_duration >= SAMPLE_INTERVAL {
+                history.append(&Record::Stop(Span {
+                    start: end_time - to_micros(stop_duration),
+                    end: end_time,
+                }));
+            }
         }
         if is_last_sample {
             return;

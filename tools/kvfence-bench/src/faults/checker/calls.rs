@@ -16,6 +16,9 @@ const DEADLINE_SLACK: Micros = 50_000;
 struct BlockCounts {
     selected_count: u64,
     matching_count: u64,
+    /// The selected calls, and their callers' time without a core. A load that lacks CPU time makes fewer calls.
+    call_count: u64,
+    run_queue_delay: Micros,
 }
 
 pub struct CallChecker<'a> {
@@ -63,14 +66,17 @@ impl<'a> CallChecker<'a> {
         if overrun.get_length() == 0 {
             return;
         }
-        // The calling thread and the monitor may have waited at the same time, so the two do not add.
-        let descheduled = process.sum_stalls(overrun).max(call.run_queue_delay);
+        let descheduled = process.sum_overrun_waits(call, overrun);
         let scheduled_overrun = overrun.get_length().saturating_sub(descheduled);
         self.report.max_overrun_ms = self.report.max_overrun_ms.max(scheduled_overrun as f64 / 1000.0);
         if scheduled_overrun > DEADLINE_SLACK {
             self.report.add_violation(Check::I4, || {
                 let (name, late) = (&process.name, overrun.get_length());
-                format!("{name}: {late} us past the deadline, {descheduled} us without a core: {call:?}")
+                let stalled = process.sum_stalls(overrun);
+                format!(
+                    "{name}: {late} us past the deadline, {descheduled} us without a core \
+                     (I/O threads: {stalled} us): {call:?}"
+                )
             });
         } else if overrun.get_length() > DEADLINE_SLACK {
             self.report.late_while_descheduled_count += 1;
@@ -167,6 +173,8 @@ impl<'a> CallChecker<'a> {
                 && expectation.process_id.is_none_or(|id| id == process.id)
                 && is_selected(&expectation.tenant, call.tenant)
             {
+                counts.call_count += 1;
+                counts.run_queue_delay += call.run_queue_delay;
                 for run in call.runs.iter().filter(|run| is_selected(&expectation.node, run.node)) {
                     counts.selected_count += u64::from(run.block_count);
                     if (expectation.statuses.is_empty() || expectation.statuses.contains(&run.status))
@@ -182,14 +190,16 @@ impl<'a> CallChecker<'a> {
     pub fn finish(mut self) -> Report {
         self.attempts.expire_attempts(Micros::MAX, self.facts, &mut self.report);
         for (expectation, counts) in self.facts.expectations.iter().zip(self.block_counts) {
-            let BlockCounts { selected_count, matching_count } = counts;
+            let BlockCounts { selected_count, matching_count, call_count, run_queue_delay } = counts;
             let share = matching_count as f64 / selected_count.max(1) as f64;
             let (min_count, min_share) = (expectation.min_count, expectation.min_share);
             let description = format!(
-                "{}: {matching_count} of {selected_count} blocks, {:.1}% (at least {min_count} and {:.0}%)",
+                "{}: {matching_count} of {selected_count} blocks, {:.1}% (at least {min_count} and {:.0}%), \
+                 in {call_count} calls that waited {} ms for a core",
                 expectation.description,
                 share * 100.0,
-                min_share * 100.0
+                min_share * 100.0,
+                run_queue_delay / 1000
             );
             self.report.add_evidence(description, matching_count >= min_count && share >= min_share);
         }

@@ -19,6 +19,8 @@ struct Lifetime {
     readable_at: Micros,
     /// The nodes that have held it.
     nodes: Vec<TextIndex>,
+    /// The nodes with a hit, each with a period throughout which it had the block.
+    holding_spans: Vec<(TextIndex, Span)>,
 }
 
 /// The committed blocks of tenants with a maximum age, by the prompt's digest and the position.
@@ -38,11 +40,21 @@ impl Lifetimes {
             let readable_at = HitTimes::merge_epochs(hits, position).latest_start;
             let holders = hits.iter().filter_map(|hits| facts.nodes.get(&hits.epoch).copied());
             let writers = store.iterate_runs().filter(|(_, positions)| positions >> position & 1 == 1);
+            let find_holding_span = |hits: &Hits| {
+                let times = HitTimes::merge_epochs(std::slice::from_ref(hits), position);
+                let is_writer = store
+                    .iterate_runs()
+                    .any(|(run, positions)| positions >> position & 1 == 1 && run.epoch == hits.epoch);
+                let start = if is_writer { store.span.end } else { times.earliest_end };
+                Some((*facts.nodes.get(&hits.epoch)?, Span { start, end: times.latest_start }))
+            };
+            let holding_spans = hits.iter().filter_map(find_holding_span).collect();
             let nodes = holders.chain(writers.map(|(run, _)| run.node)).collect();
             self.0.entry((store.digest, position)).or_default().push(Lifetime {
                 put: store.span,
                 readable_at,
                 nodes,
+                holding_spans,
             });
         }
     }
@@ -59,9 +71,13 @@ impl Lifetimes {
         };
         for position in list_committed(store, facts) {
             let copies = self.0[&(store.digest, position)].iter().filter(|copy| {
-                copy.put.end + skew < store.span.start
-                    && copy.readable_at > inquiry.end + skew
-                    && !copy.nodes.iter().any(is_silent)
+                let covers_put = |span: Span| {
+                    span.start.saturating_add(skew) < store.span.start && span.end > inquiry.end + skew
+                };
+                // A block that moved during the put was on one of its nodes at any time.
+                (covers_put(Span { start: copy.put.end, end: copy.readable_at })
+                    && !copy.nodes.iter().any(is_silent))
+                    || copy.holding_spans.iter().any(|(node, span)| covers_put(*span) && !is_silent(node))
             });
             let Some(put) = copies.map(|copy| copy.put).min_by_key(|put| put.end) else { continue };
             report.duplicate_block_count += 1;

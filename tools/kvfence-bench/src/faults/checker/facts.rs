@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 
 use super::report::{Check, Report};
 use crate::faults::history::{
-    Expectation, HistoryReader, Micros, Record, RingObservation, Span, TextIndex, Usage,
+    Call, Expectation, HistoryReader, Micros, Record, RingObservation, Span, TextIndex, Usage,
 };
 
 /// The strings of all files. An index means the same string for every process.
@@ -41,6 +41,9 @@ pub struct Process {
     pub text_indexes: Vec<TextIndex>,
     /// Sorted by their end.
     stalls: Vec<(Span, Micros)>,
+    stops: Vec<Span>,
+    /// The delay of each [`Record::Overrun`], by the start and the end of its call.
+    overrun_delays: HashMap<(Micros, Micros), Micros>,
 }
 
 impl Process {
@@ -52,7 +55,17 @@ impl Process {
         Ok(())
     }
 
-    /// Returns how long the process was without a core during `span`.
+    /// Returns how long `call` lacked CPU time during `overrun`, which is from its deadline to its end.
+    pub fn sum_overrun_waits(&self, call: &Call, overrun: Span) -> Micros {
+        let Some(delay) = self.overrun_delays.get(&(call.span.start, call.span.end)) else {
+            // The history of an earlier release has only these two figures.
+            return self.sum_stalls(overrun).max(call.run_queue_delay);
+        };
+        let clip = |stop: &Span| stop.end.min(overrun.end).saturating_sub(stop.start.max(overrun.start));
+        delay + self.stops.iter().map(clip).sum::<Micros>()
+    }
+
+    /// Returns how long the process or an I/O thread was without a core during `span`.
     pub fn sum_stalls(&self, span: Span) -> Micros {
         let first_index = self.stalls.partition_point(|(stall, _)| stall.end < span.start);
         let stalls = self.stalls[first_index..].iter().take_while(|(stall, _)| stall.start <= span.end);
@@ -120,6 +133,10 @@ impl Facts {
             Record::End => process.is_complete = true,
             Record::Text(text) => process.text_indexes.push(self.texts.intern(&text)),
             Record::Stall { span, delay } => process.stalls.push((span, delay)),
+            Record::Stop(span) => process.stops.push(span),
+            Record::Overrun { span, delay } => {
+                _ = process.overrun_delays.insert((span.start, span.end), delay)
+            }
             Record::LateBufferAccess { time, is_write } => report.add_violation(Check::I5, || {
                 let access = if is_write { "written" } else { "read" };
                 format!("{} saw at {time} that a buffer was {access} after its call", process.name)

@@ -300,6 +300,22 @@ fn hit_on_a_duplicate_put_after_the_age_of_a_readable_copy_is_a_violation() {
             history.records.extend([Record::MinDuplicateCount(0), silence]);
         });
     }
+    // The silence of its former node does not, if another node had the first copy before and after the put.
+    for (first_hit_start, is_violation) in [(SECOND + 2000, true), (put_start, false)] {
+        let report = check_variant(|history| {
+            let members = vec![("other".to_owned(), "third-epoch".to_owned())];
+            let ring = RingObservation { time: 20 * SECOND, generation: "a".into(), revision: 20, members };
+            for start in [first_hit_start, 2 * SECOND] {
+                let mut restore = create_call(Operation::Restore, start, Status::Hit);
+                restore.runs[0].epoch = THIRD_EPOCH;
+                history.records.push(Record::Call(restore));
+            }
+            add_duplicate(history, put_start, expiry_time + 1);
+            let silence = Record::Silence { node: "node".into(), span: create_span(put_start, 1000) };
+            history.records.extend([Record::MinDuplicateCount(0), silence, Record::Ring(ring)]);
+        });
+        assert_eq!(report.violations.contains_key(&Check::DuplicatePut), is_violation);
+    }
 }
 
 #[test]
@@ -354,6 +370,25 @@ fn late_call_violates_i4_unless_its_process_had_no_core() {
         history.records.push(create_stall(3 * SECOND, 60_000));
     });
     assert_eq!((report.is_success(), report.late_while_descheduled_count), (true, 1));
+}
+
+#[test]
+fn waits_of_io_threads_and_waits_before_the_deadline_excuse_no_late_call() {
+    for (delay, stop, expected) in [
+        (0, create_span(2 * SECOND, SECOND), &[Check::I4][..]),
+        (20_000, create_span(3 * SECOND, 29_999), &[Check::I4]),
+        (20_000, create_span(3 * SECOND, 30_000), &[]),
+    ] {
+        assert_violations(expected, |history| {
+            let call = &mut history.restore;
+            (call.timeout, call.span.end, call.run_queue_delay) = (SECOND, 3 * SECOND + 100_000, SECOND);
+            history.records.extend([
+                Record::Stall { span: create_span(3 * SECOND, 100_000), delay: 100_000 },
+                Record::Stop(stop),
+                Record::Overrun { span: call.span, delay },
+            ]);
+        });
+    }
 }
 
 #[test]
