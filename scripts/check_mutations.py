@@ -321,7 +321,7 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
     ("host-cache-size", Scenario("identity-change", "I6")),
 ]
 
-# Either of two protections must suffice, so these checks must pass. Otherwise one would hide the other's loss.
+# Either of two protections must suffice, so these checks must pass. Otherwise one hides the other's loss.
 REDUNDANCY_CONTROLS: list[tuple[str, Scenario | Test]] = [
     ("node-lease", Scenario("node-pause", "I3")),
     ("wall-clock-limit", Scenario("node-pause", "I3")),
