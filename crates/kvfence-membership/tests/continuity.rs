@@ -243,11 +243,12 @@ async fn open_connection_to_a_removed_member_does_not_delay_the_search_for_its_r
     .await;
     let initial_count = proxy.activities.lock().unwrap().len();
     // Retries are 0.5 s apart, and periodic checks 10 s.
-    wait_until("the address gets 8 connections within 19 s", || {
+    wait_until("the address is tried 12 times within 19 s", || {
         let activities = proxy.activities.lock().unwrap();
-        activities[initial_count..]
-            .windows(8)
-            .any(|window| window[7].0 - window[0].0 < Duration::from_secs(19))
+        let mut times = Vec::from_iter(activities[initial_count..].iter().map(|(opened_at, _)| *opened_at));
+        // A failed transaction opens several connections at once.
+        times.dedup_by(|later, earlier| *later - *earlier < Duration::from_millis(250));
+        times.windows(12).any(|window| window[11] - window[0] < Duration::from_secs(19))
     })
     .await;
 }
