@@ -7,3 +7,11 @@
   A time without clients counts as at most one sweep interval, so a restarted client still keeps the copies that it confirms. Older clients ignore the word.
 - **Test.** `successive_processes_share_one_grace_period` in `maintenance/tests.rs`.
 - **Cost.** Two more small reads for each file and sweep.
+
+## The grace period added to the 62 s
+
+An independent tester (a model) then measured 76.7 s, although a client ran all the time: the shared 15 s began when a copy timed out.
+
+- **Fix.** A grace period starts only at the first sweep after 20 s without one. A running client rechecks a copy within 35 s, so a shorter interruption cannot let a valid copy reach its 60 s.
+- **Test.** `process_that_directly_follows_another_starts_no_grace_period`.
+- **Cost.** A client that starts beside one without its token gets no extra time for copies that are about to time out.

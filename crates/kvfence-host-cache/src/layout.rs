@@ -29,6 +29,8 @@ pub(crate) enum Counter {
     CapacityTime,
     /// For how many milliseconds consecutive sweeps have kept unconfirmed copies. Older clients leave it unchanged.
     UsedGraceTime,
+    /// The time of the first sweep after `Timing::recheck_interval` without one. Older clients leave it unchanged.
+    GraceStartTime,
 }
 
 impl Counter {

@@ -33,7 +33,8 @@ pub struct Timing {
     pub recheck_interval: Duration,
     /// A copy is erased this long after its last confirmation.
     pub confirmation_timeout: Duration,
-    /// For this long after it attached, a process rechecks old copies instead of erasing them.
+    /// For this long after it attached, a process rechecks old copies instead of erasing them, if no process has swept
+    /// their file for `recheck_interval`.
     pub grace_period: Duration,
     /// A slot is reclaimed from a writer that has not finished after this time.
     pub claim_timeout: Duration,

@@ -23,11 +23,18 @@ impl Table {
     /// the number of copies.
     pub(crate) fn sweep(self: &Arc<Self>, is_in_grace_period: bool, margin: &mut Margin) -> u64 {
         let (now_ms, mut copy_count, mut group_bound) = (read_time_ms(), 0, CLAIMED);
+        let last_sweep_ms = self.read_counter(Counter::SweepTime).unwrap_or(0);
+        // After a shorter time without clients, each copy has had a recheck or still has time for one.
+        if has_expired(last_sweep_ms, self.timing.recheck_interval, now_ms) {
+            self.write_counter(Counter::GraceStartTime, now_ms);
+        }
+        let grace_start_ms = self.read_counter(Counter::GraceStartTime).unwrap_or(0);
         // The processes share one grace period, which a series of short-lived ones would otherwise renew forever.
         let used_grace_ms = self.read_counter(Counter::UsedGraceTime).unwrap_or(0);
-        let keeps_unconfirmed =
-            is_in_grace_period && Duration::from_millis(used_grace_ms) < self.timing.grace_period;
-        let elapsed_ms = now_ms.saturating_sub(self.read_counter(Counter::SweepTime).unwrap_or(0));
+        let keeps_unconfirmed = is_in_grace_period
+            && !has_expired(grace_start_ms, self.timing.grace_period, now_ms)
+            && Duration::from_millis(used_grace_ms) < self.timing.grace_period;
+        let elapsed_ms = now_ms.saturating_sub(last_sweep_ms);
         let mut has_unconfirmed = false;
         self.write_counter(Counter::SweepTime, now_ms);
         for slot in self.read_slots() {

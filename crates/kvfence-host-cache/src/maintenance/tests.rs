@@ -83,6 +83,19 @@ fn successive_processes_share_one_grace_period() {
     }
 }
 
+#[test]
+fn process_that_directly_follows_another_starts_no_grace_period() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let path = Process::start(directory.path(), "a").table.file.path.clone();
+    let timing = Timing { confirmation_timeout: Duration::ZERO, ..Timing::default() };
+    let table = Arc::new(Table::attach(&path, timing).unwrap().unwrap());
+    let record = Record { phase: Phase::Valid, deadline_ms: u64::MAX, ..table.read_slot(0).unwrap().record };
+    table.file.write_bytes(get_record_offset(0), &record.encode());
+    table.raise_slot_limit(0);
+    table.write_counter(Counter::SweepTime, read_time_ms());
+    assert_eq!(table.sweep(true, &mut Margin::default()), 0);
+}
+
 /// See `journal/bug-host-cache-size.md`.
 #[test]
 #[should_panic(expected = "known issue")]
