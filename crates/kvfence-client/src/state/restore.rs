@@ -22,7 +22,7 @@ use super::answers::check_answer;
 use super::blocks::{Blocks, Step};
 use super::context::Context;
 use super::request::{Answer, Get, Pending};
-use super::router::Router;
+use super::router::{Route, Router};
 use super::scan::Scan;
 use crate::outcome::{BlockSource, Operation, Reason};
 
@@ -68,15 +68,26 @@ struct Search {
     /// The block whose key selects the members that are being asked.
     anchor: usize,
     asked_members: Vec<usize>,
-    /// Whether the last of them is a fallback member, whose failure is only a miss.
+    /// Whether the last of them is a fallback member, after whose failure the search continues.
     is_fallback: bool,
     /// An owner that was not asked, and why. It is the result of the blocks that no other member has.
     skipped_owner: Option<(usize, Reason)>,
-    /// The fallback and scanned members that failed, and why. That is a block's result if one is among `owners`.
+    /// The fallback and scanned members that failed or were skipped, and why. That is a block's result if one may still
+    /// hold the block, or is among `owners`.
     failed_members: Vec<(usize, Reason)>,
     /// The members that may hold the unlocated blocks after all moves, or that a scan has found them on.
     owners: BTreeSet<usize>,
     scan: Scan,
+}
+
+impl Search {
+    fn record_skipped_members(&mut self, route: &Route) {
+        self.skipped_owner = self.skipped_owner.or(route.skipped_owner);
+        let is_new = |failure: &(usize, Reason)| {
+            !self.asked_members.contains(&failure.0) && !self.failed_members.contains(failure)
+        };
+        self.failed_members.extend(route.skipped_fallback.filter(is_new));
+    }
 }
 
 /// The client's state that a restore starts with.
@@ -293,7 +304,7 @@ impl Restore {
             |blocks: &Blocks, index| router.find_route(blocks.view(), blocks.get_placement_hash(index), now);
         loop {
             let route = find_route(blocks, search.anchor);
-            search.skipped_owner = search.skipped_owner.or(route.skipped_owner);
+            search.record_skipped_members(&route);
             let is_unasked = |member: &usize| !search.asked_members.contains(member);
             if let Some(position) = route.candidates.iter().position(is_unasked) {
                 search.asked_members.push(route.candidates[position]);
@@ -305,10 +316,11 @@ impl Restore {
                     std::mem::replace(&mut search.scan.end, index + 1).max(blocks.runs()[run_index].start);
                 let mut members = BTreeSet::new();
                 for earlier_route in (start..index).map(|earlier| find_route(blocks, earlier)) {
-                    search.skipped_owner = search.skipped_owner.or(earlier_route.skipped_owner);
+                    search.record_skipped_members(&earlier_route);
                     search.owners.insert(earlier_route.get_first_member());
-                    members.extend(earlier_route.candidates.into_iter().filter(is_unasked));
+                    members.extend(earlier_route.candidates);
                 }
+                members.retain(|member| !search.asked_members.contains(member));
                 members.retain(|&member| {
                     let failure = context.find_failure(blocks.get_node(member));
                     search.failed_members.extend(failure.map(|reason| (member, reason)));
@@ -324,8 +336,9 @@ impl Restore {
                 }
                 let owner = route.get_first_member();
                 search.owners.insert(owner);
-                let failure =
-                    search.failed_members.iter().copied().find(|(member, _)| search.owners.contains(member));
+                let failure = search.failed_members.iter().copied().find(|&failure| {
+                    search.owners.contains(&failure.0) || blocks.view().may_hold_blocks(failure)
+                });
                 let (member, reason) = search.skipped_owner.or(failure).unwrap_or((owner, Reason::NotFound));
                 blocks.set_member(index, member);
                 blocks.settle(index, reason);

@@ -56,6 +56,18 @@ pub(super) struct View {
     placement: Placement,
 }
 
+impl View {
+    /// Whether the member at `index` may still have its blocks although it failed with `reason`. If not, its failure as
+    /// a fallback member is a miss. A draining member gives up its lease when it leaves.
+    pub(super) fn may_hold_blocks(&self, (index, reason): (usize, Reason)) -> bool {
+        match reason {
+            Reason::EpochRemoved | Reason::EpochMismatch | Reason::ConnectionFailed => false,
+            Reason::NoLease => self.members[index].1.weight > 0,
+            _ => true,
+        }
+    }
+}
+
 #[derive(Default)]
 struct Node {
     breaker: CircuitBreaker,
@@ -82,6 +94,8 @@ pub(super) struct Route {
     pub(super) candidates: Vec<usize>,
     /// The owner, and why it does not take new blocks. It is a candidate only if it lacks a lease.
     pub(super) skipped_owner: Option<(usize, Reason)>,
+    /// The first other member that may hold the run and is no candidate because its breaker is open, and why it is.
+    pub(super) skipped_fallback: Option<(usize, Reason)>,
 }
 
 impl Route {
@@ -204,7 +218,7 @@ impl Router {
         let is_draining = |index: usize| view.members[index].1.weight == 0;
         let (mut candidates, mut skipped_owner, mut last_resort) = (Vec::new(), None, None);
         let get_join_revision = |index: usize| view.members[index].1.epoch.revision;
-        let (mut owner_position, mut oldest_index) = (None, None);
+        let (mut owner_position, mut oldest_index, mut skipped_fallback) = (None, None, None);
         let is_overloaded = LazyCell::new(|| self.overload.is_overloaded(now));
         // The interval in which all members so far lacked a lease.
         let mut shared_gap = Some(Timestamp::ZERO..now);
@@ -212,8 +226,11 @@ impl Router {
         for index in view.placement.rank_members(hash) {
             let id = view.members[index].0;
             if let Some(cause) = self.find_cause(id) {
+                let failure = (index, cause.to_reason());
                 if owner_position.is_none() && !is_draining(index) {
-                    skipped_owner.get_or_insert((index, cause.to_reason()));
+                    skipped_owner.get_or_insert(failure);
+                } else if view.may_hold_blocks(failure) {
+                    skipped_fallback.get_or_insert(failure);
                 }
                 last_resort = last_resort.or(matches!(cause, Cause::Degraded(_)).then_some(index));
                 continue;
@@ -252,10 +269,11 @@ impl Router {
             skipped_owner = self.find_failure(view.members[index].0).map(|reason| (index, reason));
         }
         skipped_owner.take_if(|(index, _)| candidates.contains(index));
+        skipped_fallback.take_if(|(index, _)| candidates.contains(index));
         // It rejects a request at once, and has its blocks as soon as it has a lease again.
         candidates
             .extend(skipped_owner.filter(|&(_, reason)| reason == Reason::NoLease).map(|(index, _)| index));
-        Route { candidates, skipped_owner }
+        Route { candidates, skipped_owner, skipped_fallback }
     }
 
     /// Records that the node says that it has just joined, which the first ring does not show.

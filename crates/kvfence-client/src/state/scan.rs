@@ -19,9 +19,9 @@ pub(super) struct Scan {
     pub(super) holders: BTreeSet<usize>,
     /// Each probed member owes one answer for each block in [`Step::Scanning`].
     unanswered_count: usize,
-    /// The probed members that have not replied, and why the last probe failed.
+    /// The probed members that have not replied, and why probes failed.
     silent_members: BTreeSet<usize>,
-    failure: Option<Reason>,
+    failure_reasons: BTreeSet<Reason>,
 }
 
 impl Scan {
@@ -51,12 +51,13 @@ impl Scan {
         }
     }
 
-    /// Returns the members whose probes failed, once the scan has ended.
+    /// Returns the members whose probes failed, once the scan has ended. A lost probe does not name its member, so
+    /// each member comes with every reason.
     pub(super) fn take_failures(&mut self) -> impl Iterator<Item = (usize, Reason)> {
-        let failure = self.failure.take();
+        let reasons = std::mem::take(&mut self.failure_reasons);
         std::mem::take(&mut self.silent_members)
             .into_iter()
-            .filter_map(move |member| Some((member, failure?)))
+            .flat_map(move |member| reasons.clone().into_iter().map(move |reason| (member, reason)))
     }
 
     /// Records one answer for a block of the run: the node and whether it has the block, or a failure.
@@ -74,7 +75,7 @@ impl Scan {
                     self.name_silent_member(blocks, run_index);
                 }
             }
-            Err(reason) => self.failure = Some(reason),
+            Err(reason) => _ = self.failure_reasons.insert(reason),
         }
         self.unanswered_count -= 1;
         if !self.is_running() {

@@ -99,6 +99,31 @@ fn draining_member_that_keeps_closing_its_connection_is_a_miss() {
 }
 
 #[test]
+fn fallback_member_that_rejects_its_probe_is_no_miss() {
+    for rejection in [Rejection::Expired, Rejection::Overloaded, Rejection::Failed("injected".into())] {
+        let (owner, expected_reason) = (MockNode::start(serve_misses), Reason::from(&rejection));
+        let fallback = MockNode::start(move |_| vec![Reply::Rejected(rejection.clone())]);
+        let nodes = [(&fallback, 0), (&owner, 1)];
+        nodes.iter().for_each(|(node, _)| node.offer_nodes(&nodes));
+        let outcome = restore_blocks(&owner.connect(), 1);
+        assert_eq!((outcome.blocks[0].reason, count_blocks_of(&outcome, &fallback)), (expected_reason, 1));
+    }
+}
+
+#[test]
+fn silent_fallback_member_is_no_miss_before_or_after_its_breaker_opens() {
+    let (owner, fallback) = (MockNode::start(serve_misses), MockNode::start(|_| Vec::new()));
+    let client = connect_to_ring(&[(&fallback, 0), (&owner, 1)]);
+    for _ in 0..2 {
+        let outcome = restore_blocks(&client, 1);
+        assert_eq!(
+            (outcome.blocks[0].reason, count_blocks_of(&outcome, &fallback)),
+            (Reason::NodeStalled, 1)
+        );
+    }
+}
+
+#[test]
 fn miss_in_a_stable_ring_asks_only_the_owner() {
     let nodes = [MockNode::start(serve_misses), MockNode::start(serve_misses)];
     let outcome = restore_blocks(&connect_to_ring(&[(&nodes[0], 1), (&nodes[1], 1)]), 1);
