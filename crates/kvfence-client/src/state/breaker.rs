@@ -94,6 +94,7 @@ pub(super) struct CircuitBreaker {
     /// Since when all pings have spoken for a change of state, and their number.
     contradictions: Option<(Timestamp, u32)>,
     hold_time: Duration,
+    opened_at: Timestamp,
     closed_at: Option<Timestamp>,
     /// When the node first reported that it had no lease, since the breaker last opened.
     lease_lost_at: Option<Timestamp>,
@@ -108,6 +109,11 @@ impl CircuitBreaker {
     /// When the breaker last closed.
     pub(super) fn closed_at(&self) -> Option<Timestamp> {
         self.closed_at
+    }
+
+    /// Returns the last interval in which the closed breaker was open.
+    pub(super) fn get_open_interval(&self) -> Option<Range<Timestamp>> {
+        Some(self.opened_at..self.closed_at?)
     }
 
     /// Returns the last interval in which the closed breaker was open, if its node lacked a lease then.
@@ -155,6 +161,9 @@ impl CircuitBreaker {
 
     /// Opens the breaker at once.
     pub(super) fn handle_no_lease(&mut self, now: Timestamp) {
+        if self.cause.is_none() {
+            self.opened_at = now;
+        }
         self.lease_lost_at = self.cause.and(self.lease_lost_at).or(Some(now));
         // A lease proves the recovery, so this neither has a hold time nor raises the next one.
         (self.cause, self.contradictions) = (Some(Cause::Degraded(Verdict::NoLease)), None);
@@ -236,7 +245,7 @@ impl CircuitBreaker {
         self.asks_for_rate |= matches!(cause, Cause::Degraded(_) | Cause::Unreachable(Reason::NodeStalled));
         self.contradictions = None;
         if self.cause.replace(cause).is_none() {
-            self.lease_lost_at = None;
+            (self.opened_at, self.lease_lost_at) = (now, None);
             let is_repeated = self.closed_at.is_some_and(|time| now < time + MAX_HOLD_TIME);
             self.hold_time =
                 if is_repeated { (self.hold_time * 4).min(MAX_HOLD_TIME) } else { MIN_HOLD_TIME };

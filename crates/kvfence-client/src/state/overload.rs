@@ -21,6 +21,7 @@ pub(super) struct OverloadDetector {
     max_delay: Duration,
     delay_seconds: Baseline,
     last_stall_at: Option<Timestamp>,
+    last_overload_at: Option<Timestamp>,
 }
 
 impl OverloadDetector {
@@ -29,18 +30,27 @@ impl OverloadDetector {
             max_delay: stall_timeout / DELAY_DIVISOR,
             delay_seconds: Baseline::default(),
             last_stall_at: None,
+            last_overload_at: None,
         }
     }
 
     /// Records that a request has waited `delay` longer than the node's shortest round trip.
     pub(super) fn record_delay(&mut self, node: NodeId, delay: Duration, now: Timestamp) {
         self.delay_seconds.record_cost(node, delay.as_secs_f64(), now);
+        if self.is_overloaded(now) {
+            self.last_overload_at = Some(now);
+        }
     }
 
     /// Records that the node has been silent for the stall timeout.
     pub(super) fn record_stall(&mut self, node: NodeId, now: Timestamp) {
-        self.record_delay(node, self.max_delay * DELAY_DIVISOR, now);
         self.last_stall_at = Some(now);
+        self.record_delay(node, self.max_delay * DELAY_DIVISOR, now);
+    }
+
+    /// Whether [`Self::is_overloaded`] may have held at any time since `start`.
+    pub(super) fn was_overloaded_since(&self, start: Timestamp) -> bool {
+        self.last_overload_at.is_some_and(|time| start < time + MAX_DELAY_AGE)
     }
 
     /// Whether a node has stalled recently, and over half of the nodes that were asked last are delayed.

@@ -7,6 +7,7 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ const FALLBACK_PERIOD: Duration = Duration::from_secs(60);
 /// lost node is removed, and the copies of its blocks that readers found by fallback have reached their next owner.
 const LOSS_PERIOD: Duration = Duration::from_secs(15);
 /// Beyond this many members for one placement hash, only its previous owners are asked: those that drain, those that
-/// joined before all members of a higher rank, and those that had a lease while none of a higher rank had one. The last
+/// joined before all members of a higher rank, and those that were usable while none of a higher rank was. The last
 /// two groups grow with the logarithm of the number of members.
 const MAX_CANDIDATE_COUNT: usize = 4;
 /// A reply is late if it takes the stall timeout divided by this, 40 ms by default, longer than the baseline.
@@ -213,6 +214,16 @@ impl Router {
         }
     }
 
+    /// Returns the last interval in which stores went to the node's substitutes. In an overload none do, and further
+    /// candidates would prolong it.
+    fn find_outage(&self, id: NodeId) -> Option<Range<Timestamp>> {
+        let breaker = &self.nodes[&id].breaker;
+        let interval = breaker.get_open_interval();
+        interval
+            .filter(|interval| !self.overload.was_overloaded_since(interval.start))
+            .or(breaker.get_lease_gap())
+    }
+
     /// Returns the route of `hash` in `view`, which has members.
     pub(super) fn find_route(&self, view: &View, hash: u64, now: Timestamp) -> Route {
         let is_draining = |index: usize| view.members[index].1.weight == 0;
@@ -220,7 +231,7 @@ impl Router {
         let get_join_revision = |index: usize| view.members[index].1.epoch.revision;
         let (mut owner_position, mut oldest_index, mut skipped_fallback) = (None, None, None);
         let is_overloaded = LazyCell::new(|| self.overload.is_overloaded(now));
-        // The interval in which all members so far lacked a lease.
+        // The interval in which all members so far were unusable.
         let mut shared_gap = Some(Timestamp::ZERO..now);
         let mut follows_joins = true;
         for index in view.placement.rank_members(hash) {
@@ -243,7 +254,7 @@ impl Router {
             oldest_index.take_if(|oldest| get_join_revision(index) < get_join_revision(*oldest));
             let oldest = *oldest_index.get_or_insert(index);
             let previous_gap = shared_gap;
-            shared_gap = (previous_gap.as_ref().zip(self.nodes[&id].breaker.get_lease_gap()))
+            shared_gap = (previous_gap.as_ref().zip(self.find_outage(id)))
                 .map(|(previous, gap)| previous.start.max(gap.start)..previous.end.min(gap.end))
                 .filter(|gap| !gap.is_empty());
             let was_substitute = shared_gap != previous_gap;
@@ -512,21 +523,33 @@ mod tests {
         }
     }
 
-    /// See `journal/bug-substitute-beyond-fallback.md`.
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn substitute_is_asked_after_four_members_stalled() {
+    /// Stalls the first `stalled_count` of 24 members of a route for a second. Returns the candidates' ranks afterwards.
+    fn list_ranks_after_stalls(stalled_count: usize) -> Vec<usize> {
         let (mut router, now) = (create_router(&[Some(1); 24]), START + Duration::from_secs(1));
-        let ranking = Vec::from_iter(router.view().placement.rank_members(1));
-        for &index in &ranking[..4] {
-            router.update_breaker(router.view().members[index].0, |breaker| {
+        let (view, ranking) =
+            (router.view().clone(), Vec::from_iter(router.view().placement.rank_members(1)));
+        view.members.iter().for_each(|member| router.overload.record_delay(member.0, Duration::ZERO, START));
+        for &index in &ranking[..stalled_count] {
+            router.overload.record_stall(view.members[index].0, START);
+            router.update_breaker(view.members[index].0, |breaker| {
                 breaker.handle_unreachable(Reason::NodeStalled, START, START);
                 breaker.handle_pong(Verdict::Passed, true, Duration::ZERO, START);
                 breaker.handle_pong(Verdict::Passed, true, Duration::ZERO, now);
             });
         }
-        let candidates = router.find_route(router.view(), 1, now).candidates;
-        assert!(candidates.contains(&ranking[4]), "known issue: the substitute is not in {candidates:?}");
+        let candidates = router.find_route(&view, 1, now + FALLBACK_PERIOD / 2).candidates;
+        (0..ranking.len()).filter(|&rank| candidates.contains(&ranking[rank])).collect()
+    }
+
+    #[test]
+    fn substitute_is_asked_after_four_members_stalled() {
+        assert_eq!(list_ranks_after_stalls(4), [0, 1, 2, 3, 4]);
+        assert_eq!(list_ranks_after_stalls(7), [0, 1, 2, 3, 7]);
+    }
+
+    #[test]
+    fn stalls_of_an_overload_add_no_candidates_after_its_end() {
+        assert_eq!(list_ranks_after_stalls(20), [0, 1, 2, 3]);
     }
 
     #[test]
