@@ -1,4 +1,4 @@
-//! Expected failures for the client's detection of stalled, slow and overloaded nodes.
+//! The client's detection of stalled, slow and overloaded nodes, with expected failures.
 //!
 //! Each test first checks a control, whose failure has another message. See `journal/bug-limits-of-failover.md`.
 
@@ -41,25 +41,39 @@ fn restore_with_a_timeout_of_one_second_outlasts_a_pause_of_300_ms() {
     assert_eq!(count_hits(300), 128, "known issue: the restore ends at the stall timeout");
 }
 
+/// Returns the hits of a restore of 128 blocks, 3 s after `paused_count` nodes paused for 300 ms.
+fn count_hits_behind_queue(queue_delay_ms: u64, paused_count: usize) -> usize {
+    let settings = Settings { client_count: 0, ..Settings::new(8) };
+    let mut cluster = Cluster::start(0, settings);
+    let (world, keys) = (&mut cluster.world, derive_keys(0, 128));
+    let (group, client_host) = (add_idle_client(world), cluster.hosts[7] + 1);
+    world.run_call(group, Operation::Store, keys.clone());
+    // `delay` applies to each direction.
+    let link = Link { delay: Duration::from_millis(queue_delay_ms) / 2, ..settings.client_link };
+    world.inject_fault(Fault::SetLink(client_host, link));
+    for &host in &cluster.hosts[..paused_count] {
+        world.inject_fault(Fault::Pause(host, Duration::from_millis(300)));
+    }
+    world.run_call(group, Operation::Restore, keys.clone());
+    world.run_for(3 * SECOND);
+    world.run_call(group, Operation::Restore, keys).successful_blocks
+}
+
+#[test]
+fn long_restore_behind_a_queue_on_the_client_link_is_complete_after_one_stall() {
+    assert_eq!([count_hits_behind_queue(130, 0), count_hits_behind_queue(0, 1)], [128, 128]);
+    assert_eq!(count_hits_behind_queue(130, 1), 128);
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
-fn long_restore_behind_a_queue_on_the_client_link_is_complete_after_one_stall() {
-    let count_hits = |queue_delay_ms: u64, pause_ms: u64| {
-        let settings = Settings { client_count: 0, ..Settings::new(8) };
-        let mut cluster = Cluster::start(0, settings);
-        let (world, keys) = (&mut cluster.world, derive_keys(0, 128));
-        let (group, client_host) = (add_idle_client(world), cluster.hosts[7] + 1);
-        world.run_call(group, Operation::Store, keys.clone());
-        // `delay` applies to each direction.
-        let link = Link { delay: Duration::from_millis(queue_delay_ms) / 2, ..settings.client_link };
-        world.inject_fault(Fault::SetLink(client_host, link));
-        world.inject_fault(Fault::Pause(cluster.hosts[0], Duration::from_millis(pause_ms)));
-        world.run_call(group, Operation::Restore, keys.clone());
-        world.run_for(3 * SECOND);
-        world.run_call(group, Operation::Restore, keys).successful_blocks
-    };
-    assert_eq!([count_hits(130, 0), count_hits(0, 300)], [128, 128]);
-    assert_eq!(count_hits(130, 300), 128, "known issue: the restore is serial and ends at its deadline");
+fn long_restore_behind_a_queue_on_the_client_link_is_complete_after_two_stalls() {
+    assert_eq!(count_hits_behind_queue(0, 2), 128);
+    assert_eq!(
+        count_hits_behind_queue(130, 2),
+        128,
+        "known issue: the restore is serial and ends at its deadline"
+    );
 }
 
 #[test]

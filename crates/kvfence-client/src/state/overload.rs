@@ -21,6 +21,10 @@ pub(super) struct OverloadDetector {
     max_delay: Duration,
     delay_seconds: Baseline,
     last_stall_at: Option<Timestamp>,
+    /// The node of the last stall, if no other stall came within [`MAX_DELAY_AGE`] before it.
+    only_stalled_node: Option<NodeId>,
+    /// Whether `only_stalled_node` serves again.
+    has_recovered: bool,
     last_overload_at: Option<Timestamp>,
 }
 
@@ -30,6 +34,8 @@ impl OverloadDetector {
             max_delay: stall_timeout / DELAY_DIVISOR,
             delay_seconds: Baseline::default(),
             last_stall_at: None,
+            only_stalled_node: None,
+            has_recovered: false,
             last_overload_at: None,
         }
     }
@@ -44,8 +50,18 @@ impl OverloadDetector {
 
     /// Records that the node has been silent for the stall timeout.
     pub(super) fn record_stall(&mut self, node: NodeId, now: Timestamp) {
-        self.last_stall_at = Some(now);
+        self.only_stalled_node = (!self.has_recent_stall(now)).then_some(node);
+        (self.last_stall_at, self.has_recovered) = (Some(now), false);
         self.record_delay(node, self.max_delay * DELAY_DIVISOR, now);
+    }
+
+    /// Records that the node has answered a ping and its breaker is closed.
+    pub(super) fn record_recovery(&mut self, node: NodeId) {
+        self.has_recovered |= self.only_stalled_node == Some(node);
+    }
+
+    fn has_recent_stall(&self, now: Timestamp) -> bool {
+        self.last_stall_at.is_some_and(|time| now < time + MAX_DELAY_AGE)
     }
 
     /// Whether [`Self::is_overloaded`] may have held at any time since `start`.
@@ -55,8 +71,9 @@ impl OverloadDetector {
 
     /// Whether a node has stalled recently, and over half of the nodes that were asked last are delayed.
     pub(super) fn is_overloaded(&self, now: Timestamp) -> bool {
-        // Delays alone cause no retries, and may come from a queue on the client's own link.
-        if self.last_stall_at.is_none_or(|time| now >= time + MAX_DELAY_AGE) {
+        // Delays alone cause no retries, and may come from a queue on the client's own link. The same holds
+        // after a single stall that has ended.
+        if !self.has_recent_stall(now) || self.has_recovered {
             return false;
         }
         let delays = self.delay_seconds.iter_recent_costs(MAX_DELAY_AGE, now);
@@ -78,6 +95,19 @@ mod tests {
         assert!(!detector.is_overloaded(now));
         detector.record_stall(NodeId(0), now);
         assert!(detector.is_overloaded(now));
+    }
+
+    #[test]
+    fn recovery_ends_an_overload_only_after_a_single_stall() {
+        let (mut detector, now) = (OverloadDetector::new(STALL_TIMEOUT), Timestamp::ZERO);
+        (0..8).for_each(|index| detector.record_delay(NodeId(index), STALL_TIMEOUT * 2 / 3, now));
+        for is_repeated in [false, true] {
+            detector.record_stall(NodeId(0), now);
+            detector.record_recovery(NodeId(1));
+            assert!(detector.is_overloaded(now));
+            detector.record_recovery(NodeId(0));
+            assert_eq!(detector.is_overloaded(now), is_repeated);
+        }
     }
 
     #[test]
