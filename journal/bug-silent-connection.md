@@ -9,3 +9,16 @@ Found by an independent tester (a model). One of two flows to a healthy node was
 **Test.** `connection_that_drops_only_gets_of_ended_calls_is_replaced` in `tests/client/overload.rs`.
 
 **Cost.** None on the wire.
+
+## All connections to a node were dropped
+
+An independent tester (a model) found that the client then avoided the node for 2 s, although a new connection worked.
+
+**Cause.** The breaker's ping used a dropped connection until its timeout. A shorter timeout would send handshakes to overloaded nodes.
+
+**Fix.** The connection fails if TCP is retransmitting and has had no acknowledgement for 400 ms after a ping. If the node has stalled, its other connections close too.
+The kernel of a paused or overloaded node still acknowledges, so that node gets no further handshake. [Nor does one behind a proxy](bug-limits-of-failover.md) that acknowledges and drops.
+
+**Tests.** `silently_dropped_connection_is_replaced_before_the_ping_timeout` and `silent_node_whose_kernel_acknowledges_the_ping_keeps_its_connection`.
+
+**Cost.** A timer and a system call after a ping.

@@ -166,5 +166,9 @@ fn client_uses_a_node_one_second_after_its_connections_were_silently_dropped() {
         driver.run_lookup()
     };
     assert_eq!(look_up_after_drop(3 * SECOND), Reason::Ok);
-    assert_eq!(look_up_after_drop(SECOND), Reason::Ok, "known issue: the ping uses a dropped connection");
+    assert_eq!(
+        look_up_after_drop(SECOND),
+        Reason::Ok,
+        "known issue: the ping uses a connection that a proxy acknowledges and drops"
+    );
 }

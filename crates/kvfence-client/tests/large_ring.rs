@@ -144,6 +144,23 @@ fn silent_member_gets_one_ping_and_no_ticks_however_many_calls_meet_it() {
     assert_eq!((pinged.len(), watched.len()), (opened_count, 0));
 }
 
+#[test]
+fn accepted_connections_do_not_delay_the_stall_of_a_paused_node() {
+    let mut state = create_state_with_ring();
+    state.handle_call(NOW, create_lookup(0));
+    let (probed_connection, ..) = drain_probes(&mut state, NOW)[0];
+    state.handle_credential_version(NOW, 1);
+    let now = NOW + Duration::from_secs(300);
+    state.handle_timeout(now);
+    let opening_connections = drain_connects(&mut state);
+    for _ in 0..21 {
+        opening_connections.iter().for_each(|&(connection, _)| state.handle_tick(now, connection, true));
+        state.handle_tick(now, probed_connection, false);
+    }
+    let mut actions = iter::from_fn(|| state.poll_action());
+    assert!(actions.any(|action| matches!(action, Action::Notify(Notice::BreakerOpened { .. }))));
+}
+
 /// Opens each new connection, and returns the probes that were sent, with their connections and request ids.
 fn drain_probes(state: &mut State, now: Timestamp) -> Vec<(ConnectionId, u64, Batch)> {
     let mut probes = Vec::new();

@@ -2,6 +2,8 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use kvfence_core::credential::{Claims, Rights, Secrets, Side};
 use kvfence_core::frame::FrameError;
@@ -15,7 +17,7 @@ use crate::low_water_mark::LowWaterMark;
 use crate::receiver::Receiver;
 use crate::sender::Sender;
 use crate::socket::{configure_socket, limit_retransmission_time, limit_same_host_send_buffer, open_stream};
-use crate::{ClientSecurity, Connection, HandshakeRefusal, NetError, ServerSecurity};
+use crate::{ClientSecurity, Connection, HandshakeRefusal, NetError, SendQueue, ServerSecurity};
 
 /// The messages that open a connection, in their order. Without a token, `Welcome` follows `Hello`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,13 +61,26 @@ async fn receive_answer(connection: &mut Connection) -> Result<Handshake, NetErr
 /// If the host has several addresses, the first one to complete the handshake is used, because a paused
 /// node still accepts TCP connections. A name lookup that outlasts the timeout serves the next call.
 pub async fn connect(address: &str, security: &ClientSecurity) -> Result<Connection, NetError> {
-    try_addresses(address, |target| connect_target(target, address.to_owned(), security.clone(), 0)).await
+    Ok(Connection::open_observed(address, security, &Arc::default()).await?.0)
 }
 
 impl Connection {
     /// Like [`connect`], for a node. Another node accepts it above its connection limit.
     pub async fn open_as_node(address: &str, security: &ClientSecurity) -> Result<Self, NetError> {
-        let attempt = |target| connect_target(target, address.to_owned(), security.clone(), NODE_HELLO_ID);
+        let attempt = |target| {
+            connect_target(target, address.to_owned(), security.clone(), NODE_HELLO_ID, Arc::default())
+        };
+        Ok(try_addresses(address, attempt).await?.0)
+    }
+
+    /// Like [`connect`], but sets `has_progress` after each round trip before the last, and also returns the send queue.
+    pub async fn open_observed(
+        address: &str,
+        security: &ClientSecurity,
+        has_progress: &Arc<AtomicBool>,
+    ) -> Result<(Self, SendQueue), NetError> {
+        let attempt =
+            |target| connect_target(target, address.to_owned(), security.clone(), 0, has_progress.clone());
         try_addresses(address, attempt).await
     }
 }
@@ -75,15 +90,18 @@ async fn connect_target(
     address: String,
     security: ClientSecurity,
     hello_id: u64,
-) -> Result<Connection, NetError> {
+    has_progress: Arc<AtomicBool>,
+) -> Result<(Connection, SendQueue), NetError> {
+    let record_progress = || has_progress.store(true, Ordering::Relaxed);
     let stream = open_stream(target).await?;
+    record_progress();
     limit_same_host_send_buffer(&stream)?;
-    let low_water_mark = LowWaterMark::new(&stream);
+    let (low_water_mark, send_queue) = (LowWaterMark::new(&stream), SendQueue::new(&stream));
     let mut connection = match &security.tls {
         Some(tls) => {
             let endpoint = tls.create_endpoint(&address).map_err(NetError::Tls)?;
             let (reader, writer) = stream.into_split();
-            Connection::open_tls(endpoint, Box::new(reader), writer).await?
+            Connection::open_tls(endpoint, Box::new(reader), writer).await.inspect(|_| record_progress())?
         }
         None => Connection::from_stream(stream),
     };
@@ -103,6 +121,7 @@ async fn connect_target(
     match (answer?, &token) {
         (Handshake::Welcome { .. }, None) => {}
         (Handshake::Challenge { nonce }, Some(token)) => {
+            record_progress();
             let nonces = [client_nonce, nonce];
             let answer = Handshake::Answer { proofs: token.create_proofs(Side::Client, &nonces) };
             match exchange(&mut connection, &answer).await? {
@@ -114,7 +133,7 @@ async fn connect_target(
     }
     connection.receiver.set_message_limit(MAX_RESPONSE_BYTES);
     connection.receiver.set_low_water_mark(low_water_mark);
-    Ok(connection)
+    Ok((connection, send_queue))
 }
 
 async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> Result<Connection, NetError> {

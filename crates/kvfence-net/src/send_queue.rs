@@ -2,6 +2,7 @@
 #![allow(unsafe_code, reason = "rustix and socket2 do not have these calls")]
 
 use std::os::fd::{AsRawFd, RawFd};
+use std::time::Duration;
 
 use tokio::net::TcpStream;
 
@@ -31,14 +32,26 @@ impl SendQueue {
 
     /// Returns the size of the largest segment that the route permits.
     pub fn get_segment_bytes(self) -> u64 {
+        let info = self.read_tcp_info();
+        info.tcpi_advmss.max(info.tcpi_snd_mss).into()
+    }
+
+    /// Whether TCP is retrying, and has received no acknowledgement for `duration`. That never holds for a peer that is
+    /// only paused or lacks CPU time, because its kernel acknowledges segments and window probes.
+    pub fn is_peer_silent(self, duration: Duration) -> bool {
+        let info = self.read_tcp_info();
+        (info.tcpi_retransmits > 0 || info.tcpi_probes > 1)
+            && Duration::from_millis(info.tcpi_last_ack_recv.into()) >= duration
+    }
+
+    fn read_tcp_info(self) -> libc::tcp_info {
         // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes of it.
-        let info = unsafe {
+        unsafe {
             let mut info: libc::tcp_info = std::mem::zeroed();
             let mut length = size_of_val(&info) as libc::socklen_t;
             libc::getsockopt(self.0, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
             info
-        };
-        info.tcpi_advmss.max(info.tcpi_snd_mss).into()
+        }
     }
 
     fn read_count(self, request: libc::Ioctl) -> u64 {

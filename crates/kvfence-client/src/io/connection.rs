@@ -7,10 +7,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
+use std::time::Duration;
 
 use kvfence_core::message::Request;
 use kvfence_host_cache::HostCache;
-use kvfence_net::{ClientSecurity, Connection, NetError, connect};
+use kvfence_net::{ClientSecurity, Connection, NetError, SendQueue};
 use tokio::sync::Notify;
 
 use super::commands::{Command, CommandQueue};
@@ -36,14 +37,27 @@ pub(super) struct ConnectionTask<S> {
     outbox: Outbox,
     targets: SharedTargets,
     watch_requested: Notify,
-    /// Whether payload has moved since the last tick.
-    has_progress: AtomicBool,
+    ping_queued: Notify,
+    /// The connection fails if its peer's kernel acknowledges nothing for this long after a ping.
+    acknowledgement_timeout: Duration,
+    /// Whether payload has moved or the handshake has advanced since the last tick.
+    has_progress: Arc<AtomicBool>,
 }
 
 impl<S: EventSink> ConnectionTask<S> {
-    pub(super) fn new(sink: S, id: ConnectionId) -> Self {
-        let (outbox, targets, watch_requested, has_progress) = Default::default();
-        Self { sink, id, outbox, targets, watch_requested, has_progress }
+    pub(super) fn new(sink: S, id: ConnectionId, stall_timeout: Duration) -> Self {
+        let (outbox, targets, watch_requested, ping_queued, has_progress) = Default::default();
+        let acknowledgement_timeout = (2 * stall_timeout).max(TICK);
+        Self {
+            sink,
+            id,
+            outbox,
+            targets,
+            watch_requested,
+            ping_queued,
+            acknowledgement_timeout,
+            has_progress,
+        }
     }
 
     pub(super) async fn run(
@@ -57,7 +71,9 @@ impl<S: EventSink> ConnectionTask<S> {
             tokio::select! {
                 biased;
                 () = self.dispatch_commands(&commands, cache.as_deref()) => Reason::ClientClosed,
-                Err(error) = self.exchange_frames(&address, &security, cache.clone()) => Reason::from(&error),
+                result = self.exchange_frames(&address, &security, cache.clone()) => {
+                    result.unwrap_or_else(|error| Reason::from(&error))
+                }
                 never = self.report_ticks() => match never {},
             }
         })
@@ -73,8 +89,10 @@ impl<S: EventSink> ConnectionTask<S> {
         loop {
             match commands.pop().await {
                 Command::Send { request_id, request } => {
-                    if let Request::Cancel { request_id } = request {
-                        self.targets.lock().remove(request_id);
+                    match request {
+                        Request::Cancel { request_id } => self.targets.lock().remove(request_id),
+                        Request::Ping { .. } | Request::GetLinkRate => self.ping_queued.notify_one(),
+                        _ => {}
                     }
                     self.outbox.push_frame(request_id, request);
                 }
@@ -112,8 +130,9 @@ impl<S: EventSink> ConnectionTask<S> {
         address: &str,
         security: &ClientSecurity,
         cache: Option<Arc<HostCache>>,
-    ) -> Result<Infallible, NetError> {
-        let Connection { receiver, mut sender } = connect(address, security).await?;
+    ) -> Result<Reason, NetError> {
+        let (Connection { receiver, mut sender }, send_queue) =
+            Connection::open_observed(address, security, &self.has_progress).await?;
         let id = self.id;
         self.sink.post(move |state, now| state.handle_connected(now, id));
         let report_uploads = |uploads: Vec<_>| {
@@ -126,8 +145,25 @@ impl<S: EventSink> ConnectionTask<S> {
         let blocks = BlockReceiver::new(&self.sink, self.id, &self.targets, &self.has_progress, cache);
         tokio::select! {
             biased;
-            result = self.outbox.send_all(&mut sender, &self.has_progress, report_uploads) => result,
-            result = blocks.receive_all(receiver) => result,
+            Err(error) = self.outbox.send_all(&mut sender, &self.has_progress, report_uploads) => Err(error),
+            Err(error) = blocks.receive_all(receiver) => Err(error),
+            () = self.wait_for_dropped_ping(send_queue) => Ok(Reason::NodeStalled),
+        }
+    }
+
+    /// Returns once the network drops this connection's segments. A new connection may then still work.
+    async fn wait_for_dropped_ping(&self, send_queue: SendQueue) {
+        loop {
+            self.ping_queued.notified().await;
+            loop {
+                tokio::time::sleep(self.acknowledgement_timeout).await;
+                if send_queue.count_unacknowledged_bytes() == 0 {
+                    break;
+                }
+                if send_queue.is_peer_silent(self.acknowledgement_timeout) {
+                    return;
+                }
+            }
         }
     }
 
@@ -168,12 +204,24 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn round_trip_of_an_unfinished_handshake_counts_as_progress() {
+        let silent_node = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, security) = (silent_node.local_addr().unwrap().to_string(), ClientSecurity::default());
+        let task = ConnectionTask::new(PanickingSink::default(), ConnectionId(1), TICK);
+        let wait_for_hello = async { silent_node.accept().await.unwrap().0.peek(&mut [0]).await.unwrap() };
+        tokio::select! {
+            result = task.exchange_frames(&address, &security, None) => panic!("the handshake ended with {result:?}"),
+            _ = wait_for_hello => assert!(task.has_progress.load(Ordering::Relaxed)),
+        }
+    }
+
+    #[tokio::test]
     async fn panic_closes_the_connection_and_reports_that() {
         let silent_node = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = silent_node.local_addr().unwrap().to_string().into();
         let (sink, commands) = (PanickingSink::default(), CommandQueue::new());
         commands.push(Command::Watch);
-        ConnectionTask::new(sink.clone(), ConnectionId(1))
+        ConnectionTask::new(sink.clone(), ConnectionId(1), TICK)
             .run(address, Arc::default(), None, commands.clone())
             .await;
         assert_eq!((commands.is_closed(), sink.0.load(Ordering::Relaxed)), (true, 2));

@@ -55,6 +55,7 @@ struct Published {
 /// The parts of a client that need no lock on the state machine.
 pub(super) struct Resources {
     seeds: Vec<String>,
+    stall_timeout: Duration,
     pub(super) security: Arc<ClientSecurity>,
     pub(super) runtime: Runtime,
     pub(super) cache: Option<Arc<HostCache>>,
@@ -79,6 +80,7 @@ impl Resources {
         });
         Self {
             seeds: config.seeds.clone(),
+            stall_timeout: config.stall_timeout.min(MAX_TIMEOUT),
             security: Arc::new(security),
             runtime,
             metrics: Metrics::new(cache.clone()),
@@ -95,7 +97,7 @@ impl Resources {
             seed_count: config.seeds.len(),
             thread_count: self.runtime.workers.thread_count(),
             connections_per_node: config.connections_per_node,
-            stall_timeout: config.stall_timeout.min(MAX_TIMEOUT),
+            stall_timeout: self.stall_timeout,
             has_host_cache: self.cache.is_some(),
             credential_version: self.security.get_token_version(),
             // Forked children inherit the state of the thread's generator.
@@ -142,7 +144,7 @@ impl Resources {
             Effect::WakeConnection(commands) => commands.wake(),
             Effect::WakeTimer => self.timer_changed.notify_one(),
             Effect::Connect { id, address, thread_index, commands } => {
-                let task = ConnectionTask::new(sink.clone(), id).run(
+                let task = ConnectionTask::new(sink.clone(), id, self.stall_timeout).run(
                     address,
                     security.clone(),
                     cache.clone(),

@@ -548,7 +548,10 @@ impl ConnectionPool {
         connection.seen_progress_count = node.progress_count;
         connection.node_silent_ticks = if has_node_progress { 0 } else { connection.node_silent_ticks + 1 };
         connection.silent_ticks += 1;
-        if has_progress {
+        if has_progress && phase == Phase::Connecting {
+            // The kernel of a paused node also accepts connections, so this must not delay the stall of another one.
+            (connection.silent_ticks, connection.node_silent_ticks) = (0, 0);
+        } else if has_progress {
             self.record_progress(id);
         }
         let connection = &self.connections[&id];

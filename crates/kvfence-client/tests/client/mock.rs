@@ -1,7 +1,7 @@
 //! A node whose replies a test scripts.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use kvfence_client::{
@@ -13,6 +13,7 @@ use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Admission, Batch, Commit, CommitId, Reply, Request, Response};
 use kvfence_core::ring::{Epoch, Generation, RingVersion};
 use kvfence_net::{Connection, Frame, NetError, ServerSecurity, WorkerPool, accept, bind_listener};
+use socket2::{SockFilter, SockRef, Socket};
 use tokio::net::{TcpListener, TcpStream};
 
 pub const BLOCK_BYTES: usize = 4096;
@@ -34,6 +35,7 @@ struct State {
     chunk_delay: Mutex<Duration>,
     connection_count: AtomicUsize,
     accepted_count: AtomicUsize,
+    sockets: Mutex<Vec<Weak<Socket>>>,
 }
 
 pub struct MockNode {
@@ -54,6 +56,7 @@ impl MockNode {
             chunk_delay: Mutex::default(),
             connection_count: AtomicUsize::new(0),
             accepted_count: AtomicUsize::new(0),
+            sockets: Mutex::default(),
         });
         let (workers, server_state) = (WorkerPool::new("mock", 1).unwrap(), state.clone());
         workers.spawn(async move {
@@ -61,6 +64,8 @@ impl MockNode {
             while let Ok((stream, _)) = listener.accept().await {
                 let state = server_state.clone();
                 tokio::spawn(async move {
+                    let socket = SockRef::from(&stream).try_clone().map(Arc::new);
+                    state.sockets.lock().unwrap().extend(socket.as_ref().map(Arc::downgrade));
                     state.accepted_count.fetch_add(1, Ordering::SeqCst);
                     state.connection_count.fetch_add(1, Ordering::SeqCst);
                     _ = serve_connection(stream, &state).await;
@@ -109,6 +114,14 @@ impl MockNode {
 
     pub fn set_chunk_delay(&self, delay: Duration) {
         *self.state.chunk_delay.lock().unwrap() = delay;
+    }
+
+    /// Makes the kernel discard every further segment of the established connections, without an acknowledgement.
+    pub fn drop_connections_silently(&self) {
+        const BPF_RET: u16 = 6;
+        for socket in self.state.sockets.lock().unwrap().iter().filter_map(Weak::upgrade) {
+            socket.attach_filter(&[SockFilter::new(BPF_RET, 0, 0, 0)]).unwrap();
+        }
     }
 
     pub fn count_connections(&self) -> usize {

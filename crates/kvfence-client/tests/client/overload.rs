@@ -135,6 +135,33 @@ fn connection_that_drops_only_gets_of_ended_calls_is_replaced() {
 }
 
 #[test]
+fn silently_dropped_connection_is_replaced_before_the_ping_timeout() {
+    const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+    let node = MockNode::start(serve_hits);
+    let client = node.connect_with(STALL_TIMEOUT);
+    wait_until(|| restore_blocks(&client, 1).prefix_blocks == 1);
+    node.drop_connections_silently();
+    let dropped_at = Instant::now();
+    wait_until(|| restore_blocks(&client, 1).prefix_blocks == 1);
+    assert!(
+        (STALL_TIMEOUT..10 * STALL_TIMEOUT).contains(&dropped_at.elapsed()),
+        "{:?}",
+        dropped_at.elapsed()
+    );
+}
+
+#[test]
+fn silent_node_whose_kernel_acknowledges_the_ping_keeps_its_connection() {
+    const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+    let node = MockNode::start(|_| Vec::new());
+    let client = node.connect_with(STALL_TIMEOUT);
+    assert_eq!(list_results(&restore_blocks(&client, 1)), [(Status::Timeout, Reason::NodeStalled)]);
+    std::thread::sleep(4 * STALL_TIMEOUT);
+    // A new connection would carry a second ping.
+    assert_eq!(node.count_requests(|request| matches!(request, Request::GetLinkRate)), 1);
+}
+
+#[test]
 fn stall_within_a_block_closes_the_connection() {
     let node = MockNode::start(serve_hits);
     node.set_chunk_delay(10 * LONG_TIMEOUT);

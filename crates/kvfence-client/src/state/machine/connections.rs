@@ -24,13 +24,18 @@ impl State {
     }
 
     /// Handles the end of a connection, which no longer touches any caller's memory. `reason` is ignored after an
-    /// `Action::Close`.
+    /// `Action::Close`. Otherwise, [`Reason::NodeStalled`] says that the network has dropped the connection silently.
     pub fn handle_closed(&mut self, now: Timestamp, id: ConnectionId, reason: Reason) {
         self.process_event(now, |state| {
+            let is_dropped = reason == Reason::NodeStalled && state.pool.find_open(id).is_some();
             let Some(closed) = state.pool.handle_closed(id, reason, now) else { return };
             let ClosedConnection { node, reason, table, is_node_unreachable } = closed;
             if !matches!(reason, Reason::ClientClosed | Reason::EpochRemoved) {
                 state.notify(Notice::ConnectionFailed(reason));
+            }
+            // Each other dropped connection would take a further ping, or cause a further stall.
+            if is_dropped && state.router.find_failure(node).is_some() {
+                state.pool.close_node_connections(node, reason);
             }
             if is_node_unreachable {
                 state.mark_unreachable(node, reason);
@@ -54,7 +59,7 @@ impl State {
         });
     }
 
-    /// Handles the end of an `Action::Watch`. `has_progress` says whether payload moved in that time.
+    /// Handles the end of an `Action::Watch`. `has_progress` says whether payload moved or the handshake advanced.
     pub fn handle_tick(&mut self, now: Timestamp, id: ConnectionId, has_progress: bool) {
         self.process_event(now, |state| {
             let Some((node, is_stalled)) = state.pool.handle_tick(id, has_progress) else { return };
