@@ -3,13 +3,15 @@
 Found in earlier measurements, and by an independent tester (a model).
 
 **Full CPUs.** 48 nodes and up to 1,000 clients shared four busy cores, with a deadline of 150 ms and 12 nodes paused at a time. In three runs, 32 of about 18,000 requests
-had a late call. The replay's samples show for each of them that its threads had no core. Faults in a new huge-page buffer were not measured again.
+had a late call. The replay's samples show for each of them that its threads had no core. In another test, 200 restores into new huge-page buffers ended at most 3 ms after their deadline.
 
 **Long chains.** With a core, a lookup of 2^20 blocks returned 85 to 185 ms late. A restore created and freed a search for every run, and the Python binding converted each block's result.
 Both now happen on use, and the same call was 39 to 71 ms late on a busy machine.
 
-**Open.** A call's start and end still take time in proportion to its blocks. With 2^17 blocks both together took at most 23 ms.
-`test_longest_chain_meets_a_short_deadline` in `python/tests/test_client.py` is the expected failure.
+A call still routed all runs at its start and copied its outcome at its end. If all nodes were unreachable, it also failed every block in one event, and was up to 816 ms late.
+It now routes runs as it reaches them, frees the searches of settled runs, and continues in a later event after 4,096 blocks. Python shares the outcome.
+On real nodes and a busy machine, 72 such calls were then at most 38 ms late. A block after the first 4,096 that a call did not reach no longer names a node.
+The tests are `test_longest_chain_meets_a_short_deadline` and `long_call_whose_blocks_fail_without_a_request_takes_several_events`.
 
-Late calls with full CPUs or in a new huge-page buffer have no test. The kernel decides when they occur, so a test would not fail in every run.
+**Open.** Late calls with full CPUs or in a new huge-page buffer have no test. The kernel decides when they occur, so a test would not fail in every run.
 One that blocks a thread inside a copy could never pass, because a call must not return while the client can still write to its buffer.

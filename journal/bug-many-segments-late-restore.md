@@ -7,8 +7,11 @@
 - **Test.** `test_restore_into_millions_of_segments_meets_its_deadline` in `python/tests/test_host_limits.py`.
 - **Cost.** `select_pages` pays for the sort, also for a store.
 
-## Open: a long list of buffers
+## A long list of buffers
 
 An independent tester (a model) restored into a list of 327,680 NumPy views with a timeout of 0.25 s. Each call was 212 to 302 ms late; the same parts as `Segments` were on time.
-A call exports every buffer of a list before it starts, and releases each before it returns. A deadline check during the export would not bound the release,
-and would make the validation of arguments depend on the time, so none was added. `test_restore_into_a_long_list_of_buffers_meets_its_deadline` in `python/tests/test_regions.py` is an expected failure.
+
+- **Cause.** A call exports every buffer of a list before it starts, and releases each before it returns. A memoryview for each also started garbage collections.
+- **Fix.** A list of over 4,096 buffers is exported without memoryviews, and only while the timeout has room for that and for the release. The call ends earlier by that reserve, which is half of the export's time beyond 10 ms.
+- **Test.** `test_restore_into_a_long_list_of_buffers_meets_its_deadline` in `python/tests/test_regions.py`.
+- **Cost.** A call that times out during the export has not validated the rest of its list, and is not counted in the metrics. The reserve can exceed the release: one restore with a timeout of 0.5 s ended 0.1 s early.

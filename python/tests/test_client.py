@@ -260,7 +260,6 @@ def test_completion_queue_is_readable_until_drained(
     assert not select.select([queue], [], [], 0)[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a call routes all of its runs when it starts")
 def test_longest_chain_meets_a_short_deadline(client: kvfence.Client, identity: kvfence.Identity) -> None:
     hashes = [index.to_bytes(32) for index in range(1 << 20)]
     keys = identity.derive_keys_from_hashes(hashes, from_first_block=False)
@@ -268,3 +267,16 @@ def test_longest_chain_meets_a_short_deadline(client: kvfence.Client, identity: 
     start_time = time.monotonic()
     client.lookup_blocks(keys, 0.001)
     assert time.monotonic() - start_time < 0.001 + DEADLINE_ALLOWANCE
+
+
+@pytest.mark.parametrize("from_first_block", [False, True])
+def test_chain_of_ten_thousand_blocks_is_restored(client: kvfence.Client, from_first_block: bool) -> None:
+    identity = kvfence.Identity("acme", f"long-chain-{from_first_block}", "layout", 1, 16)
+    hashes = [index.to_bytes(32) for index in range(10_000)]
+    keys = identity.derive_keys_from_hashes(hashes, from_first_block=from_first_block)[3:]
+    state = b"".join(index.to_bytes(16) for index in range(len(keys)))
+    assert client.store(keys, state, 30).prefix_blocks == len(keys)
+    buffer = bytearray(len(state))
+    parts = [memoryview(buffer)[offset : offset + 16] for offset in range(0, len(buffer), 16)]
+    assert client.restore(keys, parts, 30).prefix_blocks == len(keys)
+    assert buffer == state

@@ -90,7 +90,6 @@ def test_segments_keep_their_buffer_alive() -> None:
     assert reference() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a call exports every buffer of a list")
 def test_restore_into_a_long_list_of_buffers_meets_its_deadline(
     client: kvfence.Client, identity: kvfence.Identity
 ) -> None:

@@ -270,7 +270,8 @@ pub struct BlockOutcome {
     pub status: Status,
     /// Why.
     pub reason: Reason,
-    /// The member that has the block, or else its owner in the ring that the call used; `None` if there was no ring.
+    /// The member that has the block, or else its owner in the ring that the call used; `None` if there was no ring,
+    /// and for a block after the first 4,096 that the call did not reach.
     pub member: Option<Arc<Member>>,
     /// Where a restored hit came from; `None` for any other block.
     pub source: Option<BlockSource>,

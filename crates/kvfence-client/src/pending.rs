@@ -33,6 +33,11 @@ impl Call {
 
     /// Like [`Self::wait`], but returns `None` if the call is still running after `timeout`.
     pub fn wait_timeout(&self, timeout: Duration) -> Option<Outcome> {
+        self.wait_shared(timeout).map(Arc::unwrap_or_clone)
+    }
+
+    /// Like [`Self::wait_timeout`], but does not copy the outcome.
+    pub fn wait_shared(&self, timeout: Duration) -> Option<Arc<Outcome>> {
         let remaining = self.context.deadline.saturating_duration_since(Instant::now());
         let outcome = self.context.wait_for_outcome(timeout.min(remaining));
         // Ending the call on this thread means that only one thread has to be scheduled in time.

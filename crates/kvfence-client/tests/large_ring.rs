@@ -384,3 +384,26 @@ fn rejections_of_a_long_store_take_linear_time() {
     durations.sort();
     assert!(durations[durations.len() / 2] < first_duration / 20, "{first_duration:?}, {durations:?}");
 }
+
+#[test]
+fn long_call_whose_blocks_fail_without_a_request_takes_several_events() {
+    for operation in [Operation::Lookup, Operation::Restore, Operation::Store] {
+        let (mut state, now) = (create_state_with_ring(), NOW + Duration::from_secs(300));
+        state.handle_timeout(now);
+        for (connection, _) in drain_connects(&mut state) {
+            state.handle_closed(now, connection, Reason::ConnectionFailed);
+        }
+        let identity = Identity::builder("acme", "m", "l").block_tokens(1).block_bytes(1).build().unwrap();
+        let keys = identity.derive_keys(&[1; 9000]).unwrap();
+        state.handle_call(now, CallRequest { operation, keys, started_at: now, ..create_lookup(0) });
+        let timeout_count = (0..10).position(|_| {
+            let has_ended = iter::from_fn(|| state.poll_action()).any(|action| {
+                matches!(action, Action::Finish { outcome, .. } if outcome.blocks[8999].reason == Reason::ConnectionFailed)
+            });
+            assert!(has_ended || state.poll_timeout() == Some(now));
+            state.handle_timeout(now);
+            has_ended
+        });
+        assert_eq!((timeout_count, state.is_drained()), (Some(2), true), "{operation:?}");
+    }
+}

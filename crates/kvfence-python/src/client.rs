@@ -77,10 +77,12 @@ impl Client {
         &self,
         keys: &KeyChain,
         buffer: &Bound<'_, PyAny>,
-        options: CallOptions,
+        mut options: CallOptions,
     ) -> PyResult<Handle> {
         let started_at = Instant::now();
-        let memory = Segments::from_argument(buffer)?;
+        let Some(memory) = Segments::from_call_argument(buffer, &mut options.timeout)? else {
+            return Handle::create_restore_timeout(buffer.py(), keys.0.len(), options.allow_holes);
+        };
         let destination = memory.to_destination()?;
         let session = self.get_session()?;
         let pending = session
@@ -94,10 +96,17 @@ impl Client {
         &self,
         keys: &KeyChain,
         buffer: &Bound<'_, PyAny>,
-        options: CallOptions,
+        mut options: CallOptions,
     ) -> PyResult<Handle> {
         let started_at = Instant::now();
-        let memory = Segments::from_argument(buffer)?;
+        let Some(memory) = Segments::from_call_argument(buffer, &mut options.timeout)? else {
+            return Handle::create_unsubmitted(
+                buffer.py(),
+                keys.0.len(),
+                Status::Aborted,
+                Reason::Deadline.as_str(),
+            );
+        };
         let submission = submit_borrowed_store(self.get_session()?, keys, &memory, options, started_at)?;
         Ok(Handle::new(submission, Some(memory), keys.0.len(), Status::Unknown))
     }
@@ -112,11 +121,13 @@ impl Client {
         &self,
         keys: &KeyChain,
         buffer: &Bound<'_, PyAny>,
-        options: CallOptions,
+        mut options: CallOptions,
         copy: bool,
     ) -> PyResult<Handle> {
         let (py, block_count, started_at) = (buffer.py(), keys.0.len(), Instant::now());
-        let memory = Segments::from_argument(buffer)?;
+        let Some(memory) = Segments::from_call_argument(buffer, &mut options.timeout)? else {
+            return Handle::create_unsubmitted(py, block_count, Status::Aborted, Reason::Deadline.as_str());
+        };
         // Checked here as well, so that a wrong size raises even when the store is dropped.
         let expected_bytes = block_count * keys.0.identity().block_bytes();
         check_range("the byte length of buffer", memory.byte_count, expected_bytes, expected_bytes)

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use kvfence_client::{Call, Pending, Status};
 use pyo3::exceptions::PyStopIteration;
@@ -73,6 +74,16 @@ impl Handle {
         Ok(Self { state: Mutex::new(State::Ended(outcome)), block_count, status_after_fork: status })
     }
 
+    /// Returns the handle of a restore that timed out before its submission.
+    pub(crate) fn create_restore_timeout(
+        py: Python<'_>,
+        block_count: usize,
+        allow_holes: bool,
+    ) -> PyResult<Self> {
+        let outcome = Py::new(py, Outcome::create_restore_timeout(block_count, allow_holes))?;
+        Ok(Self { state: Mutex::new(State::Ended(outcome)), block_count, status_after_fork: Status::Timeout })
+    }
+
     /// Returns the call, unless its outcome has been recorded or it belongs to the parent process.
     pub(crate) fn get_call(&self) -> Option<Call> {
         match &*acquire_lock(&self.state) {
@@ -89,7 +100,7 @@ impl Handle {
                 None => Outcome::create_failure(self.block_count, self.status_after_fork, "forked"),
                 Some(submission) if submission.call.is_done() => {
                     submission.charge.iter().for_each(|charge| charge.release());
-                    submission.call.wait().into()
+                    submission.call.wait_shared(Duration::MAX).expect("the call is done").into()
                 }
                 Some(_) => return Ok(None),
             },
@@ -119,7 +130,7 @@ impl Handle {
     pub(crate) fn result(&self, py: Python<'_>) -> PyResult<Py<Outcome>> {
         let outcome = wait_interruptibly(py, |interval| {
             if let Some(call) = self.get_call().filter(|call| !call.is_done()) {
-                py.detach(|| call.wait_timeout(interval));
+                py.detach(|| call.wait_shared(interval));
             }
             self.poll_outcome(py)
         });

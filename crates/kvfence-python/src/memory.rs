@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use kvfence_client::stream::Slot;
 use kvfence_client::{Destination, Segment, Source};
@@ -11,6 +12,16 @@ use pyo3::prelude::*;
 use pyo3::types::{PyList, PyMemoryView, PyTuple};
 
 use crate::arguments::create_value_error;
+
+/// A call checks its deadline after each this many exports. A shorter list is always validated in full.
+const EXPORT_BATCH_COUNT: usize = 4096;
+/// An export of this duration and its release fit into the 50 ms after a deadline.
+const EXPORT_ALLOWANCE: Duration = Duration::from_millis(10);
+
+/// Returns how much of its timeout a call reserves to release buffers whose export has taken `export_time`.
+fn compute_release_time(export_time: Duration) -> Duration {
+    export_time.saturating_sub(EXPORT_ALLOWANCE) / 2
+}
 
 /// Exported buffers. While one is exported, its object can neither free nor move its memory.
 pub(crate) struct Exports(Vec<PyUntypedBuffer>);
@@ -30,10 +41,23 @@ impl Exports {
     }
 }
 
+fn is_buffer_list(argument: &Bound<'_, PyAny>) -> bool {
+    argument.is_instance_of::<PyList>() || argument.is_instance_of::<PyTuple>()
+}
+
 fn export_buffer(object: &Bound<'_, PyAny>) -> PyResult<PyUntypedBuffer> {
     // A memoryview supplies the strides that some exporters, such as ctypes, leave out.
     let buffer = PyUntypedBuffer::get(PyMemoryView::from(object)?.as_any())
         .map_err(|error| create_value_error(format!("buffer is not an array of bytes: {error}")))?;
+    check_buffer(buffer)
+}
+
+/// Avoids a memoryview if possible, because one for each item of a long list would start garbage collections.
+fn export_buffer_directly(object: &Bound<'_, PyAny>) -> PyResult<PyUntypedBuffer> {
+    PyUntypedBuffer::get(object).map_or_else(|_| export_buffer(object), check_buffer)
+}
+
+fn check_buffer(buffer: PyUntypedBuffer) -> PyResult<PyUntypedBuffer> {
     if !buffer.is_c_contiguous() {
         return Err(create_value_error("buffer is not C-contiguous"));
     }
@@ -105,13 +129,38 @@ impl Segments {
         if let Ok(segments) = argument.cast::<Self>() {
             return Ok(segments.get().clone());
         }
-        let exports = if argument.is_instance_of::<PyList>() || argument.is_instance_of::<PyTuple>() {
+        let exports = if is_buffer_list(argument) {
             Exports::new(&argument.extract::<Vec<_>>()?)?
         } else {
             Exports::new(std::slice::from_ref(argument))?
         };
         let ranges = exports.list_ranges();
         Ok(Self::from_ranges(Arc::new(exports), ranges))
+    }
+
+    /// Like [`Self::from_argument`], but reduces `timeout` by the time to release a long list. Returns `None` if
+    /// `timeout` is too short to export and release it.
+    pub(crate) fn from_call_argument(
+        argument: &Bound<'_, PyAny>,
+        timeout: &mut Duration,
+    ) -> PyResult<Option<Self>> {
+        if !is_buffer_list(argument) || argument.len()? <= EXPORT_BATCH_COUNT {
+            return Self::from_argument(argument).map(Some);
+        }
+        let (started_at, mut exports) = (Instant::now(), Exports(Vec::new()));
+        for object in argument.try_iter()? {
+            exports.0.push(export_buffer_directly(&object?)?);
+            if exports.0.len().is_multiple_of(EXPORT_BATCH_COUNT) {
+                let elapsed = started_at.elapsed();
+                if elapsed + compute_release_time(elapsed) > EXPORT_ALLOWANCE.max(*timeout) {
+                    return Ok(None);
+                }
+            }
+        }
+        let ranges = exports.list_ranges();
+        let segments = Self::from_ranges(Arc::new(exports), ranges);
+        *timeout = timeout.saturating_sub(compute_release_time(started_at.elapsed()));
+        Ok(Some(segments))
     }
 
     /// Returns the addresses for a store. See [`Addresses`] for the caller's obligation.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kvfence_client::{BlockSource, Status};
+use kvfence_client::{BlockSource, Reason, Status};
 use kvfence_core::ring::Member;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -52,14 +52,14 @@ impl From<&kvfence_client::BlockOutcome> for BlockOutcome {
 
 /// The blocks are converted on use, because a long chain's conversion would delay the call beyond its deadline.
 enum Blocks {
-    Results(Vec<kvfence_client::BlockOutcome>),
+    Results(Arc<kvfence_client::Outcome>),
     Repeated(BlockOutcome, usize),
 }
 
 impl Blocks {
     fn iter(&self) -> Box<dyn ExactSizeIterator<Item = BlockOutcome> + '_> {
         match self {
-            Self::Results(blocks) => Box::new(blocks.iter().map(BlockOutcome::from)),
+            Self::Results(outcome) => Box::new(outcome.blocks.iter().map(BlockOutcome::from)),
             Self::Repeated(block, count) => Box::new(std::iter::repeat_n(block.clone(), *count)),
         }
     }
@@ -76,6 +76,20 @@ pub(crate) struct Outcome {
 }
 
 impl Outcome {
+    /// Returns the outcome of a restore that timed out before its submission.
+    pub(crate) fn create_restore_timeout(block_count: usize, allow_holes: bool) -> Self {
+        let create_block = |index| {
+            let (status, reason) = if index == 0 || allow_holes {
+                (Status::Timeout, Reason::Deadline)
+            } else {
+                (Status::Skipped, Reason::BehindHole)
+            };
+            kvfence_client::BlockOutcome { status, reason, member: None, source: None }
+        };
+        let blocks = (0..block_count).map(create_block).collect();
+        Arc::new(kvfence_client::Outcome { prefix_blocks: 0, blocks }).into()
+    }
+
     /// Returns the outcome of a call that the client does not carry out.
     pub(crate) fn create_failure(block_count: usize, status: Status, reason: &'static str) -> Self {
         let block = BlockOutcome { status: status.as_str(), reason, source: None, member: None };
@@ -85,9 +99,15 @@ impl Outcome {
 
 impl From<kvfence_client::Outcome> for Outcome {
     fn from(outcome: kvfence_client::Outcome) -> Self {
+        Arc::new(outcome).into()
+    }
+}
+
+impl From<Arc<kvfence_client::Outcome>> for Outcome {
+    fn from(outcome: Arc<kvfence_client::Outcome>) -> Self {
         Self {
             prefix_blocks: outcome.prefix_blocks,
-            blocks: Blocks::Results(outcome.blocks),
+            blocks: Blocks::Results(outcome),
             block_list: PyOnceLock::new(),
         }
     }

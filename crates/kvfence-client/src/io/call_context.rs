@@ -1,7 +1,7 @@
 //! The data of one call that the caller and the I/O threads share.
 
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use kvfence_core::checksum::BlockHasher;
@@ -26,7 +26,7 @@ pub(crate) struct CallContext {
     /// Set when the state machine starts the call.
     pub(super) id: OnceLock<CallId>,
     /// Set before the access to `memory` is revoked.
-    pub(super) outcome: OnceLock<Outcome>,
+    pub(super) outcome: OnceLock<Arc<Outcome>>,
 }
 
 impl CallContext {
@@ -45,12 +45,12 @@ impl CallContext {
     }
 
     /// Returns the outcome if the call has ended and no thread accesses its memory any more. Never blocks.
-    pub(crate) fn get_outcome(&self) -> Option<&Outcome> {
+    pub(crate) fn get_outcome(&self) -> Option<&Arc<Outcome>> {
         self.outcome.get().filter(|_| self.memory.access.is_released())
     }
 
     /// Waits up to `timeout` for [`Self::get_outcome`].
-    pub(crate) fn wait_for_outcome(&self, timeout: Duration) -> Option<&Outcome> {
+    pub(crate) fn wait_for_outcome(&self, timeout: Duration) -> Option<&Arc<Outcome>> {
         self.memory.access.wait_for_release(timeout);
         self.get_outcome()
     }

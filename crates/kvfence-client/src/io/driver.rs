@@ -95,7 +95,7 @@ impl Driver {
     }
 
     /// Ends the call if it is running, and waits until no thread accesses its memory.
-    pub(crate) fn end_call<'a>(&self, context: &'a Arc<CallContext>, reason: Reason) -> &'a Outcome {
+    pub(crate) fn end_call<'a>(&self, context: &'a Arc<CallContext>, reason: Reason) -> &'a Arc<Outcome> {
         if !self.request_end(context, reason) && context.wait_for_outcome(END_TIMEOUT).is_none() {
             self.force_end(context, reason);
         }

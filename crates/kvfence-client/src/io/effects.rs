@@ -128,7 +128,7 @@ impl Resources {
 
     /// Records `outcome`, unless the call already has one.
     pub(super) fn set_outcome(&self, context: &CallContext, outcome: Outcome) {
-        if context.outcome.set(outcome).is_ok() {
+        if context.outcome.set(Arc::new(outcome)).is_ok() {
             self.metrics.count_call(context.operation, context.outcome.wait(), context.started_at.elapsed());
         }
     }

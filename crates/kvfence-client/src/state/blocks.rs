@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use kvfence_core::keys::HashOrder;
 use kvfence_core::message::Batch;
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
@@ -14,8 +15,10 @@ use crate::outcome::{BlockOutcome, BlockSource, Operation, Outcome, Reason, Stat
 
 /// A block is requested again at most this often after its connection or its node was lost.
 const MAX_RETRY_COUNT: u8 = 3;
-/// A call works on at most this many blocks beyond its settled ones, which bounds the time of one event.
-const HORIZON_BLOCKS: usize = 4096;
+/// A call works on at most this many blocks beyond its settled ones, and one event settles about as many at most.
+pub(super) const HORIZON_BLOCKS: usize = 4096;
+/// The member of a block that has not been routed.
+const NO_MEMBER: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {
@@ -45,7 +48,7 @@ pub(super) enum Step {
 struct Block {
     step: Step,
     /// The index in the view of the member that holds the block, or was asked last.
-    member: usize,
+    member: u32,
     source: BlockSource,
     retry_count: u8,
 }
@@ -55,6 +58,7 @@ pub(super) struct Blocks {
     request: CallRequest,
     view: Arc<View>,
     blocks: Vec<Block>,
+    /// Each key without a position is a run, which is listed only once the horizon reaches it.
     runs: Vec<Range<usize>>,
     context_count: usize,
     /// The number of leading runs that have begun, and those of them that need a decision.
@@ -75,12 +79,15 @@ impl Blocks {
         let slice = request.keys.to_parts().1;
         let mut runs = if view.members.is_empty() {
             Vec::new()
+        } else if request.keys.to_parts().2 == HashOrder::Unknown {
+            view.ring.run_layout.split_chain(&request.keys.slice(..slice.len().min(HORIZON_BLOCKS)))
         } else {
             view.ring.run_layout.split_chain(&request.keys)
         };
         let start = runs.first().map_or(slice.start, |run| run.start);
         runs.iter_mut().for_each(|run| *run = run.start - start..run.end - start);
-        let block = Block { step: Step::Unlocated, member: 0, source: BlockSource::Node, retry_count: 0 };
+        let block =
+            Block { step: Step::Unlocated, member: NO_MEMBER, source: BlockSource::Node, retry_count: 0 };
         let context_count = slice.start - start;
         Self {
             request,
@@ -112,6 +119,11 @@ impl Blocks {
 
     pub(super) fn runs(&self) -> &[Range<usize>] {
         &self.runs
+    }
+
+    /// Returns the runs within the horizon of a call that has just started.
+    pub(super) fn first_runs(&self) -> &[Range<usize>] {
+        &self.runs[..self.runs.partition_point(|run| run.start < self.context_count + HORIZON_BLOCKS)]
     }
 
     pub(super) fn context_count(&self) -> usize {
@@ -149,11 +161,11 @@ impl Blocks {
     }
 
     pub(super) fn get_member(&self, index: usize) -> usize {
-        self.blocks[index].member
+        self.blocks[index].member as usize
     }
 
     pub(super) fn set_member(&mut self, index: usize, member: usize) {
-        self.blocks[index].member = member;
+        self.blocks[index].member = member as u32;
     }
 
     pub(super) fn set_source(&mut self, index: usize, source: BlockSource) {
@@ -192,7 +204,7 @@ impl Blocks {
     /// Whether `member` has sent a hit.
     pub(super) fn has_block_from(&self, member: usize) -> bool {
         self.blocks[self.context_count..].iter().any(|block| {
-            (block.member, block.source) == (member, BlockSource::Node)
+            (block.member as usize, block.source) == (member, BlockSource::Node)
                 && matches!(block.step, Step::Settled(Status::Hit, _))
         })
     }
@@ -206,10 +218,16 @@ impl Blocks {
     pub(super) fn start_runs(&mut self, is_serial: bool) -> bool {
         let horizon = self.count_settled_blocks() + HORIZON_BLOCKS;
         let end = if is_serial { horizon.min(self.count_located_blocks() + 1) } else { horizon };
+        let first_unlisted = self.runs.last().map_or(self.len(), |run| run.end);
+        self.runs.extend((first_unlisted..end.min(self.blocks.len())).map(|index| index..index + 1));
         while self.runs.get(self.started_run_count).is_some_and(|run| run.start < end) {
             self.changed_runs.insert(self.started_run_count);
             self.started_run_count += 1;
         }
+        self.has_changed_runs()
+    }
+
+    pub(super) fn has_changed_runs(&self) -> bool {
         !self.changed_runs.is_empty()
     }
 
@@ -294,7 +312,7 @@ impl Blocks {
     pub(super) fn find_result(&self, slice_index: usize) -> Option<(Status, Epoch)> {
         let block = &self.blocks[slice_index + self.context_count];
         let Step::Settled(status, _) = block.step else { return None };
-        Some((status, self.view.ring.members.get(block.member)?.epoch))
+        Some((status, self.view.ring.members.get(block.member as usize)?.epoch))
     }
 
     /// Returns the index of the first block whose source is not known yet.
@@ -328,7 +346,7 @@ impl Blocks {
             };
             is_behind_hole = self.stops_at_hole() && status != Status::Hit;
             let is_restored = status == Status::Hit && self.request.operation == Operation::Restore;
-            let member = self.view.members.get(block.member).map(|(_, member)| member.clone());
+            let member = self.view.members.get(block.member as usize).map(|(_, member)| member.clone());
             BlockOutcome { status, reason, member, source: is_restored.then_some(block.source) }
         });
         Outcome::from_blocks(blocks.collect())

@@ -3,7 +3,7 @@
 use kvfence_core::time::Timestamp;
 
 use super::action::{CallRequest, NodeId};
-use super::blocks::Blocks;
+use super::blocks::{Blocks, HORIZON_BLOCKS};
 use super::context::Context;
 use super::restore::{Restore, RestoreOptions};
 use super::router::Router;
@@ -25,7 +25,7 @@ impl Call {
         now: Timestamp,
     ) -> Self {
         let mut blocks = Blocks::new(request, router.view().clone());
-        for run in blocks.runs().to_vec() {
+        for run in blocks.first_runs().to_vec() {
             let route = router.find_route(blocks.view(), blocks.get_placement_hash(run.start), now);
             run.for_each(|index| blocks.set_member(index, route.get_first_member()));
         }
@@ -51,19 +51,23 @@ impl Call {
 
     /// Makes every decision that has become possible, and returns whether the outcome is settled. A store passes
     /// the runs that need room in an upload window to `queue_run`. A serial call asks about one run at a time.
+    /// If more than [`HORIZON_BLOCKS`] blocks fail without a request, the remaining runs stay changed for a later event.
     pub(super) fn advance(
         &mut self,
         is_serial: bool,
         context: &mut Context,
         mut queue_run: impl FnMut(NodeId, usize),
     ) -> bool {
+        let max_settled_count = self.blocks_mut().count_settled_blocks() + HORIZON_BLOCKS;
         self.blocks_mut().start_runs(is_serial);
         while !self.blocks_mut().is_complete() {
             match self {
                 Self::Restore(restore) => restore.advance(context),
                 Self::Store(store) => store.advance(context, &mut queue_run),
             }
-            if !self.blocks_mut().start_runs(is_serial) {
+            if !self.blocks_mut().start_runs(is_serial)
+                || self.blocks_mut().count_settled_blocks() >= max_settled_count
+            {
                 break;
             }
         }

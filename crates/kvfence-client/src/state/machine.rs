@@ -58,6 +58,8 @@ pub struct State {
     last_call_id: u64,
     /// The calls that need a decision before the event ends.
     changed_calls: BTreeSet<CallId>,
+    /// The calls that continue at the next timeout, so that their decisions do not outlast a deadline.
+    deferred_calls: BTreeSet<CallId>,
     /// The stores' runs that wait for room in an upload window of each node, oldest call first.
     waiting_runs: BTreeMap<NodeId, BTreeSet<(CallId, usize)>>,
     /// Until then, restores start with a small window.
@@ -82,6 +84,7 @@ impl State {
             calls: BTreeMap::new(),
             last_call_id: 0,
             changed_calls: BTreeSet::new(),
+            deferred_calls: BTreeSet::new(),
             waiting_runs: BTreeMap::new(),
             paced_until: Timestamp::ZERO,
             serial_until: Timestamp::ZERO,
@@ -98,7 +101,9 @@ impl State {
 
     /// Returns when `handle_timeout` is due.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let times = [self.pool.poll_timeout(), self.router.poll_timeout(), self.reports.poll_timeout()];
+        let resumes_at = (!self.deferred_calls.is_empty()).then_some(self.now);
+        let times =
+            [resumes_at, self.pool.poll_timeout(), self.router.poll_timeout(), self.reports.poll_timeout()];
         times.into_iter().flatten().chain([self.discovery.poll_timeout()]).min().filter(|_| !self.is_closed)
     }
 
@@ -116,13 +121,14 @@ impl State {
     pub fn is_drained(&self) -> bool {
         self.calls.is_empty()
             && self.changed_calls.is_empty()
+            && self.deferred_calls.is_empty()
             && self.waiting_runs.is_empty()
             && self.pool.is_drained()
     }
 
     /// Handles the passing of time. It may be called at any time.
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        self.process_event(now, |_| ());
+        self.process_event(now, |state| state.changed_calls.append(&mut state.deferred_calls));
     }
 
     /// Starts a call. Exactly one `Action::Finish` follows, at the latest after `handle_call_end`.
@@ -320,7 +326,7 @@ impl State {
     /// node that its link has recovered, and it may no longer have any block that is in use.
     fn test_slow_links(&mut self, id: CallId) {
         let blocks = self.calls[&id].blocks();
-        for run in blocks.runs().iter().filter(|_| blocks.request().operation == Operation::Restore) {
+        for run in blocks.first_runs().iter().filter(|_| blocks.request().operation == Operation::Restore) {
             let route = self.router.find_route(blocks.view(), blocks.get_placement_hash(run.start), self.now);
             if let Some(node) = route.skipped_owner.map(|(member, _)| blocks.get_node(member))
                 && self.router.find_cause(node) == Some(Cause::Degraded(Verdict::SlowLink))
@@ -363,6 +369,8 @@ impl State {
         );
         if is_complete {
             self.finish_call(id, Reason::BehindHole);
+        } else if call.blocks().has_changed_runs() {
+            self.deferred_calls.insert(id);
         }
         nodes.into_iter().for_each(|node| self.send_reserves(node));
     }
@@ -391,6 +399,7 @@ impl State {
         let Self { now, calls, changed_calls, router, pool, actions, .. } = self;
         let Some(call) = calls.remove(&id) else { return };
         changed_calls.remove(&id);
+        self.deferred_calls.remove(&id);
         match &call {
             Call::Restore(restore) => {
                 let was_cut_short =

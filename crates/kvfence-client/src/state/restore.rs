@@ -90,6 +90,23 @@ impl Search {
     }
 }
 
+/// The searches by run. A settled run has none, because freeing a million of them would delay the end of a call.
+#[derive(Default)]
+struct Searches(BTreeMap<usize, Search>);
+
+impl Searches {
+    fn get_or_create(&mut self, blocks: &Blocks, run_index: usize) -> &mut Search {
+        let create_search = || Search { anchor: blocks.runs()[run_index].start, ..Search::default() };
+        self.0.entry(run_index).or_insert_with(create_search)
+    }
+
+    /// Keeps run 0, whose context can be unsettled after the caller's blocks.
+    fn remove_settled(&mut self, blocks: &mut Blocks) {
+        let settled_count = blocks.count_settled_blocks();
+        self.0.extract_if(1..blocks.find_run(settled_count).max(1), |_, _| true).for_each(drop);
+    }
+}
+
 /// The client's state that a restore starts with.
 #[derive(Clone, Copy)]
 pub(super) struct RestoreOptions {
@@ -101,9 +118,8 @@ pub(super) struct RestoreOptions {
 pub(super) struct Restore {
     blocks: Blocks,
     options: RestoreOptions,
-    /// One for each run that has begun.
-    searches: Vec<Search>,
-    /// For each block, the wait that its node's probe reply announced.
+    searches: Searches,
+    /// For each block of the runs that have begun, the wait that its node's probe reply announced.
     waits: Vec<Duration>,
     /// The gets, each with its first block.
     gets: Vec<(usize, ConnectionId, u64)>,
@@ -116,8 +132,8 @@ impl Restore {
     pub(super) fn new(blocks: Blocks, options: RestoreOptions, router: &Router, now: Timestamp) -> Self {
         let mut restore = Self {
             options: RestoreOptions { is_paced: options.is_paced && blocks.stops_at_hole(), ..options },
-            searches: Vec::new(),
-            waits: vec![Duration::ZERO; blocks.len()],
+            searches: Searches::default(),
+            waits: Vec::new(),
             gets: Vec::new(),
             fetched_count: 0,
             skips_probes: false,
@@ -147,6 +163,7 @@ impl Restore {
     pub(super) fn advance(&mut self, context: &mut Context) {
         self.locate_blocks(context);
         self.fetch_blocks(context);
+        self.searches.remove_settled(&mut self.blocks);
     }
 
     /// Cancels the gets. Returns whether the call was unpaced and still had blocks in transfer.
@@ -168,10 +185,15 @@ impl Restore {
     pub(super) fn handle_lost_block(&mut self, index: usize, reason: Reason, may_retry: bool) {
         if self.blocks.get_step(index) == Step::Scanning {
             let run_index = self.blocks.find_run(index);
-            self.searches[run_index].scan.record_answer(&mut self.blocks, run_index, Err(reason));
+            self.searches.get_or_create(&self.blocks, run_index).scan.record_answer(
+                &mut self.blocks,
+                run_index,
+                Err(reason),
+            );
         } else if !may_retry
             || !self.blocks.has_retry_left(index)
-            || reason == Reason::NoLease && self.searches[self.blocks.find_run(index)].is_fallback
+            || reason == Reason::NoLease
+                && self.searches.get_or_create(&self.blocks, self.blocks.find_run(index)).is_fallback
         {
             self.fail_block(index, reason);
         } else if self.blocks.retry(index, reason) {
@@ -181,7 +203,7 @@ impl Restore {
 
     /// Handles a node's failure to answer for block `index`.
     pub(super) fn fail_block(&mut self, index: usize, reason: Reason) {
-        let search = &mut self.searches[self.blocks.find_run(index)];
+        let search = self.searches.get_or_create(&self.blocks, self.blocks.find_run(index));
         if self.blocks.get_step(index) == Step::Asked && search.is_fallback {
             search.failed_members.push((self.blocks.get_member(index), reason));
             self.blocks.set_step(index, Step::Unlocated);
@@ -192,7 +214,7 @@ impl Restore {
 
     fn restart_search(&mut self, index: usize) {
         let run_index = self.blocks.find_run(index);
-        let search = &mut self.searches[run_index];
+        let search = self.searches.get_or_create(&self.blocks, run_index);
         search.anchor = self.blocks.runs()[run_index].start;
         search.asked_members.clear();
         search.failed_members.clear();
@@ -214,8 +236,7 @@ impl Restore {
     fn locate_blocks(&mut self, context: &mut Context) {
         let (mut probes, mut gets) = (Groups::new(), Groups::new());
         while let Some(run_index) = self.blocks.pop_changed_run() {
-            let new_runs = self.blocks.runs()[..=run_index].iter().skip(self.searches.len());
-            self.searches.extend(new_runs.map(|run| Search { anchor: run.start, ..Search::default() }));
+            self.waits.resize(self.waits.len().max(self.blocks.runs()[run_index].end), Duration::ZERO);
             let Some(member) = self.choose_next_member(run_index, context) else { continue };
             let indexes: Vec<_> = self.blocks.list_blocks_in(run_index, Step::Unlocated).collect();
             for &index in &indexes {
@@ -229,7 +250,7 @@ impl Restore {
             // A get cannot name context. A failed one may still write its blocks, so they cannot go elsewhere.
             let is_get = self.skips_probes
                 && indexes[0] >= self.blocks.context_count()
-                && !self.searches[run_index].is_fallback;
+                && !self.searches.get_or_create(&self.blocks, run_index).is_fallback;
             if is_get { &mut gets } else { &mut probes }.entry(member).or_default().extend(indexes);
         }
         self.send_probes(probes, context);
@@ -282,7 +303,7 @@ impl Restore {
 
     /// Returns the member to ask about the run's unlocated blocks, or starts a scan. Settles those that no member has.
     fn choose_next_member(&mut self, run_index: usize, context: &mut Context) -> Option<usize> {
-        let (blocks, search) = (&mut self.blocks, &mut self.searches[run_index]);
+        let (search, blocks) = (self.searches.get_or_create(&self.blocks, run_index), &mut self.blocks);
         // A request behind a hole may have been cancelled, or never sent.
         if search.scan.is_running()
             || blocks.list_blocks_in(run_index, Step::Asked).any(|index| blocks.is_needed(index))
@@ -486,7 +507,11 @@ impl Restore {
             match commit {
                 _ if blocks.get_step(index) == Step::Scanning => {
                     let (run_index, answer) = (blocks.find_run(index), (node, commit.is_some()));
-                    self.searches[run_index].scan.record_answer(blocks, run_index, Ok(answer));
+                    self.searches.get_or_create(blocks, run_index).scan.record_answer(
+                        blocks,
+                        run_index,
+                        Ok(answer),
+                    );
                 }
                 _ if blocks.get_step(index) != Step::Asked => {}
                 None => blocks.set_step(index, Step::Unlocated),

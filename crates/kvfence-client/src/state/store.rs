@@ -65,7 +65,7 @@ struct Destination {
 
 pub(super) struct Store {
     blocks: Blocks,
-    /// One for each run.
+    /// One for each run that has begun.
     destinations: Vec<Destination>,
     /// An overload has failed the unreserved blocks from this index on.
     first_shed_index: usize,
@@ -73,8 +73,7 @@ pub(super) struct Store {
 
 impl Store {
     pub(super) fn new(blocks: Blocks) -> Self {
-        let destinations = blocks.runs().iter().map(|run| Destination { anchor: run.start, member: None });
-        Self { destinations: destinations.collect(), first_shed_index: blocks.len(), blocks }
+        Self { destinations: Vec::new(), first_shed_index: blocks.len(), blocks }
     }
 
     pub(super) fn blocks(&self) -> &Blocks {
@@ -114,6 +113,8 @@ impl Store {
     /// Passes each changed run with unreserved blocks to `queue_run`, with the node that is next for it.
     pub(super) fn advance(&mut self, context: &Context, mut queue_run: impl FnMut(NodeId, usize)) {
         while let Some(run_index) = self.blocks.pop_changed_run() {
+            let new_runs = self.blocks.runs()[..=run_index].iter().skip(self.destinations.len());
+            self.destinations.extend(new_runs.map(|run| Destination { anchor: run.start, member: None }));
             let indexes: Vec<_> = self.list_unreserved_blocks(run_index, context.pool).collect();
             if indexes.is_empty() {
                 continue;
