@@ -41,8 +41,8 @@ fn restore_with_a_timeout_of_one_second_outlasts_a_pause_of_300_ms() {
     assert_eq!(count_hits(300), 128, "known issue: the restore ends at the stall timeout");
 }
 
-/// Returns the hits of a restore of 128 blocks, 3 s after `paused_count` nodes paused for 300 ms.
-fn count_hits_behind_queue(queue_delay_ms: u64, paused_count: usize) -> usize {
+/// Returns the hits of a restore of 128 blocks, 3 s after the last of `pause_count` pauses of one node for 300 ms.
+fn count_hits_behind_queue(queue_delay_ms: u64, pause_count: usize) -> usize {
     let settings = Settings { client_count: 0, ..Settings::new(8) };
     let mut cluster = Cluster::start(0, settings);
     let (world, keys) = (&mut cluster.world, derive_keys(0, 128));
@@ -51,11 +51,11 @@ fn count_hits_behind_queue(queue_delay_ms: u64, paused_count: usize) -> usize {
     // `delay` applies to each direction.
     let link = Link { delay: Duration::from_millis(queue_delay_ms) / 2, ..settings.client_link };
     world.inject_fault(Fault::SetLink(client_host, link));
-    for &host in &cluster.hosts[..paused_count] {
-        world.inject_fault(Fault::Pause(host, Duration::from_millis(300)));
+    for _ in 0..pause_count {
+        world.inject_fault(Fault::Pause(cluster.hosts[0], Duration::from_millis(300)));
+        world.run_call(group, Operation::Restore, keys.clone());
+        world.run_for(3 * SECOND);
     }
-    world.run_call(group, Operation::Restore, keys.clone());
-    world.run_for(3 * SECOND);
     world.run_call(group, Operation::Restore, keys).successful_blocks
 }
 

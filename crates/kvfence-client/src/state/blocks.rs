@@ -216,6 +216,9 @@ impl Blocks {
     /// Begins the runs that the horizon has reached, or with `is_serial` the one whose predecessors are located.
     /// Returns whether any run needs a decision.
     pub(super) fn start_runs(&mut self, is_serial: bool) -> bool {
+        if self.is_complete() {
+            return false;
+        }
         let horizon = self.count_settled_blocks() + HORIZON_BLOCKS;
         let end = if is_serial { horizon.min(self.count_located_blocks() + 1) } else { horizon };
         let first_unlisted = self.runs.last().map_or(self.len(), |run| run.end);
