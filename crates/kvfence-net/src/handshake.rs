@@ -249,7 +249,9 @@ mod tests {
             let (stream, _) = tokio::net::TcpListener::from_std(live).unwrap().accept().await.unwrap();
             accept(stream, &ServerSecurity::default()).await
         };
-        let attempt = |target| connect_target(target, "cache.test:1".into(), ClientSecurity::default(), 0);
+        let attempt = |target| {
+            connect_target(target, "cache.test:1".into(), ClientSecurity::default(), 0, Arc::default())
+        };
         let both = async { tokio::join!(race_targets(targets.into(), attempt), server) };
         let (client, server) = tokio::time::timeout(Duration::from_secs(30), both).await.unwrap();
         assert!(client.is_ok() && server.is_ok());
