@@ -35,6 +35,10 @@ pub enum CredentialError {
         "line {0} may be a comment or a secret; start a comment with `#`, or a secret with `{LITERAL_PREFIX}`"
     )]
     AmbiguousLine(usize),
+    #[error(
+        "line {0} contains a carriage return; end lines with LF or CRLF, or start such a secret with `{LITERAL_PREFIX}`"
+    )]
+    CarriageReturn(usize),
 }
 
 /// Returns the trimmed lines of a credential file with their numbers, without blank lines, comment
@@ -98,6 +102,7 @@ impl FromStr for Secrets {
         let keys = lines.iter().map(|&(line_number, line)| {
             let secret = match line.strip_prefix(LITERAL_PREFIX) {
                 Some(secret) => secret.trim_start(),
+                None if line.contains('\r') => return Err(CredentialError::CarriageReturn(line_number)),
                 None if may_be_comment(line, lines.len() > 1) => {
                     return Err(CredentialError::AmbiguousLine(line_number));
                 }
@@ -257,6 +262,16 @@ mod tests {
         let text = format!("{passphrase}\nrotated in January\n");
         assert_eq!(parse_keys(&text), Err(CredentialError::AmbiguousLine(1)));
         assert_eq!(parse_keys(&format!("literal:{passphrase}")).unwrap(), parse_keys(passphrase).unwrap());
+    }
+
+    #[test]
+    fn lines_that_only_a_carriage_return_separates_are_refused() {
+        let line = format!("{SECRET}\ranother-secret-of-this-test");
+        let message = parse_keys(&format!("{line}\r")).unwrap_err().to_string();
+        assert!(message.contains("line 1 contains a carriage return"), "{message}");
+        let released_key = blake3::derive_key("kvfence v1 cluster secret", line.as_bytes());
+        assert_eq!(parse_keys(&format!("literal:{line}\r")).unwrap(), [released_key]);
+        assert_eq!(parse_keys(&format!("{SECRET}\r")).unwrap(), parse_keys(SECRET).unwrap());
     }
 
     #[test]
