@@ -62,7 +62,7 @@ pub struct NodeConfig {
 
     /// Longest time after SIGTERM in which the node serves on and moves its blocks to the others; 0s leaves at once
     #[arg(long, env = "KVFENCE_DRAIN_TIMEOUT", value_name = "DURATION", default_value = "45s")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = crate::parse_duration)]
     pub drain_timeout: Duration,
 
     /// The tenants' quotas and maximum ages.

@@ -97,8 +97,18 @@ pub(crate) fn parse_name(text: &str) -> Result<String, RangeError> {
     check_range("the byte length", text.len(), 1, MAX_NAME_BYTES).map(|()| text.to_owned())
 }
 
+/// Parses a duration such as `250ms` or `30 days`, but refuses the ambiguous unit `M`.
+pub fn parse_duration(text: &str) -> anyhow::Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(
+        !text.contains('M'),
+        "the unit `M` in {text:?} may mean minutes or months; write `m` or `months`"
+    );
+    Ok(duration)
+}
+
 fn parse_max_age(text: &str) -> anyhow::Result<Duration> {
-    let max_age = humantime::parse_duration(text)?;
+    let max_age = parse_duration(text)?;
     ensure!(max_age >= MIN_MAX_AGE, "the maximum age is {max_age:?}; expected at least {MIN_MAX_AGE:?}");
     Ok(max_age)
 }

@@ -75,6 +75,12 @@ fn upgrade_step_keeps_the_limit_of_each_ambiguous_tenant_name() {
 }
 
 #[test]
+fn maximum_age_in_months_keeps_its_released_value() {
+    let config = parse_config(&format!("{REQUIRED_KEYS}default_tenant_max_age = '30months'"), &[]).unwrap();
+    assert_eq!(config.policies.default_tenant_max_age.unwrap().as_secs(), 78_900_480);
+}
+
+#[test]
 fn a_link_rate_needs_an_unambiguous_unit() {
     let parse_rate =
         |text| parse_config(REQUIRED_KEYS, &["--link-rate", text]).map(|config| config.link_rate);
@@ -96,6 +102,9 @@ fn an_error_in_the_file_names_its_cause() {
         ("advertise = 'host'", "expected HOST:PORT"),
         ("tenant_max_age = { acme = 60 }", "time unit needed"),
         ("default_tenant_max_age = '0s'", "expected at least 1s"),
+        ("default_tenant_max_age = '30M'", "minutes or months"),
+        ("tenant_max_age = { acme = '1h 30 M' }", "minutes or months"),
+        ("drain_timeout = '1M'", "minutes or months"),
         ("tenant_max_age = 'acme=2s globex=2s'", "may be a list"),
         ("tenant_max_age = \"acme=2s\\nglobex=2s\"", "may be a list"),
         ("tenant_quota = 'acme=1MiB;globex=1MiB'", "may be a list"),

@@ -29,7 +29,7 @@ pub struct CheckEngineOptions {
     #[arg(long, value_name = "N", default_value_t = 2000, value_parser = value_parser!(u32).range(200..=1_000_000))]
     prompt_tokens: u32,
     /// Time limit for each request
-    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = kvfence_node::parse_duration)]
     timeout: Duration,
     /// Key for servers that were started with --api-key
     #[arg(long, env = "KVFENCE_ENGINE_API_KEY", value_name = "KEY", hide_env_values = true)]

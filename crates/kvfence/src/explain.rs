@@ -22,7 +22,7 @@ pub struct ExplainOptions {
     #[arg(long, value_name = "FILE")]
     tokens: PathBuf,
     /// Time limit for the ring request and for the lookup
-    #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = kvfence_node::parse_duration)]
     timeout: Duration,
     /// Print JSON with one entry for each block
     #[arg(long)]

@@ -17,7 +17,7 @@ pub struct PurgeOptions {
     #[arg(long, value_name = "VERSION", value_parser = NonEmptyStringValueParser::new())]
     model_version: Option<String>,
     /// Time to wait for every node to apply the purge or lose its lease
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = kvfence_node::parse_duration)]
     timeout: Duration,
     #[command(flatten)]
     cluster: ClusterOptions,

@@ -18,7 +18,7 @@ pub struct StatusOptions {
     #[arg(long)]
     json: bool,
     /// Time limit for the ring request and for the nodes' answers
-    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = kvfence_node::parse_duration)]
     timeout: Duration,
     #[command(flatten)]
     cluster: ClusterOptions,

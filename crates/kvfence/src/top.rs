@@ -28,7 +28,7 @@ const EXTRA_SEED_COUNT: usize = 2;
 #[derive(clap::Args)]
 pub struct TopOptions {
     /// Time between two updates
-    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "1s", value_parser = kvfence_node::parse_duration)]
     interval: Duration,
     #[command(flatten)]
     cluster: ClusterOptions,
