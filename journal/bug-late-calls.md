@@ -13,5 +13,6 @@ It now routes runs as it reaches them, frees the searches of settled runs, and c
 On real nodes and a busy machine, 72 such calls were then at most 38 ms late. A block after the first 4,096 that a call did not reach no longer names a node.
 The tests are `test_longest_chain_meets_a_short_deadline` and `long_call_whose_blocks_fail_without_a_request_takes_several_events`.
 
-**Open.** Late calls with full CPUs or in a new huge-page buffer have no test. The kernel decides when they occur, so a test would not fail in every run.
-One that blocks a thread inside a copy could never pass, because a call must not return while the client can still write to its buffer.
+**Open.** A call must not return while the client can still write to its buffer, so an I/O thread that is preempted or takes a slow page fault inside a copy delays it.
+`restore_meets_its_deadline_while_another_thread_is_stopped_in_a_copy` stops that thread with a page protection, and is expected to fail. It would pass if only
+the calling thread wrote to the buffer. That was not tried: it needs a further copy, and an awaited call has no such thread.
