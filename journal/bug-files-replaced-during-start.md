@@ -11,6 +11,7 @@ On real SGLang servers, a rename between the load and the hash gave a wrong hit 
 
 A change that is undone before the hash leaves both records equal. For a rename, the record therefore also has the ctime of each directory on the path.
 For a mount, a thread polls `/proc/self/mountinfo` and records the time at which each mount point changed. A signal without a visible difference counts as a change of every path.
+On real SGLang servers, a mount during the load gave a wrong hit of 512 tokens; now the server refuses to start.
 
 **Still open.** The kernel merges signals. A mount and its unmount stay hidden if both, and a lasting change of another mount, precede the thread's next read.
 A rename that is undone also stays hidden in a sticky directory, or above the model's file system, if the directory then gets a new entry.
@@ -24,4 +25,5 @@ A rename that is undone also stays hidden in a sticky directory, or above the mo
 **Test.** `test_model_directory_that_is_replaced_before_the_hash_is_refused`, `test_draft_model_that_is_replaced_before_the_hash_is_refused`, `test_sglang_plugin.py` and
 `test_weight_mounts.py`, which uses real mounts. There, `test_undone_mount_is_detected_if_another_mount_shares_its_signal` is expected to fail.
 
-**Cost.** One `stat` of each file for each copy of the configuration, and one idle thread with two descriptors in each engine process. SGLang runs no plugin with `--use-ray`, so such a server can attach the back end only after its start.
+**Cost.** One `stat` of each file for each copy of the configuration, and one idle thread with two descriptors in each engine process.
+An unrelated mount that lasts only milliseconds can stop a start: beside a busy Python thread, 37 of 100 back-to-back mounts were not attributed to their path. SGLang runs no plugin with `--use-ray`, so such a server can attach the back end only after its start.

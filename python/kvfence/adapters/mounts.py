@@ -30,7 +30,7 @@ class _ChangeSignal:
 
 
 class MountWatcher:
-    """Covers the changes since its creation. A change at an unknown mount point counts as one at the root."""
+    """Covers the changes since its creation. A change at an unknown mount point counts for every path."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()

@@ -99,7 +99,12 @@ def compute_files_digest(
     for path in changeable_paths:
         _check_path(path, load_start_time_ns, initial_ctimes_ns)
     for entry in {entry for path in files.values() for entry in _iterate_path_entries(path)}:
-        _require_unchanged(entry, get_mount_change_time_ns(entry) < load_start_time_ns)
+        if get_mount_change_time_ns(entry) >= load_start_time_ns:
+            raise ValueError(
+                f"a mount on the path of {root}, or one that ended before its path could be read, "
+                "changed after the engine started to load the model, so kvfence cannot tell which weights "
+                "were loaded: restart the engine, and if this recurs, run it in a private mount namespace"
+            )
     if initial_states is not None:
         _require_unchanged(
             root, initial_states.files == read_file_states(model, revision, hub_directory).files
