@@ -1,5 +1,6 @@
 //! Requests that are not about blocks. Each opens a connection of its own.
 
+use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -24,6 +25,8 @@ const STALL_LEASE_COUNT: u32 = 3;
 const STALL_TIMEOUT_WITHOUT_LEASE: Duration = Duration::from_secs(2);
 /// The members that can repeat a purge, besides the seeds.
 const EXTRA_SEED_COUNT: usize = 3;
+/// How long a purge that has failed on all seeds waits for a ring with members that have started since.
+const RING_REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
@@ -152,18 +155,35 @@ pub async fn purge(
     timeout: Duration,
 ) -> Result<u64, AdminError> {
     let (mut config, started_at) = (config.clone(), Instant::now());
-    let seed = find_best_seed(&config, timeout).await?;
+    let mut seed = find_best_seed(&config, timeout).await?;
     let request = Request::PurgeOnce {
         tenant: tenant.into(),
         model_version: model_version.map(Into::into),
         call_id: rand::random(),
         ring_version: seed.offer.ring.version,
     };
-    // A draining member has weight 0, and refuses a purge.
-    let members = seed.offer.ring.members.iter().filter(|member| member.weight > 0);
-    let members = members.choose_multiple(&mut rand::rng(), EXTRA_SEED_COUNT);
-    config.seeds.extend(members.iter().map(|member| member.address.to_string()));
-    purge_with_failover(seed, config, &request, (started_at, timeout)).await
+    loop {
+        let ring = seed.offer.ring.clone();
+        // A draining member has weight 0, and refuses a purge.
+        let members = ring.members.iter().filter(|member| member.weight > 0);
+        let members = members.choose_multiple(&mut rand::rng(), EXTRA_SEED_COUNT);
+        config.seeds.extend(members.iter().map(|member| member.address.to_string()));
+        let error = match purge_with_failover(seed, config.clone(), &request, (started_at, timeout)).await {
+            Err(error) if error.is_node_specific() => error,
+            result => return result,
+        };
+        // In a rolling restart, each attempt can fail because its node stops next. The new members can repeat it.
+        let refresh_timeout = RING_REFRESH_TIMEOUT.min(timeout.saturating_sub(started_at.elapsed()));
+        seed = match find_best_seed(&config, refresh_timeout).await {
+            Ok(seed) if has_new_member(&seed.offer.ring, &ring) => seed,
+            _ => return Err(error),
+        };
+    }
+}
+
+fn has_new_member(ring: &Ring, previous: &Ring) -> bool {
+    let incarnations: HashSet<_> = previous.members.iter().map(|member| member.epoch.incarnation).collect();
+    ring.members.iter().any(|member| !incarnations.contains(&member.epoch.incarnation))
 }
 
 async fn send_purge(address: &str, security: &ClientSecurity, request: &Request) -> Result<Reply, NetError> {

@@ -1,5 +1,6 @@
 //! Admin calls with seeds that stall or refuse.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kvfence_client::admin::{AdminError, fetch_ring, fetch_status, purge};
@@ -61,6 +62,22 @@ async fn a_rejected_purge_is_repeated_only_if_the_node_is_the_cause() {
         let result = purge_through(&[&first, &working]).await;
         assert_eq!((result.is_ok(), count_purges(&working)), (expected_count == 1, expected_count));
     }
+}
+
+#[tokio::test]
+async fn a_node_that_has_restarted_since_it_failed_a_purge_repeats_it() {
+    let node = Arc::new_cyclic(|node: &Weak<MockNode>| {
+        let node = node.clone();
+        MockNode::start(move |_| {
+            let node = node.upgrade().unwrap();
+            if count_purges(&node) > 0 {
+                return vec![Reply::Purged { block_count: 7 }];
+            }
+            node.offer_ring(Epoch { incarnation: EPOCH.incarnation + 1, ..EPOCH }, true);
+            vec![Reply::Rejected(Rejection::Failed("not a member".into()))]
+        })
+    });
+    assert_eq!((purge_through(&[&node]).await.unwrap(), count_purges(&node)), (7, 2));
 }
 
 #[tokio::test]
