@@ -14,7 +14,8 @@ A joiner that knows that it is reachable now says so in its requests (`Receipt::
 
 Any one member's contact then counted as that knowledge, even from the joiner's own host, and members of the previous release offered blocks without any.
 The joiner now decides by itself. It takes no block and is not ready until a member has reached it, and either a client has too or half of the members
-that it asks have reached it with an announcement. A member that refuses the handshake counts among those, so that an upgrade does not stop. A draining member's blocks are always taken.
+that it asks have reached it with an announcement. A member that refuses the handshake counts among those, so that an upgrade does not stop. A draining member's blocks are taken anyway,
+and [go to substitutes too](bug-drain-beside-unusable-member.md).
 
 **Test.** `rebalance/tests/reachability.rs`, and `unreachable_joiner_takes_no_block`, `joiner_that_only_a_client_and_an_address_check_have_reached_gets_all_its_blocks` and
 `unreachable_joiner_is_not_filled_until_a_member_reaches_it` in `interruptions.rs`.
@@ -31,7 +32,7 @@ No offer counts now, and every member that is asked announces, even without bloc
 The first node of a ring asked nobody, so it was ready until it was reported. If no member has contacted it 2 s after another one joined, it now asks one, and is not ready until that
 or any other reaches it (`unreachable_first_node_is_not_ready_beside_other_members`).
 
-**Open.** A node that reaches no member either is ready after 60 s, if it is still in the ring. The only member of a ring is ready with any address
+**Open.** A node that gets no connection to any member either is ready after 60 s, if it is still in the ring. The only member of a ring is ready with any address
 (`only_member_with_a_wrong_advertised_address_is_not_ready`): a [check of its own](unreachable-addresses.md) would keep a correct node behind NAT from ever becoming ready.
 A member of the previous release without a block for the joiner sends no announcement, so it counts neither for nor against it
 (`joiner_that_one_member_of_an_empty_cluster_of_the_previous_release_reaches_is_not_ready`). Counting it against the joiner would stop the upgrade of an idle cluster. Both tests are expected failures.

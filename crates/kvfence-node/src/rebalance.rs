@@ -58,6 +58,8 @@ pub struct Progress {
     pub has_epoch: bool,
     /// The blocks that wait for their owners.
     pub outgoing_count: u64,
+    /// The part of `outgoing_count` that a drain also offers to substitutes.
+    pub substituted_count: u64,
     /// The blocks that other nodes have announced or offered.
     pub incoming_count: u64,
     /// Whether the node still waits for the blocks that it has owned since its join.
@@ -182,6 +184,7 @@ impl Rebalancer {
         Progress {
             has_epoch: true,
             outgoing_count: outgoing.count_pending_blocks(),
+            substituted_count: outgoing.count_substituted_blocks(),
             incoming_count: incoming.count_pending_blocks(),
             is_filling: incoming.is_filling(now),
             is_draining: outgoing.is_draining(),

@@ -61,7 +61,8 @@ pub struct OfferedBlock {
 pub struct Receipt {
     /// See [`Offer::id`].
     pub offer_id: u64,
-    /// For each block, whether the receiver has a commit of its key.
+    /// For each block, whether the receiver has a commit of its key. One more entry, which earlier releases ignore, says
+    /// that the receiver does not know whether clients can reach it.
     pub is_held: Vec<bool>,
 }
 

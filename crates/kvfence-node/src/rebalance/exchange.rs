@@ -111,11 +111,17 @@ impl Exchange {
                     }
                     Ok(None) if now < self.started_at + PULL_DURATION => {
                         let (sender, receiver) = (self.peer.epoch, self.rebalancer.store.epoch());
-                        MoveRequest::List { sender, receiver, receipt: Some(fetch.take_receipt()) }
+                        MoveRequest::List {
+                            sender,
+                            receiver,
+                            receipt: Some(fetch.take_receipt(&self.rebalancer)),
+                        }
                     }
                     result => {
                         self.state = State::Finished(
-                            result.err().unwrap_or_else(|| Outcome::Yielded(fetch.take_receipt())),
+                            result
+                                .err()
+                                .unwrap_or_else(|| Outcome::Yielded(fetch.take_receipt(&self.rebalancer))),
                         );
                         return None;
                     }
@@ -130,6 +136,11 @@ impl Exchange {
     /// Records that the other node has another protocol version or credential, so it cannot announce blocks either.
     pub(crate) fn record_refused_handshake(&self) {
         self.rebalancer.incoming.lock().record_approval(self.peer.epoch);
+    }
+
+    /// Records whether the other node's answer to the handshake shows other TLS settings or another secret.
+    pub(crate) fn record_security_mismatch(&self, has_mismatch: bool) {
+        self.rebalancer.incoming.lock().record_security_mismatch(self.peer.epoch, has_mismatch);
     }
 
     /// Handles the message of a frame. Request id 0 marks one that answers no request.
@@ -209,7 +220,7 @@ impl Exchange {
         if self.is_pull {
             self.rebalancer.incoming.lock().finish_pull(self.peer.epoch, outcome, now);
         } else {
-            self.rebalancer.outgoing.lock().finish_announcement(self.peer.epoch, outcome);
+            self.rebalancer.outgoing.lock().finish_announcement(self.peer.epoch, outcome, now);
         }
     }
 }

@@ -254,7 +254,9 @@ impl Fetch {
         Ok(())
     }
 
-    pub(super) fn take_receipt(&mut self) -> Receipt {
+    pub(super) fn take_receipt(&mut self, rebalancer: &Rebalancer) -> Receipt {
+        // See `Receipt::is_held`.
+        self.is_held.extend((!rebalancer.incoming.lock().is_reached()).then_some(false));
         Receipt { offer_id: self.offer.id, is_held: std::mem::take(&mut self.is_held) }
     }
 }

@@ -29,6 +29,9 @@ const MAX_BACKOFF_EXPONENT: u32 = 3;
 const DRAIN_PULL_INTERVAL: Duration = Duration::from_secs(5);
 /// A node that no member has contacted, and that has no source, asks one member at this interval.
 const CONTACT_PULL_INTERVAL: Duration = Duration::from_secs(2);
+/// A new member takes a draining one's blocks without knowing that it is reachable only after this time, because the
+/// sender then copies them to substitutes too.
+const REACHABILITY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A member that may have blocks for this node.
 struct Source {
@@ -45,6 +48,8 @@ struct Source {
     is_initial: bool,
     /// Whether the member is asked only because of its drain, or for a contact. It may just as well have left.
     is_speculative: bool,
+    /// Whether the member's last answer to a handshake showed other TLS settings or another secret.
+    has_security_mismatch: bool,
     /// The member's commits that have arrived with a wrong checksum.
     damaged_commits: HashSet<CommitId>,
 }
@@ -61,6 +66,7 @@ impl Source {
             is_announced: false,
             is_initial,
             is_speculative: false,
+            has_security_mismatch: false,
             damaged_commits: HashSet::new(),
         }
     }
@@ -96,6 +102,8 @@ pub(super) struct Incoming {
     running_count: usize,
     /// `None` before the first ring.
     fill_deadline: Option<Timestamp>,
+    /// See [`REACHABILITY_TIMEOUT`]. `None` once it has passed.
+    reachability_deadline: Option<Timestamp>,
     /// See [`CONTACT_PULL_INTERVAL`].
     next_contact_pull_at: Timestamp,
     contact_pull_count: usize,
@@ -111,6 +119,7 @@ impl Incoming {
     pub(super) fn follow_ring(&mut self, ring: &Arc<Ring>, own_index: usize, now: Timestamp) {
         if self.fill_deadline.is_none() {
             self.fill_deadline = Some(now + FILL_TIMEOUT);
+            self.reachability_deadline = Some(now + REACHABILITY_TIMEOUT);
             // Members that join together start with different sources.
             let others = ring.members[own_index + 1..].iter().chain(&ring.members[..own_index]);
             // Members that join together often have adjacent names, so the sample spans the ring.
@@ -150,6 +159,16 @@ impl Incoming {
     /// Records that `member` gives no sign of being unable to reach this node.
     pub(super) fn record_approval(&mut self, member: Epoch) {
         self.evidence.approvals.extend((!self.is_reached).then_some(member));
+    }
+
+    pub(super) fn record_security_mismatch(&mut self, member: Epoch, has_mismatch: bool) {
+        if let Some(index) = self.find_index(member) {
+            self.sources[index].has_security_mismatch = has_mismatch;
+        }
+    }
+
+    pub(super) fn is_reached(&self) -> bool {
+        self.is_reached
     }
 
     /// One member is not enough, because it may share this node's host or rack. A client must have reached the node
@@ -222,6 +241,7 @@ impl Incoming {
     /// Returns the members to pull from, each with its receipt. [`Self::finish_pull`] must follow.
     pub(super) fn start_pulls(&mut self, now: Timestamp) -> Vec<(Member, Option<Receipt>)> {
         self.update_reachability();
+        self.reachability_deadline.take_if(|deadline| now >= *deadline);
         self.request_contact(now);
         for (member, pull_at) in self.drains.iter_mut().filter(|(_, pull_at)| now >= *pull_at) {
             *pull_at = now + DRAIN_PULL_INTERVAL;
@@ -250,7 +270,8 @@ impl Incoming {
             self.extend_sample();
         }
         self.update_reachability();
-        let is_accepted = self.is_reached || is_member_draining(&self.ring, sender);
+        let is_accepted = self.is_reached
+            || (self.reachability_deadline.is_none() && is_member_draining(&self.ring, sender));
         if let Some(index) = self.find_index(sender) {
             let source = &mut self.sources[index];
             (source.pending_count, source.is_speculative) = (block_count, false);
@@ -303,8 +324,10 @@ impl Incoming {
     pub(super) fn is_filling(&self, now: Timestamp) -> bool {
         let is_awaiting_blocks =
             |deadline| now < deadline && self.sources.iter().any(|source| source.is_initial);
+        let has_reply = self.evidence.has_reply
+            || self.sources.iter().any(|source| source.is_initial && source.has_security_mismatch);
         self.fill_deadline.is_none_or(is_awaiting_blocks)
-            || (self.evidence.has_reply && !self.is_reached && !self.is_draining)
+            || (has_reply && !self.is_reached && !self.is_draining)
     }
 }
 

@@ -8,6 +8,9 @@
 //! Blocks are offered only to a member that some node has reached at its address, so an unreachable joiner is not ready.
 //! A copy is removed only while the member that confirmed it is its owner, and never if this node has meanwhile
 //! confirmed it to another member.
+//!
+//! A draining node suspects a member that fails its announcements, or that has yet to learn that it is reachable. It
+//! offers that member's blocks to its substitutes as well, because clients that cannot use the member look there.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
@@ -22,7 +25,7 @@ use kvfence_core::time::Timestamp;
 
 use super::MoveCounters;
 use super::outcome::Outcome;
-use super::plan::{Entry, Plan};
+use super::plan::{Entry, Plan, find_substitute};
 use crate::store::{BlockHandle, BlockStore};
 
 /// The most blocks in an offer, and in any other step under the lock.
@@ -40,6 +43,23 @@ const MAX_DEFERRED_BLOCKS: usize = 1 << 18;
 /// An owner that has blocks waiting and asks for none is reminded after this time.
 pub(super) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_RUNNING_ANNOUNCEMENTS: usize = 16;
+/// A member is suspected after two failed announcements that are this far apart, with no answered one in between.
+const SUSPICION_DELAY: Duration = Duration::from_secs(1);
+
+/// The signs during this node's drain that clients cannot use a member.
+#[derive(Clone, Copy, Default)]
+struct Suspicion {
+    /// The ends of the first and the last announcement that have failed since the last answered one.
+    failure_times: Option<(Timestamp, Timestamp)>,
+    /// Whether the member's last receipt says that it does not know that it is reachable.
+    is_unconfirmed: bool,
+}
+
+impl Suspicion {
+    fn is_raised(&self) -> bool {
+        self.is_unconfirmed || self.failure_times.is_some_and(|(first, last)| last >= first + SUSPICION_DELAY)
+    }
+}
 
 /// The blocks for one member.
 #[derive(Default)]
@@ -63,6 +83,7 @@ struct Destination {
     is_reachable: bool,
     /// Whether the member waits for an announcement before its first offer, even if that will be empty.
     is_announcement_requested: bool,
+    suspicion: Suspicion,
 }
 
 impl Destination {
@@ -79,6 +100,8 @@ pub(super) struct Outgoing {
     placement: Placement,
     /// One for each member of `ring`.
     destinations: Vec<Destination>,
+    /// See [`Plan::suspected_indexes`].
+    suspected_indexes: Vec<usize>,
     /// The moved blocks, each with the end of its grace period and the member that confirmed it.
     removals: VecDeque<(Timestamp, Epoch, BlockHandle)>,
     /// The commits that this node has confirmed to a sender while it had moves of its own in progress.
@@ -100,6 +123,7 @@ impl Outgoing {
             own_index: 0,
             placement: Placement::default(),
             destinations: Vec::new(),
+            suspected_indexes: Vec::new(),
             removals: VecDeque::new(),
             retained_commits: HashSet::new(),
             marked_at: Timestamp::ZERO,
@@ -124,9 +148,26 @@ impl Outgoing {
         (index != self.own_index && self.ring.members[index].weight > 0).then_some(index)
     }
 
-    /// Returns an empty plan if the members of `ring` differ from those of the last plan.
+    /// Returns the indexes in `ring` of the suspected members, or none if no member could be their substitute.
+    fn list_suspected_indexes(&self, ring: &Ring) -> Vec<usize> {
+        let suspects =
+            self.ring.members.iter().zip(&self.destinations).filter(|(_, to)| to.suspicion.is_raised());
+        let epochs: HashSet<_> = suspects.map(|(member, _)| member.epoch).collect();
+        let (suspected_indexes, other_indexes): (Vec<_>, Vec<_>) = (0..ring.members.len())
+            .filter(|&index| ring.members[index].weight > 0)
+            .partition(|&index| epochs.contains(&ring.members[index].epoch));
+        if other_indexes.is_empty() { Vec::new() } else { suspected_indexes }
+    }
+
+    fn has_changed_suspects(&self) -> bool {
+        self.is_draining() && self.list_suspected_indexes(&self.ring) != self.suspected_indexes
+    }
+
+    /// Returns an empty plan if the members of `ring`, or the suspected ones, differ from those of the last plan.
     pub(super) fn prepare_plan(&self, ring: &Arc<Ring>, own_index: usize) -> Option<Plan> {
-        if Arc::ptr_eq(ring, &self.ring) || ring.members == self.ring.members {
+        if (Arc::ptr_eq(ring, &self.ring) || ring.members == self.ring.members)
+            && !self.has_changed_suspects()
+        {
             return None;
         }
         let previous: HashMap<_, _> =
@@ -150,6 +191,7 @@ impl Outgoing {
             previous_placement: self.placement.clone(),
             lost_indexes: self.ring.members.iter().enumerate().filter(is_lost).map(|entry| entry.0).collect(),
             inherited_entries: vec![Vec::new(); ring.members.len()],
+            suspected_indexes: self.list_suspected_indexes(ring),
         })
     }
 
@@ -162,9 +204,10 @@ impl Outgoing {
             let known = previous.remove(&member.epoch).filter(|_| member.weight > 0);
             self.destinations.push(match queue {
                 Some(queue) => {
+                    let suspicion = known.as_ref().map(|known| known.suspicion).unwrap_or_default();
                     let (joined_at, is_reachable) =
                         known.map_or((Some(now), false), |known| (known.joined_at, known.is_reachable));
-                    Destination { joined_at, queue, is_reachable, ..Destination::default() }
+                    Destination { joined_at, queue, is_reachable, suspicion, ..Destination::default() }
                 }
                 None => {
                     let mut destination = known.unwrap_or_default();
@@ -176,6 +219,7 @@ impl Outgoing {
             });
         }
         let was_draining = self.is_draining();
+        self.suspected_indexes = plan.suspected_indexes;
         (self.ring, self.own_index, self.placement) = (plan.ring, plan.own_index, plan.placement);
         if self.is_draining() && !was_draining {
             (self.marked_at, self.grace_end) = (now, now + GRACE_PERIOD);
@@ -191,6 +235,18 @@ impl Outgoing {
             self.destinations.iter().map(|to| to.deferred.len()).sum::<usize>() < MAX_DEFERRED_BLOCKS;
         for &handle in handles {
             let Some(index) = self.find_other_owner(&handle) else { continue };
+            if self.suspected_indexes.contains(&index) {
+                let substitute = find_substitute(
+                    &self.ring,
+                    &self.placement,
+                    &self.suspected_indexes,
+                    handle.placement_hash,
+                );
+                if let Some(substitute) = substitute.filter(|&index| !self.destinations[index].is_unsupported)
+                {
+                    self.destinations[substitute].queue.push_back(Entry { handle, is_removable: false });
+                }
+            }
             let destination = &mut self.destinations[index];
             if destination.is_unsupported {
                 continue;
@@ -261,11 +317,14 @@ impl Outgoing {
         announcements
     }
 
-    pub(super) fn finish_announcement(&mut self, receiver: Epoch, outcome: Outcome) {
+    pub(super) fn finish_announcement(&mut self, receiver: Epoch, outcome: Outcome, now: Timestamp) {
         self.running_announcement_count -= 1;
         let Some(index) = self.find_index(receiver) else { return };
         let (is_draining, destination) = (self.is_draining(), &mut self.destinations[index]);
         destination.is_reachable |= matches!(outcome, Outcome::Complete);
+        let failure_times = &mut destination.suspicion.failure_times;
+        *failure_times = (is_draining && matches!(outcome, Outcome::Failed))
+            .then(|| (failure_times.map_or(now, |(first, _)| first), now));
         if matches!(outcome, Outcome::Unsupported) {
             self.counters.declined_blocks.inc_by(destination.count_pending_blocks());
             let mut declined = std::mem::take(&mut destination.declined);
@@ -307,14 +366,19 @@ impl Outgoing {
         }
         self.last_offer_id += 1;
         destination.offer_id = self.last_offer_id;
-        destination.next_announcement_at = if blocks.is_empty() { now } else { now + ANNOUNCEMENT_INTERVAL };
+        // Only another announcement can confirm or refute a failed one.
+        if destination.suspicion.failure_times.is_none() {
+            destination.next_announcement_at =
+                if blocks.is_empty() { now } else { now + ANNOUNCEMENT_INTERVAL };
+        }
         let pending_count = destination.count_pending_blocks();
         Some(Offer { id: self.last_offer_id, last_purge, blocks, pending_count })
     }
 
     fn apply_receipt(&mut self, store: &BlockStore, index: usize, receipt: &Receipt, now: Timestamp) {
         let (receiver, is_draining) = (self.ring.members[index].epoch, self.is_draining());
-        let Destination { offered, declined, .. } = &mut self.destinations[index];
+        let Destination { offered, declined, suspicion, .. } = &mut self.destinations[index];
+        suspicion.is_unconfirmed = is_draining && receipt.is_held.len() > offered.len();
         for (entry, &is_held) in offered.drain(..).zip(&receipt.is_held) {
             store.set_moved(entry.handle, is_held);
             // A client that never stops storing here must not keep the drain running. For a declined block, the grace
@@ -340,11 +404,21 @@ impl Outgoing {
         self.destinations.iter().map(Destination::count_pending_blocks).sum()
     }
 
+    /// Counts the pending blocks of the suspected members. Each is also queued for a substitute, or was offered to it.
+    pub(super) fn count_substituted_blocks(&self) -> u64 {
+        self.suspected_indexes.iter().map(|&index| self.destinations[index].count_pending_blocks()).sum()
+    }
+
     /// If all members drain, the whole cluster stops and no reader needs a grace period.
     pub(super) fn is_drained(&self, store: &BlockStore, now: Timestamp) -> bool {
         match self.join_deadline {
             Some(deadline) => now >= deadline || store.get_usage().block_count == 0,
-            None => self.is_draining() && self.count_pending_blocks() == 0 && now >= self.grace_end,
+            None => {
+                self.is_draining()
+                    && self.count_pending_blocks() == 0
+                    && now >= self.grace_end
+                    && !self.has_changed_suspects()
+            }
         }
     }
 }

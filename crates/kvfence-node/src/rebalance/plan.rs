@@ -27,6 +27,20 @@ pub(super) struct Plan {
     pub(super) lost_indexes: Vec<usize>,
     /// For each member that keeps its queue, this node's copies of the lost members' blocks that it now owns.
     pub(super) inherited_entries: Vec<Vec<Entry>>,
+    /// The indexes of the members whose blocks this node's drain also copies to their substitutes.
+    pub(super) suspected_indexes: Vec<usize>,
+}
+
+/// Returns the index of the member that clients ask for `hash` while they avoid those with `suspected_indexes`.
+pub(super) fn find_substitute(
+    ring: &Ring,
+    placement: &Placement,
+    suspected_indexes: &[usize],
+    hash: u64,
+) -> Option<usize> {
+    placement
+        .rank_members(hash)
+        .find(|index| ring.members[*index].weight > 0 && !suspected_indexes.contains(index))
 }
 
 impl Plan {
@@ -54,11 +68,21 @@ impl Plan {
             run_ranks.entry(handle.placement_hash).or_insert(rank);
         }
         handles.sort_by_cached_key(|handle| run_ranks[&handle.placement_hash]);
+        let mut suspected_handles = Vec::new();
         for handle in handles {
             let index = find_owner(handle.placement_hash).expect("a listed block has another owner");
+            suspected_handles.extend(self.suspected_indexes.contains(&index).then_some(handle));
             match &mut self.queues[index] {
                 Some(queue) => queue.push_back(Entry { handle, is_removable: true }),
                 None => self.inherited_entries[index].push(Entry { handle, is_removable: false }),
+            }
+        }
+        // These come last, so that a wrong suspicion delays no block that the substitute owns.
+        for handle in suspected_handles {
+            let index =
+                find_substitute(&self.ring, &self.placement, &self.suspected_indexes, handle.placement_hash);
+            if let Some(queue) = index.and_then(|index| self.queues[index].as_mut()) {
+                queue.push_back(Entry { handle, is_removable: true });
             }
         }
         owned_handles

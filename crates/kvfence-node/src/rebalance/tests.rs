@@ -5,6 +5,7 @@ mod interruptions;
 mod reachability;
 mod safety;
 mod slow_transfers;
+mod substitutes;
 
 use std::time::Duration;
 

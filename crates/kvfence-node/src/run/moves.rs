@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use kvfence_core::frame::FrameError;
 use kvfence_core::message::{Reply, Request, Response};
 use kvfence_core::time::Timestamp;
 use kvfence_membership::{Membership, may_come_from_member};
 use kvfence_net::clock::read_clock;
-use kvfence_net::{Connection, NetError, WorkerPool, erase_scratch_buffer};
+use kvfence_net::{Connection, HandshakeRefusal, NetError, WorkerPool, erase_scratch_buffer};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -83,7 +84,7 @@ async fn wait_for_drain_end(state: &NodeState, drain: Drain, pending_count: &mut
         let end = state.poll_drain_end(&drain, read_clock());
         let progress = state.get_move_progress(read_clock());
         if progress.is_draining {
-            *pending_count = progress.outgoing_count;
+            *pending_count = progress.outgoing_count - progress.substituted_count;
         } else if let Some(store) = state.get_store() {
             // No block is queued before the node has weight 0.
             *pending_count = store.get_usage().block_count as u64;
@@ -153,6 +154,9 @@ async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result
     if result.as_ref().is_err_and(may_come_from_member) {
         exchange.record_refused_handshake();
     }
+    if let Some(has_mismatch) = result.as_ref().map_or_else(detect_security_mismatch, |_| Some(false)) {
+        exchange.record_security_mismatch(has_mismatch);
+    }
     let Connection { mut receiver, mut sender } = result?;
     loop {
         if let Some(request) = exchange.poll_request(read_clock()) {
@@ -175,6 +179,18 @@ async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result
         })
         .await??;
         exchange.finish_frame(&node.state.get_ring(), node.state.get_lease(), read_clock());
+    }
+}
+
+/// Returns whether the `error` of a handshake shows other TLS settings or another secret, or `None` if the peer's
+/// settings remain unknown. If only one side uses TLS, the peer closes the connection.
+fn detect_security_mismatch(error: &NetError) -> Option<bool> {
+    match error {
+        // An upgrade must continue, although no block moves between protocol versions.
+        NetError::Refused(HandshakeRefusal::VersionMismatch)
+        | NetError::Frame(FrameError::VersionMismatch(_)) => Some(false),
+        NetError::Refused(HandshakeRefusal::ConnectionLimit) => None,
+        error => may_come_from_member(error).then_some(true),
     }
 }
 
@@ -205,6 +221,21 @@ mod tests {
     fn only_a_refused_connection_shows_that_a_member_has_stopped() {
         let kinds = [ErrorKind::ConnectionRefused, ErrorKind::NetworkUnreachable, ErrorKind::ConnectionReset];
         assert_eq!(kinds.map(|kind| shows_stop(Err(NetError::Io(kind.into()).into()))), [true, false, false]);
+    }
+
+    #[test]
+    fn other_tls_settings_are_a_security_mismatch_and_another_protocol_version_is_not() {
+        for (error, expected) in [
+            (NetError::Tls(ErrorKind::InvalidData.into()), Some(true)),
+            (NetError::Io(ErrorKind::ConnectionAborted.into()), Some(true)),
+            (HandshakeRefusal::InvalidToken.into(), Some(true)),
+            (HandshakeRefusal::VersionMismatch.into(), Some(false)),
+            (FrameError::VersionMismatch(1).into(), Some(false)),
+            (HandshakeRefusal::ConnectionLimit.into(), None),
+            (NetError::Io(ErrorKind::ConnectionRefused.into()), None),
+        ] {
+            assert_eq!(detect_security_mismatch(&error), expected, "{error:?}");
+        }
     }
 
     #[tokio::test]

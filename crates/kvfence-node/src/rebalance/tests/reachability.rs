@@ -35,6 +35,26 @@ fn members_that_refuse_the_handshake_do_not_count_against_a_joiner() {
 }
 
 #[test]
+fn joiner_whose_handshakes_fail_is_ready_only_without_a_security_mismatch() {
+    for has_mismatch in [false, true] {
+        let mut cluster = Cluster::with_blocks(2);
+        cluster.nodes.iter_mut().for_each(|node| node.is_silent = true);
+        let joiner = cluster.add_node();
+        for pull in cluster.poll_node(joiner) {
+            pull.record_refused_handshake();
+            pull.record_security_mismatch(has_mismatch);
+            pull.finish(cluster.now);
+        }
+        cluster.nodes[joiner].rebalancer.record_client_contact();
+        cluster.run_for(FILL_TIMEOUT + SECOND);
+        assert_eq!(cluster.get_progress(joiner).is_filling, has_mismatch);
+        cluster.nodes.iter_mut().for_each(|node| node.is_silent = false);
+        cluster.run_for(4 * SECOND);
+        assert!(!cluster.get_progress(joiner).is_filling && cluster.count_owned_blocks() == BLOCK_COUNT);
+    }
+}
+
+#[test]
 fn unreachable_joiner_is_not_filled_by_members_of_the_previous_release() {
     for mut cluster in [Cluster::new(2), Cluster::with_blocks(2)] {
         cluster.nodes.iter_mut().for_each(|node| node.is_check_skipped = true);
