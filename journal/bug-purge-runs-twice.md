@@ -21,3 +21,6 @@ up to a purge's duration later. Each purge writes, and each read of all members 
 **After 1,024 other purges** an attempt still ran again. The request now carries a ring version from before the first attempt. Each node remembers the revisions
 of the logs that it has read, and refuses an unknown call that is older than the last dropped one (`call_takes_effect_once_after_any_number_of_purges`).
 A node knows no revision from before its start, so after a cluster's first 1,024 purges it can also refuse a call that began before its start. The command then tries another node.
+
+**Open.** An attempt that stalls through a wipe of the store runs again (`call_that_has_returned_takes_no_effect_in_a_later_generation`). A node could refuse calls from
+another generation, but a seed with an old ring would then make every purge fail. This was not attempted.

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use kvfence_core::lease::{Lease, LeaseGrant};
 use kvfence_core::membership::{
-    MIN_MEMBER_TIMEOUT, PurgeHistory, PurgePosition, PurgeScope, subtract_drift_margin,
+    MIN_MEMBER_TIMEOUT, PurgeHistory, PurgePosition, PurgeScope, Timing, subtract_drift_margin,
 };
 use kvfence_core::message::{Rejection, Reply, Response};
 use kvfence_core::ring::{Epoch, Ring};
@@ -20,7 +20,7 @@ use crate::load_shedder::LoadShedder;
 use crate::metrics::Metrics;
 use crate::rebalance::{Drain, DrainEnd, MoveCounters, Progress, Rebalancer};
 use crate::shared_scheduler::SharedScheduler;
-use crate::store::{BlockStore, PurgeDelay, StoreContext};
+use crate::store::{BlockStore, StoreContext};
 
 /// What the membership protocol has granted.
 #[derive(Default)]
@@ -30,7 +30,7 @@ struct Registration {
     lease: Option<Lease>,
     ring: Arc<Ring>,
     member_timeout: Duration,
-    has_outage_limit: bool,
+    outage_limit: Duration,
     wall_clock_limit: Option<SystemTime>,
 }
 
@@ -142,18 +142,14 @@ impl NodeState {
 
     /// Call this before the first epoch.
     pub fn set_outage_limit(&self, outage_limit: Duration) {
-        self.registration.write().has_outage_limit = !outage_limit.is_zero();
+        self.registration.write().outage_limit = outage_limit;
     }
 
-    /// Returns how long a member can serve a purge's blocks after it was recorded: a lease on a slow clock, as a fast
-    /// clock measures it. It is below the purge's own wait, so state from after a purge has returned is accepted.
-    ///
-    /// On promises, a member can serve them for as long as a purge can take: 5 member timeouts, its wait, and drift.
-    pub(crate) fn get_purge_delay(&self) -> PurgeDelay {
+    /// See [`Timing::purge_delay`].
+    pub(crate) fn get_purge_delay(&self) -> Duration {
         let registration = self.registration.read();
-        let factors = if registration.has_outage_limit { [7, 7] } else { [1, 2] };
-        let [regular, in_mixed_ring] = factors.map(|factor| registration.member_timeout * factor);
-        PurgeDelay { regular, in_mixed_ring }
+        Timing { member_timeout: registration.member_timeout, outage_limit: registration.outage_limit }
+            .purge_delay()
     }
 
     /// Returns the node's ring.

@@ -31,7 +31,6 @@ pub use context::{StoreContext, StoreCounters};
 pub use index::Usage;
 pub use maintenance::MAINTENANCE_INTERVAL;
 pub use policies::{Policies, TenantLimits};
-pub use purge_log::PurgeDelay;
 pub use put::{NotReserved, ReservedRun, RunOptions};
 pub use reservation::Reservation;
 pub use reservation_table::{RESERVATION_TIMEOUT, ReservationTable};

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::promise::{PeerCall, PeerRequest, get_vote_quorum};
-use super::records::{MemberRecord, StoredMember};
+use super::records::{MemberRecord, StoredMember, find_longest_timing};
+use super::timing::Timing;
 use crate::time::Timestamp;
 
 /// What this node knows about one registration.
@@ -128,6 +129,10 @@ impl Monitor {
             .get(name)
             .filter(|peer| now < peer.silent_since + max_silence)
             .map(|peer| &peer.member.record)
+    }
+
+    pub fn find_longest_timing(&self) -> Timing {
+        find_longest_timing(self.peers.values().map(|peer| &peer.member.record))
     }
 
     pub fn find_removers(&self, name: &str) -> Option<&[u64]> {

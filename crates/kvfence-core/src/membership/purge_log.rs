@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -31,13 +32,29 @@ pub struct PurgePosition {
     pub nonce: u64,
 }
 
+/// How long a member can serve the blocks of the purges up to `revision` after their records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the type's comment covers its fields")]
+pub struct PurgeDelay {
+    pub revision: u64,
+    pub duration: Duration,
+}
+
+impl PurgeDelay {
+    /// Raises this delay so that it also covers `other`.
+    pub(super) fn merge_delay(&mut self, other: Self) {
+        (self.revision, self.duration) =
+            (self.revision.max(other.revision), self.duration.max(other.duration));
+    }
+}
+
 /// What a node needs to compare the purges so far, applied or from before its epoch, with a client's ring versions.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PurgeHistory {
     /// No purge has a later store revision.
     pub revision: u64,
-    /// The purges up to this revision may have run beside a member that renews its lease before it applies a purge.
-    pub mixed_ring_revision: u64,
+    /// The delay of the purges that may have run beside a member of another release or with other timeouts.
+    pub mixed_ring_delay: PurgeDelay,
     /// The scopes of all purges, unless the log has dropped one.
     pub scopes: Option<Vec<PurgeScope>>,
 }

@@ -11,9 +11,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::admission::{Admission, MemberSecrets};
-use super::purge_log::{PurgeCalls, PurgeCounts, PurgeLog, PurgePosition};
+use super::purge_log::{PurgeCalls, PurgeCounts, PurgeDelay, PurgeLog, PurgePosition};
 use super::reachability::AddressReport;
 use super::store::{Condition, Entry, Selector, Transaction, Write};
+use super::timing::Timing;
 use crate::placement::RunLayout;
 use crate::ring::{Epoch, Generation, Member, Ring, RingVersion};
 
@@ -27,8 +28,8 @@ pub const VERSION_KEY: &str = "version";
 pub const PURGES_KEY: &str = "purges";
 /// Holds the calls of more purges than [`PURGES_KEY`] has. It is written only together with that key.
 pub const PURGE_CALLS_KEY: &str = "purge-calls";
-/// Holds [`PurgeHistory::mixed_ring_revision`](super::PurgeHistory), for the nodes that join after an upgrade.
-pub const MIXED_RING_PURGE_KEY: &str = "mixed-ring-purge";
+/// Holds [`PurgeHistory::mixed_ring_delay`](super::PurgeHistory), for the nodes that join after an upgrade.
+pub const PURGE_DELAY_KEY: &str = "purge-delay";
 /// Followed by a node name, holds that node's [`MemberRecord`].
 pub const MEMBER_PREFIX: &str = "members/";
 /// Followed by a node name, holds the number of blocks that recent purges removed on that node.
@@ -120,8 +121,8 @@ pub struct Snapshot {
     pub(super) purges: PurgeLog,
     /// The revision of [`PURGES_KEY`].
     pub(super) purge_revision: u64,
-    /// The value of [`MIXED_RING_PURGE_KEY`].
-    pub(super) mixed_ring_revision: Option<u64>,
+    /// The value of [`PURGE_DELAY_KEY`].
+    pub(super) mixed_ring_delay: Option<PurgeDelay>,
     /// The value of [`PURGE_CALLS_KEY`].
     pub(super) purge_calls: PurgeCalls,
     /// The values under [`PURGE_COUNTS_PREFIX`], by name.
@@ -150,7 +151,7 @@ impl Snapshot {
                 PURGES_KEY => {
                     (snapshot.purges, snapshot.purge_revision) = (decode_value(entry)?, entry.modify_revision)
                 }
-                MIXED_RING_PURGE_KEY => snapshot.mixed_ring_revision = Some(decode_value(entry)?),
+                PURGE_DELAY_KEY => snapshot.mixed_ring_delay = Some(decode_value(entry)?),
                 PURGE_CALLS_KEY => snapshot.purge_calls = decode_value(entry)?,
                 key if key.starts_with(PURGE_COUNTS_PREFIX) => {
                     snapshot
@@ -189,6 +190,14 @@ impl Snapshot {
         Admission { founder: self.founder, members, unknown_members }
     }
 
+    /// Returns the longest [`Timing::purge_delay`] of a member. The snapshot must contain all members.
+    pub(super) fn find_longest_purge_delay(&self) -> Duration {
+        let records = self.members.values().map(|member| &member.record);
+        let earlier_records = records.clone().filter(|record| record.sequence < FIRST_SEQUENCE);
+        let delays = earlier_records.map(|record| record.member_timeout * 2);
+        delays.fold(find_longest_timing(records).purge_delay(), Duration::max)
+    }
+
     /// Returns the ring. The snapshot must contain all members.
     pub fn build_ring(&self) -> Ring {
         let generation = self.generation.unwrap_or_default();
@@ -214,6 +223,14 @@ pub fn build_new_cluster_transaction(generation: Generation) -> Transaction {
         conditions: vec![require_value::<Generation>(GENERATION_KEY, None)],
         writes: vec![put_value(GENERATION_KEY, &generation), bump_version()],
         reads: Vec::new(),
+    }
+}
+
+/// Returns the longest member timeout and the longest outage limit in `records`.
+pub(super) fn find_longest_timing<'a>(records: impl Iterator<Item = &'a MemberRecord> + Clone) -> Timing {
+    Timing {
+        member_timeout: records.clone().map(|record| record.member_timeout).max().unwrap_or_default(),
+        outage_limit: records.map(|record| record.outage_limit).max().unwrap_or_default(),
     }
 }
 

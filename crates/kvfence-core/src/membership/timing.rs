@@ -43,6 +43,14 @@ impl Timing {
         self.request_timeout() * 15 + partition_duration.min(Duration::from_secs(120))
     }
 
+    /// The time for which a member can serve a purge's blocks after it was recorded: a lease on a slow clock, as a fast
+    /// clock measures it. It is below the purge's own wait, so state from after a purge has returned is accepted.
+    ///
+    /// On promises, a member can serve them for as long as a purge can take: 5 member timeouts, its wait, and drift.
+    pub fn purge_delay(&self) -> Duration {
+        self.member_timeout * if self.outage_limit.is_zero() { 1 } else { 7 }
+    }
+
     /// The time between attempts after an error, and between reads while waiting to join.
     pub fn retry_interval(&self) -> Duration {
         self.member_timeout / 30

@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use prometheus_client::metrics::counter::Counter;
 
 use super::policies::Policies;
-use super::purge_log::{PurgeBound, PurgeDelay, PurgeLog};
+use super::purge_log::{PurgeBound, PurgeLog};
 use crate::arena::Arena;
 
 /// Counts what the stores of all epochs removed or moved.
@@ -87,17 +87,18 @@ impl StoreContext {
         if let Some(scopes) = scopes {
             purge_log.limit_unknown_purge(scopes);
         }
-        purge_log.mixed_ring_revision = history.mixed_ring_revision;
+        purge_log.mixed_ring_delay = history.mixed_ring_delay;
         purge_log.set_revision(history.revision);
     }
 
     /// Returns how long after its record a member can serve the blocks of `purge`.
-    pub(super) fn select_purge_delay(&self, purge: PurgeBound, delay: PurgeDelay) -> Duration {
+    pub(super) fn select_purge_delay(&self, purge: PurgeBound, own_delay: Duration) -> Duration {
+        let mixed_ring_delay = self.purge_log.read().mixed_ring_delay;
         match purge.revision {
             // This stands only for lost purges that have returned.
             0 => Duration::ZERO,
-            revision if revision <= self.purge_log.read().mixed_ring_revision => delay.in_mixed_ring,
-            _ => delay.regular,
+            revision if revision <= mixed_ring_delay.revision => own_delay.max(mixed_ring_delay.duration),
+            _ => own_delay,
         }
     }
 

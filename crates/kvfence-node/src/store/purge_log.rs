@@ -1,23 +1,14 @@
 //! When each tenant and model version was last purged.
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
 
+use kvfence_core::membership::PurgeDelay;
 use kvfence_core::time::Timestamp;
 
 /// The log remembers this many different scopes.
 pub(super) const MAX_SCOPE_COUNT: usize = 1 << 16;
 /// The revision of a purge until [`PurgeLog::set_revision`].
 const UNKNOWN_REVISION: u64 = u64::MAX;
-
-/// How long a member can serve a purge's blocks after it was recorded.
-#[derive(Clone, Copy, Debug)]
-pub struct PurgeDelay {
-    /// If all members apply a purge before they renew their leases.
-    pub regular: Duration,
-    /// If a member is of an earlier release, which can renew its lease once before that.
-    pub in_mixed_ring: Duration,
-}
 
 /// A time, and a revision of the current epoch's membership store, that are no earlier than a purge.
 #[derive(Clone, Copy)]
@@ -44,8 +35,8 @@ pub(super) struct PurgeLog {
     last_sequence_with_revision: u64,
     /// The bound of all purges that this node has forgotten or never seen. It stands in for every scope.
     forgotten: Option<PurgeBound>,
-    /// The purges up to this revision need [`PurgeDelay::in_mixed_ring`].
-    pub mixed_ring_revision: u64,
+    /// The delay of the purges for which this node's own is too short.
+    pub mixed_ring_delay: PurgeDelay,
 }
 
 impl PurgeLog {

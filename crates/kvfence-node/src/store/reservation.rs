@@ -21,7 +21,6 @@ use super::block_store::{BlockName, BlockStore, State};
 use super::claims::{Abortable, Progress};
 use super::index::Insertion;
 use super::partition::Partition;
-use super::purge_log::PurgeDelay;
 use crate::age_inquiries::LogPosition;
 use crate::arena::Allocation;
 
@@ -160,7 +159,7 @@ impl Reservation {
 
     /// Whether a purge of the block's namespace may cover `state`. Other nodes can serve its blocks for `purge_delay`
     /// after it was recorded. A purge after `granted_at` refuses the commit by itself.
-    pub fn may_be_purged(&self, state: &StateOrigin, purge_delay: PurgeDelay, granted_at: Timestamp) -> bool {
+    pub fn may_be_purged(&self, state: &StateOrigin, purge_delay: Duration, granted_at: Timestamp) -> bool {
         self.slot.lock().as_ref().is_none_or(|OpenPut { claim, .. }| {
             claim.store.context.get_last_purge(&claim.partition.namespace).is_some_and(|purge| {
                 let purge_delay = claim.store.context.select_purge_delay(purge, purge_delay);

@@ -6,7 +6,6 @@ use std::time::Duration;
 use kvfence_core::message::{ReservationId, StateOrigin};
 use kvfence_core::time::Timestamp;
 
-use super::purge_log::PurgeDelay;
 use super::reservation::Reservation;
 
 /// A reservation without activity for this long is released.
@@ -85,7 +84,7 @@ impl ReservationTable {
     }
 
     /// See [`Reservation::may_be_purged`].
-    pub fn may_be_purged(&self, id: ReservationId, state: &StateOrigin, purge_delay: PurgeDelay) -> bool {
+    pub fn may_be_purged(&self, id: ReservationId, state: &StateOrigin, purge_delay: Duration) -> bool {
         let entry = self.reservations.get(&id.0);
         entry.is_some_and(|(reservation, granted_at)| {
             reservation.may_be_purged(state, purge_delay, *granted_at)

@@ -16,7 +16,7 @@ use super::handover::Handover;
 use super::monitor::Monitor;
 use super::promise::{Neighbors, PeerCall};
 use super::purge::{PurgeCall, PurgeError, RunningPurges};
-use super::purge_log::{PurgeHistory, PurgeLog, PurgePosition, PurgeScope};
+use super::purge_log::{PurgeDelay, PurgeHistory, PurgeLog, PurgePosition, PurgeScope};
 use super::reachability::{AddressChecks, AddressReport, OwnAddress};
 use super::records::Quarantine;
 use super::registration::Registration;
@@ -164,11 +164,11 @@ struct View {
     is_ring_current: bool,
     neighbors: Neighbors,
     purges: PurgeLog,
-    /// Whether a member of `ring` is of an earlier release.
-    is_ring_mixed: bool,
-    /// See [`PurgeHistory::mixed_ring_revision`]. Heartbeats write it while the store has a lower value.
-    mixed_ring_revision: u64,
-    stored_mixed_ring_revision: u64,
+    /// The longest purge delay of a member of `ring`.
+    ring_purge_delay: Duration,
+    /// See [`PurgeHistory::mixed_ring_delay`]. Heartbeats write it while the store has a lower value.
+    mixed_ring_delay: PurgeDelay,
+    stored_mixed_ring_delay: PurgeDelay,
     /// `None` unless the last read of all members included their secrets, and the node has not joined since.
     admission: Option<Admission>,
     monitor: Monitor,
@@ -201,6 +201,8 @@ pub struct Machine {
     join_incarnation: Option<u64>,
     /// Leases of an earlier generation may have been extended since the quarantine was last written.
     must_extend_quarantine: bool,
+    /// The longest member timeout of the generations before the current quarantine.
+    old_member_timeout: Duration,
     /// The earlier generations in which promises may still extend leases.
     handovers: Vec<Handover>,
     pending: Option<Pending>,
@@ -249,6 +251,7 @@ impl Machine {
             last_incarnation: None,
             join_incarnation: None,
             must_extend_quarantine: false,
+            old_member_timeout: Duration::ZERO,
             handovers: Vec::new(),
             pending: None,
             is_store_reachable: false,

@@ -9,9 +9,9 @@ use crate::membership::admission::MemberSecrets;
 use crate::membership::reachability::AddressReport;
 use crate::membership::records::{
     ADDRESS_REPORT_PREFIX, DEPARTURE_PREFIX, FIRST_SEQUENCE, FOUNDER_KEY, GENERATION_KEY,
-    MEMBER_KEY_PREFIXES, MEMBER_PREFIX, MIXED_RING_PURGE_KEY, MemberRecord, PURGE_CALLS_KEY,
-    PURGE_COUNTS_PREFIX, PURGES_KEY, QUARANTINE_KEY, Quarantine, SECRETS_PREFIX, VERSION_KEY, bump_version,
-    delete_key, delete_member, format_departure_key, format_member_key, put_value, require_value,
+    MEMBER_KEY_PREFIXES, MEMBER_PREFIX, MemberRecord, PURGE_CALLS_KEY, PURGE_COUNTS_PREFIX, PURGE_DELAY_KEY,
+    PURGES_KEY, QUARANTINE_KEY, Quarantine, SECRETS_PREFIX, VERSION_KEY, bump_version, delete_key,
+    delete_member, format_departure_key, format_member_key, put_value, require_value,
 };
 use crate::membership::store::{Condition, Selector, Transaction, Write};
 use crate::ring::Generation;
@@ -83,8 +83,8 @@ impl Machine {
         if reads_all || purpose == Purpose::Heartbeat {
             reads.push(Selector::Key(PURGES_KEY.into()));
         }
-        if reads_all || self.view.mixed_ring_revision > self.view.stored_mixed_ring_revision {
-            reads.push(Selector::Key(MIXED_RING_PURGE_KEY.into()));
+        if reads_all || self.view.mixed_ring_delay != self.view.stored_mixed_ring_delay {
+            reads.push(Selector::Key(PURGE_DELAY_KEY.into()));
         }
         match &names {
             Some(names) => reads.extend(names.iter().map(|name| Selector::Key(format_member_key(name)))),
@@ -171,7 +171,8 @@ impl Machine {
         seen_at: Timestamp,
         now: Timestamp,
     ) -> Option<Plan> {
-        let duration = quarantine.duration.max(self.config.timing.member_timeout);
+        let duration =
+            quarantine.duration.max(self.config.timing.member_timeout).max(self.old_member_timeout);
         self.advance_handovers(now);
         if self.must_extend_quarantine {
             // The write needs no condition on the old value: at worst it starts another wait.
@@ -258,8 +259,8 @@ impl Machine {
         if self.stored_fingerprints != self.fingerprints {
             writes.push(self.put_secrets(incarnation));
         }
-        if self.view.mixed_ring_revision > self.view.stored_mixed_ring_revision {
-            writes.push(put_value(MIXED_RING_PURGE_KEY, &self.view.mixed_ring_revision));
+        if self.view.mixed_ring_delay != self.view.stored_mixed_ring_delay {
+            writes.push(put_value(PURGE_DELAY_KEY, &self.view.mixed_ring_delay));
         }
         Some(Plan(Purpose::Heartbeat, vec![condition], writes))
     }

@@ -6,10 +6,11 @@ use std::time::Duration;
 use super::{Machine, Output, Pending, Purpose, View};
 use crate::membership::handover::Handover;
 use crate::membership::promise::Neighbors;
-use crate::membership::purge_log::{PurgeHistory, PurgeLog};
-use crate::membership::records::{FIRST_SEQUENCE, FormatError, Snapshot};
+use crate::membership::purge_log::{PurgeDelay, PurgeHistory, PurgeLog};
+use crate::membership::records::{FormatError, Snapshot};
 use crate::membership::registration::Registration;
 use crate::membership::store::{HistoryId, TransactionResult};
+use crate::membership::timing::Timing;
 use crate::time::Timestamp;
 
 impl Machine {
@@ -124,13 +125,11 @@ impl Machine {
             self.end_epoch();
             if !self.view.ring.members.is_empty() {
                 let View { ring, monitor, .. } = &self.view;
-                self.handovers.push(Handover::new(
-                    ring,
-                    monitor,
-                    &self.config.name,
-                    &self.config.timing,
-                    now,
-                ));
+                let longest = monitor.find_longest_timing();
+                self.old_member_timeout = self.old_member_timeout.max(longest.member_timeout);
+                let outage_limit = longest.outage_limit.max(self.config.timing.outage_limit);
+                let timing = Timing { outage_limit, ..self.config.timing };
+                self.handovers.push(Handover::new(ring, monitor, &self.config.name, &timing, now));
             }
             self.view = View { generation: snapshot.generation, ..View::default() };
         }
@@ -206,7 +205,7 @@ impl Machine {
             self.view.quarantine = snapshot.quarantine.map(|quarantine| (quarantine, now));
         }
         if snapshot.generation.is_some() && snapshot.quarantine.is_none() {
-            self.must_extend_quarantine = false;
+            (self.must_extend_quarantine, self.old_member_timeout) = (false, Duration::ZERO);
             // It is too late to hold the quarantine, but notices still end the old epochs sooner.
             let rounds = self
                 .handovers
@@ -214,9 +213,9 @@ impl Machine {
                 .filter_map(|mut handover| handover.plan_round(&self.config.timing, now));
             self.outputs.extend(rounds.flatten().map(Output::CallPeer));
         }
-        if let Some(revision) = snapshot.mixed_ring_revision {
-            self.view.stored_mixed_ring_revision = revision;
-            self.view.mixed_ring_revision = self.view.mixed_ring_revision.max(revision);
+        if let Some(delay) = snapshot.mixed_ring_delay {
+            self.view.stored_mixed_ring_delay = delay;
+            self.view.mixed_ring_delay.merge_delay(delay);
         }
         let version = self.view.ring.version;
         self.view.is_ring_current =
@@ -265,13 +264,16 @@ impl Machine {
         self.poll_interval =
             self.config.timing.heartbeat_interval() / 256 * (ring.members.len() as u32).max(8);
         (self.view.ring, self.view.is_ring_current) = (ring.clone(), true);
-        let is_ring_mixed = snapshot.members.values().any(|member| member.record.sequence < FIRST_SEQUENCE);
-        if std::mem::replace(&mut self.view.is_ring_mixed, is_ring_mixed) || is_ring_mixed {
-            self.view.mixed_ring_revision = self.view.mixed_ring_revision.max(snapshot.purge_revision);
+        let delay = snapshot.find_longest_purge_delay();
+        let duration = std::mem::replace(&mut self.view.ring_purge_delay, delay).max(delay);
+        if duration > self.config.timing.purge_delay() && snapshot.purge_revision > 0 {
+            self.view
+                .mixed_ring_delay
+                .merge_delay(PurgeDelay { revision: snapshot.purge_revision, duration });
         }
         let history = PurgeHistory {
             revision: snapshot.purge_revision,
-            mixed_ring_revision: self.view.mixed_ring_revision,
+            mixed_ring_delay: self.view.mixed_ring_delay,
             scopes: snapshot.purges.list_all_scopes(),
         };
         self.outputs.extend([Output::SetPurgeHistory(history), Output::SetRing(ring)]);

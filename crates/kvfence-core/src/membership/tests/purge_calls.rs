@@ -109,3 +109,15 @@ fn largest_purge_transaction_fits_into_a_request() {
     let max_byte_count = MAX_REQUEST_BYTES - 4 * PurgeCalls::MAX_CALL_COUNT;
     assert!((MAX_REQUEST_BYTES / 2..max_byte_count).contains(&byte_count), "{byte_count}");
 }
+
+#[test]
+#[should_panic(expected = "the purge ran twice")]
+fn call_that_has_returned_takes_no_effect_in_a_later_generation() {
+    let mut driver = start_member(MemoryStore::default(), 1);
+    let call = create_call(&driver, 0);
+    assert_eq!(run_call(&mut driver, call), Some(Ok(0)));
+    driver.store = MemoryStore::default();
+    driver.run_until(100);
+    run_call(&mut driver, call);
+    assert_eq!(driver.read_store().purges.get_last_position().sequence, 0, "the purge ran twice");
+}

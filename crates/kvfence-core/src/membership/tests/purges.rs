@@ -7,7 +7,7 @@ use super::driver::Driver;
 use crate::membership::purge_log::PurgeLog;
 use crate::membership::records::{PURGES_KEY, bump_version, format_member_key, put_value};
 use crate::membership::store::{MemoryStore, Transaction};
-use crate::membership::{Output, PurgeError, PurgePosition};
+use crate::membership::{Output, PurgeError, PurgePosition, Timing};
 
 fn start_member() -> Driver {
     let mut driver = Driver::new("cache-0", MemoryStore::default(), 1);
@@ -122,7 +122,7 @@ fn node_that_leaves_during_its_purge_waits_out_the_released_lease_and_keeps_its_
 fn nodes_know_which_purges_ran_beside_an_earlier_release_even_if_they_join_later() {
     let get_revisions = |driver: &Driver| {
         let revisions = driver.outputs.iter().rev().find_map(|output| match output {
-            Output::SetPurgeHistory(history) => Some((history.revision, history.mixed_ring_revision)),
+            Output::SetPurgeHistory(history) => Some((history.revision, history.mixed_ring_delay.revision)),
             _ => None,
         });
         revisions.unwrap()
@@ -144,4 +144,23 @@ fn nodes_know_which_purges_ran_beside_an_earlier_release_even_if_they_join_later
     let expected = (driver.read_store().purge_revision, first_revision);
     assert!(expected.0 > expected.1);
     assert_eq!([get_revisions(&driver), get_revisions(&joiner)], [expected; 2]);
+}
+
+#[test]
+fn purge_delay_is_the_longest_of_any_member() {
+    for (timeout_seconds, limit_seconds, expected_seconds) in [(60, 0, 60), (6, 900, 42), (6, 0, 0)] {
+        let [member_timeout, outage_limit] = [timeout_seconds, limit_seconds].map(Duration::from_secs);
+        let timing = Timing { member_timeout, outage_limit };
+        let mut first = Driver::with_timing("cache-0", MemoryStore::default(), 1, timing);
+        first.run_until(70);
+        let mut driver = Driver::new("cache-1", first.store, 2);
+        driver.run_until(1);
+        driver.machine.start_purge(1, 1, create_scope(), driver.now);
+        driver.run_until(3);
+        let delay = driver.outputs.iter().rev().find_map(|output| match output {
+            Output::SetPurgeHistory(history) => Some(history.mixed_ring_delay.duration),
+            _ => None,
+        });
+        assert_eq!(delay, Some(Duration::from_secs(expected_seconds)));
+    }
 }

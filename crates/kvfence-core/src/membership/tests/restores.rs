@@ -151,3 +151,30 @@ fn promise_gives_no_lease_after_an_unproven_result() {
         assert_eq!(driver.machine.get_statistics(driver.now).phase, expected_phase);
     }
 }
+
+/// Returns a node 20 s after a wipe of a store with a member timeout of 30 s, which it has read if `has_read_ring`.
+fn run_after_wipe_of_slow_member(has_read_ring: bool) -> Driver {
+    let timing = Timing { member_timeout: std::time::Duration::from_secs(30), ..Timing::default() };
+    let mut slow_member = Driver::with_timing("cache-0", MemoryStore::default(), 1, timing);
+    slow_member.run_until(40);
+    let mut driver = Driver::new("cache-1", slow_member.store, 2);
+    driver.run_until(has_read_ring.into());
+    driver.store = MemoryStore::default();
+    driver.run_until(20);
+    driver
+}
+
+#[test]
+fn quarantine_lasts_for_the_longest_member_timeout_of_the_old_ring() {
+    let mut driver = run_after_wipe_of_slow_member(true);
+    assert_eq!(driver.machine.get_statistics(driver.now).phase, Phase::WaitingForOldLeases);
+    driver.run_until(34);
+    assert_eq!(driver.machine.get_statistics(driver.now).phase, Phase::Serving);
+}
+
+#[test]
+#[should_panic(expected = "the old lease still runs")]
+fn quarantine_of_new_nodes_lasts_for_the_member_timeout_of_the_old_ring() {
+    let driver = run_after_wipe_of_slow_member(false);
+    assert_ne!(driver.machine.get_statistics(driver.now).phase, Phase::Serving, "the old lease still runs");
+}

@@ -1,9 +1,9 @@
 //! Purges, the maximum age and changes of the policies.
 
-use kvfence_core::membership::PurgeHistory;
+use kvfence_core::membership::{PurgeDelay, PurgeHistory};
 use kvfence_core::message::StateOrigin;
 
-use super::super::purge_log::{MAX_SCOPE_COUNT, PurgeDelay};
+use super::super::purge_log::MAX_SCOPE_COUNT;
 use super::*;
 
 pub(super) fn create_age_policies(milliseconds: u64) -> Policies {
@@ -44,14 +44,13 @@ fn purged_blocks_are_evicted_before_any_other() {
 
 #[test]
 fn state_is_refused_for_longer_after_a_purge_in_a_mixed_ring() {
-    let delay = PurgeDelay { regular: Duration::from_secs(6), in_mixed_ring: Duration::from_secs(12) };
+    let delay = Duration::from_secs(6);
     let state = StateOrigin { age: Duration::ZERO, ring_versions: Vec::new() };
-    for (mixed_ring_revision, milliseconds, expected) in
-        [(9, 11_000, true), (9, 13_000, false), (8, 11_000, false)]
-    {
+    for (revision, milliseconds, expected) in [(9, 11_000, true), (9, 13_000, false), (8, 11_000, false)] {
         let (store, now) = (create_store(2 * MIB), get_time(milliseconds));
         store.purge("acme", None, get_time(0));
-        store.context.set_purge_history(&PurgeHistory { revision: 9, mixed_ring_revision, scopes: None });
+        let mixed_ring_delay = PurgeDelay { revision, duration: 2 * delay };
+        store.context.set_purge_history(&PurgeHistory { revision: 9, mixed_ring_delay, scopes: None });
         let reservation = store.reserve(&create_namespace("acme", 1), &create_key(1), now).unwrap();
         assert_eq!(reservation.may_be_purged(&state, delay, now), expected);
     }
