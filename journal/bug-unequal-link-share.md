@@ -23,5 +23,6 @@ and the other readers' p99 rose from 9 to 100 ms.
 
 **Tests.** `tenants_on_only_two_hosts_get_equal_shares` and `tenants_on_two_slow_hosts_fill_both_routes_and_leave_the_link_without_an_estimate`.
 
-**Still open.** Beside faster uploads no path gets a rate, because the node takes each queue for theirs: `tenants_get_equal_shares_beside_faster_uploads` is expected to fail.
+**Still open.** At 600 MB/s the smaller share on two hosts rose only from 0.12 and 0.13 to 0.29 and 0.32. The cause is not isolated, and no test shows it.
+Beside faster uploads no path gets a rate, because the node takes each queue for theirs: `tenants_get_equal_shares_beside_faster_uploads` is expected to fail.
 A tenant's reads on the node's own host count toward its share of the link. The rule also uses `--link-rate`, which was not measured.
