@@ -115,6 +115,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [One activation scale for a batch](bug-batch-activation-scale.md)
 - [Clients never returned to a repaired link](bug-breaker-never-closes.md)
 - [Awaited calls hung after the thread limit](bug-callbacks-at-thread-limit.md)
+- [Two secrets with CR line ends were read as one](bug-carriage-return-in-secret.md)
 - [A node started in a cgroup without room for it](bug-cgroup-available-memory.md)
 - [Changing a maximum age node by node expired blocks with two copies](bug-changed-max-age.md)
 - [`check-engine` accepts a reference that loads from kvfence](bug-check-engine-reference.md)
@@ -128,7 +129,10 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A lost node stayed in the ring while its removers restarted](bug-departed-removers.md)
 - [The direct connector refuses a model with only window layers](bug-direct-window-refused.md)
 - [A drain soon after a join lost all blocks](bug-drain-after-join.md)
+- [A drain lost the share of a member that clients cannot use](bug-drain-beside-unusable-member.md)
+- [A drain logged purged blocks as lost](bug-drain-logs-purged-blocks-as-lost.md)
 - [A duplicate outlived the maximum age](bug-duplicate-age.md)
+- [A maximum age of `30M` lasted 30 months](bug-duration-in-months.md)
 - [Earlier state was refused without a purge](bug-earlier-state-refused.md)
 - [Evicted bytes stayed in a reservation](bug-erasure-behind-reservation.md)
 - [Short-lived clients never erased unconfirmed copies](bug-erasure-with-short-lived-clients.md)
@@ -137,11 +141,13 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Nodes dropped their blocks although etcd was not restored](bug-etcd-timeout-as-restore.md)
 - [With an etcd user, nodes never returned after a restore or a wipe](bug-etcd-token-after-restore.md)
 - [Checks excused violations](bug-excusing-checks.md)
+- [A failed fallback was reported as `not_found`](bug-fallback-failure-as-miss.md)
 - [No fallback to the previous owner in a large resize](bug-fallback-in-large-resize.md)
 - [Model files that are replaced during the start](bug-files-replaced-during-start.md)
 - [A forked child's first calls used an old token](bug-fork-after-rotation.md)
 - [A child that was forked during restores crashed or hung](bug-fork-during-restores.md)
 - [A full link carried mostly cancelled restores](bug-full-link-goodput.md)
+- [A handshake of several round trips counted as one silence](bug-handshake-as-silence.md)
 - [Confirmed blocks that no reader found](bug-hidden-continuations.md)
 - [A stopped process lets the host cache exceed its size](bug-host-cache-size.md)
 - [The host cache kept the state of its start](bug-host-cache-start-state.md)
@@ -161,13 +167,17 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A forced clear of LMCache commits wrong state](bug-lmcache-forced-clear.md)
 - [LMCache could add another L2 adapter after the check](bug-lmcache-later-adapter.md)
 - [After an abort and a purge, LMCache stops storing](bug-lmcache-locked-chunks.md)
+- [An engine waits for answers that its LMCache server has lost](bug-lmcache-lost-answers.md)
 - [An engine loses pages when its LMCache server dies](bug-lmcache-lost-pages.md)
 - [An LMCache engine with `kv_producer` loads](bug-lmcache-producer-loads.md)
 - [Equal request ids store state under another prompt's keys](bug-lmcache-request-ids.md)
+- [LMCache publishes the chunks of a failed inline store](bug-lmcache-unwritten-chunks.md)
 - [An engine's death left a wrong chunk in LMCache's shared memory](bug-lmcache-writer-death.md)
 - [A failed LMCache load zeroes another request's pages](bug-lmcache-zeroed-shared-pages.md)
 - [The manual overstated the refusal of state from a running purge](bug-manual-on-running-purges.md)
 - [A restore into 2 million segments was late](bug-many-segments-late-restore.md)
+- [Hits after a purge while the member timeout changes](bug-mixed-member-timeouts.md)
+- [A node committed moved blocks after its wall clock had ended its lease](bug-move-after-wall-clock-limit.md)
 - [A block moved after the end of its sender's lease](bug-move-checker-ignores-drift.md)
 - [Moves made blocks expire early](bug-moves-inflate-ages.md)
 - [`MultiConnector` ends the server, or fails requests](bug-multi-connector.md)
@@ -179,6 +189,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [An overload of 5 s stopped all hits](bug-overload-collapse.md)
 - [A purge counted moved blocks twice](bug-purge-counts-copies.md)
 - [A running purge delayed a node's exit](bug-purge-delays-stop.md)
+- [A purge failed during a rolling upgrade](bug-purge-fails-in-upgrade.md)
 - [A repeated flag narrowed a purge](bug-purge-repeated-flag.md)
 - [A purge ran twice, or printed that no block matched](bug-purge-runs-twice.md)
 - [A large purge stopped the node](bug-purge-stalls-node.md)
@@ -187,6 +198,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Concurrent purges failed behind heartbeats](bug-purges-starved.md)
 - [Small faults of the Python API](bug-python-api-edges.md)
 - [Two scans in the client were quadratic](bug-quadratic-client-scans.md)
+- [Slow recovery when many nodes resume with full CPUs](bug-recovery-with-full-cpus.md)
 - [A renamed file was refused, and a recreated one trusted](bug-recreated-files.md)
 - [A replaced etcd member had no standby connection](bug-replaced-etcd-member.md)
 - [A request reads the state of a replaced LoRA adapter](bug-replaced-lora-adapter.md)
@@ -199,6 +211,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A connection to a second etcd counted as proof against a restore](bug-second-etcd-as-proof.md)
 - [A model version in use was evicted as abandoned](bug-second-version-evicted.md)
 - [SGLang exports no client metrics](bug-sglang-client-metrics.md)
+- [An empty `lora_id` gets the page keys of a LoRA adapter](bug-sglang-empty-lora-id.md)
 - [A streaming session ends an SGLang server](bug-sglang-streaming-session.md)
 - [The unit kept a removed secret, and the samples showed tenant names](bug-shipped-deployment.md)
 - [A silent connection was never replaced](bug-silent-connection.md)
@@ -210,18 +223,23 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Nodes of the previous release accepted state from during a purge](bug-state-during-purge-on-old-nodes.md)
 - [State from a node on promises outlived a purge](bug-state-during-purge-on-promises.md)
 - [State that was loaded during a purge was stored again](bug-state-loaded-during-purge.md)
+- [A stop of all members just after a joiner's start moved no block](bug-stop-before-registration.md)
 - [A stopped reader keeps evicted blocks allocated](bug-stopped-reader-pages.md)
 - [A streamed block outlived its maximum age](bug-stream-max-age.md)
 - [No fallback to a distant substitute after an outage of the store](bug-substitute-beyond-fallback.md)
 - [One tenant took all reservations](bug-tenant-reservations.md)
 - [A tenant's sent bytes stayed zero](bug-tenant-sent-bytes.md)
+- [Five tests failed on a busy machine](bug-tests-on-busy-machines.md)
+- [A node with other TLS settings was ready](bug-tls-mismatch-reports-ready.md)
 - [A function attribute carried state outside the identity](bug-transformers-callable-state.md)
 - [A decorated patch keeps a transformers model's identity](bug-transformers-decorated-patch.md)
+- [transformers models that compute differently share an identity](bug-transformers-hidden-weights.md)
 - [A changed transformers model keeps its identity](bug-transformers-identity.md)
 - [A NumPy attribute was outside the identity](bug-transformers-numpy-attribute.md)
 - [Code that is replaced in place keeps a transformers model's identity](bug-transformers-replaced-code.md)
 - [A write outside the sample keeps the identity](bug-uncounted-weight-writes.md)
 - [A full link was shared by connection](bug-unequal-link-share.md)
+- [Unfinished writes fill a tenant's quota](bug-unfinished-writes-fill-quota.md)
 - [An unreachable node was ready and lost its share](bug-unreachable-joiner.md)
 - [A vanished client kept its connection for 15 minutes](bug-vanished-client.md)
 - [An idle node rejected all requests under a shifted wall clock](bug-wall-clock-offset.md)
