@@ -12,6 +12,7 @@ from test_vllm_scheduler import PERIODIC, create_config, model_directory  # noqa
 from vllm_simulation import Engine, create_prompt
 
 from kvfence.adapters.vllm.rows import RowCall, RowClient
+from kvfence.adapters.vllm.window_layers import keep_window_pages
 from kvfence.testing import LocalCluster
 
 # ruff: noqa: F811
@@ -143,3 +144,14 @@ def test_direct_connector_accepts_a_model_with_only_window_layers(create_config)
     for expected_tokens in (0, 12 * setup.BLOCK_TOKENS):
         with Engine(create_config(setup.DIRECT), [["window"]]) as engine:
             assert engine.run_prompt(PROMPT) == expected_tokens
+
+
+@pytest.mark.skipif(setup.HAS_OFFLOADING, reason="with vLLM 0.36, every simulation groups its layers")
+def test_older_release_groups_layers_with_the_direct_connector(create_config):
+    from vllm.v1.core import kv_cache_planning
+
+    config = create_config(setup.DIRECT)
+    keep_window_pages()
+    (group,) = setup.create_caches(config, [["full"]], 8, 32)[0].kv_cache_groups
+    (actual,) = kv_cache_planning.get_kv_cache_groups(config, {"layers.0.full": group.kv_cache_spec})
+    assert actual.kv_cache_spec == group.kv_cache_spec

@@ -7,7 +7,7 @@ window.
 import dataclasses
 import functools
 import importlib
-import importlib.util
+import importlib.metadata
 from typing import Any
 
 from kvfence.adapters.vllm.siblings import iterate_connectors
@@ -17,7 +17,8 @@ _PLANNING_MODULE = "vllm.v1.core.kv_cache_planning"
 
 def keep_window_pages() -> None:
     """Wrap the function that groups the layers. vLLM calls it before it creates a connector."""
-    if importlib.util.find_spec(_PLANNING_MODULE) is None:
+    # vLLM 0.33 has the same function, but passes other classes to it.
+    if importlib.metadata.version("vllm").partition("+")[0] != "0.36.0":
         return
     planning: Any = importlib.import_module(_PLANNING_MODULE)
     get_groups = planning.get_kv_cache_groups
