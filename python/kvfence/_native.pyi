@@ -223,6 +223,12 @@ class SlotRing:
     def cancel(self, stream: int) -> None:
         """End the stream's calls and start no more. Its batches must still be received and released."""
 
+def is_finite(source: object, dtype: str) -> bool:
+    """Internal to the adapters: return whether `source`, as for `store`, holds neither NaN nor infinity.
+
+    `dtype` names a floating-point dtype of PyTorch. Each segment must hold whole elements.
+    """
+
 @final
 class PageRing:
     """Internal to the vLLM connector: a slot ring that copies to or from PyTorch tensors without the GIL.
@@ -239,13 +245,17 @@ class PageRing:
         rows: object,
         rows_per_slot: int,
         device_slot: tuple[object, object] | None,
+        dtype: str,
     ) -> Self: ...
     def submit(self, keys: KeyChain, page_ids: Sequence[int], skipped_count: int, timeout: float) -> int:
         """Start a stream and return its id. A restore discards `skipped_count` pages before `page_ids`."""
 
     def is_done(self, stream: int) -> bool: ...
-    def take_outcome(self, stream: int) -> Outcome | None:
-        """Wait until the stream has ended, and forget it. Return `None` if one of its copies failed."""
+    def take_outcome(self, stream: int) -> tuple[Outcome | None, bool]:
+        """Wait until the stream has ended, and forget it. The outcome is `None` if one of its copies failed.
+
+        The flag is `False` if a store was cancelled because its pages hold NaN or infinity as `dtype`.
+        """
 
     def run_copies(self) -> None:
         """Copy on this thread's device stream, until the ring is closed and its streams have ended."""

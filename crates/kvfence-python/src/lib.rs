@@ -14,6 +14,7 @@ mod background;
 mod client;
 mod completion;
 mod finalization;
+mod finite;
 mod handle;
 mod interrupt;
 mod keys;
@@ -42,5 +43,6 @@ fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<page_ring::PageRing>()?;
     module.add_class::<regions::Regions>()?;
     module.add_class::<stream::SlotRing>()?;
+    module.add_function(wrap_pyfunction!(finite::is_finite, module)?)?;
     module.add("__version__", env!("CARGO_PKG_VERSION"))
 }

@@ -233,7 +233,26 @@ pub(crate) struct SlotAddresses {
     length: usize,
 }
 
+impl SlotAddresses {
+    /// Returns the whole slot.
+    pub(crate) fn as_slice(&self) -> &[u8] {
+        // SAFETY: as for `Source`.
+        unsafe {
+            std::slice::from_raw_parts(std::ptr::with_exposed_provenance(self.slot.start), self.slot.len())
+        }
+    }
+}
+
 impl Segments {
+    /// Returns the ranges that are not empty.
+    pub(crate) fn to_slices(&self) -> Vec<&[u8]> {
+        let to_slice = |range: &Range<usize>| {
+            // SAFETY: `exports` keeps the range readable. As during a store, the caller must not write to it.
+            unsafe { std::slice::from_raw_parts(std::ptr::with_exposed_provenance(range.start), range.len()) }
+        };
+        self.ranges.iter().filter(|range| !range.is_empty()).map(to_slice).collect()
+    }
+
     /// Splits one writable buffer into slots of `slot_bytes`.
     pub(crate) fn split_slots(&self, slot_bytes: usize) -> PyResult<Vec<SlotAddresses>> {
         self.to_destination()?;

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 
 use crate::arguments::{convert_timeout, create_value_error};
 use crate::client::Client;
+use crate::finite::FloatFormat;
 use crate::interrupt::wait_interruptibly;
 use crate::keys::KeyChain;
 use crate::memory::{Segments, SlotAddresses};
@@ -41,6 +42,7 @@ struct Streams {
 struct Transfer {
     pages: Arc<PageList>,
     has_failed_copy: bool,
+    has_non_finite_state: bool,
     outcome: Option<kvfence_client::Outcome>,
 }
 
@@ -57,6 +59,8 @@ struct PageCopier {
     pages: Tensor,
     /// The slots. Each row holds one page.
     rows: Tensor,
+    row_bytes: usize,
+    format: FloatFormat,
     rows_per_slot: usize,
     /// The rows and the page ids of one slot, on the device of `pages`.
     device_slot: Option<(Tensor, Tensor)>,
@@ -72,6 +76,7 @@ impl PageRing {
         rows: &Bound<'_, PyAny>,
         rows_per_slot: usize,
         device_slot: Option<(Bound<'_, PyAny>, Bound<'_, PyAny>)>,
+        dtype: &str,
     ) -> PyResult<Self> {
         let (torch, direction) = (Torch::load(pages.py())?, parse_direction(operation)?);
         let buffer = Segments::from_argument(&rows.call_method0("numpy")?)?;
@@ -89,7 +94,17 @@ impl PageRing {
             has_ended: Condvar::new(),
             is_closed: AtomicBool::new(false),
         };
-        let copier = PageCopier { torch, direction, pages, rows, rows_per_slot, device_slot };
+        let copier = PageCopier {
+            torch,
+            direction,
+            pages,
+            rows,
+
+            row_bytes: page_bytes,
+            format: FloatFormat::parse(dtype)?,
+            rows_per_slot,
+            device_slot,
+        };
         Ok(Self { streams: ProcessLocal::new(streams), copier, page_bytes, _buffer: buffer })
     }
 
@@ -122,7 +137,10 @@ impl PageRing {
             return Err(create_value_error("the PageRing is closed"));
         }
         let stream = streams.ring.submit(&keys.0, timeout).map_err(create_value_error)?;
-        transfers.insert(stream, Transfer { pages, has_failed_copy: false, outcome: None });
+        transfers.insert(
+            stream,
+            Transfer { pages, has_failed_copy: false, has_non_finite_state: false, outcome: None },
+        );
         Ok(stream)
     }
 
@@ -132,7 +150,8 @@ impl PageRing {
     }
 
     /// Wait until the stream has ended, and return its outcome, or `None` if one of its copies failed.
-    fn take_outcome(&self, py: Python<'_>, stream: StreamId) -> PyResult<Option<Outcome>> {
+    /// The flag is false if a store was cancelled because its pages hold NaN or infinity.
+    fn take_outcome(&self, py: Python<'_>, stream: StreamId) -> PyResult<(Option<Outcome>, bool)> {
         wait_interruptibly(py, |interval| {
             let Streams { transfers, has_ended, .. } = self.get_streams()?;
             if !self.is_done(stream)? {
@@ -145,7 +164,8 @@ impl PageRing {
         })?;
         let transfer = acquire_lock(&self.get_streams()?.transfers).remove(&stream);
         let transfer = transfer.ok_or_else(|| create_value_error(format!("there is no stream {stream}")))?;
-        Ok(transfer.outcome.filter(|_| !transfer.has_failed_copy).map(Outcome::from))
+        let outcome = transfer.outcome.filter(|_| !transfer.has_failed_copy).map(Outcome::from);
+        Ok((outcome, !transfer.has_non_finite_state))
     }
 
     /// Copy batches on this thread's current stream, until the ring is closed and its streams have ended.
@@ -183,14 +203,17 @@ fn is_running(transfers: &HashMap<StreamId, Transfer>, stream: StreamId) -> bool
 impl Streams {
     fn handle_event(&self, event: Event<SlotAddresses>, copier: &PageCopier) {
         match event {
-            Event::Batch(batch) => {
+            Event::Batch(mut batch) => {
                 let stream = batch.stream();
                 let pages =
                     self.update_transfer(stream, |each| (!each.has_failed_copy).then(|| each.pages.clone()));
-                if let Some(Err(operator)) = pages.map(|pages| copier.copy_batch(&batch, &pages)) {
+                if let Some(Err(operator)) = pages.as_ref().map(|pages| copier.copy_batch(&batch, pages)) {
                     tracing::error!(?operator, "the copy between a slot and the pages failed");
                     self.update_transfer(stream, |transfer| transfer.has_failed_copy = true);
                     // Otherwise the release would store the slot's old bytes.
+                    self.ring.cancel(stream);
+                } else if pages.is_some_and(|pages| copier.is_non_finite_store(&mut batch, &pages)) {
+                    self.update_transfer(stream, |transfer| transfer.has_non_finite_state = true);
                     self.ring.cancel(stream);
                 }
                 self.ring.release([batch]);
@@ -208,6 +231,13 @@ impl Streams {
 }
 
 impl PageCopier {
+    /// Call it after `copy_batch` has succeeded.
+    fn is_non_finite_store(&self, batch: &mut Batch<SlotAddresses>, list: &PageList) -> bool {
+        let byte_count = batch.blocks().len() * list.pages_per_block * self.row_bytes;
+        self.direction == Direction::Store
+            && !self.format.is_finite(&batch.buffer_mut().as_slice()[..byte_count])
+    }
+
     /// Returns after the device has finished, also on failure.
     fn copy_batch(&self, batch: &Batch<SlotAddresses>, list: &PageList) -> Result<(), OperatorError> {
         let [slot_start, end] =

@@ -7,11 +7,14 @@ import json
 from collections.abc import Iterator
 from typing import Any
 
-REQUEST_RULES_VERSION = "3"
+REQUEST_RULES_VERSION = "4"
 """In every engine's identity. Incremented when earlier releases of an adapter could store wrong state."""
 
 STORED_STATUSES = frozenset({"committed", "already_present", "in_progress"})
 """The store statuses after which an engine need not offer the block again."""
+
+NON_FINITE_STATUS = "non_finite_state"
+"""The status, or the bypass reason, of a store that was dropped because it holds NaN or infinity."""
 
 
 class CallCounter:

@@ -11,6 +11,7 @@ import torch
 from numpy.typing import NDArray
 
 import kvfence
+from kvfence._native import is_finite
 
 
 class StateLayout:
@@ -53,6 +54,10 @@ class StateLayout:
         return kvfence.Regions(buffers).select_ranges(
             offsets, self._lengths, self._stack_indices, repeat_count=block_count
         )
+
+    def is_finite(self, buffers: Sequence[NDArray[np.uint8]]) -> bool:
+        """Return whether `buffers`, one for each stack, hold neither NaN nor infinity."""
+        return all(map(is_finite, buffers, (str(sample.dtype) for sample, _ in self._stacks)))
 
     def load_tensors(
         self, buffers: Sequence[NDArray[np.uint8]], block_count: int, prefix_blocks: int

@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 import kvfence
 from kvfence.adapters import hub_kernels
 from kvfence.adapters.allowlist import Refusals
-from kvfence.adapters.common import STORED_STATUSES, compute_digest
+from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES, compute_digest
 from kvfence.adapters.forward_methods import (
     describe_code,
     describe_forward,
@@ -226,6 +226,9 @@ class PrefixCache:
         if not keys:
             return 0
         buffers = [(tensor if tensor.is_cpu else tensor.cpu()).numpy() for tensor in tensors]
+        if not self._layout.is_finite(buffers):
+            self._status.record_bypass(NON_FINITE_STATUS)
+            return 0
         outcome = self._client.store(keys, self._layout.select_blocks(buffers, len(keys)), timeout)
         return sum(status in STORED_STATUSES for status in outcome.statuses)
 

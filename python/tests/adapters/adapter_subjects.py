@@ -105,7 +105,7 @@ def create_lmcache_subject(stack: ExitStack, settings: dict[str, Any], geometry:
     )
     stack.callback(connector.close)
     buffers = [memoryview(row) for row in np.ones((geometry.block_count, geometry.block_bytes), np.uint8)]
-    hasher, model_name = TokenHasher(BLOCK_TOKENS), create_key_model_name("model", "0" * 64)
+    hasher, model_name = TokenHasher(BLOCK_TOKENS), create_key_model_name("model", "0" * 64, "bfloat16")
 
     def run_batch(submit: Callable[..., int], keys: list[str]) -> int:
         submit(keys, buffers)

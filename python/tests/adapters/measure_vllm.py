@@ -42,8 +42,8 @@ def print_summary(name: str, values: list[float], unit: str) -> None:
 def create_paths(client, identity, layout, memory, device):
     """Return, by name, functions that start a transfer and return `done` and a function for its statuses."""
     device_memory = torch.from_numpy(memory).to(device)
-    direct = DirectPages(client, memory, layout)
-    staged = StagedPages(client, device_memory, layout, identity.block_bytes, RING_BYTES)
+    direct = DirectPages(client, memory, layout, "bfloat16")
+    staged = StagedPages(client, device_memory, layout, identity.block_bytes, RING_BYTES, "bfloat16")
     rows = RowClient(client, identity, RowFormat(identity.block_bytes, 1), memory.data)
 
     def start_plain(transfer, is_load):
@@ -106,6 +106,7 @@ def measure_transfers(cluster, client, block_mebibytes, block_count, arguments):
     identity = kvfence.Identity("acme", "model", "layout", 256, block_mebibytes << 20)
     generator = np.random.default_rng(0)
     memory = generator.integers(0, 1 << 63, page_count * layout.page_bytes // 8).view(np.uint8)
+    memory &= 0x3F  # Only finite state is stored.
     paths, staged, device_memory = create_paths(client, identity, layout, memory, arguments.device)
     seconds = defaultdict(list)
     busy_modes = (True,) if arguments.busy_only else (False, True)

@@ -6,7 +6,7 @@ import select
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from typing import Any
 from unittest import mock
 
@@ -37,7 +37,7 @@ from kvfence.adapters.lmcache.chunk_times import ChunkTimes
 from kvfence.adapters.state_time import PortableTime
 
 CHUNK_COUNT = 4
-KEY_MODEL_NAME = create_key_model_name("model", "a" * 64)
+KEY_MODEL_NAME = create_key_model_name("model", "a" * 64, "bfloat16")
 CHUNK_SHAPE = torch.Size([2, 4, 256, 64])
 LAYOUT = MemoryLayoutDesc([CHUNK_SHAPE], [torch.bfloat16])
 CHUNKS = torch.randn(CHUNK_COUNT, *CHUNK_SHAPE, generator=torch.Generator().manual_seed(1)).bfloat16()
@@ -101,7 +101,7 @@ def read_chunks(manager: StorageManager, keys: list[ObjectKey]) -> int:
 def test_second_server_loads_the_prefix_and_only_under_the_same_key(settings: dict[str, Any]) -> None:
     write_chunks(settings, create_keys()[:3])
     with start_manager(settings) as manager:
-        other_engine = {"model_name": create_key_model_name("model", "b" * 64)}
+        other_engine = {"model_name": create_key_model_name("model", "b" * 64, "bfloat16")}
         for fields in (other_engine, {"kv_rank": 1}, {"cache_salt": "salt"}, {"object_group_id": 1}):
             assert read_chunks(manager, create_keys(**fields)) == 0
         assert read_chunks(manager, create_keys()) == 3
@@ -110,7 +110,7 @@ def test_second_server_loads_the_prefix_and_only_under_the_same_key(settings: di
 def test_copies_of_a_model_share_chunks(settings: dict[str, Any]) -> None:
     write_chunks(settings, create_keys())
     with start_manager(settings | {"model_name": "/copy"}) as manager:
-        keys = create_keys(model_name=create_key_model_name("/copy", "a" * 64))
+        keys = create_keys(model_name=create_key_model_name("/copy", "a" * 64, "bfloat16"))
         assert read_chunks(manager, keys) == CHUNK_COUNT
 
 
@@ -229,3 +229,21 @@ def test_earlier_store_of_another_rank_does_not_truncate_the_session(settings: d
     for token_count in (512, 256):
         session.set_tokens(pack_token_ids(list(range(token_count))))
     assert len(session.get_hashes(256, 512)) == 1
+
+
+@pytest.mark.parametrize("expected", [[True, False, True, False], [False] * CHUNK_COUNT])
+def test_only_the_finite_chunks_of_a_batch_are_stored(settings: dict[str, Any], expected: list[bool]) -> None:
+    keys, chunks = list(map(encode_storage_key, create_keys())), CHUNKS.clone()
+    chunks.view(CHUNK_COUNT, -1)[~torch.tensor(expected), -1] = torch.inf
+    with closing(KvfenceConnector(**settings)) as connector:
+
+        def wait_for_results() -> list[bool]:
+            select.select([connector.event_fd()], [], [], LONG_TIMEOUT)
+            (completion,) = connector.drain_completions()
+            return completion.key_results
+
+        connector._times.set_time(keys, time.monotonic())
+        connector.submit_batch_set(keys, [each.view(torch.uint8).numpy().data for each in chunks])
+        assert wait_for_results() == expected
+        connector.submit_batch_exists(keys)
+        assert wait_for_results() == expected

@@ -297,3 +297,13 @@ def test_only_integer_tokens_are_accepted(client, tenant):
     for tokens in (bytes(TOKENS), torch.tensor(TOKENS) + 0.5, torch.tensor([TOKENS]), {"input_ids": TOKENS}):
         with pytest.raises(TypeError):
             cache.prefill(tokens)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float16])
+def test_non_finite_state_is_not_stored(client: kvfence.Client, tenant: str, dtype: Any) -> None:
+    model = create_model().to(dtype)
+    model.get_input_embeddings().weight.data[TOKENS[40]] = torch.inf
+    cache = create_cache(client, tenant, model)
+    assert cache.store(cache.prefill(TOKENS[:40])) == 2
+    assert cache.store(cache.prefill(TOKENS)) == 0
+    assert cache.prefill(TOKENS).restored_blocks == 2

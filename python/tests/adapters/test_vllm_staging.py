@@ -26,7 +26,7 @@ requires_gpu = pytest.mark.skipif(not torch.cuda.is_available(), reason="there i
 
 @pytest.fixture(params=["cpu", pytest.param("cuda", marks=requires_gpu)])
 def memory(request):
-    return torch.randint(0, 256, (PAGE_COUNT * LAYOUT.page_bytes,), dtype=torch.uint8, device=request.param)
+    return torch.randint(0, 127, (PAGE_COUNT * LAYOUT.page_bytes,), dtype=torch.uint8, device=request.param)
 
 
 @pytest.fixture(params=[False, True], ids=["default", "device_slot"])
@@ -34,7 +34,7 @@ def pages(request, client, memory, monkeypatch):
     monkeypatch.setattr(staging, "_SLOT_BYTES", 3 * BLOCK_BYTES)
     if request.param:
         monkeypatch.setattr(staging, "_needs_device_slot", lambda _: True)
-    pages = staging.StagedPages(client, memory, LAYOUT, BLOCK_BYTES, 12 * BLOCK_BYTES)
+    pages = staging.StagedPages(client, memory, LAYOUT, BLOCK_BYTES, 12 * BLOCK_BYTES, "bfloat16")
     yield pages
     pages.close()
 
@@ -79,7 +79,9 @@ def test_layers_with_separate_storages_and_gaps_keep_their_bytes(client, tenant,
     ranges = torch.cat([memory.view(LAYER_COUNT, -1)] * 2, dim=1)
     layers = [torch.from_dlpack(each[: len(each) // 2]).view(PAGE_COUNT, LAYER_BYTES) for each in ranges]
     layout = PageLayout.from_tensors(layers, PAGE_COUNT, LAYER_BYTES)
-    pages = staging.StagedPages(client, staging.view_layer_span(layers, layout), layout, BLOCK_BYTES, 1)
+    pages = staging.StagedPages(
+        client, staging.view_layer_span(layers, layout), layout, BLOCK_BYTES, 1, "bfloat16"
+    )
     with closing(pages):
         transfers = create_transfers(tenant)
         assert run_transfers(pages.start_store, transfers) == {"committed"}

@@ -72,7 +72,7 @@ class MockPool:
 
 
 def compute_page(rank: int, page_index: int) -> np.ndarray:
-    return np.random.default_rng([rank, page_index]).integers(0, 256, (LAYER_COUNT, LAYER_BYTES), np.uint8)
+    return np.random.default_rng([rank, page_index]).integers(0, 127, (LAYER_COUNT, LAYER_BYTES), np.uint8)
 
 
 class MockEngine:
@@ -115,12 +115,14 @@ class MockEngine:
         for identity in self.identities:
             memory = np.full(layout.offset + PAGE_COUNT * layout.page_bytes, UNWRITTEN, np.uint8)
             self.views.append(np.ndarray(layout.shape, np.uint8, memory, layout.offset, layout.strides))
-            pages: Pages = DirectPages(client, memory, layout)
+            pages: Pages = DirectPages(client, memory, layout, "bfloat16")
             if staged:
                 torch = pytest.importorskip("torch")
                 from kvfence.adapters.vllm.staging import StagedPages
 
-                pages = StagedPages(client, torch.from_numpy(memory), layout, BLOCK_BYTES, 12 * BLOCK_BYTES)
+                pages = StagedPages(
+                    client, torch.from_numpy(memory), layout, BLOCK_BYTES, 12 * BLOCK_BYTES, "bfloat16"
+                )
             self.workers.append(Worker(pages, identity, options, worker_guard))
 
     def add_request(self, token_count: int, **attributes: Any) -> Any:

@@ -32,7 +32,9 @@ from vllm.v1.structured_output import StructuredOutputManager
 
 from kvfence.adapters.vllm.disabled_connector import DisabledConnector
 
-WRONG_STATE = -1
+# Correct and wrong states are finite in every dtype, so that the connectors would store both.
+WRONG_STATE = 1
+FINITE_MASK = 0x3F3F_3F3F_3F3F_3F3F
 
 
 def create_prompt(seed, token_count):
@@ -254,7 +256,7 @@ class Engine:
         seed = zlib.crc32(repr((self.weights, layer_name, run.content)).encode())
         states = itertools.accumulate(run.tokens, lambda state, token: hash((state, token)), initial=seed)
         # A drafter's state also depends on the next tokens.
-        return np.array(list(states)[1 + self._lookahead :], np.int64)
+        return np.array(list(states)[1 + self._lookahead :], np.int64) & FINITE_MASK
 
     def _run_forward(self, plan, request_id):
         run = self._runs[request_id]

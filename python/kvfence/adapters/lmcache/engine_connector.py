@@ -39,6 +39,7 @@ from kvfence.adapters.vllm.messages import WorkerStatus
 from kvfence.adapters.vllm.metrics import CLIENTS_KEY, ClientSampler, export_client_samples
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.scheduler_guard import create_scheduler_guard
+from kvfence.adapters.vllm.state_dtypes import get_attention_dtype
 from kvfence.adapters.vllm.worker_guard import WorkerGuard
 from kvfence.adapters.vllm.zeroing import request_page_zeroing
 
@@ -252,7 +253,8 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
             "lmcache.mp.mp_transfer_mode", os.environ.get("LMCACHE_MP_TRANSFER_MODE", "auto")
         )
         digest = compute_digest(fields, transfer_mode, self.worker_adapter.lmcache_tokens_per_chunk)
-        self.worker_adapter.model_name = create_key_model_name(config.model_config.model, digest)
+        dtype = get_attention_dtype(config, groups.list_groups(self._kv_cache_config)[0].specs)
+        self.worker_adapter.model_name = create_key_model_name(config.model_config.model, digest, dtype)
         super().register_kv_caches(kv_caches)
         self._pending_transfers = PendingTransfers(self.worker_adapter)
 

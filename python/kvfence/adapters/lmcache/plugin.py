@@ -2,7 +2,7 @@
 
 LMCache's key is `model@rank@group@hash[@salt]`. It omits the weights, the model configuration, the dtypes,
 the layout and the parallel sizes, and the plugin sees none of them. It therefore accepts only keys whose
-model name ends in the digest that `engine_connector` computes in the engine.
+model name ends in the digest that `engine_connector` computes in the engine, and the dtype of the state.
 """
 
 import contextlib
@@ -19,8 +19,9 @@ from typing import Any, NamedTuple
 import prometheus_client
 
 import kvfence
+from kvfence._native import is_finite
 from kvfence.adapters.allowlist import Refusals
-from kvfence.adapters.common import STORED_STATUSES, find_caller_variable
+from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES, find_caller_variable
 from kvfence.adapters.releases import Releases, find_untested_release
 from kvfence.adapters.settings import Settings
 from kvfence.adapters.state_time import OUTDATED_STATUS, list_statuses
@@ -40,9 +41,9 @@ _DIGEST_SEPARATOR = "#kvfence-"
 _KEY_PATTERN = re.compile(r"(?P<model>[^@]*)@[0-9a-f]+@[0-9a-f]+@[0-9a-f]{64,}(@[^@]*)?")
 
 
-def create_key_model_name(model_name: str, engine_digest: str) -> str:
+def create_key_model_name(model_name: str, engine_digest: str, dtype: str) -> str:
     """Return the model name for the keys of the engine that `engine_digest` describes."""
-    return f"{model_name}{_DIGEST_SEPARATOR}{engine_digest}"
+    return f"{model_name}{_DIGEST_SEPARATOR}{engine_digest}-{dtype}"
 
 
 class Completion(NamedTuple):
@@ -59,6 +60,8 @@ class _Batch(NamedTuple):
     key_count: int
     is_store: bool
     refusal: str
+    # The keys of a store that were not submitted.
+    dropped_indices: Sequence[int]
 
 
 class KvfenceConnector:
@@ -114,7 +117,9 @@ class KvfenceConnector:
         refusals.raise_if_any()
         settings.refuse_unknown_names("engine_connector", "model_name", "model_version", "chunk_bytes")
         self._model_name = settings.require_text("model_name", "the model that model_version describes")
-        self._model_pattern = re.compile(re.escape(self._model_name + _DIGEST_SEPARATOR) + "[0-9a-f]{64}")
+        self._model_pattern = re.compile(
+            re.escape(self._model_name + _DIGEST_SEPARATOR) + r"[0-9a-f]{64}-\w+"
+        )
         self._identity = _create_identity(settings)
         self._client = settings.create_client()
         # The LMCache server serves the default registry. Each adapter's series need distinct labels.
@@ -149,17 +154,27 @@ class KvfenceConnector:
         return self._submit_batch(keys, submit_restore)
 
     def submit_batch_set(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
-        """Start storing the buffers. LMCache keeps them read-locked until the completion."""
-        return self._submit_batch(
-            keys,
-            lambda chain: self._client.submit_background_store(
-                chain.with_state_time(self._times.get_time(keys)),
-                self._check_buffers(buffers, len(chain)),
+        """Start storing the finite buffers. LMCache keeps them read-locked until the completion."""
+        dropped_indices: list[int] = []
+
+        def submit_store(chain: kvfence.KeyChain) -> kvfence.Handle:
+            finite_keys, finite_buffers = [], []
+            # A batch mixes the chunks of several requests.
+            for index, buffer in enumerate(self._check_buffers(buffers, len(chain))):
+                if is_finite(buffer, _parse_dtype(keys[index])):
+                    finite_keys.append(keys[index])
+                    finite_buffers.append(buffer)
+                else:
+                    dropped_indices.append(index)
+                    self._status.record_bypass(NON_FINITE_STATUS)
+            return self._client.submit_background_store(
+                self._derive_keys(finite_keys).with_state_time(self._times.get_time(finite_keys)),
+                finite_buffers,
                 copy=False,
                 completion_queue=self._queue,
-            ),
-            is_store=True,
-        )
+            )
+
+        return self._submit_batch(keys, submit_store, is_store=True, dropped_indices=dropped_indices)
 
     def drain_completions(self) -> list[Completion]:
         """Return the batches that ended since the last call."""
@@ -181,6 +196,7 @@ class KvfenceConnector:
         keys: Sequence[str],
         submit: Callable[[kvfence.KeyChain], kvfence.Handle],
         is_store: bool = False,
+        dropped_indices: Sequence[int] = (),
     ) -> int:
         with self._lock:
             refusal = ""
@@ -197,7 +213,8 @@ class KvfenceConnector:
                 if not self._release_error:
                     self._status.record_bypass("refused_batch")
                 handle = self._client.submit_lookup(self._derive_keys([]), completion_queue=self._queue)
-            batch = self._batches[handle] = _Batch(next(self._batch_ids), len(keys), is_store, refusal)
+            batch = _Batch(next(self._batch_ids), len(keys), is_store, refusal, dropped_indices)
+            self._batches[handle] = batch
             return batch.batch_id
 
     def _derive_keys(self, keys: Sequence[str]) -> kvfence.KeyChain:
@@ -207,6 +224,8 @@ class KvfenceConnector:
                 raise ValueError("a key has no hash of 256 bits or more; use --hash-algorithm blake3")
             if _DIGEST_SEPARATOR not in match["model"]:
                 raise ValueError(f"a key does not identify its engine: {_CONNECTOR_REMEDY}")
+            if re.fullmatch("[0-9a-f]{64}", _parse_dtype(key)):
+                raise ValueError("a key has no dtype: upgrade kvfence in the engine")
             if not self._model_pattern.fullmatch(match["model"]):
                 raise ValueError(f"a key is for model {match['model']!r}; model_name is {self._model_name!r}")
         # The model's name can be its directory. The rest covers the engine, the rank, the group and the salt.
@@ -222,6 +241,10 @@ class KvfenceConnector:
             if buffer.nbytes != chunk_bytes:
                 raise ValueError(f"a chunk has {buffer.nbytes} bytes; chunk_bytes is {chunk_bytes}")
         return buffers
+
+
+def _parse_dtype(key: str) -> str:
+    return key.partition("@")[0].rpartition("-")[2]
 
 
 def _is_other_adapter(config: object) -> bool:
@@ -261,4 +284,8 @@ def _create_completion(batch: _Batch, outcome: kvfence.Outcome) -> Completion:
     if not batch.is_store:
         return Completion(batch.batch_id, True, "", [status == "hit" for status in outcome.statuses])
     results = [status in STORED_STATUSES for status in outcome.statuses]
-    return Completion(batch.batch_id, all(results), "" if all(results) else repr(outcome), results)
+    error = "" if all(results) else repr(outcome)
+    for index in batch.dropped_indices:
+        results.insert(index, False)
+        error = error or NON_FINITE_STATUS
+    return Completion(batch.batch_id, all(results), error, results)

@@ -7,6 +7,7 @@ from typing import Any
 import torch
 
 import kvfence
+from kvfence._native import is_finite
 from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import view_bytes
 from kvfence.adapters.sglang.chains import Chain
@@ -66,26 +67,18 @@ class HostPool:
         return self._regions.select_addresses(*self._pool.get_page_buffer_meta(host_indices))
 
     def is_finite(self, host_indices: Any) -> bool:
-        """Return whether the pages hold neither NaN nor infinity.
-
-        SGLang does not zero a page that it reuses. A kernel that multiplies the unwritten slots by 0 passes a
-        NaN from the page's previous request on to the state of the next one.
-        """
+        """Return whether the pages hold neither NaN nor infinity."""
         pool = self._pool
-        return all(
-            self._is_tensor_finite(tensor)
-            for index in host_indices[:: pool.page_size].tolist()
-            for tensor in (
-                pool._iter_page_tensors(index) if self._is_mamba else [pool.get_data_page(index, flat=False)]
+        if self._is_mamba:
+            return all(
+                is_finite(view_bytes(tensor.contiguous()), str(tensor.dtype))
+                for index in host_indices[:: pool.page_size].tolist()
+                for tensor in pool._iter_page_tensors(index)
+                if tensor.numel()
             )
-        )
-
-    def _is_tensor_finite(self, tensor: torch.Tensor) -> bool:
-        if tensor.element_size() == 1:
-            # A host pool holds FP8 as bytes, and PyTorch has no reductions for FP8.
-            tensor = tensor.view(self._device_dtype).to(torch.bfloat16)
-        # Both reductions propagate NaN, and need no temporary tensor.
-        return not tensor.numel() or bool(tensor.amin().isfinite() and tensor.amax().isfinite())
+        # A host pool holds FP8 as bytes.
+        dtype = self._device_dtype if pool.dtype.itemsize == 1 else pool.dtype
+        return is_finite(self.select_pages(host_indices, len(host_indices) // pool.page_size), str(dtype))
 
     def reduce_statuses(self, statuses: Sequence[str], accepted: frozenset[str]) -> list[bool]:
         """Return for each page whether all its blocks have an `accepted` status."""

@@ -18,7 +18,7 @@ from sglang.srt.mem_cache.hicache_storage import (
 )
 
 import kvfence
-from kvfence.adapters.common import STORED_STATUSES, find_caller_variable
+from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES, find_caller_variable
 from kvfence.adapters.settings import Settings
 from kvfence.adapters.sglang.chains import ChainIndex, create_chain
 from kvfence.adapters.sglang.pools import HostPool
@@ -172,7 +172,7 @@ class KvfenceStorage(HiCacheStorage):  # type: ignore[misc]
         if is_store and not all(
             self._pools[each.name].is_finite(each.host_indices) for each in transfers if each.keys
         ):
-            self._status.record_bypass("non_finite_state")
+            self._status.record_bypass(NON_FINITE_STATUS)
             return failures
         submit = self._client.submit_store if is_store else self._client.submit_restore
         handles = {name: submit(*each) for name, each in arguments.items()}

@@ -35,6 +35,7 @@ from kvfence.adapters.vllm.planner import Planner
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard, create_scheduler_guard
 from kvfence.adapters.vllm.siblings import has_consumer_sibling
 from kvfence.adapters.vllm.staging import StagedPages, view_layer_span
+from kvfence.adapters.vllm.state_dtypes import get_attention_dtype
 from kvfence.adapters.vllm.worker import StepResult, Worker
 from kvfence.adapters.vllm.worker_guard import WorkerGuard
 from kvfence.adapters.vllm.zeroing import request_page_zeroing
@@ -194,12 +195,13 @@ class KvfenceConnector(KVConnectorBase_V1):
         self._worker_guard.install_hooks()
         self._identity = self._derive_identity(layout)
         memory = view_layer_span(tensors, layout)
+        dtype = get_attention_dtype(self._vllm_config, self._group.specs)
         pages: Pages
         if memory.is_cpu and not self._options.force_staging:
-            pages = DirectPages(self._client, memory.numpy(), layout)
+            pages = DirectPages(self._client, memory.numpy(), layout, dtype)
         else:
             pages = StagedPages(
-                self._client, memory, layout, self._identity.block_bytes, self._options.staging_bytes
+                self._client, memory, layout, self._identity.block_bytes, self._options.staging_bytes, dtype
             )
         _logger.info("kvfence uses %s with %r", type(pages).__name__, self._identity)
         return Worker(pages, self._identity, self._options, self._worker_guard)

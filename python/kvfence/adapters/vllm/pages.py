@@ -13,6 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 import kvfence
+from kvfence._native import is_finite
+from kvfence.adapters.common import NON_FINITE_STATUS
 from kvfence.adapters.state_time import list_statuses
 from kvfence.adapters.vllm.messages import Transfer
 
@@ -129,6 +131,22 @@ class Pages(Protocol):
 
 
 @dataclass(frozen=True)
+class FailedTransfer:
+    """A transfer that did not start."""
+
+    block_count: int
+    status: str
+
+    def done(self) -> bool:
+        """See `PendingTransfer`."""
+        return True
+
+    def wait_for_statuses(self) -> list[str]:
+        """See `PendingTransfer`."""
+        return [self.status] * self.block_count
+
+
+@dataclass(frozen=True)
 class _DirectTransfer:
     handle: kvfence.Handle
 
@@ -142,7 +160,10 @@ class _DirectTransfer:
 class DirectPages:
     """Pages in host memory, which the client reads and writes as segments."""
 
-    def __init__(self, client: kvfence.Client, memory: NDArray[np.uint8], layout: PageLayout) -> None:
+    def __init__(
+        self, client: kvfence.Client, memory: NDArray[np.uint8], layout: PageLayout, dtype: str
+    ) -> None:
+        self._dtype = dtype
         self._client = client
         self._memory = memory
         self._layout = layout
@@ -158,7 +179,10 @@ class DirectPages:
 
     def start_store(self, keys: kvfence.KeyChain, transfer: Transfer, timeout: float) -> PendingTransfer:
         """See `Pages`."""
-        return _DirectTransfer(self._client.submit_store(keys, self._select_segments(transfer), timeout))
+        segments = self._select_segments(transfer)
+        if not is_finite(segments, self._dtype):
+            return FailedTransfer(len(keys), NON_FINITE_STATUS)
+        return _DirectTransfer(self._client.submit_store(keys, segments, timeout))
 
     def discard_pages(self, page_ids: Sequence[int]) -> None:
         """Zero the pages. Torn bytes can form a NaN, which survives a kernel's multiplication by a mask."""

@@ -13,6 +13,7 @@ import torch
 
 import kvfence
 from kvfence._native import PageRing
+from kvfence.adapters.common import NON_FINITE_STATUS
 from kvfence.adapters.state_time import list_statuses
 from kvfence.adapters.vllm.messages import Transfer
 from kvfence.adapters.vllm.pages import PageLayout, PendingTransfer
@@ -34,8 +35,11 @@ class _StagedTransfer:
 
     def wait_for_statuses(self) -> list[str]:
         if self.statuses is None:
-            outcome = self.ring.take_outcome(self.stream)
-            self.statuses = ["error"] * self.block_count if outcome is None else list_statuses(outcome)
+            outcome, is_finite = self.ring.take_outcome(self.stream)
+            if outcome is not None and is_finite:
+                self.statuses = list_statuses(outcome)
+            else:
+                self.statuses = ["error" if is_finite else NON_FINITE_STATUS] * self.block_count
         return self.statuses
 
 
@@ -65,6 +69,7 @@ class _Pipeline:
         pages: Any,
         block_bytes: int,
         ring_bytes: int,
+        dtype: str,
     ) -> None:
         slot_bytes = max(1, _SLOT_BYTES // block_bytes) * block_bytes
         rows_per_slot = slot_bytes // pages[0].nbytes
@@ -76,7 +81,7 @@ class _Pipeline:
         if _needs_device_slot(pages):
             device_rows = pages.new_empty((rows_per_slot, *pages.shape[1:]))
             device_slot = device_rows, pages.new_empty(rows_per_slot, dtype=torch.int64)
-        self._ring = PageRing(client, operation, pages, rows, rows_per_slot, device_slot)
+        self._ring = PageRing(client, operation, pages, rows, rows_per_slot, device_slot, dtype)
         self._device_module = torch.get_device_module(pages.device)
         self._stream = None if pages.is_cpu else self._device_module.Stream(pages.device)
         self._thread = threading.Thread(target=self._run_copies, name=f"kvfence-{operation}", daemon=True)
@@ -103,15 +108,21 @@ class StagedPages:
     """Implements `Pages` for `memory`, a flat uint8 tensor, with `ring_bytes` in each direction."""
 
     def __init__(
-        self, client: kvfence.Client, memory: Any, layout: PageLayout, block_bytes: int, ring_bytes: int
+        self,
+        client: kvfence.Client,
+        memory: Any,
+        layout: PageLayout,
+        block_bytes: int,
+        ring_bytes: int,
+        dtype: str,
     ) -> None:
         # Index kernels copy one element at a time, so the widest type is the fastest.
         sizes = (layout.offset, layout.page_stride, layout.layer_stride, layout.layer_bytes)
-        dtype = torch.uint8 if any(size % 8 for size in sizes) else torch.int64
-        pages = memory.as_strided(layout.shape, layout.strides, layout.offset).view(dtype)
+        copy_dtype = torch.uint8 if any(size % 8 for size in sizes) else torch.int64
+        pages = memory.as_strided(layout.shape, layout.strides, layout.offset).view(copy_dtype)
         # Separate rings, so that stores to a slow node cannot delay a load.
-        self._loads = _Pipeline(client, "restore", pages, block_bytes, ring_bytes)
-        self._stores = _Pipeline(client, "store", pages, block_bytes, ring_bytes)
+        self._loads = _Pipeline(client, "restore", pages, block_bytes, ring_bytes, dtype)
+        self._stores = _Pipeline(client, "store", pages, block_bytes, ring_bytes, dtype)
 
     def start_load(self, keys: kvfence.KeyChain, transfer: Transfer, timeout: float) -> PendingTransfer:
         """See `Pages`."""

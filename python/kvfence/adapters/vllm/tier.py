@@ -29,13 +29,14 @@ from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager, Sec
 from vllm.v1.metrics.cache_hit_source import CacheHitSource
 
 import kvfence
-from kvfence.adapters.common import STORED_STATUSES
+from kvfence.adapters.common import NON_FINITE_STATUS, STORED_STATUSES
 from kvfence.adapters.state_time import OUTDATED_STATUS
 from kvfence.adapters.vllm.metrics import BLOCKS_METRIC
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.row_times import RowTimes
 from kvfence.adapters.vllm.rows import RowCall, RowClient
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard
+from kvfence.adapters.vllm.state_dtypes import RowChecker
 
 _logger = logging.getLogger("vllm.kvfence")
 
@@ -105,9 +106,17 @@ class KvfenceTier(SecondaryTierManager):
         self._events: list[OffloadingEvent] = []
         self._row_counts: Counter[tuple[str, str]] = Counter()
 
-    def connect(self, rows: RowClient, row_times: RowTimes, guard: SchedulerGuard, options: Options) -> None:
+    def connect(
+        self,
+        rows: RowClient,
+        row_times: RowTimes,
+        row_checker: RowChecker,
+        guard: SchedulerGuard,
+        options: Options,
+    ) -> None:
         """Start to use the cache. The identity is known only after the workers' handshake."""
         self._rows, self._row_times, self._guard, self._options = rows, row_times, guard, options
+        self._row_checker = row_checker
 
     def add_request(self, request: Any) -> None:
         """Start the lookup, so that it usually ends before the request is considered for a step."""
@@ -249,6 +258,9 @@ class KvfenceTier(SecondaryTierManager):
         if not transfer.is_promotion:
             state.poll_lookups()
             job.statuses = {name: "already_present" for name in row_ids if state.presence.get(name)}
+            for name in row_ids.keys() - job.statuses.keys():
+                if not self._row_checker.is_finite(get_offload_group_idx(name), row_ids[name]):
+                    job.statuses[name] = NON_FINITE_STATUS
         names = [name for name in row_ids if name not in job.statuses]
         timeout = job.timeout = self._options.get_transfer_timeout(len(names) * self.block_size_bytes)
         if transfer.is_promotion:

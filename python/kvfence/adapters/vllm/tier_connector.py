@@ -41,6 +41,7 @@ from kvfence.adapters.vllm.row_times import RowTimes
 from kvfence.adapters.vllm.rows import RowClient, RowFormat
 from kvfence.adapters.vllm.scheduler_guard import SchedulerGuard, create_scheduler_guard
 from kvfence.adapters.vllm.siblings import has_consumer_sibling
+from kvfence.adapters.vllm.state_dtypes import RowChecker, RowRange, list_row_ranges
 from kvfence.adapters.vllm.window_chunks import install_chunk_filter
 from kvfence.adapters.vllm.worker_guard import WorkerGuard
 from kvfence.adapters.vllm.zeroing import flush_stores_before_zeroing, request_page_zeroing
@@ -54,6 +55,7 @@ _BLOCK_FORMAT = 1
 @dataclass
 class _Handshake(KVConnectorHandshakeMetadata):
     fields: dict[str, str]
+    row_ranges: list[RowRange]
 
 
 @dataclass
@@ -169,7 +171,9 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         self._sampler = ClientSampler(self._client, "scheduler", self._scheduler_guard.status)
         rows = RowClient(self._client, identity, row_format, self._tier.buffer)
         row_times = RowTimes(self.scheduler.manager.primary_tier, self._scheduler_guard.page_times)
-        self._tier.connect(rows, row_times, self._scheduler_guard, self._options)
+        ranges = [each for handshake in metadata.values() for each in handshake.row_ranges]
+        row_checker = RowChecker(self._tier.buffer, row_format.row_bytes, ranges)
+        self._tier.connect(rows, row_times, row_checker, self._scheduler_guard, self._options)
 
     def on_new_request(self, request: Any) -> None:
         self._scheduler_guard.add_request(request)
@@ -239,7 +243,8 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             self._worker_guard.install_hooks()
             flush_stores_before_zeroing()
             self._handshake = _Handshake(
-                describe_worker(self._vllm_config, self._kv_cache_config, self._kv_caches)
+                describe_worker(self._vllm_config, self._kv_cache_config, self._kv_caches),
+                list_row_ranges(self.connector_worker, self._kv_caches),
             )
         return self._handshake
 

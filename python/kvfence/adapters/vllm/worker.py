@@ -11,7 +11,7 @@ import kvfence
 from kvfence.adapters.state_time import OUTDATED_STATUS
 from kvfence.adapters.vllm.messages import Adapter, StepPlan, StepReport, Transfer, WorkerStatus
 from kvfence.adapters.vllm.options import Options
-from kvfence.adapters.vllm.pages import Pages, PendingTransfer
+from kvfence.adapters.vllm.pages import FailedTransfer, Pages, PendingTransfer
 
 _logger = logging.getLogger("vllm.kvfence")
 
@@ -37,18 +37,6 @@ class StepResult:
     report: StepReport = field(default_factory=StepReport)
     # By "load_<status>" and "store_<status>".
     block_counts: Counter[str] = field(default_factory=Counter)
-
-
-@dataclass(frozen=True)
-class _FailedTransfer:
-    block_count: int
-    status: str
-
-    def done(self) -> bool:
-        return True
-
-    def wait_for_statuses(self) -> list[str]:
-        return [self.status] * self.block_count
 
 
 class Worker:
@@ -118,13 +106,13 @@ class Worker:
     ) -> PendingTransfer:
         block_count = len(transfer.hashes) - transfer.first_block
         if not is_permitted(transfer.adapter):
-            return _FailedTransfer(block_count, _RELOADED_STATUS)
+            return FailedTransfer(block_count, _RELOADED_STATUS)
         timeout = self._options.get_transfer_timeout(block_count * self._identity.block_bytes)
         try:
             return start(transfer.derive_keys(self._identity), transfer, timeout)
         except Exception:
             _logger.exception("kvfence could not start a transfer of %d blocks", block_count)
-            return _FailedTransfer(block_count, "error")
+            return FailedTransfer(block_count, "error")
 
     def _finish_load(
         self, request_id: str, transfer: Transfer, statuses: list[str], result: StepResult
