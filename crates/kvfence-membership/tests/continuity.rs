@@ -2,6 +2,7 @@
 
 mod support;
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,8 @@ struct Proxy {
     is_suspended: watch::Sender<bool>,
     /// For each connection, the time of its start and of its last request.
     activities: Arc<Mutex<Vec<(Instant, Instant)>>>,
+    /// Whether new connections are closed at once, as after failed health checks of all targets.
+    is_unhealthy: Arc<AtomicBool>,
     _tasks: JoinSet<()>,
 }
 
@@ -34,7 +37,8 @@ impl Proxy {
         let is_suspended = watch::Sender::new(false);
         let (mut tasks, suspension) = (JoinSet::new(), is_suspended.clone());
         let activities = Arc::new(Mutex::new(Vec::new()));
-        let shared_activities = activities.clone();
+        let is_unhealthy = Arc::new(AtomicBool::new(false));
+        let (shared_activities, shared_is_unhealthy) = (activities.clone(), is_unhealthy.clone());
         tasks.spawn(async move {
             let mut connections = JoinSet::new();
             for (index, target) in targets.into_iter().cycle().enumerate() {
@@ -42,6 +46,9 @@ impl Proxy {
                 stream.set_nodelay(true).unwrap();
                 let activities = shared_activities.clone();
                 activities.lock().unwrap().push((Instant::now(), Instant::now()));
+                if shared_is_unhealthy.load(Relaxed) {
+                    continue;
+                }
                 let stream = InspectReader::new(stream, move |bytes| {
                     if !bytes.is_empty() {
                         activities.lock().unwrap()[index].1 = Instant::now();
@@ -50,7 +57,7 @@ impl Proxy {
                 connections.spawn(forward_bytes(stream, target, suspension.subscribe()));
             }
         });
-        Self { url, is_suspended, activities, _tasks: tasks }
+        Self { url, is_suspended, activities, is_unhealthy, _tasks: tasks }
     }
 }
 
@@ -178,9 +185,19 @@ async fn repeated_stalls_do_not_extend_the_wait_for_silent_standby_connections()
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn standby_connection_is_not_idle_during_a_loss_of_quorum() {
+    check_keepalive_without_quorum(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn standby_connection_is_not_idle_while_a_proxy_closes_new_connections() {
+    check_keepalive_without_quorum(true).await;
+}
+
+async fn check_keepalive_without_quorum(has_health_check: bool) {
     let mut etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
     let proxy = Proxy::start(etcd.get_addresses()[..1].to_vec()).await;
     let cluster = start_nodes(&proxy).await;
+    proxy.is_unhealthy.store(has_health_check, Relaxed);
     (1..3).for_each(|index| etcd.get_process(index).unwrap().kill().unwrap());
     wait_until_fenced(&cluster).await;
     let fenced_at = Instant::now();
