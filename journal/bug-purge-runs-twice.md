@@ -22,5 +22,7 @@ up to a purge's duration later. Each purge writes, and each read of all members 
 of the logs that it has read, and refuses an unknown call that is older than the last dropped one (`call_takes_effect_once_after_any_number_of_purges`).
 A node knows no revision from before its start, so after a cluster's first 1,024 purges it can also refuse a call that began before its start. The command then tries another node.
 
-**Open.** An attempt that stalls through a wipe of the store runs again (`call_that_has_returned_takes_no_effect_in_a_later_generation`). A node could refuse calls from
-another generation, but a seed with an old ring would then make every purge fail. This was not attempted.
+**After a wipe of the store** a stalled attempt still ran again. An independent tester (a model) delayed one through a restart of the coordinator, and lost 800 newer blocks.
+The record of the calls ends with its generation, so a node now refuses a call from another one (`call_that_has_returned_takes_no_effect_in_a_later_generation`).
+A command that still waits, or whose seed had an old ring, fetches the ring again and repeats the call with its version
+(`a_purge_that_began_with_the_ring_of_an_earlier_generation_is_repeated_with_the_current_one`). That costs one more round of attempts.

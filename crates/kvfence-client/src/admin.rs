@@ -156,13 +156,14 @@ pub async fn purge(
 ) -> Result<u64, AdminError> {
     let (mut config, started_at) = (config.clone(), Instant::now());
     let mut seed = find_best_seed(&config, timeout).await?;
-    let request = Request::PurgeOnce {
-        tenant: tenant.into(),
-        model_version: model_version.map(Into::into),
-        call_id: rand::random(),
-        ring_version: seed.offer.ring.version,
-    };
+    let (call_id, mut ring_version) = (rand::random(), seed.offer.ring.version);
     loop {
+        let request = Request::PurgeOnce {
+            tenant: tenant.into(),
+            model_version: model_version.map(Into::into),
+            call_id,
+            ring_version,
+        };
         let ring = seed.offer.ring.clone();
         // A draining member has weight 0, and refuses a purge.
         let members = ring.members.iter().filter(|member| member.weight > 0);
@@ -175,6 +176,11 @@ pub async fn purge(
         // In a rolling restart, each attempt can fail because its node stops next. The new members can repeat it.
         let refresh_timeout = RING_REFRESH_TIMEOUT.min(timeout.saturating_sub(started_at.elapsed()));
         seed = match find_best_seed(&config, refresh_timeout).await {
+            // Nodes refuse a call from another generation, so no attempt has taken effect in this one.
+            Ok(seed) if seed.offer.ring.version.generation != ring_version.generation => {
+                ring_version = seed.offer.ring.version;
+                seed
+            }
             Ok(seed) if has_new_member(&seed.offer.ring, &ring) => seed,
             _ => return Err(error),
         };

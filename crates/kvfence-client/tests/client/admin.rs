@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvfence_client::admin::{AdminError, fetch_ring, fetch_status, purge};
 use kvfence_core::message::{Rejection, Reply, Request};
-use kvfence_core::ring::Epoch;
+use kvfence_core::ring::{Epoch, Generation};
 
 use crate::mock::*;
 
@@ -117,4 +117,21 @@ async fn a_node_of_an_earlier_release_gets_a_purge_without_a_call_id() {
         _ => vec![Reply::Rejected(Rejection::Invalid("unknown message".into())), Reply::RingChanged],
     });
     assert_eq!(purge_through(&[&node]).await.unwrap(), 7);
+}
+
+#[tokio::test]
+async fn a_purge_that_began_with_the_ring_of_an_earlier_generation_is_repeated_with_the_current_one() {
+    const GENERATION: Generation = Generation([0xab; 16]);
+    let node = Arc::new_cyclic(|node: &Weak<MockNode>| {
+        let node = node.clone();
+        MockNode::start(move |request| {
+            if matches!(request, Request::PurgeOnce { ring_version, .. } if ring_version.generation == GENERATION)
+            {
+                return vec![Reply::Purged { block_count: 7 }];
+            }
+            node.upgrade().unwrap().offer_ring(Epoch { generation: GENERATION, ..EPOCH }, true);
+            vec![Reply::Rejected(Rejection::Failed("another generation".into()))]
+        })
+    });
+    assert_eq!((purge_through(&[&node]).await.unwrap(), count_purges(&node)), (7, 2));
 }

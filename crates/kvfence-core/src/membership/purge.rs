@@ -5,7 +5,7 @@
 //! during that wait, because another history may have other members.
 //!
 //! Several nodes can run the same call. They find it in the log by its id, so it takes effect once. A node refuses
-//! a call that began before a purge whose id the store has dropped.
+//! a call that began in another generation, or before a purge whose id the store has dropped.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -35,6 +35,8 @@ pub enum PurgeError {
     Unconfirmed,
     #[error("too many purges have followed the call for the node to tell whether it has taken effect")]
     CallExpired,
+    #[error("the call began in another generation of the membership store, and may have taken effect there")]
+    GenerationMismatch,
 }
 
 /// Identifies a purge across its repetitions on other nodes.

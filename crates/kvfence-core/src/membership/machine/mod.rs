@@ -320,7 +320,14 @@ impl Machine {
     /// and `scope` take effect once, on whichever nodes they are started.
     pub fn start_purge(&mut self, id: u64, call: impl Into<PurgeCall>, scope: PurgeScope, now: Timestamp) {
         let call = call.into();
-        let result = match self.registration {
+        let result = match &self.registration {
+            Some(registration)
+                if call
+                    .ring_version
+                    .is_some_and(|version| version.generation != registration.epoch.generation) =>
+            {
+                Err(PurgeError::GenerationMismatch)
+            }
             Some(_) if self.purges.is_call_expired(call, &scope) => Err(PurgeError::CallExpired),
             Some(_) if !self.is_leaving && !self.is_stopping => {
                 self.purges.start_purge(id, call.id, scope, now, self.config.timing.member_timeout)

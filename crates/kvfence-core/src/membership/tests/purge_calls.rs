@@ -111,13 +111,15 @@ fn largest_purge_transaction_fits_into_a_request() {
 }
 
 #[test]
-#[should_panic(expected = "the purge ran twice")]
 fn call_that_has_returned_takes_no_effect_in_a_later_generation() {
     let mut driver = start_member(MemoryStore::default(), 1);
     let call = create_call(&driver, 0);
     assert_eq!(run_call(&mut driver, call), Some(Ok(0)));
     driver.store = MemoryStore::default();
     driver.run_until(100);
-    run_call(&mut driver, call);
+    let result = run_call(&mut driver, call);
     assert_eq!(driver.read_store().purges.get_last_position().sequence, 0, "the purge ran twice");
+    assert_eq!(result, Some(Err(PurgeError::GenerationMismatch)));
+    let current_call = create_call(&driver, 0);
+    assert_eq!(run_call(&mut driver, current_call), Some(Ok(0)));
 }
