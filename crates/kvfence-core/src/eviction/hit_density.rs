@@ -21,6 +21,7 @@ use super::reuse_model::{CLASS_COUNT, ReuseModel, find_class};
 use super::tenants::{ModelId, Tenants};
 use super::versions::Versions;
 use super::{BlockId, EvictionPolicy, PutContext, UseHistory, UseKind};
+use crate::time::Timestamp;
 
 /// The density factors of chain positions from 0, 8, 16, 32, 64 and 128. A block is of use only while
 /// all earlier ones are resident, so deeper blocks go first.
@@ -150,6 +151,11 @@ impl<V> HitDensityPolicy<V> {
     /// The current time, for [`PutContext::reserved_at`].
     pub fn clock(&self) -> u64 {
         self.clock
+    }
+
+    /// Sets the monotonic time of the following calls. Without it, only inserted bytes show an abandoned version.
+    pub fn advance_timestamp(&mut self, now: Timestamp) {
+        self.versions.advance_timestamp(now);
     }
 
     /// Returns the value of a resident block.

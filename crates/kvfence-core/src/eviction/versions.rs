@@ -1,8 +1,11 @@
 //! When each model version was last used, and how long it usually stays idle. Times are in inserted bytes.
+//! A burst of writes inflates those, so a version is abandoned only if the monotonic clock confirms it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::VersionId;
+use crate::time::Timestamp;
 
 /// One eviction compares at most this many versions of a tenant.
 const MAX_COMPARED_COUNT: usize = 16;
@@ -12,6 +15,8 @@ const MAX_RELEASED_COUNT: usize = 4096;
 const IDLE_TIME_FACTOR: u64 = 4;
 /// The longest idle time decays to zero within this multiple of itself.
 const DECAY_DIVISOR: u64 = 16;
+/// A period without a use of any version of a tenant adds at most this to their idle durations.
+const MAX_TENANT_IDLE_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Activity {
@@ -19,9 +24,17 @@ struct Activity {
     last_used_at: Option<u64>,
     /// The longest recent time between two uses, with a use of another version of the tenant between them.
     max_idle_time: u64,
+    /// Like `last_used_at`, on the monotonic clock.
+    last_use_timestamp: Option<Timestamp>,
+    /// Like `max_idle_time`, on the monotonic clock.
+    max_idle_duration: Duration,
 }
 
 impl Activity {
+    fn compute_idle_duration(&self, now: Timestamp) -> Duration {
+        self.last_use_timestamp.map_or(Duration::ZERO, |timestamp| now.duration_since(timestamp))
+    }
+
     /// A moved block can have a use before `last_used_at`, which gives zero.
     fn compute_idle_time(&self, now: u64) -> u64 {
         self.last_used_at.map_or(0, |time| (now.wrapping_sub(time) as i64).max(0) as u64)
@@ -37,9 +50,15 @@ pub(super) struct Versions {
     free_indexes: Vec<usize>,
     /// A version that was wrongly evicted as abandoned learns its idle time from this, when it returns.
     released: BTreeMap<VersionId, Activity>,
+    /// The latest reading of the monotonic clock.
+    timestamp: Timestamp,
 }
 
 impl Versions {
+    pub fn advance_timestamp(&mut self, now: Timestamp) {
+        self.timestamp = self.timestamp.max(now);
+    }
+
     /// Returns the index of `id`, which it assigns if necessary.
     pub fn assign_index(&mut self, id: VersionId) -> usize {
         if !self.indexes.contains_key(&id) && !self.released.contains_key(&id) {
@@ -47,6 +66,7 @@ impl Versions {
             let indexes = self.list_indexes(id.tenant);
             if let Some(index) = indexes.max_by_key(|&index| self.records[index].1.last_used_at) {
                 self.records[index].1.max_idle_time = 0;
+                self.records[index].1.max_idle_duration = Duration::ZERO;
             }
         }
         *self.indexes.entry(id).or_insert_with(|| {
@@ -68,6 +88,43 @@ impl Versions {
     }
 
     pub fn record_use(&mut self, index: usize, now: u64) {
+        self.record_use_time(index, now);
+        self.record_use_timestamp(index);
+    }
+
+    fn record_use_timestamp(&mut self, index: usize) {
+        if self.records[index].1.compute_idle_duration(self.timestamp) > MAX_TENANT_IDLE_DURATION {
+            self.limit_tenant_idle_duration(self.records[index].0.tenant);
+        }
+        let (id, activity) = self.records[index];
+        if activity.last_use_timestamp == Some(self.timestamp) {
+            return;
+        }
+        let idle_duration = activity.compute_idle_duration(self.timestamp);
+        let mut max_idle_duration =
+            activity.max_idle_duration.saturating_sub(idle_duration / DECAY_DIVISOR as u32);
+        let was_used_meanwhile =
+            |other: usize| self.records[other].1.last_use_timestamp > activity.last_use_timestamp;
+        if idle_duration > max_idle_duration && self.list_indexes(id.tenant).any(was_used_meanwhile) {
+            max_idle_duration = idle_duration;
+        }
+        self.records[index].1 =
+            Activity { last_use_timestamp: Some(self.timestamp), max_idle_duration, ..activity };
+    }
+
+    fn limit_tenant_idle_duration(&mut self, tenant: u64) {
+        let indexes = Vec::from_iter(self.list_indexes(tenant));
+        let timestamps = indexes.iter().filter_map(|&index| self.records[index].1.last_use_timestamp);
+        let idle_duration = self.timestamp.duration_since(timestamps.max().unwrap_or(self.timestamp));
+        for index in indexes {
+            if let Some(timestamp) = &mut self.records[index].1.last_use_timestamp {
+                *timestamp += idle_duration.saturating_sub(MAX_TENANT_IDLE_DURATION);
+            }
+        }
+    }
+
+    /// Like [`Self::record_use`], for a use without a timestamp, such as that of a moved block.
+    pub fn record_use_time(&mut self, index: usize, now: u64) {
         let (id, activity) = self.records[index];
         let idle_time = activity.compute_idle_time(now);
         let mut max_idle_time = activity.max_idle_time.saturating_sub(idle_time / DECAY_DIVISOR);
@@ -76,7 +133,7 @@ impl Versions {
         if idle_time > max_idle_time && self.list_indexes(id.tenant).any(was_used_meanwhile) {
             max_idle_time = idle_time;
         }
-        self.records[index].1 = Activity { last_used_at: Some(now), max_idle_time };
+        self.records[index].1 = Activity { last_used_at: Some(now), max_idle_time, ..activity };
     }
 
     /// Returns the idle time and the index of the least recently used abandoned version of the tenant of `index`.
@@ -84,7 +141,10 @@ impl Versions {
         let abandoned = self.list_indexes(self.records[index].0.tenant).filter_map(|index| {
             let activity = &self.records[index].1;
             let idle_time = activity.compute_idle_time(now);
-            (idle_time / IDLE_TIME_FACTOR > activity.max_idle_time).then_some((idle_time, index))
+            let is_abandoned = idle_time / IDLE_TIME_FACTOR > activity.max_idle_time
+                && activity.compute_idle_duration(self.timestamp) / IDLE_TIME_FACTOR as u32
+                    >= activity.max_idle_duration;
+            is_abandoned.then_some((idle_time, index))
         });
         abandoned.max()
     }
@@ -98,6 +158,34 @@ impl Versions {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Applies `uses` of the form (model version, inserted bytes, seconds), and returns the abandoned version.
+    fn find_abandoned_version(uses: &[(u64, u64, u64)]) -> Option<u64> {
+        let mut versions = Versions::default();
+        for &(model_version, now, seconds) in uses {
+            versions.advance_timestamp(Timestamp::ZERO + Duration::from_secs(seconds));
+            let index = versions.assign_index(VersionId { tenant: 1, model_version });
+            versions.record_use(index, now);
+        }
+        let (_, index) = versions.find_least_recent(0, uses.last()?.1)?;
+        Some(versions.records[index].0.model_version)
+    }
+
+    #[test]
+    fn burst_of_writes_abandons_a_version_only_after_four_of_its_idle_durations() {
+        for (seconds, expected) in [(10, None), (25, None), (26, Some(2))] {
+            let uses = [(1, 0, 0), (2, 1, 1), (1, 10, 5), (2, 11, 6), (1, 10_000, seconds)];
+            assert_eq!(find_abandoned_version(&uses), expected, "at {seconds} s");
+        }
+    }
+
+    #[test]
+    fn idle_day_of_the_whole_tenant_protects_a_version_only_for_minutes() {
+        let uses = [(1, 0, 0), (2, 1, 1), (1, 10, 86_400), (2, 11, 86_401), (1, 10_000, 86_460)];
+        let later_uses = [86_520, 86_580, 86_640, 86_700].map(|seconds| (1, 10_000, seconds));
+        assert_eq!(find_abandoned_version(&uses), None);
+        assert_eq!(find_abandoned_version(&[&uses[..], &later_uses].concat()), Some(2));
+    }
 
     #[test]
     #[should_panic(expected = "the replaced version is kept")]

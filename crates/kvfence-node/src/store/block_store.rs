@@ -123,6 +123,7 @@ impl BlockStore {
             block.record_restore(now);
         }
         let commit = block.describe_commit(name.max_age, now);
+        state.index.advance_timestamp(now);
         match purpose {
             Purpose::Restore => state.index.record_use(name.id, UseKind::Read),
             Purpose::Lookup => state.index.record_use(name.id, UseKind::Lookup),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use kvfence_core::eviction::{BlockId, HitDensityPolicy, PutContext, UseHistory, UseKind};
 use kvfence_core::identity::Namespace;
+use kvfence_core::time::Timestamp;
 use serde::Serialize;
 
 use super::age::AgeOrigin;
@@ -106,6 +107,10 @@ impl Index {
     /// Returns the block with `id`, which may be purged, expired or another key's.
     pub(super) fn get(&self, id: BlockId) -> Option<&Arc<CommittedBlock>> {
         self.blocks.get_value(id)
+    }
+
+    pub(super) fn advance_timestamp(&mut self, now: Timestamp) {
+        self.blocks.advance_timestamp(now);
     }
 
     pub(super) fn record_use(&mut self, id: BlockId, kind: UseKind) {

@@ -75,6 +75,7 @@ impl BlockStore {
         for (index, key) in (0..).zip(&batch.keys) {
             let (name, is_context) = (create_name(key), index < batch.context_count);
             let mut state = self.state.lock();
+            state.index.advance_timestamp(now);
             let is_present = state.find_block(&name, now).is_some();
             if let Some(parent) = parent.as_ref().filter(|_| refusal.is_none()) {
                 let is_held = is_present || state.claims.get_key_state(name.id).is_some();

@@ -213,6 +213,7 @@ impl BlockStore {
     ) -> CommitOutcome {
         let name = self.create_name(&claim.partition.namespace, &claim.key);
         let mut state = self.state.lock();
+        state.index.advance_timestamp(now);
         let key_state = state.claims.remove(name.id, &claim.progress);
         if state.find_block(&name, now).is_some() {
             state.record_duplicate(&name, source);

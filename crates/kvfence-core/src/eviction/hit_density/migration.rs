@@ -72,7 +72,7 @@ impl<V> HitDensityPolicy<V> {
             self.queues.find_successor((family, queues[family]), age, compute_age)
         });
         if successors[BY_VERSION].is_none() {
-            self.versions.record_use(version_index, entry.last_used_at);
+            self.versions.record_use_time(version_index, entry.last_used_at);
         }
         self.queues.insert(id, (entry, value), queues, successors);
     }
