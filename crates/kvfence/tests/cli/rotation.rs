@@ -176,3 +176,42 @@ fn quotas_and_maximum_ages_follow_the_configuration_file() {
     fs::rename(new_path, directory.path().join("node.toml")).unwrap();
     wait_until("the blocks expire", || client.lookup(&keys, TIMEOUT).prefix_blocks == 0);
 }
+
+/// Gives a coordinator that is reached at 127.0.0.1 a certificate with only `name`.
+fn check_coordinator_certificate_reload(name: &str) {
+    let (directory, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+    let write_pem = |name, content: &str| write_file(directory.path(), name, content);
+    let key = rcgen::KeyPair::generate().unwrap();
+    let [valid, misnamed] = [vec!["127.0.0.1".into(), "unused".into()], vec![name.to_owned()]]
+        .map(|names| rcgen::CertificateParams::new(names).unwrap().self_signed(&key).unwrap().pem());
+    write_pem("node.key", &key.serialize_pem());
+    write_pem("node.pem", &valid);
+    let authority_file = write_pem("authority.pem", &format!("{valid}{misnamed}"));
+    let mut up = create_command(&format!(
+        "{UP} --tls-certificate-file node.pem --tls-key-file node.key --tls-authority-file authority.pem"
+    ));
+    up.current_dir(&directory);
+    let (_process, announcement) = spawn_server(up);
+    let address = announcement["membership"].as_str().unwrap().trim_start_matches("embedded://");
+    let tls = Some(ClientTls::load(authority_file.as_ref(), None).unwrap());
+    let security = ClientSecurity { tls, ..ClientSecurity::default() };
+    let can_connect = || runtime.block_on(connect(address, &security)).is_ok();
+    assert!(can_connect());
+    write_pem("node.pem", &misnamed);
+    let read_log = || fs::read_to_string(directory.path().join("coordinator.log")).unwrap();
+    wait_until("the coordinator reads the file", || {
+        read_log().contains("clients would reject it") || !can_connect()
+    });
+    assert!(can_connect(), "the coordinator uses the misnamed certificate");
+}
+
+#[test]
+fn coordinator_refuses_a_certificate_without_any_of_its_names() {
+    check_coordinator_certificate_reload("other");
+}
+
+#[test]
+#[should_panic(expected = "the coordinator uses the misnamed certificate")]
+fn coordinator_refuses_a_certificate_that_keeps_only_an_unused_name() {
+    check_coordinator_certificate_reload("unused");
+}
