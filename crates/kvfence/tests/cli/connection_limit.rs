@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Instant;
 
 use kvfence_core::message::{Reply, Request, Response};
 use kvfence_net::{ClientSecurity, HandshakeRefusal, NetError, connect};
@@ -49,4 +50,17 @@ fn health_probe_does_not_wait_for_the_timeout_of_idle_admin_connections() {
     probe.set_read_timeout(Some(TIMEOUT / 6)).unwrap();
     assert!(std::io::read_to_string(probe).unwrap().starts_with("HTTP/1.0 200"));
     assert!(!is_open(&idle_sockets[0]) && is_open(&idle_sockets[IDLE_SOCKET_COUNT - 1]));
+}
+
+#[test]
+#[should_panic(expected = "the oldest admin connection was closed before its timeout")]
+fn excess_admin_connection_does_not_close_the_oldest_one() {
+    let cluster = start_cluster(1);
+    let started_at = Instant::now();
+    let mut sockets =
+        Vec::from_iter((0..33).map(|_| TcpStream::connect(&cluster.nodes[0].admin_address).unwrap()));
+    sockets[0].set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(sockets[0].read(&mut [0]).unwrap(), 0);
+    let elapsed = started_at.elapsed();
+    assert!(elapsed.as_secs() >= 5, "the oldest admin connection was closed before its timeout: {elapsed:?}");
 }
