@@ -111,6 +111,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [What became of the review's rows](remaining-leads.md)
 - [Which known weaknesses of the tests can hide a broken promise](test-weaknesses.md)
 - [Moves were abandoned](bug-abandoned-moves.md)
+- [The 33rd admin connection closes the oldest one](bug-admin-connection-closed-early.md)
 - [A background store escaped a purge](bug-background-store-after-purge.md)
 - [One activation scale for a batch](bug-batch-activation-scale.md)
 - [Clients never returned to a repaired link](bug-breaker-never-closes.md)
@@ -184,6 +185,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A node without a lease had no substitute](bug-no-substitute-without-lease.md)
 - [`test_node_failure_during_load_is_recomputed` fails on a real engine](bug-node-failure-test.md)
 - [A node without a ring kept other nodes' breakers open](bug-node-without-ring.md)
+- [One request's overflow stores NaN under a shared prefix](bug-non-finite-state.md)
 - [A note beside a passphrase was a secret](bug-note-beside-passphrase.md)
 - [`max_offload_tokens` ends an engine with Mamba layers](bug-offload-limit.md)
 - [An overload of 5 s stopped all hits](bug-overload-collapse.md)
@@ -243,6 +245,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [An unreachable node was ready and lost its share](bug-unreachable-joiner.md)
 - [A vanished client kept its connection for 15 minutes](bug-vanished-client.md)
 - [An idle node rejected all requests under a shifted wall clock](bug-wall-clock-offset.md)
+- [vLLM 0.33 does not start with the direct connector](bug-window-hook-old-release.md)
 - [A request waits one timeout for each stored window](bug-window-load-timeouts.md)
 - [A stored window lacks its first page](bug-window-page-not-stored.md)
 - [Incoming writes made a node refuse reads](bug-writes-throttle-reads.md)

@@ -11,6 +11,9 @@ form of this refused a renamed symbolic link, and trusted a recreated directory.
 A file that is incomplete at the start or at a rename stays open. A configuration without its last table is byte for byte another valid configuration,
 and a failed writer leaves no other trace. Only an end marker tells them apart, and every released file lacks one.
 
+An independent tester (a model) showed that this argument holds only once the writer has closed the file. Until then, a read lease (`F_SETLEASE`) detects it.
+That is not built: it needs the file's owner or `CAP_LEASE`, which a node has under neither the unit nor the chart, and a program may keep a complete file open.
+
 **Test.** `two_changes_between_polls_are_judged_by_the_last` and `recreated_directory_is_a_creation_and_a_renamed_link_is_not`. Expected failure: `test_configuration_that_is_truncated_at_the_start_keeps_its_maximum_age`.
 
 **Cost.** Up to three inotify instances for a server. An editor that recreates the file can no longer remove a limit; rename the file instead.
