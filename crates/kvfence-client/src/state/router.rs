@@ -571,6 +571,38 @@ mod tests {
         assert_routes(&router, START + 9 * FALLBACK_PERIOD, &[WITHOUT_FIRST, ALL]);
     }
 
+    /// Returns the routes of the hashes that member 0 owned, while it drains and its breaker is open for a slow link.
+    fn list_routes_during_slow_drain() -> Vec<Route> {
+        let mut router = create_router(ALL);
+        router.install_ring(create_ring(&[Some(0), Some(1), Some(2), Some(5)]), START);
+        let (id, now) = (router.view().members[0].0, START + Duration::from_secs(1));
+        for time in [START, now] {
+            router.update_breaker(id, |breaker| {
+                breaker.handle_pong(Verdict::SlowLink, true, Duration::ZERO, time)
+            });
+        }
+        assert_eq!(router.find_cause(id), Some(Cause::Degraded(Verdict::SlowLink)));
+        let previous_placement = Placement::new(&create_ring(ALL));
+        let hashes = (0..).filter(|&hash| previous_placement.find_owner(hash) == Some(0));
+        hashes.take(100).map(|hash| router.find_route(router.view(), hash, now)).collect()
+    }
+
+    #[test]
+    fn draining_member_with_a_slow_link_is_a_candidate_or_reported_as_skipped() {
+        for route in list_routes_during_slow_drain() {
+            let expected = (!route.candidates.contains(&0)).then_some((0, Reason::NodeSuspected));
+            assert_eq!(route.skipped_fallback, expected);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "draining member 0 is not in candidates")]
+    fn draining_member_with_a_slow_link_is_a_candidate() {
+        for Route { candidates, .. } in list_routes_during_slow_drain() {
+            assert!(candidates.contains(&0), "draining member 0 is not in candidates {candidates:?}");
+        }
+    }
+
     #[test]
     fn open_breaker_routes_as_a_removal_and_a_closed_one_as_a_join() {
         let mut router = create_router(ALL);
