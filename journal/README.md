@@ -177,6 +177,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A failed LMCache load zeroes another request's pages](bug-lmcache-zeroed-shared-pages.md)
 - [The manual overstated the refusal of state from a running purge](bug-manual-on-running-purges.md)
 - [A restore into 2 million segments was late](bug-many-segments-late-restore.md)
+- [Readers do not ask a node that drains over a slow link](bug-misses-during-slow-drain.md)
 - [Hits after a purge while the member timeout changes](bug-mixed-member-timeouts.md)
 - [A node committed moved blocks after its wall clock had ended its lease](bug-move-after-wall-clock-limit.md)
 - [A block moved after the end of its sender's lease](bug-move-checker-ignores-drift.md)
@@ -202,6 +203,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Two scans in the client were quadratic](bug-quadratic-client-scans.md)
 - [Slow recovery when many nodes resume with full CPUs](bug-recovery-with-full-cpus.md)
 - [A renamed file was refused, and a recreated one trusted](bug-recreated-files.md)
+- [A remount stopped an engine's start](bug-remount-stops-start.md)
 - [A replaced etcd member had no standby connection](bug-replaced-etcd-member.md)
 - [A request reads the state of a replaced LoRA adapter](bug-replaced-lora-adapter.md)
 - [A replaced model version kept its successor out](bug-replaced-version-kept.md)

@@ -73,28 +73,28 @@ class MountWatcher:
             self._unknown_change_time_ns = time.time_ns()
 
     def _compare_rows(self) -> bool:
-        """Record the mount points that differ from the previous read, and return whether there are any."""
+        """Record the mounts and unmounts since the previous read, and return whether the table differs."""
         try:
             rows = _read_rows()
         except OSError:
             return False
-        changed_rows, self._rows = rows ^ self._rows, rows
-        for _, path in changed_rows:
+        previous_rows, self._rows = self._rows, rows
+        for _, path in rows.keys() ^ previous_rows.keys():
             self._change_times_ns.pop(path, None)
             self._change_times_ns[path] = time.time_ns()
         while len(self._change_times_ns) > _MAX_MOUNT_POINT_COUNT:
             oldest_time_ns = self._change_times_ns.pop(next(iter(self._change_times_ns)))
             self._unknown_change_time_ns = max(self._unknown_change_time_ns, oldest_time_ns)
-        return bool(changed_rows)
+        return rows != previous_rows
 
 
-def _read_rows() -> set[tuple[bytes, Path]]:
-    """Return each mount's ids, device and root, with its mount point."""
-    rows = set()
+def _read_rows() -> dict[tuple[bytes, Path], bytes]:
+    """Map each mount's ids, device, root and mount point to its options, which a remount changes."""
+    rows = {}
     for line in _TABLE_PATH.read_bytes().rstrip(b"\n").split(b"\n"):
-        *fields, escaped_path = line.split(b" ")[:5]
+        *fields, escaped_path, options = line.split(b" ", 5)
         path = _ESCAPE_PATTERN.sub(lambda match: bytes([int(match[1], 8)]), escaped_path)
-        rows.add((b" ".join(fields), Path(os.fsdecode(path))))
+        rows[b" ".join(fields), Path(os.fsdecode(path))] = options
     return rows
 
 

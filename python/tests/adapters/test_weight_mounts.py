@@ -10,6 +10,8 @@ from pathlib import Path
 import pytest
 from support import wait_until
 
+pytest.importorskip("torch")
+
 from kvfence.adapters import mounts
 from kvfence.adapters.weight_files import compute_files_digest, read_file_states
 
@@ -48,6 +50,16 @@ def check_mount_at_another_path(directory: Path) -> None:
     expected_digest = compute_digest()
     mount_and_unmount(directory / "other", mounts._watcher)
     assert compute_digest() == expected_digest
+
+
+def check_remount(directory: Path) -> None:
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", directory], check=True)
+    watcher = mounts.MountWatcher()
+    for options in ("remount,size=2m", "remount,bind,ro"):
+        subprocess.run(["mount", "--options-mode=ignore", "-o", options, directory], check=True)
+        assert [watcher.get_change_time_ns(path) for path in (directory, directory.parent)] == [0, 0]
+    mount_and_unmount(directory)
+    assert watcher.get_change_time_ns(directory) > 0
 
 
 def check_mount_after_a_fork(directory: Path) -> None:
@@ -92,6 +104,10 @@ def test_mount_that_is_undone_during_the_load_is_detected(
 
 def test_mount_at_another_path_is_accepted(tmp_path: Path) -> None:
     run_in_mount_namespace(check_mount_at_another_path, tmp_path)
+
+
+def test_remount_is_accepted(tmp_path: Path) -> None:
+    run_in_mount_namespace(check_remount, tmp_path)
 
 
 @pytest.mark.xfail(
