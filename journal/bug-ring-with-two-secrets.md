@@ -49,7 +49,7 @@ silent for 48 s. A fifth tester restarted a member with the retired secret in su
 | A refused node removes only its predecessor | A killed node with a wrong secret would keep the name until an edit of etcd |
 
 **Cost.** To change the secret after a crash, with fewer nodes, or with new names while the old hosts are gone, the operator deletes the old keys. The same holds
-if nodes start on a snapshot from before a rotation, and it has members that no longer exist. A node waits 6 s
+if nodes start on a snapshot from before a rotation, and it has members that no longer exist ([partly fixed](bug-restore-before-rotation.md)). A node waits 6 s
 if only members of an earlier release are registered, and their addresses are silent or refuse its TLS settings or protocol version.
 
 ## Open
@@ -61,3 +61,11 @@ member had the wrong secret. Expected failure: `member_restarts_after_a_node_wit
 
 **A ring of b38aafd in which no member answers admits any node.** Such members look like those of lost hosts, which a node with the correct secret must remove.
 A b38aafd node also joins any ring. Expected failure: `node_with_another_secret_does_not_join_a_paused_member_of_an_earlier_release`.
+
+**Nodes with the members' names take the ring during a pause.** A sixth tester started them with another secret. A paused or cut-off predecessor is as silent
+as one on a lost host, which a node must replace. An accepted TCP connection would reveal a pause but no partition, and a proxy that accepts connections for
+a stopped node would block its replacement. This was not tried. Expected failure: `nodes_with_the_same_names_and_another_secret_do_not_replace_paused_members`.
+
+**One node that restarts repeatedly takes the ring of crashed members,** one member for each process. A key for each replacing name would stop that, but also
+the recovery by restarts of a correct node that has several members to replace. This was not tried.
+Expected failure: `restarts_of_one_node_with_another_secret_do_not_replace_all_crashed_members`.

@@ -3,7 +3,8 @@
 //! Each member stores the fingerprints of its secrets. A join is conditional on those of a member that shares one. If no
 //! member has any, it replaces the founder key instead, so of two nodes that start together only one succeeds.
 //!
-//! Silence never passes a ring to another secret. A refused node replaces at most one member, and only one that has exited.
+//! A refused node replaces one member: its predecessor, or one that has exited. It removes others only if it had a
+//! predecessor, and a majority of the members has been replaced.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -100,16 +101,28 @@ pub enum ProbeResult {
 pub(super) struct Probes {
     /// By incarnation, the time at which the node first read the member, and the last result.
     members: BTreeMap<u64, (Timestamp, Option<ProbeResult>)>,
+    /// The members with fingerprints at the last read that showed a new member or followed a recent heartbeat.
+    initial_names: Vec<Arc<str>>,
     next_round_at: Timestamp,
     probe_count: usize,
 }
 
 impl Probes {
-    pub fn observe_members(&mut self, admission: &Admission, now: Timestamp) {
+    pub fn observe_members(&mut self, admission: &Admission, has_recent_heartbeat: bool, now: Timestamp) {
         let incarnations = admission.members.values().map(|secrets| &secrets.incarnation);
+        if has_recent_heartbeat || incarnations.clone().any(|each| !self.members.contains_key(each)) {
+            self.initial_names = admission.members.keys().cloned().collect();
+        }
         let get_entry =
             |incarnation: &u64| (*incarnation, *self.members.get(incarnation).unwrap_or(&(now, None)));
         self.members = incarnations.chain(&admission.unknown_members).map(get_entry).collect();
+    }
+
+    /// Whether `admission` lacks a majority of the initial members, including the one called `name`.
+    pub fn is_in_replaced_majority(&self, name: &Arc<str>, admission: &Admission) -> bool {
+        self.initial_names.contains(name)
+            && !admission.members.contains_key(name)
+            && admission.members.len() * 2 < self.initial_names.len()
     }
 
     /// Returns whether `incarnation` is a member.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ring::Generation;
+use crate::time::Timestamp;
 
 /// The number of purges in the log, and the number that one node runs at once.
 pub(super) const MAX_PURGE_COUNT: usize = 32;
@@ -55,6 +56,8 @@ pub struct PurgeHistory {
     pub revision: u64,
     /// The delay of the purges that may have run beside a member of another release or with other timeouts.
     pub mixed_ring_delay: PurgeDelay,
+    /// A time after the records of those purges at which no member had a longer delay than this node.
+    pub mixed_ring_end: Option<Timestamp>,
     /// The scopes of all purges, unless the log has dropped one.
     pub scopes: Option<Vec<PurgeScope>>,
 }

@@ -88,6 +88,7 @@ impl StoreContext {
             purge_log.limit_unknown_purge(scopes);
         }
         purge_log.mixed_ring_delay = history.mixed_ring_delay;
+        purge_log.mixed_ring_end = history.mixed_ring_end;
         purge_log.set_revision(history.revision);
     }
 
@@ -100,6 +101,15 @@ impl StoreContext {
             revision if revision <= mixed_ring_delay.revision => own_delay.max(mixed_ring_delay.duration),
             _ => own_delay,
         }
+    }
+
+    /// Returns a time after which no member serves the blocks of `purge`, if the members with a delay above
+    /// `own_delay` have left the ring since its record.
+    pub(super) fn find_mixed_purge_end(&self, purge: PurgeBound, own_delay: Duration) -> Option<Timestamp> {
+        let purge_log = self.purge_log.read();
+        let end =
+            purge_log.mixed_ring_end.filter(|_| purge.revision <= purge_log.mixed_ring_delay.revision)?;
+        Some(end.max(purge.time) + own_delay)
     }
 
     pub(super) fn get_last_purge(&self, namespace: &Namespace) -> Option<PurgeBound> {

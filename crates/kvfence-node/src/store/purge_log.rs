@@ -37,6 +37,7 @@ pub(super) struct PurgeLog {
     forgotten: Option<PurgeBound>,
     /// The delay of the purges for which this node's own is too short.
     pub mixed_ring_delay: PurgeDelay,
+    pub mixed_ring_end: Option<Timestamp>,
 }
 
 impl PurgeLog {

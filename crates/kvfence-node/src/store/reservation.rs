@@ -162,13 +162,15 @@ impl Reservation {
     pub fn may_be_purged(&self, state: &StateOrigin, purge_delay: Duration, granted_at: Timestamp) -> bool {
         self.slot.lock().as_ref().is_none_or(|OpenPut { claim, .. }| {
             claim.store.context.get_last_purge(&claim.partition.namespace).is_some_and(|purge| {
+                let mixed_end = claim.store.context.find_mixed_purge_end(purge, purge_delay);
                 let purge_delay = claim.store.context.select_purge_delay(purge, purge_delay);
+                let served_until = mixed_end.into_iter().fold(purge.time + purge_delay, Timestamp::min);
                 let includes_purge = |&(age, version): &(Duration, RingVersion)| {
                     age >= purge_delay
                         && version.generation == self.epoch.generation
                         && version.revision >= purge.revision
                 };
-                state.age >= subtract_drift_margin(granted_at.duration_since(purge.time + purge_delay))
+                state.age >= subtract_drift_margin(granted_at.duration_since(served_until))
                     && !state.ring_versions.iter().any(includes_purge)
             })
         })

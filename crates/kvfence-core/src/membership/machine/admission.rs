@@ -71,12 +71,19 @@ impl Machine {
     /// Returns the members that a refused node may remove once they are silent. If one has the node's name, it is the
     /// only candidate, so that a restart of all members leaves one for each.
     pub(super) fn list_replaceable_names(&self) -> Vec<Arc<str>> {
-        let can_replace = self.refused_until.is_none() && !self.has_replaced_member;
+        let can_replace = self.refused_until.is_none();
         let Some(admission) = self.view.admission.as_ref().filter(|_| can_replace) else { return Vec::new() };
         let has_predecessor = admission.members.contains_key(&self.config.name);
+        let is_in_majority = self.probes.is_in_replaced_majority(&self.config.name, admission);
+        let max_silence = self.config.timing.member_timeout * REFUSAL_TIMEOUT_COUNT;
         let members = admission.members.iter().filter(|(name, secrets)| {
             let has_exited = self.probes.has_result(&[secrets.incarnation], ProbeResult::Exited);
-            if **name == self.config.name {
+            if is_in_majority {
+                has_exited
+                    || self.view.monitor.find_live_record(name, max_silence, self.last_result_at).is_none()
+            } else if self.has_replaced_member {
+                false
+            } else if **name == self.config.name {
                 // The predecessor's address may be gone with its host.
                 has_exited || !self.view.monitor.has_sent_heartbeat(name)
             } else {

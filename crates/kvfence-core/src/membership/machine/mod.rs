@@ -169,6 +169,8 @@ struct View {
     /// See [`PurgeHistory::mixed_ring_delay`]. Heartbeats write it while the store has a lower value.
     mixed_ring_delay: PurgeDelay,
     stored_mixed_ring_delay: PurgeDelay,
+    /// [`PurgeHistory::mixed_ring_end`], and the revision of the last purge at that time.
+    mixed_ring_end: Option<(Timestamp, u64)>,
     /// `None` unless the last read of all members included their secrets, and the node has not joined since.
     admission: Option<Admission>,
     monitor: Monitor,

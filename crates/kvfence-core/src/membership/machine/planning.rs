@@ -154,9 +154,15 @@ impl Machine {
     fn plan_new_generation(&mut self) -> Plan {
         let generation = Generation(self.generate_random());
         let nonce = u64::from_le_bytes(self.generate_random());
+        let duration = self
+            .config
+            .timing
+            .member_timeout
+            .max(self.view.monitor.find_longest_timing().member_timeout)
+            .max(self.old_member_timeout);
         let mut writes = vec![
             put_value(GENERATION_KEY, &generation),
-            put_value(QUARANTINE_KEY, &Quarantine { nonce, duration: self.config.timing.member_timeout }),
+            put_value(QUARANTINE_KEY, &Quarantine { nonce, duration }),
             delete_key(PURGES_KEY),
             delete_key(PURGE_CALLS_KEY),
             bump_version(),

@@ -165,6 +165,7 @@ impl Machine {
     fn discard_waits(&mut self) {
         self.join_incarnation = None;
         self.purges.restart_waits();
+        self.view.mixed_ring_end = None;
         self.view.monitor.make_votes_final();
         // `observe_cluster` restarts the wait if the store has a quarantine.
         self.view.quarantine = None;
@@ -245,7 +246,7 @@ impl Machine {
         self.view.admission =
             (pending.reads_secrets && self.registration.is_none()).then(|| snapshot.build_admission());
         if let Some(admission) = &self.view.admission {
-            self.probes.observe_members(admission, now);
+            self.probes.observe_members(admission, self.refused_until.is_some(), now);
         }
         // An append is conditional on this log, so it must come from the same read as the members' positions.
         self.view.purges = snapshot.purges.clone();
@@ -253,11 +254,11 @@ impl Machine {
         // A ring without the old generation's members must not be published while their leases may run.
         let is_open = snapshot.quarantine.is_none() || !snapshot.members.is_empty();
         if !self.view.is_ring_current && snapshot.generation.is_some() && is_open {
-            self.publish_ring(snapshot);
+            self.publish_ring(snapshot, now);
         }
     }
 
-    fn publish_ring(&mut self, snapshot: &Snapshot) {
+    fn publish_ring(&mut self, snapshot: &Snapshot, now: Timestamp) {
         let ring = Arc::new(snapshot.build_ring());
         self.view.neighbors = Neighbors::select(&ring, &self.config.name);
         // Changes come in bursts, so the next heartbeats follow sooner, except in a large cluster.
@@ -271,9 +272,16 @@ impl Machine {
                 .mixed_ring_delay
                 .merge_delay(PurgeDelay { revision: snapshot.purge_revision, duration });
         }
+        // A former member has no lease, and a later one has none of these purges' blocks.
+        let current_end =
+            (delay <= self.config.timing.purge_delay()).then_some((now, snapshot.purge_revision));
+        let mut ends = self.view.mixed_ring_end.into_iter().chain(current_end);
+        self.view.mixed_ring_end =
+            ends.find(|(_, revision)| *revision >= self.view.mixed_ring_delay.revision);
         let history = PurgeHistory {
             revision: snapshot.purge_revision,
             mixed_ring_delay: self.view.mixed_ring_delay,
+            mixed_ring_end: self.view.mixed_ring_end.map(|(time, _)| time),
             scopes: snapshot.purges.list_all_scopes(),
         };
         self.outputs.extend([Output::SetPurgeHistory(history), Output::SetRing(ring)]);

@@ -274,7 +274,6 @@ fn member_of_an_earlier_release_does_not_prolong_a_refusal() {
     run_nodes(&mut nodes, 1);
     assert_eq!(add_node(&mut nodes, &[OLD]), Phase::SecretMismatch);
     assert_eq!(add_node(&mut nodes, &[]), Phase::Serving);
-    nodes[1].probe_results.insert("cache-0", ProbeResult::Exited);
     assert_eq!(run_nodes(&mut nodes[1..], 60), [Phase::Serving; 2]);
 }
 
@@ -294,4 +293,93 @@ fn member_does_not_join_a_member_that_restarted_with_a_retired_secret() {
         run_nodes(&mut nodes[1..], 20);
         assert_eq!(resume_nodes(&mut nodes), expected, "is_wiped: {is_wiped}");
     }
+}
+
+/// Returns nodes with the `NEW` secret and the given `indexes`, on the store of `member_count` crashed members with the
+/// `OLD` one. The members' addresses refuse connections if `has_exited`, and time out otherwise.
+fn create_replacements(member_count: u8, indexes: &[u8], has_exited: bool) -> Vec<Driver> {
+    let mut members = Vec::from_iter((0..member_count).map(|index| create_node(index, &[OLD])));
+    run_nodes(&mut members, 1);
+    let results =
+        ["cache-0", "cache-1", "cache-2", "cache-3", "cache-4"].map(|name| (name, ProbeResult::Exited));
+    let nodes = indexes.iter().map(|index| {
+        let mut node = Driver { store: members[0].store.clone(), ..create_node(*index, &[]) };
+        restart_node(&mut node, *index, NEW);
+        node.probe_results.extend(results.into_iter().filter(|_| has_exited));
+        node
+    });
+    nodes.collect()
+}
+
+#[test]
+fn majority_of_the_members_serves_on_a_snapshot_from_before_a_rotation() {
+    assert_eq!(run_nodes(&mut create_replacements(3, &[0, 1], true), 10), [Phase::Serving; 2]);
+    assert_eq!(run_nodes(&mut create_replacements(5, &[0, 2, 4], true), 10), [Phase::Serving; 3]);
+}
+
+#[test]
+fn majority_of_the_members_removes_an_unreachable_member_after_eight_member_timeouts() {
+    let mut nodes = create_replacements(3, &[0, 1], false);
+    assert_eq!(run_nodes(&mut nodes, 45), [Phase::SecretMismatch; 2]);
+    assert_eq!(run_nodes(&mut nodes, 7), [Phase::Serving; 2]);
+}
+
+#[test]
+fn ring_keeps_its_secret_unless_a_majority_of_its_names_has_another() {
+    for (member_count, indexes) in [(3, &[0][..]), (5, &[0, 1]), (3, &[3, 4])] {
+        let phases = run_nodes(&mut create_replacements(member_count, indexes, true), 100);
+        assert_eq!(phases, vec![Phase::SecretMismatch; indexes.len()], "indexes: {indexes:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the node is refused")]
+fn one_node_with_another_secret_replaces_two_members_that_have_crashed() {
+    let mut nodes = create_replacements(2, &[2], true);
+    assert_eq!(run_nodes(&mut nodes, 4), [Phase::SecretMismatch]);
+    assert_eq!(run_nodes(&mut nodes, 200), [Phase::Serving], "the node is refused");
+}
+
+#[test]
+#[should_panic(expected = "the node is refused")]
+fn one_of_two_members_serves_on_a_snapshot_from_before_a_rotation() {
+    assert_eq!(
+        run_nodes(&mut create_replacements(2, &[0], true), 60),
+        [Phase::Serving],
+        "the node is refused"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the node is refused")]
+fn node_that_was_refused_joins_once_the_host_of_the_other_node_is_lost() {
+    let mut nodes = vec![create_node(0, &[NEW])];
+    run_nodes(&mut nodes, 1);
+    assert_eq!(add_node(&mut nodes, &[OLD]), Phase::SecretMismatch);
+    assert_eq!(run_nodes(&mut nodes[1..], 60), [Phase::Serving], "the node is refused");
+}
+
+#[test]
+#[should_panic(expected = "the members are locked out")]
+fn nodes_with_the_same_names_and_another_secret_do_not_replace_paused_members() {
+    let mut nodes = [0, 1, 2, 3].map(|index| create_node(index, &[OLD]));
+    run_nodes(&mut nodes[..2], 1);
+    nodes[2].store = nodes[0].store.clone();
+    nodes[2..].iter_mut().zip(0..).for_each(|(node, index)| restart_node(node, index, NEW));
+    run_nodes(&mut nodes[2..], 12);
+    assert_eq!(resume_nodes(&mut nodes)[..2], [Phase::Serving; 2], "the members are locked out");
+}
+
+#[test]
+#[should_panic(expected = "the member is locked out")]
+fn restarts_of_one_node_with_another_secret_do_not_replace_all_crashed_members() {
+    let mut nodes = create_replacements(3, &[3], true);
+    for _ in 0..2 {
+        assert_eq!(run_nodes(&mut nodes, 11), [Phase::SecretMismatch]);
+        let probe_results = nodes[0].probe_results.clone();
+        restart_node(&mut nodes[0], 3, NEW);
+        nodes[0].probe_results = probe_results;
+    }
+    run_nodes(&mut nodes, 11);
+    assert_eq!(add_node(&mut nodes, &[OLD]), Phase::Serving, "the member is locked out");
 }

@@ -164,3 +164,34 @@ fn purge_delay_is_the_longest_of_any_member() {
         assert_eq!(delay, Some(Duration::from_secs(expected_seconds)));
     }
 }
+
+#[test]
+fn mixed_ring_ends_at_the_removal_of_the_member_with_the_longer_delay() {
+    let get_end = |driver: &Driver| {
+        let end = driver.outputs.iter().rev().find_map(|output| match output {
+            Output::SetPurgeHistory(history) => Some(history.mixed_ring_end),
+            _ => None,
+        });
+        end.unwrap()
+    };
+    let timing = Timing { member_timeout: Duration::from_secs(20), ..Timing::default() };
+    let mut slow_member = Driver::with_timing("cache-0", MemoryStore::default(), 1, timing);
+    slow_member.run_until(30);
+    let mut driver = Driver::new("cache-1", slow_member.store, 2);
+    for (call_id, start_seconds) in [(1, 0), (2, 40)] {
+        let started_at = driver.now;
+        driver.run_until(start_seconds + 2);
+        driver.machine.start_purge(call_id, call_id, create_scope(), driver.now);
+        driver.run_until(start_seconds + 18);
+        assert_eq!(get_end(&driver), None);
+        driver.run_until(start_seconds + 40);
+        let duration = get_end(&driver).unwrap().duration_since(started_at);
+        assert!((20..24).contains(&duration.as_secs()), "{duration:?}");
+        let mut joiner = Driver::new("cache-2", driver.store.clone(), 3);
+        joiner.run_until(1);
+        assert!(get_end(&joiner).is_some());
+        let mut slow_member = Driver::with_timing("cache-0", driver.store, 4, timing);
+        slow_member.run_until(1);
+        driver.store = slow_member.store;
+    }
+}

@@ -178,3 +178,40 @@ fn quarantine_of_new_nodes_lasts_for_the_member_timeout_of_the_old_ring() {
     let driver = run_after_wipe_of_slow_member(false);
     assert_ne!(driver.machine.get_statistics(driver.now).phase, Phase::Serving, "the old lease still runs");
 }
+
+/// Returns a snapshot, a member of its ring, and a member with a timeout of 60 s that joined after the snapshot.
+fn join_slow_member_after_snapshot() -> (MemoryStore, Driver, Driver) {
+    let mut driver = Driver::new("cache-0", create_open_store(), 1);
+    driver.run_until(1);
+    let snapshot = driver.store.clone();
+    let timing = Timing { member_timeout: std::time::Duration::from_secs(60), ..Timing::default() };
+    let mut slow_member = Driver::with_timing("cache-1", snapshot.clone(), 2, timing);
+    slow_member.run_until(1);
+    driver.store = slow_member.store.clone();
+    driver.run_until(3);
+    (snapshot, driver, slow_member)
+}
+
+#[test]
+fn first_quarantine_record_after_a_restore_has_the_longest_member_timeout() {
+    let (snapshot, mut driver, _) = join_slow_member_after_snapshot();
+    driver.store = snapshot;
+    let quarantine = (0..10).find_map(|_| {
+        driver.execute_transaction();
+        driver.read_store().quarantine
+    });
+    assert_eq!(quarantine.unwrap().duration.as_secs(), 60);
+}
+
+#[test]
+#[should_panic(expected = "the purge returned during the old lease")]
+fn purge_waits_for_a_longer_lease_of_a_node_that_joined_after_the_restored_snapshot() {
+    let (snapshot, old_process, slow_member) = join_slow_member_after_snapshot();
+    let mut driver = Driver { now: old_process.now, ..Driver::new("cache-0", snapshot, 3) };
+    driver.run_until(15);
+    driver.machine.start_purge(1, 1, super::create_scope(), driver.now);
+    driver.run_until(30);
+    let has_returned = driver.outputs.iter().any(|output| matches!(output, Output::FinishPurge(1, Ok(_))));
+    let is_serving = slow_member.machine.get_statistics(driver.now).phase == Phase::Serving;
+    assert!(!(has_returned && is_serving), "the purge returned during the old lease");
+}

@@ -2,6 +2,7 @@
 
 use kvfence_core::membership::{PurgeDelay, PurgeHistory};
 use kvfence_core::message::StateOrigin;
+use kvfence_core::ring::RingVersion;
 
 use super::super::purge_log::MAX_SCOPE_COUNT;
 use super::*;
@@ -50,9 +51,35 @@ fn state_is_refused_for_longer_after_a_purge_in_a_mixed_ring() {
         let (store, now) = (create_store(2 * MIB), get_time(milliseconds));
         store.purge("acme", None, get_time(0));
         let mixed_ring_delay = PurgeDelay { revision, duration: 2 * delay };
-        store.context.set_purge_history(&PurgeHistory { revision: 9, mixed_ring_delay, scopes: None });
+        store.context.set_purge_history(&PurgeHistory {
+            revision: 9,
+            mixed_ring_delay,
+            ..PurgeHistory::default()
+        });
         let reservation = store.reserve(&create_namespace("acme", 1), &create_key(1), now).unwrap();
         assert_eq!(reservation.may_be_purged(&state, delay, now), expected);
+    }
+}
+
+#[test]
+fn end_of_a_mixed_ring_admits_later_state_and_no_earlier_state() {
+    let delay = Duration::from_secs(6);
+    let mixed_ring_delay = PurgeDelay { revision: 9, duration: Duration::from_secs(70) };
+    let mixed_ring_end = Some(get_time(20_000));
+    for (state_seconds, expected) in [(10, true), (25, true), (27, false)] {
+        let (store, now) = (create_store(2 * MIB), get_time(30_000));
+        store.purge("acme", None, get_time(0));
+        store.context.set_purge_history(&PurgeHistory {
+            revision: 9,
+            mixed_ring_delay,
+            mixed_ring_end,
+            scopes: None,
+        });
+        let version = RingVersion { generation: EPOCH.generation, revision: 9 };
+        let ring_versions = vec![(Duration::from_secs(state_seconds), version)];
+        let state = StateOrigin { age: Duration::from_secs(30 - state_seconds), ring_versions };
+        let reservation = store.reserve(&create_namespace("acme", 1), &create_key(1), now).unwrap();
+        assert_eq!(reservation.may_be_purged(&state, delay, now), expected, "state_seconds: {state_seconds}");
     }
 }
 
