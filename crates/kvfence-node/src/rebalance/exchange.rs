@@ -157,7 +157,7 @@ impl Exchange {
             _ if request_id == 0 => return,
             (State::Waiting(_), Reply::Rejected(Rejection::Expired)) => Outcome::Postponed,
             (State::Waiting(_), Reply::Offer(None)) => {
-                self.rebalancer.incoming.lock().record_withheld_offer();
+                self.rebalancer.incoming.lock().record_reply(self.peer.epoch);
                 Outcome::Postponed
             }
             (State::Waiting(_), Reply::Pong { .. }) if !self.is_pull => Outcome::Complete,

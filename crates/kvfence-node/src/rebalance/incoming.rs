@@ -83,8 +83,11 @@ struct AddressEvidence {
     /// Whether an announcement, a pull or an address check has arrived.
     has_member_contact: bool,
     has_client_contact: bool,
-    /// Whether a member has answered a pull. Otherwise the network may block all traffic between nodes.
+    /// Whether an initial source has answered a pull. Otherwise the network may block all traffic between nodes.
     has_reply: bool,
+    /// The last other member that has answered a pull. Its own settings may keep it from connecting to this node, so
+    /// it counts only while it is in the ring and no client has reached this node.
+    later_responder: Option<Epoch>,
     /// The members whose announcement has arrived, or that cannot send one because they refuse the handshake.
     /// An offer does not count: the previous release, and a draining member, make it without reaching this node.
     approvals: HashSet<Epoch>,
@@ -265,7 +268,7 @@ impl Incoming {
     /// Records that `sender` has `block_count` blocks left, including those of its offer. Returns whether this node
     /// may take them. Only a draining sender's blocks are no safer there than on a node that may be unreachable.
     pub(super) fn record_offer(&mut self, sender: Epoch, block_count: u64) -> bool {
-        self.evidence.has_reply = true;
+        self.record_reply(sender);
         if block_count > 0 {
             self.extend_sample();
         }
@@ -282,9 +285,13 @@ impl Incoming {
         is_accepted
     }
 
-    /// Records that a member has not reached this node, or does not have it in its ring.
-    pub(super) fn record_withheld_offer(&mut self) {
-        self.evidence.has_reply = true;
+    /// Records that `sender` has answered a pull, with or without an offer.
+    pub(super) fn record_reply(&mut self, sender: Epoch) {
+        if self.find_index(sender).is_some_and(|index| self.sources[index].is_initial) {
+            self.evidence.has_reply = true;
+        } else {
+            self.evidence.later_responder = Some(sender);
+        }
     }
 
     /// Returns whether to read the commit again. A second failure suggests damage in the memory of `sender`.
@@ -324,7 +331,9 @@ impl Incoming {
     pub(super) fn is_filling(&self, now: Timestamp) -> bool {
         let is_awaiting_blocks =
             |deadline| now < deadline && self.sources.iter().any(|source| source.is_initial);
+        let later_responder = self.evidence.later_responder.filter(|_| !self.evidence.has_client_contact);
         let has_reply = self.evidence.has_reply
+            || later_responder.is_some_and(|epoch| self.ring.contains_epoch(&epoch))
             || self.sources.iter().any(|source| source.is_initial && source.has_security_mismatch);
         self.fill_deadline.is_none_or(is_awaiting_blocks)
             || (has_reply && !self.is_reached && !self.is_draining)

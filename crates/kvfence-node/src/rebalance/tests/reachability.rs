@@ -156,3 +156,39 @@ fn first_node_stays_ready_beside_a_joiner_with_or_without_traffic_between_nodes(
         }
     }
 }
+
+#[test]
+fn first_node_that_a_client_has_reached_stays_ready_beside_a_joiner_that_cannot_connect() {
+    let mut cluster = Cluster::with_blocks(1);
+    cluster.nodes[0].rebalancer.record_client_contact();
+    cluster.nodes[0].blocked_indexes = 1..2;
+    cluster.add_node();
+    for _ in 0..200 {
+        cluster.run_for(POLL_INTERVAL);
+        assert!(!cluster.get_progress(0).is_filling);
+    }
+}
+
+#[test]
+fn first_node_is_ready_again_once_a_joiner_that_cannot_connect_has_left() {
+    let mut cluster = Cluster::new(1);
+    cluster.nodes[0].blocked_indexes = 1..2;
+    cluster.add_node();
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.get_progress(0).is_filling);
+    cluster.remove_last_node();
+    cluster.run_for(POLL_INTERVAL);
+    assert!(!cluster.get_progress(0).is_filling);
+}
+
+/// A known issue: the node cannot distinguish this from joiners whose own settings are wrong.
+#[test]
+#[should_panic(expected = "the unreachable node is ready")]
+fn first_node_that_only_a_client_reaches_is_not_ready_beside_several_members() {
+    let mut cluster = Cluster::new(1);
+    cluster.nodes[0].rebalancer.record_client_contact();
+    cluster.nodes[0].is_unreachable = true;
+    (0..3).for_each(|_| _ = cluster.add_node());
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.get_progress(0).is_filling, "the unreachable node is ready");
+}
