@@ -124,4 +124,17 @@ mod tests {
         }
         assert!(older_count < MAX_ENTRY_COUNT / 16, "{older_count} blocks have the age of another key");
     }
+
+    /// A known issue: the sketch cannot distinguish keys whose cells collide.
+    #[test]
+    #[should_panic(expected = "young blocks have the age of another key")]
+    fn overflow_does_not_change_the_age_of_unreported_blocks() {
+        let (ages, own_origin) = (create_overflowed_ages(MAX_ENTRY_COUNT / 4), create_origin(1));
+        let older_count = generate_reports()
+            .skip(2 * MAX_ENTRY_COUNT)
+            .take(10_000)
+            .filter(|&(id, _)| ages.find_inherited_origin((id, NAMESPACE_HASH), own_origin) != own_origin)
+            .count();
+        assert_eq!(older_count, 0, "young blocks have the age of another key");
+    }
 }
