@@ -171,10 +171,12 @@ impl Rebalancer {
         self.outgoing.lock().create_offer(&self.store, receiver, receipt, last_purge, now)
     }
 
-    /// Returns the number of blocks that their current owners have declined during this node's drain, and that are
-    /// still readable at `now`.
+    /// Returns the number of blocks that their current owners have declined during this node's drain, that no
+    /// substitute holds, and that are still readable at `now`.
     pub fn count_declined_blocks(&self, now: Timestamp) -> usize {
-        let handles = self.outgoing.lock().list_declined_blocks();
+        let mut handles = self.outgoing.lock().list_declined_blocks();
+        handles.sort_unstable_by_key(|handle| handle.commit_id.0);
+        handles.dedup_by_key(|handle| handle.commit_id);
         handles.into_iter().filter_map(|handle| self.store.export_block(handle, now)).count()
     }
 

@@ -102,6 +102,8 @@ pub(super) struct Outgoing {
     destinations: Vec<Destination>,
     /// See [`Plan::suspected_indexes`].
     suspected_indexes: Vec<usize>,
+    /// The commits that an owner or a substitute has confirmed since the last plan, if that has suspected members.
+    delivered_commits: HashSet<CommitId>,
     /// The moved blocks, each with the end of its grace period and the member that confirmed it.
     removals: VecDeque<(Timestamp, Epoch, BlockHandle)>,
     /// The commits that this node has confirmed to a sender while it had moves of its own in progress.
@@ -124,6 +126,7 @@ impl Outgoing {
             placement: Placement::default(),
             destinations: Vec::new(),
             suspected_indexes: Vec::new(),
+            delivered_commits: HashSet::new(),
             removals: VecDeque::new(),
             retained_commits: HashSet::new(),
             marked_at: Timestamp::ZERO,
@@ -220,6 +223,7 @@ impl Outgoing {
         }
         let was_draining = self.is_draining();
         self.suspected_indexes = plan.suspected_indexes;
+        self.delivered_commits.clear();
         (self.ring, self.own_index, self.placement) = (plan.ring, plan.own_index, plan.placement);
         if self.is_draining() && !was_draining {
             (self.marked_at, self.grace_end) = (now, now + GRACE_PERIOD);
@@ -380,7 +384,11 @@ impl Outgoing {
         let Destination { offered, declined, suspicion, .. } = &mut self.destinations[index];
         suspicion.is_unconfirmed = is_draining && receipt.is_held.len() > offered.len();
         for (entry, &is_held) in offered.drain(..).zip(&receipt.is_held) {
-            store.set_moved(entry.handle, is_held);
+            let commit_id = entry.handle.commit_id;
+            if is_held && !self.suspected_indexes.is_empty() {
+                self.delivered_commits.insert(commit_id);
+            }
+            store.set_moved(entry.handle, is_held || self.delivered_commits.contains(&commit_id));
             // A client that never stops storing here must not keep the drain running. For a declined block, the grace
             // period lets this node apply a purge that the receiver has applied first.
             if entry.is_removable || now < self.marked_at + RING_PROPAGATION_TIME {
@@ -396,8 +404,10 @@ impl Outgoing {
         }
     }
 
+    /// Returns the declined blocks that no other member has confirmed. A block appears once for each refusal.
     pub(super) fn list_declined_blocks(&self) -> Vec<BlockHandle> {
-        self.destinations.iter().flat_map(|destination| &destination.declined).copied().collect()
+        let handles = self.destinations.iter().flat_map(|destination| &destination.declined);
+        handles.filter(|handle| !self.delivered_commits.contains(&handle.commit_id)).copied().collect()
     }
 
     pub(super) fn count_pending_blocks(&self) -> u64 {

@@ -252,7 +252,7 @@ fn drain_reaches_a_receiver_that_it_cannot_connect_to() {
     assert_eq!(cluster.count_blocks(RECEIVER), BLOCK_COUNT, "the blocks have not moved");
 }
 
-fn count_purged_blocks(cluster: &Cluster) -> usize {
+pub(super) fn count_purged_blocks(cluster: &Cluster) -> usize {
     let (position, scope) = (PurgePosition { sequence: 1, nonce: 1 }, create_purge_scope("acme"));
     cluster.nodes.iter().map(|node| node.rebalancer.apply_purge(position, &scope, cluster.now)).sum()
 }

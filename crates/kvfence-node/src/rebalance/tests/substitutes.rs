@@ -4,6 +4,7 @@ use kvfence_core::placement::Placement;
 
 use super::SECOND;
 use super::cluster::{BLOCK_COUNT, Cluster};
+use super::interruptions::count_purged_blocks;
 use crate::rebalance::POLL_INTERVAL;
 use crate::rebalance::outgoing::SUBSTITUTE_IDLE_TIME;
 use crate::test_support::create_key;
@@ -91,4 +92,36 @@ fn drain_makes_no_extra_copy_after_one_failed_announcement_or_beside_a_reachable
         (cluster.count_owned_blocks(), cluster.count_copies()),
         (BLOCK_COUNT, BLOCK_COUNT + sender_count)
     );
+}
+
+/// Returns a cluster and the index of its joiner, which only one member reaches.
+fn create_cluster_with_unconfirmed_joiner() -> (Cluster, usize) {
+    let mut cluster = Cluster::with_blocks(4);
+    let joiner = cluster.add_node();
+    cluster.nodes[joiner].blocked_indexes = 0..3;
+    cluster.run_for(10 * SECOND);
+    (cluster, joiner)
+}
+
+#[test]
+fn drain_counts_a_block_as_lost_once_and_only_if_its_owner_and_its_substitute_decline_it() {
+    for do_substitutes_decline in [false, true] {
+        let (mut cluster, joiner) = create_cluster_with_unconfirmed_joiner();
+        let (first_declining_index, expected_count) =
+            if do_substitutes_decline { (SENDER + 1, cluster.count_blocks(SENDER)) } else { (joiner, 0) };
+        cluster.nodes[first_declining_index..].iter().for_each(|node| node.store.refuse_puts(cluster.now));
+        assert!(run_drain(&mut cluster));
+        assert_eq!(cluster.nodes[SENDER].rebalancer.count_declined_blocks(cluster.now), expected_count);
+        assert_eq!(count_purged_blocks(&cluster), BLOCK_COUNT);
+    }
+}
+
+/// A known issue: a substitute that cannot reach the owner does not learn of the owner's copy.
+#[test]
+#[should_panic(expected = "the purge counts copies")]
+fn purge_counts_a_block_once_that_a_drain_gave_to_its_owner_and_a_substitute() {
+    let (mut cluster, _) = create_cluster_with_unconfirmed_joiner();
+    assert!(run_drain(&mut cluster));
+    cluster.run_for(2 * SUBSTITUTE_IDLE_TIME);
+    assert_eq!(count_purged_blocks(&cluster), BLOCK_COUNT, "the purge counts copies");
 }
