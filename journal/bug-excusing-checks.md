@@ -13,6 +13,9 @@ Found by reading. Five rules were wider than their reasons.
 The first fix still subtracted the wait of any I/O thread, and the caller's waits during the whole call. Without both, four scenarios had no late call
 on 2 cores with 0, 8 and 24 busy loops. An I/O thread that is [stopped inside a copy](bug-late-calls.md) now fails a scenario, and the message shows its wait.
 
+An independent tester (a model) then read that the second fix was looser for awaited calls: it added the waits of three threads, which can overlap.
+Only the longest wait or stop now counts, and never more than under the first fix's rule. `overlapping_waits_count_once_and_completion_threads_alone_excuse_nothing` is the test.
+
 **Still wider than the promises.**
 
 - The kernel counts a wait when it ends, and the last sample precedes the deadline by 5 ms, or more if the sampling thread has no core. A wait that ends after that sample counts in full.

@@ -10,13 +10,13 @@ use super::history::Micros;
 /// The clocks of a call are read from this long before its deadline.
 const SAMPLING_PERIOD: Micros = 100_000;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 struct RunningCall {
     deadline: Micros,
     /// Whether the client's deadline and callback threads end the call. Otherwise the caller does.
     is_awaited: bool,
-    /// The last reading before `deadline`.
-    initial_delay: Micros,
+    /// The last reading of each clock before `deadline`.
+    initial_delays: Vec<Micros>,
 }
 
 /// The clocks of one calling thread, which the monitor's thread reads too.
@@ -44,36 +44,37 @@ impl OverrunClock {
         self.caller_clock.read_delay()
     }
 
-    /// The threads of an awaited call wake each other in turn, so their waits add.
-    fn read_delay(&self, is_awaited: bool) -> Micros {
+    fn read_delays(&self, is_awaited: bool) -> Vec<Micros> {
         let clocks = self.completion_clocks.iter().filter(|_| is_awaited).chain([&self.caller_clock]);
-        clocks.map(RunQueueClock::read_delay).sum()
+        clocks.map(RunQueueClock::read_delay).collect()
     }
 
     pub fn start_call(&self, deadline: Micros, is_awaited: bool) {
         *self.call.lock() =
-            Some(RunningCall { deadline, is_awaited, initial_delay: self.read_delay(is_awaited) });
+            Some(RunningCall { deadline, is_awaited, initial_delays: self.read_delays(is_awaited) });
     }
 
     /// Discards the waits so far if the deadline is near. The kernel counts a wait when it ends, so one that is in
     /// progress at the deadline counts in full.
     pub fn take_sample(&self, read_time: impl Fn() -> Micros) {
-        let Some(call) = *self.call.lock() else { return };
+        let Some(call) = self.call.lock().clone() else { return };
         if !(1..=SAMPLING_PERIOD).contains(&call.deadline.saturating_sub(read_time())) {
             return;
         }
-        let initial_delay = self.read_delay(call.is_awaited);
+        let initial_delays = self.read_delays(call.is_awaited);
         if read_time() <= call.deadline
             && let Some(current) = self.call.lock().as_mut().filter(|current| **current == call)
         {
-            current.initial_delay = initial_delay;
+            current.initial_delays = initial_delays;
         }
     }
 
-    /// Returns the waits since the last sample before the deadline, or `None` if `end_time` is not after that deadline.
+    /// Returns the largest delay of one thread since the last sample before the deadline, or `None` if `end_time` is
+    /// not after that deadline. Waits of different threads can overlap, so they do not add.
     pub fn finish_call(&self, end_time: Micros) -> Option<Micros> {
         let call = self.call.lock().take().filter(|call| end_time > call.deadline)?;
-        Some(self.read_delay(call.is_awaited).saturating_sub(call.initial_delay))
+        let readings = self.read_delays(call.is_awaited).into_iter().zip(call.initial_delays);
+        readings.map(|(delay, initial_delay)| delay.saturating_sub(initial_delay)).max()
     }
 }
 
@@ -99,7 +100,7 @@ mod tests {
             completion_clocks: [completion_clock].into(),
             call: Mutex::default(),
         };
-        for (is_awaited, expected_delay) in [(false, 1), (true, 21)] {
+        for (is_awaited, expected_delay) in [(false, 1), (true, 20)] {
             write_delays([0, 0]);
             clock.start_call(1000, is_awaited);
             write_delays([500, 500]);

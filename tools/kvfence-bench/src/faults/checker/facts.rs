@@ -57,12 +57,14 @@ impl Process {
 
     /// Returns how long `call` lacked CPU time during `overrun`, which is from its deadline to its end.
     pub fn sum_overrun_waits(&self, call: &Call, overrun: Span) -> Micros {
+        let max_delay = self.sum_stalls(overrun).max(call.run_queue_delay);
         let Some(delay) = self.overrun_delays.get(&(call.span.start, call.span.end)) else {
-            // The history of an earlier release has only these two figures.
-            return self.sum_stalls(overrun).max(call.run_queue_delay);
+            // The history of an earlier release has no `Record::Overrun`.
+            return max_delay;
         };
         let clip = |stop: &Span| stop.end.min(overrun.end).saturating_sub(stop.start.max(overrun.start));
-        delay + self.stops.iter().map(clip).sum::<Micros>()
+        // A thread can wait for a core while the monitor is stopped, so the two do not add.
+        self.stops.iter().map(clip).sum::<Micros>().max(*delay).min(max_delay)
     }
 
     /// Returns how long the process or an I/O thread was without a core during `span`.

@@ -376,8 +376,8 @@ fn late_call_violates_i4_unless_its_process_had_no_core() {
 fn waits_of_io_threads_and_waits_before_the_deadline_excuse_no_late_call() {
     for (delay, stop, expected) in [
         (0, create_span(2 * SECOND, SECOND), &[Check::I4][..]),
-        (20_000, create_span(3 * SECOND, 29_999), &[Check::I4]),
-        (20_000, create_span(3 * SECOND, 30_000), &[]),
+        (20_000, create_span(3 * SECOND, 49_999), &[Check::I4]),
+        (20_000, create_span(3 * SECOND, 50_000), &[]),
     ] {
         assert_violations(expected, |history| {
             let call = &mut history.restore;
@@ -385,6 +385,23 @@ fn waits_of_io_threads_and_waits_before_the_deadline_excuse_no_late_call() {
             history.records.extend([
                 Record::Stall { span: create_span(3 * SECOND, 100_000), delay: 100_000 },
                 Record::Stop(stop),
+                Record::Overrun { span: call.span, delay },
+            ]);
+        });
+    }
+}
+
+#[test]
+fn overlapping_waits_count_once_and_completion_threads_alone_excuse_nothing() {
+    for (caller_delay, delay, expected) in
+        [(SECOND, 40_000, &[Check::I4][..]), (0, 100_000, &[Check::I4]), (50_000, 50_000, &[])]
+    {
+        assert_violations(expected, |history| {
+            let call = &mut history.restore;
+            (call.timeout, call.span.end, call.run_queue_delay) =
+                (SECOND, 3 * SECOND + 100_000, caller_delay);
+            history.records.extend([
+                Record::Stop(create_span(3 * SECOND, 40_000)),
                 Record::Overrun { span: call.span, delay },
             ]);
         });
