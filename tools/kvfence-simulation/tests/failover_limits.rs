@@ -41,8 +41,9 @@ fn restore_with_a_timeout_of_one_second_outlasts_a_pause_of_300_ms() {
     assert_eq!(count_hits(300), 128, "known issue: the restore ends at the stall timeout");
 }
 
-/// Returns the hits of a restore of 128 blocks, 3 s after the last of `pause_count` pauses of one node for 300 ms.
-fn count_hits_behind_queue(queue_delay_ms: u64, pause_count: usize) -> usize {
+/// Returns the hits of a restore of 128 blocks. Before it, each item of `paused_counts` pauses that many nodes for
+/// 300 ms, runs a restore and waits for 3 s.
+fn count_hits_behind_queue(queue_delay_ms: u64, paused_counts: &[usize]) -> usize {
     let settings = Settings { client_count: 0, ..Settings::new(8) };
     let mut cluster = Cluster::start(0, settings);
     let (world, keys) = (&mut cluster.world, derive_keys(0, 128));
@@ -51,8 +52,10 @@ fn count_hits_behind_queue(queue_delay_ms: u64, pause_count: usize) -> usize {
     // `delay` applies to each direction.
     let link = Link { delay: Duration::from_millis(queue_delay_ms) / 2, ..settings.client_link };
     world.inject_fault(Fault::SetLink(client_host, link));
-    for _ in 0..pause_count {
-        world.inject_fault(Fault::Pause(cluster.hosts[0], Duration::from_millis(300)));
+    for &paused_count in paused_counts {
+        for &host in &cluster.hosts[..paused_count] {
+            world.inject_fault(Fault::Pause(host, Duration::from_millis(300)));
+        }
         world.run_call(group, Operation::Restore, keys.clone());
         world.run_for(3 * SECOND);
     }
@@ -61,19 +64,24 @@ fn count_hits_behind_queue(queue_delay_ms: u64, pause_count: usize) -> usize {
 
 #[test]
 fn long_restore_behind_a_queue_on_the_client_link_is_complete_after_one_stall() {
-    assert_eq!([count_hits_behind_queue(130, 0), count_hits_behind_queue(0, 1)], [128, 128]);
-    assert_eq!(count_hits_behind_queue(130, 1), 128);
+    assert_eq!([count_hits_behind_queue(130, &[0]), count_hits_behind_queue(0, &[1])], [128, 128]);
+    assert_eq!(count_hits_behind_queue(130, &[1]), 128);
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn long_restore_behind_a_queue_on_the_client_link_is_complete_after_two_stalls() {
-    assert_eq!(count_hits_behind_queue(0, 2), 128);
+    assert_eq!(count_hits_behind_queue(0, &[1, 1]), 128);
     assert_eq!(
-        count_hits_behind_queue(130, 2),
+        count_hits_behind_queue(130, &[1, 1]),
         128,
         "known issue: the restore is serial and ends at its deadline"
     );
+}
+
+#[test]
+fn long_restore_behind_a_queue_on_the_client_link_is_complete_after_stalls_of_two_nodes() {
+    assert_eq!([count_hits_behind_queue(0, &[2]), count_hits_behind_queue(130, &[2])], [128, 128]);
 }
 
 #[test]
