@@ -21,4 +21,6 @@ The kernel of a paused or overloaded node still acknowledges, so that node gets 
 
 **Tests.** `silently_dropped_connection_is_replaced_before_the_ping_timeout` and `silent_node_whose_kernel_acknowledges_the_ping_keeps_its_connection`.
 
-**Cost.** A timer and a system call after a ping.
+**Cost.** A timer and a system call after a ping. Recovery from a short network outage can also take longer: after one of 0.8 s, an independent tester (a model)
+measured the first hit at 1.67 s, against 0.83 to 1.52 s before the fix. Outages of 0.5 s and 2.5 s recovered sooner than before.
+The likely cause, which was not confirmed, is that the new connection waits for the retransmission of its SYN.
