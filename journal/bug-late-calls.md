@@ -13,6 +13,10 @@ It now routes runs as it reaches them, frees the searches of settled runs, and c
 On real nodes and a busy machine, 72 such calls were then at most 38 ms late. A block after the first 4,096 that a call did not reach no longer names a node.
 The tests are `test_longest_chain_meets_a_short_deadline` and `long_call_whose_blocks_fail_without_a_request_takes_several_events`.
 
+**Many long shards.** An independent tester (a model) found Python's `lookup` of 8 shards of 2^20 blocks 53 to 125 ms late. Each shard had its own deadline, and the times for their starts and ends added up.
+The shards now share one deadline, and `lookup` submits 2^18 blocks at a time until a block is no hit. With 150,000 stored blocks, 18 such calls were at most 9 ms late, against 47 to 135 ms before.
+The test is `test_lookup_of_many_long_shards_meets_its_deadline`. The cost is a round trip for each further batch, and each batch of a shard counts as a call in the metrics.
+
 **Open.** A call must not return while the client can still write to its buffer, so an I/O thread that is preempted or takes a slow page fault inside a copy delays it.
 `restore_meets_its_deadline_while_another_thread_is_stopped_in_a_copy` stops that thread with a page protection, and is expected to fail. It would pass if only
 the calling thread wrote to the buffer. That was not tried: it needs a further copy, and an awaited call has no such thread.

@@ -15,3 +15,12 @@ An independent tester (a model) restored into a list of 327,680 NumPy views with
 - **Fix.** A list of over 4,096 buffers is exported without memoryviews, and only while the timeout has room for that and for the release. The call ends earlier by that reserve, which is half of the export's time beyond 10 ms.
 - **Test.** `test_restore_into_a_long_list_of_buffers_meets_its_deadline` in `python/tests/test_regions.py`.
 - **Cost.** A call that times out during the export has not validated the rest of its list, and is not counted in the metrics. The reserve can exceed the release: one restore with a timeout of 0.5 s ended 0.1 s early.
+
+## A long list of ctypes arrays
+
+An independent tester (a model) then restored into 327,680 ctypes arrays, and 5 of 6 calls were 218 to 627 ms late.
+
+- **Cause.** PyO3 rejects a buffer without strides, so each array still got a memoryview, and those started garbage collections.
+- **Fix.** The binding exports buffers through Python's C API. The same 6 calls returned before their deadline.
+- **Test.** `test_long_list_of_ctypes_arrays_starts_no_garbage_collection`.
+- **Cost.** The unsafe code in `export.rs`.

@@ -286,3 +286,19 @@ def test_chain_of_ten_thousand_blocks_is_restored(client: kvfence.Client, from_f
     parts = [memoryview(buffer)[offset : offset + 16] for offset in range(0, len(buffer), 16)]
     assert client.restore(keys, parts, 30).prefix_blocks == len(keys)
     assert buffer == state
+
+
+def test_lookup_of_many_long_shards_meets_its_deadline(client: kvfence.Client) -> None:
+    keys = kvfence.Identity("acme", "long-shards", "layout", 1, 16).derive_keys(list(range(1 << 20)))
+    assert client.wait_until_ready()
+    start_time = read_scheduled_time()
+    assert client.lookup([keys] * 16, 0.001) == 0
+    assert read_scheduled_time() - start_time < 0.001 + DEADLINE_ALLOWANCE
+
+
+def test_lookup_in_several_batches_returns_the_shortest_prefix(client: kvfence.Client) -> None:
+    keys = kvfence.Identity("acme", "lookup-batches", "layout", 1, 16).derive_keys(list(range(4300)))
+    assert client.store(keys[:4200], bytes(16 * 4200), 30).prefix_blocks == 4200
+    # With 64 shards, a batch has 4,096 blocks of each.
+    for block_count, expected_prefix in [(4096, 4096), (4097, 4097), (4300, 4200)]:
+        assert client.lookup([keys] * 63 + [keys[:block_count]], 30) == expected_prefix

@@ -1,3 +1,4 @@
+import ctypes
 import gc
 import time
 import weakref
@@ -98,3 +99,28 @@ def test_restore_into_a_long_list_of_buffers_meets_its_deadline(
     start_time = time.thread_time()
     client.restore(keys, buffers, timeout)
     assert time.thread_time() - start_time < timeout + 0.05
+
+
+def test_long_list_of_ctypes_arrays_starts_no_garbage_collection(
+    client: kvfence.Client, identity: kvfence.Identity
+) -> None:
+    keys, state = create_prompt(identity, -(-20_000 // BLOCK_BYTES))
+    assert client.store(keys, state, 30).prefix_blocks == len(keys)
+    memory = bytearray(len(state))
+    buffers = [(ctypes.c_char * 1).from_buffer(memory, offset) for offset in range(len(memory))]
+    gc.collect()
+    initial_statistics = gc.get_stats()
+    client.restore(keys, buffers, 30)
+    assert gc.get_stats() == initial_statistics
+    assert memory == state
+
+
+@pytest.mark.parametrize("item", [1, b"a", np.zeros(4, np.uint8)[::2], np.zeros(1, object), ctypes.c_char()])
+def test_long_list_with_an_invalid_item_is_rejected_and_released(client: kvfence.Client, item: Any) -> None:
+    byte_count = 5000 + (1 if isinstance(item, int) else memoryview(item).nbytes)
+    keys = kvfence.Identity("acme", "invalid-item", "layout", 1, byte_count).derive_keys([0])
+    buffers = [bytearray(1) for _ in range(5000)]
+    with pytest.raises((TypeError, ValueError)):
+        client.restore(keys, [*buffers, item], 30)
+    for buffer in buffers:
+        buffer.clear()  # Raises BufferError while `buffer` is exported.

@@ -167,13 +167,19 @@ impl Client {
 
     /// Starts a [`Self::lookup`] in the background.
     pub fn submit_lookup(&self, keys: &KeyChain, options: impl Into<CallOptions>) -> Pending<()> {
-        let guard = self.route_call(
-            Operation::Lookup,
-            keys,
-            CallerMemory::create_empty(),
-            options.into(),
-            Instant::now(),
-        );
+        self.submit_lookup_since(keys, options.into(), Instant::now())
+    }
+
+    /// Like [`Self::submit_lookup`], for a call whose entry was at `started_at`.
+    #[doc(hidden)]
+    pub fn submit_lookup_since(
+        &self,
+        keys: &KeyChain,
+        options: CallOptions,
+        started_at: Instant,
+    ) -> Pending<()> {
+        let guard =
+            self.route_call(Operation::Lookup, keys, CallerMemory::create_empty(), options, started_at);
         Pending { guard, buffer: () }
     }
 

@@ -24,6 +24,9 @@ use crate::outcome::Outcome;
 use crate::process::{ProcessLocal, acquire_lock};
 use crate::session::Session;
 
+/// `lookup` submits about this many blocks at a time over all shards, because each block delays the end of its call.
+const LOOKUP_BATCH_BLOCKS: usize = 1 << 18;
+
 const MAX_THREAD_COUNT: usize = 256;
 const MAX_CONNECTIONS_PER_NODE: usize = 64;
 
@@ -111,10 +114,15 @@ impl Client {
         Ok(Handle::new(submission, Some(memory), keys.0.len(), Status::Unknown))
     }
 
-    fn start_lookup(&self, keys: &KeyChain, options: CallOptions) -> PyResult<Handle> {
+    fn start_lookup(
+        &self,
+        keys: &kvfence_client::KeyChain,
+        options: CallOptions,
+        started_at: Instant,
+    ) -> PyResult<Handle> {
         let session = self.get_session()?;
-        let pending = session.client.submit_lookup(&keys.0, options);
-        Ok(Handle::new(Submission::new(session, pending), None, keys.0.len(), Status::Unavailable))
+        let pending = session.client.submit_lookup_since(keys, options, started_at);
+        Ok(Handle::new(Submission::new(session, pending), None, keys.len(), Status::Unavailable))
     }
 
     fn start_background_store(
@@ -287,23 +295,36 @@ impl Client {
     /// Return the prefix length; for several chains (one per shard), the shortest. Reserves nothing.
     #[pyo3(signature = (keys, timeout = None))]
     fn lookup(&self, keys: &Bound<'_, PyAny>, timeout: Option<f64>) -> PyResult<usize> {
-        let options = self.create_options(timeout, false)?;
+        let (options, started_at) = (self.create_options(timeout, false)?, Instant::now());
         let chains: Vec<Bound<'_, KeyChain>> = match keys.cast::<KeyChain>() {
             Ok(chain) => vec![chain.clone()],
             Err(_) => keys.extract()?,
         };
-        let handles: Vec<_> =
-            chains.iter().map(|chain| self.start_lookup(chain.get(), options)).collect::<PyResult<_>>()?;
-        let lengths = handles.iter().map(|handle| Ok(handle.result(keys.py())?.get().prefix_blocks));
-        let shortest = lengths.collect::<PyResult<Vec<_>>>()?.into_iter().min();
-        shortest
-            .ok_or_else(|| create_value_error("keys is an empty sequence; expected at least one KeyChain"))
+        let block_count =
+            chains.iter().map(|chain| chain.get().0.len()).min().ok_or_else(|| {
+                create_value_error("keys is an empty sequence; expected at least one KeyChain")
+            })?;
+        let mut prefix_blocks = 0;
+        loop {
+            let end = prefix_blocks + LOOKUP_BATCH_BLOCKS.div_ceil(chains.len());
+            let handles = chains.iter().map(|chain| {
+                let chain = &chain.get().0;
+                self.start_lookup(&chain.slice(prefix_blocks..end.min(chain.len())), options, started_at)
+            });
+            let handles = handles.collect::<PyResult<Vec<_>>>()?;
+            let lengths = handles.iter().map(|handle| Ok(handle.result(keys.py())?.get().prefix_blocks));
+            prefix_blocks += lengths.collect::<PyResult<Vec<_>>>()?.into_iter().min().unwrap_or(0);
+            if prefix_blocks < end || prefix_blocks == block_count || started_at.elapsed() >= options.timeout
+            {
+                return Ok(prefix_blocks);
+            }
+        }
     }
 
     /// Look up every block, also those behind a hole.
     #[pyo3(signature = (keys, timeout = None))]
     fn lookup_blocks(&self, py: Python<'_>, keys: &KeyChain, timeout: Option<f64>) -> PyResult<Py<Outcome>> {
-        self.start_lookup(keys, self.create_options(timeout, true)?)?.result(py)
+        self.start_lookup(&keys.0, self.create_options(timeout, true)?, Instant::now())?.result(py)
     }
 
     /// Start a restore.
@@ -345,7 +366,7 @@ impl Client {
     ) -> PyResult<Py<Handle>> {
         publish_handle(
             py,
-            self.start_lookup(keys, self.create_options(timeout, allow_holes)?)?,
+            self.start_lookup(&keys.0, self.create_options(timeout, allow_holes)?, Instant::now())?,
             completion_queue,
         )
     }

@@ -13,6 +13,7 @@ mod arguments;
 mod background;
 mod client;
 mod completion;
+mod export;
 mod finalization;
 mod finite;
 mod handle;

@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use kvfence_client::stream::Slot;
 use kvfence_client::{Destination, Segment, Source};
-use pyo3::buffer::PyUntypedBuffer;
 use pyo3::prelude::*;
 use pyo3::types::{PyList, PyMemoryView, PyTuple};
 
 use crate::arguments::create_value_error;
+use crate::export::Export;
 
 /// A call checks its deadline after each this many exports. A shorter list is always validated in full.
 const EXPORT_BATCH_COUNT: usize = 4096;
@@ -24,7 +24,7 @@ fn compute_release_time(export_time: Duration) -> Duration {
 }
 
 /// Exported buffers. While one is exported, its object can neither free nor move its memory.
-pub(crate) struct Exports(Vec<PyUntypedBuffer>);
+pub(crate) struct Exports(Vec<Export>);
 
 impl Exports {
     pub(crate) fn new(objects: &[Bound<'_, PyAny>]) -> PyResult<Self> {
@@ -33,11 +33,7 @@ impl Exports {
 
     /// Returns the address range of each buffer.
     pub(crate) fn list_ranges(&self) -> Vec<Range<usize>> {
-        let get_range = |buffer: &PyUntypedBuffer| {
-            let start = buffer.buf_ptr().expose_provenance();
-            start..start + buffer.len_bytes()
-        };
-        self.0.iter().map(get_range).collect()
+        self.0.iter().map(Export::get_range).collect()
     }
 }
 
@@ -45,28 +41,9 @@ fn is_buffer_list(argument: &Bound<'_, PyAny>) -> bool {
     argument.is_instance_of::<PyList>() || argument.is_instance_of::<PyTuple>()
 }
 
-fn export_buffer(object: &Bound<'_, PyAny>) -> PyResult<PyUntypedBuffer> {
-    // A memoryview supplies the strides that some exporters, such as ctypes, leave out.
-    let buffer = PyUntypedBuffer::get(PyMemoryView::from(object)?.as_any())
-        .map_err(|error| create_value_error(format!("buffer is not an array of bytes: {error}")))?;
-    check_buffer(buffer)
-}
-
-/// Avoids a memoryview if possible, because one for each item of a long list would start garbage collections.
-fn export_buffer_directly(object: &Bound<'_, PyAny>) -> PyResult<PyUntypedBuffer> {
-    PyUntypedBuffer::get(object).map_or_else(|_| export_buffer(object), check_buffer)
-}
-
-fn check_buffer(buffer: PyUntypedBuffer) -> PyResult<PyUntypedBuffer> {
-    if !buffer.is_c_contiguous() {
-        return Err(create_value_error("buffer is not C-contiguous"));
-    }
-    // Structure formats enclose field names in colons.
-    let mut type_codes = buffer.format().to_bytes().split(|&byte| byte == b':').step_by(2).flatten();
-    if type_codes.any(|&code| code == b'O') {
-        return Err(create_value_error("buffer holds references to Python objects; expected plain data"));
-    }
-    Ok(buffer)
+/// Exports a memoryview of `object`, so that a caller can release its own memoryview during the call.
+fn export_buffer(object: &Bound<'_, PyAny>) -> PyResult<Export> {
+    Export::new(PyMemoryView::from(object)?.as_any())
 }
 
 /// An immutable list of byte ranges, accepted wherever a buffer is.
@@ -149,7 +126,8 @@ impl Segments {
         }
         let (started_at, mut exports) = (Instant::now(), Exports(Vec::new()));
         for object in argument.try_iter()? {
-            exports.0.push(export_buffer_directly(&object?)?);
+            // A memoryview for each item would start garbage collections.
+            exports.0.push(Export::new(&object?)?);
             if exports.0.len().is_multiple_of(EXPORT_BATCH_COUNT) {
                 let elapsed = started_at.elapsed();
                 if elapsed + compute_release_time(elapsed) > EXPORT_ALLOWANCE.max(*timeout) {
@@ -170,7 +148,7 @@ impl Segments {
 
     /// Returns the addresses for a restore. See [`Addresses`] for the caller's obligation.
     pub(crate) fn to_destination(&self) -> PyResult<WritableAddresses> {
-        if self.exports.0.iter().any(PyUntypedBuffer::readonly) {
+        if self.exports.0.iter().any(Export::is_read_only) {
             return Err(create_value_error("buffer is read-only"));
         }
         // With an overlap, one block could overwrite another that has already been verified.
