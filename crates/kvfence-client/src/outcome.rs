@@ -1,6 +1,7 @@
 //! The result of a call, block by block.
 
 use std::fmt;
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use kvfence_core::acceptance::Violation;
@@ -170,6 +171,8 @@ define_named_enum! {
         ReservationExpired = "reservation_expired",
         /// The block reached its tenant's maximum age during the call.
         MaxAgeReached = "max_age_reached",
+        /// The network reported that it cannot reach the node's host.
+        HostUnreachable = "host_unreachable",
     }
 }
 
@@ -252,6 +255,14 @@ impl From<&NetError> for Reason {
         match error {
             _ if error.is_descriptor_limit() => Self::DescriptorLimit,
             NetError::Refused(HandshakeRefusal::ConnectionLimit) => Self::ConnectionLimit,
+            NetError::Io(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::HostUnreachable | ErrorKind::NetworkUnreachable | ErrorKind::NetworkDown
+                ) =>
+            {
+                Self::HostUnreachable
+            }
             NetError::Closed | NetError::Io(_) => Self::ConnectionFailed,
             NetError::Frame(FrameError::VersionMismatch(_)) => Self::VersionMismatch,
             NetError::Frame(_) | NetError::Protocol(_) => Self::BadFrame,

@@ -229,7 +229,7 @@ impl Discovery {
             }
         } else if let Err(failure) = answer
             // A refused handshake says more than a dead seed.
-            && matches!(attempt.failure.0, Reason::NoRing | Reason::ConnectionFailed)
+            && matches!(attempt.failure.0, Reason::NoRing | Reason::ConnectionFailed | Reason::HostUnreachable)
         {
             attempt.failure = failure;
         }

@@ -78,6 +78,27 @@ fn blocks_on_the_substitute_stay_hits_after_the_breaker_closes() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn substitute_whose_connections_keep_closing_is_no_miss() {
+    static IS_OWNER_SERVING: AtomicBool = AtomicBool::new(false);
+    static IS_CLOSING: AtomicBool = AtomicBool::new(false);
+    let owner = MockNode::start(|request| {
+        wait_until(|| IS_OWNER_SERVING.load(Ordering::SeqCst));
+        serve_misses(request)
+    });
+    let substitute = MockNode::start(|request| {
+        if IS_CLOSING.load(Ordering::SeqCst) { vec![Reply::RingChanged] } else { serve_hits(request) }
+    });
+    let client = connect_to_ring(&[(&substitute, 1), (&owner, u32::MAX)]);
+    assert_eq!(restore_blocks(&client, 1).prefix_blocks, 1);
+    IS_OWNER_SERVING.store(true, Ordering::SeqCst);
+    wait_until(|| restore_blocks(&client, 1).prefix_blocks == 1 && count_reads(&owner) > 2);
+    IS_CLOSING.store(true, Ordering::SeqCst);
+    let reason = restore_blocks(&client, 1).blocks[0].reason;
+    assert_ne!(reason, Reason::NotFound, "known issue: a closed connection counts as lost blocks");
+}
+
+#[test]
 fn draining_member_serves_what_the_owner_lacks_and_its_failure_is_a_miss() {
     let (owner, draining) = (MockNode::start(serve_misses), MockNode::start(serve_hits));
     let outcome = restore_blocks(&connect_to_ring(&[(&draining, 0), (&owner, 1)]), 1);

@@ -41,8 +41,9 @@ impl State {
                 state.mark_unreachable(node, reason);
             }
             // After a damaged frame, the caller should see the cause.
-            let may_retry = matches!(reason, Reason::ConnectionFailed | Reason::NodeStalled)
-                || state.router.find_failure(node).is_some();
+            let may_retry =
+                matches!(reason, Reason::ConnectionFailed | Reason::HostUnreachable | Reason::NodeStalled)
+                    || state.router.find_failure(node).is_some();
             state.lose_blocks(table.list_blocks(), reason, may_retry);
             for (_, request) in table.iter_requests() {
                 match request.pending {
