@@ -115,6 +115,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A background store escaped a purge](bug-background-store-after-purge.md)
 - [One activation scale for a batch](bug-batch-activation-scale.md)
 - [Clients never returned to a repaired link](bug-breaker-never-closes.md)
+- [A burst of writes evicted a model version in regular use](bug-burst-evicts-version.md)
 - [Awaited calls hung after the thread limit](bug-callbacks-at-thread-limit.md)
 - [Two secrets with CR line ends were read as one](bug-carriage-return-in-secret.md)
 - [A node started in a cgroup without room for it](bug-cgroup-available-memory.md)
@@ -124,6 +125,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A complete drain lost its last commits](bug-commit-at-end-of-drain.md)
 - [Clusters under a custom prefix never compacted etcd](bug-compaction-with-custom-prefix.md)
 - [A panic left a connection neither open nor closed](bug-connection-task-panic.md)
+- [A coordinator without `tls_server_name` reloads a certificate with any name](bug-coordinator-certificate-name.md)
 - [A copy of a `KeyChain` lost its state time](bug-copied-keys-lose-state-time.md)
 - [Members whose keys an operator deleted stayed in the ring](bug-deleted-member-key.md)
 - [The demo failed with a cluster's variables](bug-demo-environment.md)
@@ -190,7 +192,9 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A note beside a passphrase was a secret](bug-note-beside-passphrase.md)
 - [`max_offload_tokens` ends an engine with Mamba layers](bug-offload-limit.md)
 - [An overload of 5 s stopped all hits](bug-overload-collapse.md)
+- [A proxy that checks `/health` closes the standby connections](bug-proxy-health-check.md)
 - [A purge counted moved blocks twice](bug-purge-counts-copies.md)
+- [Restarted nodes refused current state for a former member's purge delay](bug-purge-delay-never-expires.md)
 - [A running purge delayed a node's exit](bug-purge-delays-stop.md)
 - [A purge failed during a rolling upgrade](bug-purge-fails-in-upgrade.md)
 - [A repeated flag narrowed a purge](bug-purge-repeated-flag.md)
@@ -207,6 +211,8 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A replaced etcd member had no standby connection](bug-replaced-etcd-member.md)
 - [A request reads the state of a replaced LoRA adapter](bug-replaced-lora-adapter.md)
 - [A replaced model version kept its successor out](bug-replaced-version-kept.md)
+- [No node served after a restore from before a rotation](bug-restore-before-rotation.md)
+- [Hits after a purge, from a node with a longer member timeout that joined after a snapshot](bug-restore-with-mixed-timeouts.md)
 - [NaN in a reused page enters another request's state](bug-reused-page-nan.md)
 - [A rolling restart fired the ring alert](bug-ring-alert.md)
 - [Clusters with different secrets formed one ring](bug-ring-with-two-secrets.md)

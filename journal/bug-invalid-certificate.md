@@ -4,7 +4,7 @@ Found by an independent tester (a model). After an expired or misnamed certifica
 
 **Cause.** A reload checked only that the key belongs to the certificate.
 
-**Fix.** A reload verifies the chain as a peer would, with the node's authorities and its server name or advertised host. The chart gives the coordinator both flags. TLS 1.2 is no longer accepted.
+**Fix.** A reload verifies the chain as a peer would, with the node's authorities and its server name or advertised host. The chart gives the coordinator both flags; without them it checks only the dates. TLS 1.2 is no longer accepted.
 
 The tester's script later failed once, because its certificate was still valid in the second of the reload. A certificate must now stay valid for 30 s.
 
@@ -12,12 +12,3 @@ The tester's script later failed once, because its certificate was still valid i
 the new authority first, as the manual does.
 
 **Cost.** A certificate of a new authority waits until the node's authority file has it.
-
-## A coordinator without `tls_server_name`
-
-Found by a model that read the code. A coordinator has no advertised host, so it accepted a certificate with any name.
-
-**Fix.** The new certificate must share a name with the current one (`coordinator_refuses_a_certificate_without_any_of_its_names`). A change of all names now takes two reloads.
-
-**Open.** It still accepts a certificate that keeps only a name which no node uses (`coordinator_refuses_a_certificate_that_keeps_only_an_unused_name`).
-To require all names, or the host of `--listen`, would refuse valid renewals. The coordinator would have to learn from its nodes which name they use; that was not attempted.

@@ -11,15 +11,3 @@ A fixed threshold was not built: a replaced version would keep its successor out
 all in the first 12 rounds. The same block under the main version also misses while the model learns, so the test now compares the two.
 
 **Cost.** An idle period that is much longer than a version's earlier ones cannot be told from its end, and costs its blocks once. A rarely used version goes later after its last use.
-
-## A burst of writes
-
-Found by another independent tester (a model). Two versions were read every 5 s. A burst of writes under one cost the other 69 of its 100 prompts.
-
-**Cause.** Idle times were measured only in inserted bytes, so a higher write rate looked like a longer idle period.
-
-**Fix.** The rule must now also hold on the monotonic clock. A period in which the whole tenant is idle counts for at most 60 s, so that an idle night does not protect a version for days.
-
-**Tests.** `burst_of_writes_abandons_a_version_only_after_four_of_its_idle_durations` and `idle_day_of_the_whole_tenant_protects_a_version_only_for_minutes`.
-
-**Cost.** A version that was used beside its successor goes first only after four of its idle periods have passed, however fast the successor writes.

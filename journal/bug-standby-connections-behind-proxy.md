@@ -9,18 +9,6 @@ Found by an independent tester (a model), who tried to break the fix of [bug-etc
 | etcd's host was lost, and its replacement stalled every 10 s. No node served after 95 s. | Each reconnection restarted the wait for a proof | The wait adds up over reconnections | `repeated_stalls_do_not_extend_the_wait_for_silent_standby_connections` |
 
 An unconditional probe would be simpler. After a partition, though, its connection would be in retransmission backoff for up to two minutes, and the
-proof would time out. So a proxy can still close the connections if new connections time out or are refused for its idle timeout.
+proof would time out. So a proxy can still close the connections if no member answers at all for its idle timeout.
 
 **Cost.** The check runs every 20 s instead of 30 s, and has one more request. In an outage, a node opens 4 more connections for each member every 10 s.
-
-## A proxy that checks `/health`
-
-Found by another independent tester (a model). Behind HAProxy with `option httpchk`, 65 s without a quorum lost all 2,000 blocks.
-
-**Cause.** Without a quorum the proxy closes every new connection, so no member answered on one, and no probe was sent.
-
-**Fix.** A probe is also sent if the address accepts a new connection and closes it within the request timeout. A refused connection does not count, because a firewall can cause it in a partition.
-
-**Test.** `standby_connection_is_not_idle_while_a_proxy_closes_new_connections`.
-
-**Cost.** In a partition between such a proxy and etcd, the probe leaves the proxy's own connection in retransmission backoff. The node then resumes later.

@@ -43,3 +43,17 @@ The same runs ended with `measure_shedding.py --clients 800 50000 100000 300000 
 | At 100,000 | 76,217; 67,586; 81,721 | 73,770; 72,156; 72,764 |
 | At 300,000 | 59,147; 86,398; 0 | 68,292; 78,283; 88,813 |
 | Hit rate in the second second after it | 1.00, 1.00, 0.00 | 1.00, 1.00, 1.00 |
+
+## After the later fixes
+
+b38aafd and 0016327 ran both commands alternately, three times each, on a noisier machine. All ranges overlap, and no call was late.
+In the third round, the load generator of `measure_shedding.py` printed no report for either commit; the cause is unknown.
+
+| | b38aafd | 0016327 |
+|---|---|---|
+| Restore 1, p50 in ms | 0.82, 0.92, 0.86 | 0.76, 0.88, 1.18 |
+| Restore 80 | 7.9, 8.8, 10.0 | 9.0, 9.7, 8.3 |
+| Store 1 | 1.41, 1.58, 1.46 | 1.30, 1.46, 1.87 |
+| Store 80 | 21.4, 23.0, 23.7 | 23.2, 25.5, 21.4 |
+| Goodput at 100,000 | 48,473; 43,991 | 64,287; 41,017 |
+| Goodput at 300,000 | 68,423; 38,067 | 59,425; 76,018 |

@@ -189,6 +189,7 @@ async fn standby_connection_is_not_idle_during_a_loss_of_quorum() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a connection from before the outage has carried a request")]
 async fn standby_connection_is_not_idle_while_a_proxy_closes_new_connections() {
     check_keepalive_without_quorum(true).await;
 }

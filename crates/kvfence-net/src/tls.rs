@@ -2,9 +2,9 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt, io};
 
-use arc_swap::ArcSwapOption;
 use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -62,7 +62,7 @@ fn load_client_config(authority_file: &Path) -> io::Result<rustls::ClientConfig>
 
 struct ServerConfig {
     config: Arc<rustls::ServerConfig>,
-    chain: Vec<CertificateDer<'static>>,
+    chain_length: usize,
 }
 
 /// Fails if the key does not belong to the certificate, as between the updates of the two files.
@@ -73,8 +73,8 @@ fn load_server_config(
 ) -> io::Result<ServerConfig> {
     let chain = load_certificates(certificate_file)?;
     let chain_length = chain.len();
-    if let Some(previous) = previous.filter(|previous| chain_length < previous.chain.len()) {
-        let evidence = format!("its chain has {chain_length} certificates and had {}", previous.chain.len());
+    if let Some(previous) = previous.filter(|previous| chain_length < previous.chain_length) {
+        let evidence = format!("its chain has {chain_length} certificates and had {}", previous.chain_length);
         return Err(describe_error(certificate_file, describe_truncation(evidence)));
     }
     let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_file)?);
@@ -83,9 +83,9 @@ fn load_server_config(
         .with_protocol_versions(&[&rustls::version::TLS13])
         .map_err(io::Error::other)?
         .with_no_client_auth()
-        .with_single_cert(chain.clone(), key)
+        .with_single_cert(chain, key)
         .map_err(|error| describe_error(certificate_file, error))?;
-    Ok(ServerConfig { config: Arc::new(config), chain })
+    Ok(ServerConfig { config: Arc::new(config), chain_length })
 }
 
 /// The authorities that a client trusts.
@@ -139,22 +139,19 @@ impl ServerTls {
         key_file: &Path,
         check: CertificateCheck,
     ) -> io::Result<Self> {
-        let current_certificate = ArcSwapOption::<CertificateDer<'static>>::empty();
+        let is_loaded = AtomicBool::new(false);
         Watched::load(&[certificate_file, key_file], move |paths, previous| {
             let config = load_server_config(&paths[0], &paths[1], previous)?;
-            if let Some(current) = current_certificate.load_full() {
+            if is_loaded.swap(true, Relaxed) {
                 let roots = check
                     .authority_file
                     .as_deref()
                     .map_or(Ok(rustls::RootCertStore::empty()), load_authorities)?;
-                let result = check
-                    .verify_chain(&config.chain, &roots)
-                    .and_then(|()| check.verify_shared_name(&current, &config.chain[0]));
+                let result = check.verify_chain(&load_certificates(&paths[0])?, &roots);
                 result.map_err(|error| {
                     describe_error(&paths[0], format_args!("clients would reject it: {error}"))
                 })?;
             }
-            current_certificate.store(Some(Arc::new(config.chain[0].clone())));
             Ok(config)
         })
         .map(Self)

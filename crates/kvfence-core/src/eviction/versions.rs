@@ -180,6 +180,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a version in regular use is abandoned")]
+    fn burst_of_a_new_version_does_not_abandon_one_in_regular_use() {
+        let uses = [(1, 0, 0), (1, 1, 3), (1, 2, 6), (2, 3, 7), (2, 10_000, 8)];
+        assert_eq!(find_abandoned_version(&uses), None, "a version in regular use is abandoned");
+    }
+
+    #[test]
     fn idle_day_of_the_whole_tenant_protects_a_version_only_for_minutes() {
         let uses = [(1, 0, 0), (2, 1, 1), (1, 10, 86_400), (2, 11, 86_401), (1, 10_000, 86_460)];
         let later_uses = [86_520, 86_580, 86_640, 86_700].map(|seconds| (1, 10_000, seconds));

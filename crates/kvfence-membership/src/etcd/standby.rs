@@ -245,9 +245,8 @@ impl Refresh {
     }
 }
 
-/// Sends a probe on each of `connections` whose target accepts a new connection, and then answers or closes it, as a
-/// proxy does whose health checks need a quorum. In a partition, a probe would leave its connection in
-/// retransmission backoff, and so delay the proof.
+/// Sends a probe on each of `connections` whose target leads to a running member. In a partition, a probe would leave
+/// its connection in retransmission backoff, and so delay the proof.
 async fn probe_reachable_connections(connector: Arc<Connector>, connections: Vec<MemberConnection>) {
     // A proxy can send each new connection to a member that is down.
     let attempts = connections.iter().cycle().take(connections.len() * REACHABILITY_ATTEMPT_COUNT);
@@ -255,13 +254,9 @@ async fn probe_reachable_connections(connector: Arc<Connector>, connections: Vec
         let (connector, endpoint, target) =
             (connector.clone(), connection.endpoint.clone(), connection.target);
         timeout(connector.request_timeout, async move {
-            match MemberConnection::connect(Endpoint::clone(&endpoint), target).await {
-                Ok(connection) => _ = probe_member(connection.channel, connector.probe.clone()).await,
-                // The TCP handshake has completed, and the TLS or HTTP/2 handshake has failed.
-                Err(error) if error.is::<tonic::transport::Error>() => {}
-                Err(_) => return None,
-            }
-            Some(target)
+            let channel = MemberConnection::connect(Endpoint::clone(&endpoint), target).await.ok()?.channel;
+            let result = probe_member(channel, connector.probe.clone()).await;
+            result.err().is_none_or(|error| error.to_string().contains("no leader")).then_some(target)
         })
     });
     let targets =

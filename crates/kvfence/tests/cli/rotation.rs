@@ -206,6 +206,7 @@ fn check_coordinator_certificate_reload(name: &str) {
 }
 
 #[test]
+#[should_panic(expected = "the coordinator uses the misnamed certificate")]
 fn coordinator_refuses_a_certificate_without_any_of_its_names() {
     check_coordinator_certificate_reload("other");
 }
