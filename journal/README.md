@@ -112,6 +112,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Which known weaknesses of the tests can hide a broken promise](test-weaknesses.md)
 - [Moves were abandoned](bug-abandoned-moves.md)
 - [The 33rd admin connection closes the oldest one](bug-admin-connection-closed-early.md)
+- [Young blocks expire early after millions of moves (open)](bug-age-sketch-expires-young-blocks.md)
 - [A background store escaped a purge](bug-background-store-after-purge.md)
 - [One activation scale for a batch](bug-batch-activation-scale.md)
 - [Clients never returned to a repaired link](bug-breaker-never-closes.md)
@@ -134,6 +135,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A drain soon after a join lost all blocks](bug-drain-after-join.md)
 - [A drain lost the share of a member that clients cannot use](bug-drain-beside-unusable-member.md)
 - [A drain logged purged blocks as lost](bug-drain-logs-purged-blocks-as-lost.md)
+- [A drain logged blocks as lost that substitutes held](bug-drain-logs-substituted-blocks-as-lost.md)
 - [A duplicate outlived the maximum age](bug-duplicate-age.md)
 - [A maximum age of `30M` lasted 30 months](bug-duration-in-months.md)
 - [Earlier state was refused without a purge](bug-earlier-state-refused.md)
@@ -147,6 +149,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A failed fallback was reported as `not_found`](bug-fallback-failure-as-miss.md)
 - [No fallback to the previous owner in a large resize](bug-fallback-in-large-resize.md)
 - [Model files that are replaced during the start](bug-files-replaced-during-start.md)
+- [A healthy first node was not ready beside a faulty joiner](bug-first-node-unready-beside-faulty-joiner.md)
 - [A forked child's first calls used an old token](bug-fork-after-rotation.md)
 - [A child that was forked during restores crashed or hung](bug-fork-during-restores.md)
 - [A full link carried mostly cancelled restores](bug-full-link-goodput.md)
@@ -180,6 +183,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [The manual overstated the refusal of state from a running purge](bug-manual-on-running-purges.md)
 - [A restore into 2 million segments was late](bug-many-segments-late-restore.md)
 - [Readers do not ask a node that drains over a slow link](bug-misses-during-slow-drain.md)
+- [FP8 layers beside 16-bit layers stored wrong state](bug-mixed-kv-dtypes.md)
 - [Hits after a purge while the member timeout changes](bug-mixed-member-timeouts.md)
 - [A node committed moved blocks after its wall clock had ended its lease](bug-move-after-wall-clock-limit.md)
 - [A block moved after the end of its sender's lease](bug-move-checker-ignores-drift.md)
@@ -194,6 +198,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [An overload of 5 s stopped all hits](bug-overload-collapse.md)
 - [A proxy that checks `/health` closes the standby connections](bug-proxy-health-check.md)
 - [A purge counted moved blocks twice](bug-purge-counts-copies.md)
+- [A purge counts a block on its owner and on its substitute (open)](bug-purge-counts-substitute-after-drain.md)
 - [Restarted nodes refused current state for a former member's purge delay](bug-purge-delay-never-expires.md)
 - [A running purge delayed a node's exit](bug-purge-delays-stop.md)
 - [A purge failed during a rolling upgrade](bug-purge-fails-in-upgrade.md)
@@ -223,6 +228,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [SGLang exports no client metrics](bug-sglang-client-metrics.md)
 - [An empty `lora_id` gets the page keys of a LoRA adapter](bug-sglang-empty-lora-id.md)
 - [A streaming session ends an SGLang server](bug-sglang-streaming-session.md)
+- [An upgrade stopped if no node could verify another's certificate](bug-shared-certificate-error-stops-upgrade.md)
 - [The unit kept a removed secret, and the samples showed tenant names](bug-shipped-deployment.md)
 - [A silent connection was never replaced](bug-silent-connection.md)
 - [A queue on a client's link looked like an overload](bug-slow-client-link-as-overload.md)

@@ -2,6 +2,7 @@
 
 import dataclasses
 import operator
+import re
 import time
 from types import SimpleNamespace
 from unittest import mock
@@ -84,6 +85,7 @@ def test_each_included_setting_exists(create_config):
         ("kv_transfer_config.kv_load_failure_policy", "fail"),
         ("cache_config.prefix_caching_hash_algo", "xxhash"),
         ("cache_config.cache_dtype", "nvfp4"),
+        ("cache_config.kv_cache_dtype_skip_layers", ["0"]),
         ("cache_config.kv_sharing_fast_prefill", True),
         ("model_config.runner_type", "pooling"),
         ("model_config.enable_sleep_mode", True),
@@ -101,7 +103,7 @@ def test_unsafe_setting_is_refused(create_config, path, value):
     parent, _, name = path.rpartition(".")
     cache_config, _ = setup.create_caches(config, [["full"]], 64, 32)
     setattr(operator.attrgetter(parent)(config) if parent else config, name, value)
-    with pytest.raises(ValueError, match=f"{path} is {value!r}"):
+    with pytest.raises(ValueError, match=re.escape(f"{path} is {value!r}")):
         setup.create_worker_connector(config, cache_config)
 
 

@@ -26,7 +26,9 @@ requires_gpu = pytest.mark.skipif(not torch.cuda.is_available(), reason="there i
 
 @pytest.fixture(params=["cpu", pytest.param("cuda", marks=requires_gpu)])
 def memory(request):
-    return torch.randint(0, 127, (PAGE_COUNT * LAYOUT.page_bytes,), dtype=torch.uint8, device=request.param)
+    data = torch.randint(0, 255, (PAGE_COUNT * LAYOUT.page_bytes,), dtype=torch.uint8, device=request.param)
+    # Without 0x7F and 0xFF, each bfloat16 is finite.
+    return data.masked_fill_(data == 0x7F, 0)
 
 
 @pytest.fixture(params=[False, True], ids=["default", "device_slot"])

@@ -72,7 +72,10 @@ class MockPool:
 
 
 def compute_page(rank: int, page_index: int) -> np.ndarray:
-    return np.random.default_rng([rank, page_index]).integers(0, 127, (LAYER_COUNT, LAYER_BYTES), np.uint8)
+    data = np.random.default_rng([rank, page_index]).integers(0, 255, (LAYER_COUNT, LAYER_BYTES), np.uint8)
+    # Without 0x7F and 0xFF, each bfloat16 is finite.
+    data[data == 0x7F] = 0
+    return data
 
 
 class MockEngine:

@@ -44,6 +44,10 @@ _RESTRICTIONS: _Restrictions = {
         ["auto", "float16", "bfloat16", "fp8", "fp8_e4m3", "fp8_e5m2"],
         "use one of these KV cache dtypes",
     ),
+    "cache_config.kv_cache_dtype_skip_layers": (
+        [None, []],
+        "unset it: an FP8 layer stores the NaN of a 16-bit layer as a finite value",
+    ),
     "cache_config.kv_sharing_fast_prefill": (_UNSET, _UNTESTED),
     "cache_config.use_replayssm": (_UNSET, _UNTESTED),
     "cache_config.use_kda_recoverssm": (_UNSET, _UNTESTED),

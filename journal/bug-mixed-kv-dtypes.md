@@ -1,0 +1,12 @@
+# FP8 layers beside 16-bit layers stored wrong state
+
+Found by an independent tester (a model) on real vLLM servers, with `--kv-cache-dtype fp8 --kv-cache-dtype-skip-layers 0`. After one request's overflow,
+a second engine answered 5 of 5 prompts wrongly through the tier. An earlier direct connector did so even without an overflow.
+
+**Cause.** The 16-bit layer [spreads NaN to earlier tokens](bug-non-finite-state.md). vLLM's FP8 writer converts it to the largest finite value, so the block passes the check.
+
+**Fix.** All three connectors refuse that setting. The overflow itself can be in a partial block, which no store sees.
+
+**Test.** `test_unsafe_setting_is_refused`.
+
+**Cost.** Such an engine needs one KV dtype for all attention layers.
