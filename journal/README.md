@@ -195,6 +195,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [One request's overflow stores NaN under a shared prefix](bug-non-finite-state.md)
 - [A note beside a passphrase was a secret](bug-note-beside-passphrase.md)
 - [`max_offload_tokens` ends an engine with Mamba layers](bug-offload-limit.md)
+- [A node that rejects all members' certificates reports ready](bug-one-way-tls-mismatch.md)
 - [An overload of 5 s stopped all hits](bug-overload-collapse.md)
 - [A proxy that checks `/health` closes the standby connections](bug-proxy-health-check.md)
 - [A purge counted moved blocks twice](bug-purge-counts-copies.md)
@@ -228,7 +229,6 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [SGLang exports no client metrics](bug-sglang-client-metrics.md)
 - [An empty `lora_id` gets the page keys of a LoRA adapter](bug-sglang-empty-lora-id.md)
 - [A streaming session ends an SGLang server](bug-sglang-streaming-session.md)
-- [An upgrade stopped if no node could verify another's certificate](bug-shared-certificate-error-stops-upgrade.md)
 - [The unit kept a removed secret, and the samples showed tenant names](bug-shipped-deployment.md)
 - [A silent connection was never replaced](bug-silent-connection.md)
 - [A queue on a client's link looked like an overload](bug-slow-client-link-as-overload.md)

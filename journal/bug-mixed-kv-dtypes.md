@@ -6,6 +6,7 @@ a second engine answered 5 of 5 prompts wrongly through the tier. An earlier dir
 **Cause.** The 16-bit layer [spreads NaN to earlier tokens](bug-non-finite-state.md). vLLM's FP8 writer converts it to the largest finite value, so the block passes the check.
 
 **Fix.** All three connectors refuse that setting. The overflow itself can be in a partial block, which no store sees.
+The tier also refuses a drafter's own `kv_cache_dtype`, which another tester found by reading (`test_uncovered_layers_are_refused`).
 
 **Test.** `test_unsafe_setting_is_refused`.
 

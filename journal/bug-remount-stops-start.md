@@ -8,4 +8,5 @@ Found by an independent tester (a model), in the fix for [mounts during a load](
 
 **Test.** `test_remount_is_accepted`.
 
-**Cost.** A remount can share its signal with an undone mount and hide it, as another mount already can. A remount that changes no option still stops the start.
+**Cost.** A remount can share its signal with an undone mount and hide it, as another mount already can. A remount that changes no option still stops the start,
+because it looks exactly like an undone mount (`test_remount_that_changes_no_option_is_accepted` is expected to fail).

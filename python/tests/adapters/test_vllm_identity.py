@@ -179,6 +179,12 @@ def test_untested_model_type_needs_the_operators_statement(create_config, tmp_pa
         (DIRECT, [["mla"]], {}, "'MLA'.*use KvfenceOffloadingConnector"),
         (DIRECT, [["full"], ["full"]], {"pipeline_parallel_size": 2}, "pipeline_parallel_size is 2"),
         (DIRECT, [["full"]], {"speculative_config": setup.NGRAM}, "speculative_config.method is 'ngram'"),
+        (
+            OFFLOADING,
+            [["full"]],
+            {"speculative_config": setup.NGRAM | {"kv_cache_dtype": "fp8"}},
+            "speculative_config.kv_cache_dtype is 'fp8'",
+        ),
         (OFFLOADING, [["mla", "indexer"]], {}, "'sparse attention'"),
         (OFFLOADING, [["full", "chunked"]], {}, "ChunkedLocalAttentionManager"),
         (OFFLOADING, [["full", "mamba"]], {"scheduling_policy": "priority"}, "with Mamba layers, scheduling"),

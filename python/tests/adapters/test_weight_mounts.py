@@ -62,6 +62,13 @@ def check_remount(directory: Path) -> None:
     assert watcher.get_change_time_ns(directory) > 0
 
 
+def check_remount_without_a_change(directory: Path) -> None:
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", directory], check=True)
+    watcher = mounts.MountWatcher()
+    subprocess.run(["mount", "--options-mode=ignore", "-o", "remount", directory], check=True)
+    assert watcher.get_change_time_ns(directory.parent) == 0
+
+
 def check_mount_after_a_fork(directory: Path) -> None:
     mounts.start_mount_watcher()
     if child_id := os.fork():
@@ -115,6 +122,11 @@ def test_remount_is_accepted(tmp_path: Path) -> None:
 )
 def test_undone_mount_is_detected_if_another_mount_shares_its_signal(tmp_path: Path) -> None:
     run_in_mount_namespace(check_two_mounts_between_two_reads, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: journal/bug-remount-stops-start.md")
+def test_remount_that_changes_no_option_is_accepted(tmp_path: Path) -> None:
+    run_in_mount_namespace(check_remount_without_a_change, tmp_path)
 
 
 if __name__ == "__main__":

@@ -155,9 +155,7 @@ async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result
         exchange.record_refused_handshake();
     }
     if let Some(has_mismatch) = result.as_ref().map_or_else(detect_security_mismatch, |_| Some(false)) {
-        let own_error = fetch_own_handshake_error(node, &membership, compute_timeout(exchange));
-        let is_shared = is_shared_certificate_error(result.as_ref().err(), own_error).await;
-        exchange.record_security_mismatch(has_mismatch && !is_shared);
+        exchange.record_security_mismatch(has_mismatch);
     }
     let Connection { mut receiver, mut sender } = result?;
     loop {
@@ -194,28 +192,6 @@ fn detect_security_mismatch(error: &NetError) -> Option<bool> {
         NetError::Refused(HandshakeRefusal::ConnectionLimit) => None,
         error => may_come_from_member(error).then_some(true),
     }
-}
-
-/// Returns whether this node rejects its own certificate as well as a peer's, as when no node has `--tls-server-name`.
-/// `peer_error` is then no evidence of other settings. `own_error` is polled only after a rejection of the peer.
-async fn is_shared_certificate_error(
-    peer_error: Option<&NetError>,
-    own_error: impl Future<Output = Option<NetError>>,
-) -> bool {
-    let is_rejection =
-        |error: &NetError| matches!(error, NetError::Tls(error) if error.kind() == ErrorKind::InvalidData);
-    peer_error.is_some_and(is_rejection) && own_error.await.as_ref().is_some_and(is_rejection)
-}
-
-/// Returns the error of a handshake with the advertised address of `node`, if it fails within `time_limit`.
-async fn fetch_own_handshake_error(
-    node: &Node,
-    membership: &Membership,
-    time_limit: Duration,
-) -> Option<NetError> {
-    let ring = node.state.get_ring();
-    let own_member = ring.members.iter().find(|member| *member.name == *node.name)?;
-    timeout(time_limit, membership.connect_peer(&own_member.address)).await.ok()?.err()
 }
 
 /// Runs `future` until a deadline that can move meanwhile.
@@ -259,22 +235,6 @@ mod tests {
             (NetError::Io(ErrorKind::ConnectionRefused.into()), None),
         ] {
             assert_eq!(detect_security_mismatch(&error), expected, "{error:?}");
-        }
-    }
-
-    #[tokio::test]
-    async fn certificate_error_is_shared_only_if_the_node_rejects_its_own_certificate_too() {
-        let create_error = |kind: Option<ErrorKind>| kind.map(|kind| NetError::Tls(kind.into()));
-        let (rejected, closed) = (Some(ErrorKind::InvalidData), Some(ErrorKind::UnexpectedEof));
-        for (peer_kind, own_kind, expected) in [
-            (rejected, rejected, true),
-            (rejected, None, false),
-            (rejected, closed, false),
-            (closed, rejected, false),
-        ] {
-            let (peer_error, own_error) = (create_error(peer_kind), async { create_error(own_kind) });
-            let is_shared = is_shared_certificate_error(peer_error.as_ref(), own_error).await;
-            assert_eq!(is_shared, expected, "peer_kind {peer_kind:?}, own_kind {own_kind:?}");
         }
     }
 

@@ -119,7 +119,13 @@ OFFLOADING_COVERAGE = Coverage(
         "num_reprefillable_tokens": ([0], "use a drafter that does not rewrite the state of earlier tokens"),
         **{
             f"speculative_config.{name}": (_UNSET, _UNTESTED)
-            for name in ("subfolder", "custom_method", "parallel_drafting", "draft_load_config")
+            for name in (
+                "subfolder",
+                "custom_method",
+                "parallel_drafting",
+                "draft_load_config",
+                "kv_cache_dtype",
+            )
         },
     },
 )

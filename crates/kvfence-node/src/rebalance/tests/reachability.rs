@@ -54,6 +54,30 @@ fn joiner_whose_handshakes_fail_is_ready_only_without_a_security_mismatch() {
     }
 }
 
+/// Adds a node that a client reaches, and that rejects every member's certificate.
+fn add_joiner_with_security_mismatch(cluster: &mut Cluster) -> usize {
+    cluster.nodes.iter_mut().for_each(|node| node.is_silent = true);
+    let joiner = cluster.add_node();
+    for pull in cluster.poll_node(joiner) {
+        pull.record_refused_handshake();
+        pull.record_security_mismatch(true);
+        pull.finish(cluster.now);
+    }
+    cluster.nodes[joiner].rebalancer.record_client_contact();
+    joiner
+}
+
+#[test]
+#[should_panic(expected = "the joiner is ready")]
+fn reachable_joiner_that_rejects_every_members_certificate_is_not_ready() {
+    let mut cluster = Cluster::with_blocks(2);
+    let joiner = add_joiner_with_security_mismatch(&mut cluster);
+    cluster.nodes[joiner].rebalancer.record_address_check(cluster.get_epoch(joiner).incarnation);
+    cluster.run_for(FILL_TIMEOUT + SECOND);
+    assert_eq!(cluster.count_blocks(joiner), 0);
+    assert!(cluster.get_progress(joiner).is_filling, "the joiner is ready");
+}
+
 #[test]
 fn unreachable_joiner_is_not_filled_by_members_of_the_previous_release() {
     for mut cluster in [Cluster::new(2), Cluster::with_blocks(2)] {
