@@ -59,6 +59,8 @@ pub struct Settings {
     pub run_layout: RunLayout,
     /// Every node's timing.
     pub timing: Timing,
+    /// If this is not empty, each node process draws one of these instead of `timing`.
+    pub mixed_timings: &'static [Timing],
     /// The time from a node's reconnection to the store until its standby connections answer or close.
     pub standby_delay: Duration,
     /// Whether nodes compare the fingerprints of their secrets, as they do on etcd. All have the same secret.
@@ -86,6 +88,7 @@ impl Settings {
             max_age: None,
             run_layout: RunLayout::default(),
             timing: Timing::default(),
+            mixed_timings: &[],
             standby_delay: Duration::ZERO,
             has_fingerprints: false,
             is_new_cluster: true,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfence_core::membership::PurgeScope;
+use kvfence_core::membership::{PurgeScope, Timing};
 
 use crate::network::{HostId, Link};
 
@@ -33,6 +33,8 @@ pub enum Fault {
     Leave(HostId),
     /// Starts a node with this name at a new address.
     AddNode(String),
+    /// Changes the timing of the node processes that start later.
+    SetTiming(Timing),
     /// Asks a node to purge.
     Purge(HostId, PurgeScope),
     /// Empties the store.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use kvfence_core::membership::PurgeScope;
+use kvfence_core::membership::{PurgeScope, Timing};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -70,6 +70,11 @@ pub fn run_slow_standby_seed(seed: u64, defect: Option<Defect>) -> Summary {
     })
 }
 
+/// Runs one random schedule in which each node process has one of `timings`.
+pub fn run_mixed_timing_seed(seed: u64, timings: &'static [Timing]) -> Summary {
+    run_schedule(seed, None, |settings, _, _| settings.mixed_timings = timings)
+}
+
 /// Runs one random schedule with long chains, many concurrent calls and nodes that misdirect responses.
 pub fn run_fuzzed_seed(seed: u64) -> Summary {
     run_schedule(seed, None, |settings, noise, random| {
@@ -88,7 +93,7 @@ pub fn run_fuzzed_seed(seed: u64) -> Summary {
 fn run_schedule(
     seed: u64,
     defect: Option<Defect>,
-    adjust: fn(&mut Settings, &mut Noise, &mut SmallRng),
+    adjust: impl FnOnce(&mut Settings, &mut Noise, &mut SmallRng),
 ) -> Summary {
     let mut random = SmallRng::seed_from_u64(seed);
     let mut settings =

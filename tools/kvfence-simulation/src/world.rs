@@ -241,6 +241,7 @@ impl World {
                 self.names.insert(host, name);
                 self.inject_fault(Fault::Restart(host));
             }
+            Fault::SetTiming(timing) => self.context.settings.timing = timing,
             Fault::Purge(host, scope) => {
                 network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Purge(scope)))
             }

@@ -17,7 +17,7 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::store::TransactionResult;
 use kvfence_core::membership::{
-    Config, Machine, Output, PeerCall, PeerReply, PeerRequest, Phase, PurgePosition, PurgeScope,
+    Config, Machine, Output, PeerCall, PeerReply, PeerRequest, Phase, PurgePosition, PurgeScope, Timing,
 };
 use kvfence_core::message::Request;
 use kvfence_core::time::Timestamp;
@@ -26,6 +26,7 @@ use kvfence_node::rebalance::Drain;
 use kvfence_node::store::{BlockStore, Policies, StoreContext};
 use moves::RunningExchange;
 use rand::Rng;
+use rand::seq::IndexedRandom;
 
 use crate::checker::{PAYLOAD_BYTES, generate_payload};
 use crate::context::{Context, parse_address};
@@ -41,6 +42,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(45);
 pub struct Node {
     host: HostId,
     process_id: u64,
+    timing: Timing,
     pub machine: Machine,
     pub state: Arc<NodeState>,
     connections: BTreeMap<SocketId, Box<Connection>>,
@@ -64,7 +66,8 @@ pub struct Node {
 
 impl Node {
     pub fn start(host: HostId, name: &str, context: &mut Context) -> Self {
-        let (address, timing) = (host.to_string().into(), context.settings.timing);
+        let timing = context.settings.mixed_timings.choose(&mut context.network.random);
+        let (address, timing) = (host.to_string().into(), *timing.unwrap_or(&context.settings.timing));
         let config =
             Config { name: name.into(), address, weight: 1, run_layout: context.settings.run_layout, timing };
         context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Wake));
@@ -79,6 +82,7 @@ impl Node {
         Self {
             host,
             process_id,
+            timing,
             machine,
             state: NodeState::new(store_context, THREAD_COUNT, None),
             connections: BTreeMap::new(),
@@ -275,7 +279,7 @@ impl Node {
                 self.machine.start_purge(id, id, scope, now);
             }
             NodeMessage::Drain => {
-                self.drain = Some(Drain::new(DRAIN_TIMEOUT, context.settings.timing.member_timeout, now));
+                self.drain = Some(Drain::new(DRAIN_TIMEOUT, self.timing.member_timeout, now));
                 self.machine.start_drain();
             }
             NodeMessage::Leave => self.machine.start_leave(),
@@ -314,7 +318,8 @@ impl Node {
         match output {
             Output::Transact(transaction) => {
                 let transaction_id = context.network.allocate_id();
-                self.transaction = Some((transaction_id, now + context.settings.timing.request_timeout()));
+                let timeout = self.machine.get_shortened_timeout().unwrap_or(self.timing.request_timeout());
+                self.transaction = Some((transaction_id, now + timeout));
                 let restart_count = *self.connection.get_or_insert(context.restart_count);
                 let message =
                     Message::Store { sender: self.host, restart_count, transaction_id, transaction };
@@ -325,8 +330,8 @@ impl Node {
                 context.checker.record_epoch_begin(self.host, epoch);
                 // Only a defect leaves a store here.
                 let previous = self.state.end_epoch();
-                self.state.set_member_timeout(context.settings.timing.member_timeout);
-                self.state.set_outage_limit(context.settings.timing.outage_limit);
+                self.state.set_member_timeout(self.timing.member_timeout);
+                self.state.set_outage_limit(self.timing.outage_limit);
                 self.state.begin_epoch(epoch, last_purge, context.network.read_clock(self.host));
                 self.last_purge = last_purge;
                 previous.inspect(|previous| self.copy_blocks(previous, context));

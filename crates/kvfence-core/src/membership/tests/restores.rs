@@ -204,9 +204,24 @@ fn first_quarantine_record_after_a_restore_has_the_longest_member_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "the purge returned during the old lease")]
 fn purge_waits_for_a_longer_lease_of_a_node_that_joined_after_the_restored_snapshot() {
-    let (snapshot, old_process, slow_member) = join_slow_member_after_snapshot();
+    check_purge_after_restore(false);
+}
+
+#[test]
+#[should_panic(expected = "the purge returned during the old lease")]
+fn purge_after_a_restore_waits_for_the_lease_of_a_ring_with_only_longer_timeouts() {
+    check_purge_after_restore(true);
+}
+
+fn check_purge_after_restore(has_other_member_left: bool) {
+    let (snapshot, old_process, mut slow_member) = join_slow_member_after_snapshot();
+    if has_other_member_left {
+        slow_member
+            .store
+            .execute(&Transaction { writes: delete_member("cache-0"), ..Transaction::default() });
+        slow_member.run_until(3);
+    }
     let mut driver = Driver { now: old_process.now, ..Driver::new("cache-0", snapshot, 3) };
     driver.run_until(15);
     driver.machine.start_purge(1, 1, super::create_scope(), driver.now);

@@ -1,0 +1,106 @@
+//! Rings whose members have different member timeouts or outage limits, as in a rolling change.
+
+mod support;
+
+use std::time::Duration;
+
+use kvfence_core::membership::Timing;
+use kvfence_simulation::{Fault, HostId, Link, STORE_HOST, Settings, run_mixed_timing_seed};
+use support::{Cluster, HOUR, SECOND};
+
+const fn create_timing(member_seconds: u64, outage_seconds: u64) -> Timing {
+    Timing {
+        member_timeout: Duration::from_secs(member_seconds),
+        outage_limit: Duration::from_secs(outage_seconds),
+    }
+}
+
+fn add_node(cluster: &mut Cluster, member_seconds: u64) -> HostId {
+    cluster.world.inject_fault(Fault::SetTiming(create_timing(member_seconds, 0)));
+    cluster.apply_fault(Fault::AddNode(format!("added-{}", cluster.hosts.len())), SECOND * 15);
+    cluster.hosts = cluster.world.list_node_hosts();
+    *cluster.hosts.last().unwrap()
+}
+
+fn start_cluster(seed: u64, member_seconds: u64) -> Cluster {
+    Cluster::start(seed, Settings { timing: create_timing(member_seconds, 0), ..Settings::new(2) })
+}
+
+/// Cuts `host` off from the store, and returns the time for which it still serves.
+fn measure_lease(cluster: &mut Cluster, host: HostId) -> Duration {
+    cluster.world.inject_fault(Fault::Cut(vec![host], vec![STORE_HOST], HOUR));
+    cluster.world.run_until(SECOND * 60, |world| world.get_serving_epoch(host).is_none()).unwrap()
+}
+
+#[test]
+fn purge_outlasts_the_lease_of_a_member_with_a_longer_timeout_that_the_store_has_lost() {
+    for member_seconds in [2, 6] {
+        for (seed, fault) in (0..10).zip([Fault::RestoreSnapshot(0), Fault::WipeStore].into_iter().cycle()) {
+            let mut cluster = start_cluster(seed, member_seconds);
+            let others = cluster.hosts.clone();
+            cluster.world.inject_fault(Fault::SaveSnapshot);
+            let host = add_node(&mut cluster, 60);
+            cluster.world.inject_fault(Fault::Cut(vec![host], [&others[..], &[STORE_HOST]].concat(), HOUR));
+            cluster.world.inject_fault(Fault::SetTiming(create_timing(member_seconds, 0)));
+            cluster.world.inject_fault(fault);
+            others.iter().for_each(|other| cluster.world.inject_fault(Fault::Restart(*other)));
+            cluster
+                .world
+                .run_until(SECOND * 15, |world| world.get_serving_epoch(others[0]).is_some())
+                .unwrap();
+            cluster.purge_tenant(0);
+            cluster.world.run_until(SECOND * 15, |world| world.get_counters().purge_count == 1).unwrap();
+            assert_eq!(cluster.world.get_serving_epoch(host), None, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn limited_lease_outlasts_an_election() {
+    for seed in 0..20 {
+        let mut cluster = start_cluster(seed, 6);
+        add_node(&mut cluster, 60);
+        cluster.world.run_for(SECOND / 20 * seed as u32);
+        cluster.world.inject_fault(Fault::Isolate(vec![STORE_HOST], SECOND * 3));
+        cluster.assert_no_node_is_fenced(SECOND * 15);
+    }
+}
+
+#[test]
+fn lease_has_its_configured_length_once_the_shorter_timeouts_have_left() {
+    // The longer delay is too slow for a lease of 5.5 s.
+    for delay in [SECOND / 1000, SECOND * 3 / 2, SECOND * 3] {
+        let mut cluster = start_cluster(0, 6);
+        let host = add_node(&mut cluster, 60);
+        cluster.world.inject_fault(Fault::SetLink(STORE_HOST, Link { delay, ..Settings::new(1).node_link }));
+        cluster.world.inject_fault(Fault::Kill(cluster.hosts[0]));
+        cluster.apply_fault(Fault::Kill(cluster.hosts[1]), SECOND * 90);
+        assert!(measure_lease(&mut cluster, host) > SECOND * 30, "delay {delay:?}");
+    }
+}
+
+#[test]
+fn later_member_limits_the_lease_to_no_less_than_the_default() {
+    let mut cluster = start_cluster(0, 12);
+    let host = cluster.hosts[0];
+    add_node(&mut cluster, 1);
+    let duration = measure_lease(&mut cluster, host);
+    assert!((SECOND * 4..SECOND * 6).contains(&duration), "{duration:?}");
+}
+
+#[test]
+fn no_schedule_with_an_outage_limit_on_some_nodes_breaks_an_invariant() {
+    const TIMINGS: [Timing; 3] = [create_timing(6, 0), create_timing(6, 15), create_timing(6, 900)];
+    let failures = (0..200).flat_map(|seed| run_mixed_timing_seed(seed, &TIMINGS).failures);
+    assert_eq!(Vec::from_iter(failures), []);
+}
+
+#[test]
+fn no_schedule_with_mixed_member_timeouts_breaks_an_invariant() {
+    const TIMINGS: [Timing; 3] = [create_timing(6, 0), create_timing(15, 0), create_timing(15, 900)];
+    let summaries = (0..200).map(|seed| run_mixed_timing_seed(seed, &TIMINGS));
+    // A wipe or restore that only nodes with the shorter timeout see is a known issue.
+    let summaries = summaries
+        .filter(|summary| summary.counters.generation_count <= 1 && summary.counters.restore_count == 0);
+    assert_eq!(Vec::from_iter(summaries.flat_map(|summary| summary.failures)), []);
+}
