@@ -27,6 +27,8 @@ struct Proxy {
     activities: Arc<Mutex<Vec<(Instant, Instant)>>>,
     /// Whether new connections are closed at once, as after failed health checks of all targets.
     is_unhealthy: Arc<AtomicBool>,
+    /// Whether each connection is closed at its next request.
+    is_partitioned: Arc<AtomicBool>,
     _tasks: JoinSet<()>,
 }
 
@@ -39,6 +41,8 @@ impl Proxy {
         let activities = Arc::new(Mutex::new(Vec::new()));
         let is_unhealthy = Arc::new(AtomicBool::new(false));
         let (shared_activities, shared_is_unhealthy) = (activities.clone(), is_unhealthy.clone());
+        let is_partitioned = Arc::new(AtomicBool::new(false));
+        let shared_is_partitioned = is_partitioned.clone();
         tasks.spawn(async move {
             let mut connections = JoinSet::new();
             for (index, target) in targets.into_iter().cycle().enumerate() {
@@ -49,15 +53,20 @@ impl Proxy {
                 if shared_is_unhealthy.load(Relaxed) {
                     continue;
                 }
+                let (socket, is_partitioned) =
+                    (socket2::SockRef::from(&stream).try_clone().unwrap(), shared_is_partitioned.clone());
                 let stream = InspectReader::new(stream, move |bytes| {
                     if !bytes.is_empty() {
                         activities.lock().unwrap()[index].1 = Instant::now();
+                        if is_partitioned.load(Relaxed) {
+                            _ = socket.shutdown(std::net::Shutdown::Both);
+                        }
                     }
                 });
                 connections.spawn(forward_bytes(stream, target, suspension.subscribe()));
             }
         });
-        Self { url, is_suspended, activities, is_unhealthy, _tasks: tasks }
+        Self { url, is_suspended, activities, is_unhealthy, is_partitioned, _tasks: tasks }
     }
 }
 
@@ -189,7 +198,6 @@ async fn standby_connection_is_not_idle_during_a_loss_of_quorum() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a connection from before the outage has carried a request")]
 async fn standby_connection_is_not_idle_while_a_proxy_closes_new_connections() {
     check_keepalive_without_quorum(true).await;
 }
@@ -209,6 +217,21 @@ async fn check_keepalive_without_quorum(has_health_check: bool) {
         })
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn partition_behind_a_proxy_that_resets_connections_with_requests_keeps_the_epoch() {
+    let etcd = EtcdCluster::start(EtcdConfig { member_count: 1, tls: None }).unwrap();
+    let proxy = Proxy::start(etcd.get_addresses()).await;
+    let cluster = start_nodes(&proxy).await;
+    let epochs = cluster.list_epochs();
+    proxy.is_partitioned.store(true, Relaxed);
+    wait_until_fenced(&cluster).await;
+    // Keepalives are 5 s apart.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    proxy.is_partitioned.store(false, Relaxed);
+    cluster.wait_until_converged().await;
+    assert_eq!(cluster.list_epochs(), epochs);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,8 +1,8 @@
 //! Tells an outage of etcd from a possible restore.
 //!
 //! Nothing that etcd returns can show a restore, because a copy of its disks contains all of it. But a
-//! restore restarts every member, and no connection outlives its process. The client therefore keeps a
-//! standby connection to each member. If one from before an error still answers a linearizable read, etcd
+//! restore restarts every member, and no connection outlives its process. The client therefore keeps
+//! standby connections to each member. If one from before an error still answers a linearizable read, etcd
 //! has kept its history. Standby connections are idle during a partition, so they have no retransmission
 //! backoff after it.
 //!
@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::connector::Connector;
 use super::session::{MemberConnection, Session};
-use super::standby::StandbyConnections;
+use super::standby::{KeepaliveCondition, StandbyConnections};
 use super::wire::{RANGE_METHOD, RangeResponse};
 
 /// The reads that can show that the working connection continues the previous history.
@@ -42,12 +42,13 @@ pub struct Continuity {
     /// The time of the last result whose history was decided.
     decided_at: Instant,
     pending_proof: Option<PendingProof>,
-    pub standby_connections: StandbyConnections,
+    pub standby_connections: [StandbyConnections; 2],
 }
 
 impl Continuity {
     pub fn new(connector: Arc<Connector>, timing: Timing) -> Self {
-        let standby_connections = StandbyConnections::new(connector.clone());
+        let standby_connections = [KeepaliveCondition::MemberAnswers, KeepaliveCondition::HostAnswers]
+            .map(|condition| StandbyConnections::new(connector.clone(), condition));
         Self {
             connector,
             history_id: HistoryId::default(),
@@ -90,17 +91,24 @@ impl Continuity {
                 "another etcd cluster answers; --membership must lead to only one"
             );
             (self.history_id.0, self.pending_proof) = (self.history_id.0 + 1, None);
-            self.standby_connections.request_check();
+            self.standby_connections.iter_mut().for_each(StandbyConnections::request_check);
         } else if is_reconnected {
             // A read that was sent before this result says nothing about it.
-            let reads = self.standby_connections.list_connections().map(|connection| {
-                wait_for_quorum_read(self.connector.clone(), connection.clone(), session.clone(), cluster_id)
-            });
+            let reads = self.standby_connections.iter().flat_map(StandbyConnections::list_connections).map(
+                |connection| {
+                    wait_for_quorum_read(
+                        self.connector.clone(),
+                        connection.clone(),
+                        session.clone(),
+                        cluster_id,
+                    )
+                },
+            );
             let silent_duration =
                 self.pending_proof.as_ref().map_or(Duration::ZERO, |proof| proof.silent_duration);
             self.pending_proof =
                 Some(PendingProof { result_at: Instant::now(), silent_duration, reads: reads.collect() });
-            self.standby_connections.request_check();
+            self.standby_connections.iter_mut().for_each(StandbyConnections::request_check);
         }
         if let Some(proof) = &mut self.pending_proof {
             let request_timeout = self.connector.request_timeout;
@@ -108,7 +116,8 @@ impl Continuity {
             // A silent connection to a target that answers may be in retransmission backoff. Other hosts may be gone for good.
             let is_reachable = self
                 .standby_connections
-                .list_connections()
+                .iter()
+                .flat_map(StandbyConnections::list_connections)
                 .any(|connection| connection.is_open() && Some(connection.target) == target);
             let outage_duration = self.decided_at.elapsed().saturating_sub(proof.silent_duration);
             let proof_timeout =
@@ -128,7 +137,7 @@ impl Continuity {
             }
         }
         self.decided_at = Instant::now();
-        self.standby_connections.refresh_connections(session);
+        self.standby_connections.iter_mut().for_each(|connections| connections.refresh_connections(session));
     }
 }
 

@@ -30,6 +30,7 @@ use self::key_space::KeySpace;
 use self::latency::AdaptiveTimeout;
 pub use self::options::{CompactionMode, EtcdOptions};
 use self::session::{Session, describe_status, is_request_error};
+use self::standby::StandbyConnections;
 use self::wire::{KeyRange, TXN_METHOD, TxnResponse};
 
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -83,12 +84,14 @@ impl EtcdClient {
 
     pub async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
         let result = self.send_transaction(transaction).await;
-        result.inspect_err(|_| self.continuity.standby_connections.send_keepalives())
+        result.inspect_err(|_| {
+            self.continuity.standby_connections.iter_mut().for_each(StandbyConnections::send_keepalives)
+        })
     }
 
     async fn send_transaction(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
         let session = self.open_session().await?;
-        self.continuity.standby_connections.collect_channels();
+        self.continuity.standby_connections.iter_mut().for_each(StandbyConnections::collect_channels);
         let (call_session, request) = (session.clone(), self.key_space.encode_transaction(transaction));
         let call = async move { call_session.call(TXN_METHOD, request).await };
         let response = self.transaction_timeout.run_call(call).await;
@@ -152,7 +155,7 @@ impl EtcdClient {
     }
 
     async fn select_member(&mut self) -> Result<Channel> {
-        let member_count = self.continuity.standby_connections.get_member_count();
+        let member_count = self.continuity.standby_connections[0].get_member_count();
         let connection = self.connector.select_member(self.selected_target, member_count).await?;
         (self.selected_target, self.is_reconnected) = (Some(connection.target), true);
         Ok(connection.channel)

@@ -1,11 +1,13 @@
 //! Keeps one idle connection to each etcd member, however the members are addressed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -37,8 +39,21 @@ enum Update {
     SilentMember(u64),
 }
 
+/// When a connection gets keepalives during an outage.
+///
+/// A proxy turns new connections away both if its health checks fail and if it is cut off from etcd. A connection needs
+/// keepalives to outlast the first, and can break because of one in the second. So a node keeps one of each kind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum KeepaliveCondition {
+    /// A member answers on a new connection to the target.
+    MemberAnswers,
+    /// The target accepts or refuses a TCP connection.
+    HostAnswers,
+}
+
 pub struct StandbyConnections {
     connector: Arc<Connector>,
+    keepalive_condition: KeepaliveCondition,
     /// By member id. Each was open before a transaction of the current history was sent.
     connections: BTreeMap<u64, MemberConnection>,
     /// Connections that become standby connections after the next result of a known history.
@@ -60,11 +75,12 @@ pub struct StandbyConnections {
 }
 
 impl StandbyConnections {
-    pub fn new(connector: Arc<Connector>) -> Self {
+    pub fn new(connector: Arc<Connector>, keepalive_condition: KeepaliveCondition) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
         Self {
             expected_member_count: connector.addresses.len(),
             connector,
+            keepalive_condition,
             connections: BTreeMap::new(),
             opened_connections: BTreeMap::new(),
             member_ids: BTreeSet::new(),
@@ -109,7 +125,11 @@ impl StandbyConnections {
             self.keepalive_sent_at = Some(Instant::now());
             while self.refreshes.try_join_next().is_some() {}
             let connections = Vec::from_iter(self.connections.values().cloned());
-            self.refreshes.spawn(probe_reachable_connections(self.connector.clone(), connections));
+            self.refreshes.spawn(probe_reachable_connections(
+                self.connector.clone(),
+                connections,
+                self.keepalive_condition,
+            ));
         }
     }
 
@@ -245,15 +265,27 @@ impl Refresh {
     }
 }
 
-/// Sends a probe on each of `connections` whose target leads to a running member. In a partition, a probe would leave
+/// Sends a probe on each of `connections` whose target meets `condition`. In a partition, a probe would leave
 /// its connection in retransmission backoff, and so delay the proof.
-async fn probe_reachable_connections(connector: Arc<Connector>, connections: Vec<MemberConnection>) {
+async fn probe_reachable_connections(
+    connector: Arc<Connector>,
+    connections: Vec<MemberConnection>,
+    condition: KeepaliveCondition,
+) {
     // A proxy can send each new connection to a member that is down.
-    let attempts = connections.iter().cycle().take(connections.len() * REACHABILITY_ATTEMPT_COUNT);
+    let attempt_count =
+        if condition == KeepaliveCondition::HostAnswers { 1 } else { REACHABILITY_ATTEMPT_COUNT };
+    let attempts = connections.iter().cycle().take(connections.len() * attempt_count);
     let checks = attempts.map(|connection| {
         let (connector, endpoint, target) =
             (connector.clone(), connection.endpoint.clone(), connection.target);
         timeout(connector.request_timeout, async move {
+            if condition == KeepaliveCondition::HostAnswers {
+                let error = TcpStream::connect(target).await.err();
+                return error
+                    .is_none_or(|error| error.kind() == ErrorKind::ConnectionRefused)
+                    .then_some(target);
+            }
             let channel = MemberConnection::connect(Endpoint::clone(&endpoint), target).await.ok()?.channel;
             let result = probe_member(channel, connector.probe.clone()).await;
             result.err().is_none_or(|error| error.to_string().contains("no leader")).then_some(target)
