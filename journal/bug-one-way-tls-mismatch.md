@@ -1,15 +1,35 @@
-# A node that rejects all members' certificates reports ready
+# A node that could not connect to the members reported ready
 
-Found by an independent tester (a model). **Open.** With a mistyped `--tls-server-name` or a wrong authority file, a node was ready after 60 s, and the rolling restart lost all blocks.
+Found by an independent tester (a model). With a mistyped `--tls-server-name` or a wrong authority file, a node was ready after 60 s, and the rolling restart lost all 865 blocks.
+A developer (a model) showed the same for a node without outbound connections, and for one that had dropped the old authority too early.
 
-**Cause.** Members and clients still reach the node, so its own failed handshakes do not count against it.
+**Cause.** Members and clients still reach such a node, and its own failed connections did not count against it.
 
-**No fix was built.** If they counted, a correct node would never be ready beside members whose certificates have all expired, and the rolling restart that repairs them would stop.
-A check of the node's own certificate against its own settings could tell the two apart.
+**Fix.** The limit of 60 s applies only if the node's last pull got an answer from at least half of the members that it asked. A refusal counts as an answer
+if no setting of the node can cause it: another protocol version, the connection limit, or the member's expired certificate.
 
-**Test.** `reachable_joiner_that_rejects_every_members_certificate_is_not_ready` is the expected failure.
+| Case | Its pulls work | Members reach it | Ready before | Ready now |
+|---|---|---|---|---|
+| Correct settings, also beside b38aafd or in a step of an authority rotation | Yes | Yes | With its blocks | The same |
+| Its certificate is misnamed, expired or untrusted | Yes | No | No | No |
+| Its `tls_server_name` or authority file is wrong | No | Yes | After 60 s | No |
+| It has a certificate of the new authority, and has dropped the old one | No | Yes | After 60 s | No |
+| It has no outbound connections | No | Yes | After 60 s | No |
+| A firewall blocks both directions, and it stays in the ring | No | No | After 60 s | No |
+| TLS on one side only, or both sides reject the other's certificate | No | No | No | No |
+| Most members' certificates are misnamed or untrusted | No | Yes | After 60 s | No |
+| The members' certificates have expired | No | Yes | After 60 s | The same |
+| Its own has expired too | No | No | No | No |
+| The members have another protocol version | No | No | After 60 s | The same |
+| At most half of the members fail, for any cause | Partly | Yes | After 60 s | The same |
 
-## A related fix that was undone
+**Rejected.** A check of the node's own certificate against its own settings passes in the fourth row. 84ce0e3 exempted a node that also rejects its own certificate,
+so that a cluster whose nodes all reject each other could be upgraded. A rolling restart to a misnamed certificate then lost all blocks. Such an upgrade is right to stop:
+no drain can move a block, and the node cannot tell that cluster from a healthy one that it has joined with wrong settings.
 
-If all nodes reject each other's certificates, an upgraded node [is not ready](bug-tls-mismatch-reports-ready.md). 84ce0e3 exempted a node that also rejects its own certificate.
-That let a rolling restart to a misnamed certificate lose all 865 blocks, so the changelog has an upgrade step instead.
+**Test.** `reachable_joiner_that_rejects_every_members_certificate_is_not_ready`, `reachable_joiner_without_outbound_connections_is_not_ready`,
+`fill_times_out_only_if_half_of_the_members_answer_or_have_expired_certificates` and
+`joiner_whose_connections_fail_in_both_directions_is_ready_only_beside_another_protocol_version`.
+
+**Cost.** A rolling restart also stops at a correct node if most members have misnamed certificates, or if a network policy blocks all traffic between nodes.
+It continues once the files or the policy are corrected. The node serves meanwhile.

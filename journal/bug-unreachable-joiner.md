@@ -32,7 +32,7 @@ No offer counts now, and every member that is asked announces, even without bloc
 The first node of a ring asked nobody, so it was ready until it was reported. If no member has contacted it 2 s after another one joined, it now asks one, and is not ready until that
 or any other reaches it (`unreachable_first_node_is_not_ready_beside_other_members`), or [a client does](bug-first-node-unready-beside-faulty-joiner.md).
 
-**Open.** A node that gets no connection to any member either is ready after 60 s, if it is still in the ring. The only member of a ring is ready with any address
+**Open.** The only member of a ring is ready with any address
 (`only_member_with_a_wrong_advertised_address_is_not_ready`): a [check of its own](unreachable-addresses.md) would keep a correct node behind NAT from ever becoming ready.
 A member of the previous release without a block for the joiner sends no announcement, so it counts neither for nor against it
 (`joiner_that_one_member_of_an_empty_cluster_of_the_previous_release_reaches_is_not_ready`). Counting it against the joiner would stop the upgrade of an idle cluster. Both tests are expected failures.

@@ -47,6 +47,15 @@ impl NetError {
         matches!(self, Self::Io(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)))
     }
 
+    /// Whether the server's certificate has expired by this machine's clock.
+    pub fn is_expired_certificate(&self) -> bool {
+        let Self::Tls(error) = self else { return false };
+        matches!(
+            error.get_ref().and_then(|error| error.downcast_ref()),
+            Some(rustls::Error::InvalidCertificate(rustls::CertificateError::ExpiredContext { .. }))
+        )
+    }
+
     /// Returns the cause as one of a fixed set of metric labels.
     pub fn get_label(&self) -> &'static str {
         match self {

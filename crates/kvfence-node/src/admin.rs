@@ -62,7 +62,7 @@ fn create_response(node: &Node, method: &Method, path: &str) -> Response<String>
         "/readyz" if node.is_draining() => (StatusCode::SERVICE_UNAVAILABLE, "the node drains"),
         "/readyz" if node.state.get_move_progress(read_clock()).is_filling => (
             StatusCode::SERVICE_UNAVAILABLE,
-            "the node waits for other members to reach it and to send its blocks",
+            "the node waits for connections to and from other members, and for its blocks",
         ),
         "/healthz" | "/readyz" => (StatusCode::OK, "ok"),
         _ => (StatusCode::NOT_FOUND, "expected /metrics, /healthz or /readyz"),

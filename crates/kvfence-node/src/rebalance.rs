@@ -21,10 +21,11 @@ use std::time::Duration;
 
 pub use drain::{Drain, DrainEnd};
 pub use exchange::Exchange;
-pub(crate) use exchange::is_unknown_request;
+pub(crate) use exchange::{HandshakeFailure, is_unknown_request};
 use incoming::Incoming;
 pub(crate) use incoming::MAX_RUNNING_PULLS;
 use kvfence_core::membership::{PurgePosition, PurgeScope};
+use kvfence_core::message::Rejection;
 use kvfence_core::message::moves::{Offer, Receipt};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
@@ -158,9 +159,15 @@ impl Rebalancer {
         self.incoming.lock().record_client_contact();
     }
 
-    /// Handles `MoveRequest::Announce`.
-    pub fn handle_announcement(&self, sender: Epoch, block_count: u64) {
-        self.incoming.lock().handle_announcement(sender, block_count);
+    /// Handles `MoveRequest::Announce`. It also schedules a pull if it fails. The rejection makes a draining `sender`
+    /// copy the blocks to this node's substitutes.
+    pub fn handle_announcement(&self, sender: Epoch, block_count: u64) -> Result<(), Rejection> {
+        let mut incoming = self.incoming.lock();
+        incoming.handle_announcement(sender, block_count);
+        if incoming.is_draining_source_unreachable(sender) {
+            return Err(Rejection::Failed("the receiver cannot connect to the sender".to_owned()));
+        }
+        Ok(())
     }
 
     /// Answers `MoveRequest::List`, or returns `None` until `receiver` is in the ring and has answered the

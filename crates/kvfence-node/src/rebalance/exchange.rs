@@ -26,6 +26,17 @@ pub(crate) fn is_unknown_request(rejection: &Rejection) -> bool {
     matches!(rejection, Rejection::Invalid(cause) if cause.starts_with(&prefix))
 }
 
+/// Why a member has refused a handshake, or was refused. Only the first cause can lie in this node's settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HandshakeFailure {
+    /// The nodes have different TLS settings or secrets.
+    SecurityMismatch,
+    /// The other node's certificate has expired.
+    ExpiredCertificate,
+    /// The other node has another protocol version, or is at its connection limit.
+    PeerUnavailable,
+}
+
 enum State {
     /// The request is not sent yet.
     Starting(MoveRequest),
@@ -133,18 +144,24 @@ impl Exchange {
         Some(Request::Move(request))
     }
 
-    /// Records that the other node has another protocol version or credential, so it cannot announce blocks either.
-    pub(crate) fn record_refused_handshake(&self) {
-        self.rebalancer.incoming.lock().record_approval(self.peer.epoch);
-    }
-
-    /// Records whether the other node's answer to the handshake shows other TLS settings or another secret.
-    pub(crate) fn record_security_mismatch(&self, has_mismatch: bool) {
-        self.rebalancer.incoming.lock().record_security_mismatch(self.peer.epoch, has_mismatch);
+    /// Records that the handshake has failed for `cause`, so the other node may be unable to announce blocks too.
+    pub(crate) fn record_refused_handshake(&self, cause: HandshakeFailure) {
+        let mut incoming = self.rebalancer.incoming.lock();
+        incoming.record_approval(self.peer.epoch);
+        if self.is_pull && cause != HandshakeFailure::SecurityMismatch {
+            incoming.record_answer(self.peer.epoch);
+            if cause == HandshakeFailure::ExpiredCertificate {
+                // Such a member can still connect to a node with a valid certificate.
+                incoming.record_reply(self.peer.epoch);
+            }
+        }
     }
 
     /// Handles the message of a frame. Request id 0 marks one that answers no request.
     pub fn handle_reply(&mut self, request_id: u64, reply: Reply) {
+        if self.is_pull && request_id != 0 && matches!(self.state, State::Waiting(_)) {
+            self.rebalancer.incoming.lock().record_answer(self.peer.epoch);
+        }
         let outcome = match (&mut self.state, reply) {
             // The other node closes the connection.
             (_, Reply::Rejected(rejection @ Rejection::Invalid(_))) if request_id == 0 => {

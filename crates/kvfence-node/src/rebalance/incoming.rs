@@ -16,13 +16,15 @@ use super::outgoing::ANNOUNCEMENT_INTERVAL;
 /// Each pull has one get outstanding. Two keep the link busy, and bound the queue before this node's ingress.
 pub(crate) const MAX_RUNNING_PULLS: usize = 2;
 /// A new member counts as filled after this time, even if a member still has blocks for it, unless it is
-/// unreachable.
+/// unreachable or most members do not answer its pulls.
 pub(super) const FILL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A new member asks this many members, and the others only once one has a block for it. A cold start would
 /// otherwise open a connection between every two nodes.
 pub(super) const SAMPLE_COUNT: usize = 8;
 /// The first pause after a failed pull, which keeps a silent member from occupying a pull all the time.
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
+/// After this many pulls without an answer, a draining sender is told that its blocks may not arrive.
+const UNREACHABLE_FAILURE_COUNT: u32 = 3;
 /// A pause doubles this often while pulls get no offer.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// A draining member is asked for blocks at this interval, in case it cannot connect to this node.
@@ -48,8 +50,8 @@ struct Source {
     is_initial: bool,
     /// Whether the member is asked only because of its drain, or for a contact. It may just as well have left.
     is_speculative: bool,
-    /// Whether the member's last answer to a handshake showed other TLS settings or another secret.
-    has_security_mismatch: bool,
+    /// The pulls that have started since the member's last answer, including a running one.
+    unanswered_pull_count: u32,
     /// The member's commits that have arrived with a wrong checksum.
     damaged_commits: HashSet<CommitId>,
 }
@@ -66,9 +68,14 @@ impl Source {
             is_announced: false,
             is_initial,
             is_speculative: false,
-            has_security_mismatch: false,
+            unanswered_pull_count: 0,
             damaged_commits: HashSet::new(),
         }
+    }
+
+    /// Counts the pulls that have ended since the member's last answer, and had none themselves.
+    fn count_failed_connections(&self) -> u32 {
+        self.unanswered_pull_count.saturating_sub(self.is_running.into())
     }
 
     fn delay_pull(&mut self, first_delay: Duration, now: Timestamp) {
@@ -83,7 +90,7 @@ struct AddressEvidence {
     /// Whether an announcement, a pull or an address check has arrived.
     has_member_contact: bool,
     has_client_contact: bool,
-    /// Whether an initial source has answered a pull. Otherwise the network may block all traffic between nodes.
+    /// Whether an initial source that could connect to this node has answered a pull.
     has_reply: bool,
     /// The last other member that has answered a pull. Its own settings may keep it from connecting to this node, so
     /// it counts only while it is in the ring and no client has reached this node.
@@ -105,6 +112,10 @@ pub(super) struct Incoming {
     running_count: usize,
     /// `None` before the first ring.
     fill_deadline: Option<Timestamp>,
+    /// Whether the node has stopped waiting for its initial sources. See [`Self::update_fill_timeout`].
+    is_fill_timed_out: bool,
+    /// The initial sources that answered their last pull, including those that have run out of blocks.
+    initial_responders: HashSet<Epoch>,
     /// See [`REACHABILITY_TIMEOUT`]. `None` once it has passed.
     reachability_deadline: Option<Timestamp>,
     /// See [`CONTACT_PULL_INTERVAL`].
@@ -164,9 +175,11 @@ impl Incoming {
         self.evidence.approvals.extend((!self.is_reached).then_some(member));
     }
 
-    pub(super) fn record_security_mismatch(&mut self, member: Epoch, has_mismatch: bool) {
-        if let Some(index) = self.find_index(member) {
-            self.sources[index].has_security_mismatch = has_mismatch;
+    /// Records that the running pull has reached `sender`, even if that rejects it.
+    pub(super) fn record_answer(&mut self, sender: Epoch) {
+        if let Some(index) = self.find_index(sender) {
+            self.sources[index].unanswered_pull_count = 0;
+            self.initial_responders.extend(self.sources[index].is_initial.then_some(sender));
         }
     }
 
@@ -187,6 +200,18 @@ impl Incoming {
             if self.is_reached {
                 self.sources.iter_mut().for_each(|source| source.next_pull_at = Timestamp::ZERO);
             }
+        }
+    }
+
+    /// A node that gets no answer from most members has no share of the blocks, probably because of its own TLS settings
+    /// or firewall. Whatever the cause, a rolling restart that continued would lose the blocks.
+    fn update_fill_timeout(&mut self, now: Timestamp) {
+        if !self.is_fill_timed_out && self.fill_deadline.is_some_and(|deadline| now >= deadline) {
+            let failed_sources = self
+                .sources
+                .iter()
+                .filter(|source| source.is_initial && source.count_failed_connections() > 0);
+            self.is_fill_timed_out = failed_sources.count() <= self.initial_responders.len();
         }
     }
 
@@ -244,6 +269,7 @@ impl Incoming {
     /// Returns the members to pull from, each with its receipt. [`Self::finish_pull`] must follow.
     pub(super) fn start_pulls(&mut self, now: Timestamp) -> Vec<(Member, Option<Receipt>)> {
         self.update_reachability();
+        self.update_fill_timeout(now);
         self.reachability_deadline.take_if(|deadline| now >= *deadline);
         self.request_contact(now);
         for (member, pull_at) in self.drains.iter_mut().filter(|(_, pull_at)| now >= *pull_at) {
@@ -256,6 +282,7 @@ impl Incoming {
             self.sources.iter_mut().filter(|source| !source.is_running && now >= source.next_pull_at);
         let pulls = due_sources.take(MAX_RUNNING_PULLS - self.running_count).map(|source| {
             (source.is_running, source.is_announced) = (true, false);
+            source.unanswered_pull_count = source.unanswered_pull_count.saturating_add(1);
             let is_reached = self.is_reached
                 || (self.evidence.has_member_contact && is_member_draining(&self.ring, source.member.epoch));
             (source.member.clone(), source.receipt.take().or(is_reached.then_some(Receipt::REACHED)))
@@ -299,6 +326,13 @@ impl Incoming {
         self.find_index(sender).is_some_and(|index| self.sources[index].damaged_commits.insert(commit_id))
     }
 
+    /// Whether `sender` drains, and its last [`UNREACHABLE_FAILURE_COUNT`] pulls had no answer.
+    pub(super) fn is_draining_source_unreachable(&self, sender: Epoch) -> bool {
+        let failure_count =
+            self.find_index(sender).map_or(0, |index| self.sources[index].count_failed_connections());
+        failure_count >= UNREACHABLE_FAILURE_COUNT && is_member_draining(&self.ring, sender)
+    }
+
     pub(super) fn is_speculative(&self, sender: Epoch) -> bool {
         self.find_index(sender).is_some_and(|index| self.sources[index].is_speculative)
     }
@@ -308,6 +342,9 @@ impl Incoming {
         let Some(mut source) = self.find_index(sender).and_then(|index| self.sources.remove(index)) else {
             return;
         };
+        if source.unanswered_pull_count > 0 {
+            self.initial_responders.remove(&sender);
+        }
         match outcome {
             Outcome::Complete if source.is_announced => source.is_initial = false,
             Outcome::Complete | Outcome::Unsupported => return,
@@ -329,12 +366,12 @@ impl Incoming {
     }
 
     pub(super) fn is_filling(&self, now: Timestamp) -> bool {
-        let is_awaiting_blocks =
-            |deadline| now < deadline && self.sources.iter().any(|source| source.is_initial);
+        let is_awaiting_blocks = |deadline| {
+            (now < deadline || !self.is_fill_timed_out) && self.sources.iter().any(|source| source.is_initial)
+        };
         let later_responder = self.evidence.later_responder.filter(|_| !self.evidence.has_client_contact);
-        let has_reply = self.evidence.has_reply
-            || later_responder.is_some_and(|epoch| self.ring.contains_epoch(&epoch))
-            || self.sources.iter().any(|source| source.is_initial && source.has_security_mismatch);
+        let has_reply =
+            self.evidence.has_reply || later_responder.is_some_and(|epoch| self.ring.contains_epoch(&epoch));
         self.fill_deadline.is_none_or(is_awaiting_blocks)
             || (has_reply && !self.is_reached && !self.is_draining)
     }

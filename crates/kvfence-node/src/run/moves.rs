@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
 use crate::node_state::NodeState;
-use crate::rebalance::{Drain, DrainEnd, Exchange, MAX_RUNNING_PULLS, POLL_INTERVAL};
+use crate::rebalance::{Drain, DrainEnd, Exchange, HandshakeFailure, MAX_RUNNING_PULLS, POLL_INTERVAL};
 use crate::status::NodeStatus;
 
 /// The timeout of a status request to another member, and the interval between two such requests.
@@ -151,11 +151,8 @@ async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result
     let compute_timeout = |exchange: &Exchange| exchange.deadline().duration_since(read_clock());
     let membership = node.get_membership()?;
     let result = timeout(compute_timeout(exchange), membership.connect_peer(exchange.address())).await?;
-    if result.as_ref().is_err_and(may_come_from_member) {
-        exchange.record_refused_handshake();
-    }
-    if let Some(has_mismatch) = result.as_ref().map_or_else(detect_security_mismatch, |_| Some(false)) {
-        exchange.record_security_mismatch(has_mismatch);
+    if let Some(cause) = result.as_ref().err().and_then(classify_handshake_error) {
+        exchange.record_refused_handshake(cause);
     }
     let Connection { mut receiver, mut sender } = result?;
     loop {
@@ -182,15 +179,14 @@ async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result
     }
 }
 
-/// Returns whether the `error` of a handshake shows other TLS settings or another secret, or `None` if the peer's
-/// settings remain unknown. If only one side uses TLS, the peer closes the connection.
-fn detect_security_mismatch(error: &NetError) -> Option<bool> {
+/// Returns `None` if `error` does not come from a member. If only one side uses TLS, the peer closes the connection.
+fn classify_handshake_error(error: &NetError) -> Option<HandshakeFailure> {
     match error {
         // An upgrade must continue, although no block moves between protocol versions.
-        NetError::Refused(HandshakeRefusal::VersionMismatch)
-        | NetError::Frame(FrameError::VersionMismatch(_)) => Some(false),
-        NetError::Refused(HandshakeRefusal::ConnectionLimit) => None,
-        error => may_come_from_member(error).then_some(true),
+        NetError::Refused(HandshakeRefusal::VersionMismatch | HandshakeRefusal::ConnectionLimit)
+        | NetError::Frame(FrameError::VersionMismatch(_)) => Some(HandshakeFailure::PeerUnavailable),
+        error if error.is_expired_certificate() => Some(HandshakeFailure::ExpiredCertificate),
+        error => may_come_from_member(error).then_some(HandshakeFailure::SecurityMismatch),
     }
 }
 
@@ -226,15 +222,15 @@ mod tests {
     #[test]
     fn other_tls_settings_are_a_security_mismatch_and_another_protocol_version_is_not() {
         for (error, expected) in [
-            (NetError::Tls(ErrorKind::InvalidData.into()), Some(true)),
-            (NetError::Io(ErrorKind::ConnectionAborted.into()), Some(true)),
-            (HandshakeRefusal::InvalidToken.into(), Some(true)),
-            (HandshakeRefusal::VersionMismatch.into(), Some(false)),
-            (FrameError::VersionMismatch(1).into(), Some(false)),
-            (HandshakeRefusal::ConnectionLimit.into(), None),
+            (NetError::Tls(ErrorKind::InvalidData.into()), Some(HandshakeFailure::SecurityMismatch)),
+            (NetError::Io(ErrorKind::ConnectionAborted.into()), Some(HandshakeFailure::SecurityMismatch)),
+            (HandshakeRefusal::InvalidToken.into(), Some(HandshakeFailure::SecurityMismatch)),
+            (HandshakeRefusal::VersionMismatch.into(), Some(HandshakeFailure::PeerUnavailable)),
+            (FrameError::VersionMismatch(1).into(), Some(HandshakeFailure::PeerUnavailable)),
+            (HandshakeRefusal::ConnectionLimit.into(), Some(HandshakeFailure::PeerUnavailable)),
             (NetError::Io(ErrorKind::ConnectionRefused.into()), None),
         ] {
-            assert_eq!(detect_security_mismatch(&error), expected, "{error:?}");
+            assert_eq!(classify_handshake_error(&error), expected, "{error:?}");
         }
     }
 

@@ -29,7 +29,7 @@ impl NodeSession {
         };
         match request {
             MoveRequest::Announce { sender, receiver, block_count } => {
-                get_rebalancer(receiver)?.handle_announcement(sender, block_count);
+                get_rebalancer(receiver)?.handle_announcement(sender, block_count)?;
                 node.moves_changed.notify_one();
                 Ok(Reply::Pong { grant: node.get_grant(now) })
             }

@@ -16,7 +16,7 @@ use kvfence_core::placement::Placement;
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
-use crate::rebalance::{Exchange, MoveCounters, POLL_INTERVAL, Progress, Rebalancer};
+use crate::rebalance::{Exchange, HandshakeFailure, MoveCounters, POLL_INTERVAL, Progress, Rebalancer};
 use crate::store::{BlockStore, Policies, RunOptions};
 use crate::test_support::{EPOCH, MIB, create_context, create_key, create_namespace, generate_content};
 
@@ -33,6 +33,8 @@ pub struct TestNode {
     pub is_unreachable: bool,
     /// The indexes of the nodes that cannot connect to this one.
     pub blocked_indexes: Range<usize>,
+    /// How the connections from `blocked_indexes` fail. With `None` they time out.
+    pub handshake_failure: Option<HandshakeFailure>,
     /// Whether the node offers blocks to a member that it has not reached, as the previous release does.
     pub is_check_skipped: bool,
     pub is_earlier_release: bool,
@@ -84,6 +86,7 @@ impl Cluster {
             is_silent: false,
             is_unreachable: false,
             blocked_indexes: 0..0,
+            handshake_failure: None,
             is_check_skipped: false,
             is_earlier_release: false,
             stale_ring: None,
@@ -211,6 +214,8 @@ impl Cluster {
                 self.answer_request(exchange, request),
                 Some(self.get_lease(index)),
             );
+        } else if let Some(cause) = peer.handshake_failure {
+            exchange.record_refused_handshake(cause);
         }
         true
     }
@@ -222,8 +227,11 @@ impl Cluster {
         let grant = self.get_lease(index).check(self.now).unwrap();
         match request {
             Request::Move(MoveRequest::Announce { sender, block_count, .. }) => {
-                rebalancer.handle_announcement(sender, block_count);
-                vec![(Reply::Pong { grant: Some(grant) }, Vec::new())]
+                let result = rebalancer.handle_announcement(sender, block_count);
+                vec![(
+                    result.map_or_else(Reply::Rejected, |()| Reply::Pong { grant: Some(grant) }),
+                    Vec::new(),
+                )]
             }
             Request::Move(MoveRequest::List { receiver, receipt, .. }) => {
                 let receipt = receipt.or(is_check_skipped.then_some(Receipt::REACHED));

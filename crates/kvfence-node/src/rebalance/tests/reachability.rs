@@ -2,8 +2,9 @@
 
 use super::SECOND;
 use super::cluster::{BLOCK_COUNT, Cluster};
+use crate::rebalance::HandshakeFailure::{self, ExpiredCertificate, PeerUnavailable, SecurityMismatch};
 use crate::rebalance::POLL_INTERVAL;
-use crate::rebalance::incoming::FILL_TIMEOUT;
+use crate::rebalance::incoming::{FILL_TIMEOUT, SAMPLE_COUNT};
 
 #[test]
 fn joiner_needs_a_client_or_half_of_the_members() {
@@ -24,58 +25,92 @@ fn joiner_needs_a_client_or_half_of_the_members() {
 #[test]
 fn members_that_refuse_the_handshake_do_not_count_against_a_joiner() {
     let mut cluster = Cluster::with_blocks(3);
-    cluster.nodes[..2].iter_mut().for_each(|node| node.is_silent = true);
-    let joiner = cluster.add_node();
-    for pull in cluster.poll_node(joiner) {
-        pull.record_refused_handshake();
-        pull.finish(cluster.now);
+    for node in &mut cluster.nodes[..2] {
+        (node.is_silent, node.handshake_failure) = (true, Some(PeerUnavailable));
     }
+    let joiner = cluster.add_node();
     cluster.run_for(FILL_TIMEOUT + SECOND);
     assert!(!cluster.get_progress(joiner).is_filling && cluster.count_blocks(joiner) > 0);
 }
 
-#[test]
-fn joiner_whose_handshakes_fail_is_ready_only_without_a_security_mismatch() {
-    for has_mismatch in [false, true] {
-        let mut cluster = Cluster::with_blocks(2);
-        cluster.nodes.iter_mut().for_each(|node| node.is_silent = true);
-        let joiner = cluster.add_node();
-        for pull in cluster.poll_node(joiner) {
-            pull.record_refused_handshake();
-            pull.record_security_mismatch(has_mismatch);
-            pull.finish(cluster.now);
-        }
-        cluster.nodes[joiner].rebalancer.record_client_contact();
-        cluster.run_for(FILL_TIMEOUT + SECOND);
-        assert_eq!(cluster.get_progress(joiner).is_filling, has_mismatch);
-        cluster.nodes.iter_mut().for_each(|node| node.is_silent = false);
-        cluster.run_for(4 * SECOND);
-        assert!(!cluster.get_progress(joiner).is_filling && cluster.count_owned_blocks() == BLOCK_COUNT);
-    }
-}
-
-/// Adds a node that a client reaches, and that rejects every member's certificate.
-fn add_joiner_with_security_mismatch(cluster: &mut Cluster) -> usize {
-    cluster.nodes.iter_mut().for_each(|node| node.is_silent = true);
+/// Adds a node that a client reaches, and whose connections to the first `member_count` members fail with `cause`.
+fn add_joiner_with_failing_connections(
+    cluster: &mut Cluster,
+    member_count: usize,
+    cause: Option<HandshakeFailure>,
+) -> usize {
     let joiner = cluster.add_node();
-    for pull in cluster.poll_node(joiner) {
-        pull.record_refused_handshake();
-        pull.record_security_mismatch(true);
-        pull.finish(cluster.now);
+    for node in &mut cluster.nodes[..member_count] {
+        (node.blocked_indexes, node.handshake_failure) = (joiner..joiner + 1, cause);
     }
     cluster.nodes[joiner].rebalancer.record_client_contact();
     joiner
 }
 
+fn assert_filled_after_repair(cluster: &mut Cluster, joiner: usize) {
+    cluster.nodes.iter_mut().for_each(|node| node.blocked_indexes = 0..0);
+    cluster.run_for(4 * SECOND);
+    assert!(!cluster.get_progress(joiner).is_filling && cluster.count_owned_blocks() == BLOCK_COUNT);
+}
+
+/// No drain can move a block if all nodes reject each other's certificates, so a rolling restart must stop.
 #[test]
-#[should_panic(expected = "the joiner is ready")]
+fn joiner_whose_connections_fail_in_both_directions_is_ready_only_beside_another_protocol_version() {
+    for cause in [None, Some(SecurityMismatch), Some(ExpiredCertificate), Some(PeerUnavailable)] {
+        let mut cluster = Cluster::with_blocks(2);
+        let joiner = add_joiner_with_failing_connections(&mut cluster, 2, cause);
+        (cluster.nodes[joiner].blocked_indexes, cluster.nodes[joiner].handshake_failure) = (0..2, cause);
+        cluster.run_for(FILL_TIMEOUT + SECOND);
+        assert_eq!(cluster.get_progress(joiner).is_filling, cause != Some(PeerUnavailable), "{cause:?}");
+        assert_filled_after_repair(&mut cluster, joiner);
+    }
+}
+
+fn check_reachable_joiner_is_not_ready(cause: Option<HandshakeFailure>) {
+    for member_count in [1, 2, SAMPLE_COUNT + 2] {
+        let mut cluster = Cluster::with_blocks(member_count);
+        let joiner = add_joiner_with_failing_connections(&mut cluster, member_count, cause);
+        cluster.nodes[joiner].rebalancer.record_address_check(cluster.get_epoch(joiner).incarnation);
+        let end = cluster.now + 2 * FILL_TIMEOUT;
+        while cluster.now < end {
+            cluster.run_for(POLL_INTERVAL);
+            assert!(cluster.get_progress(joiner).is_filling, "the joiner is ready");
+        }
+        assert_eq!(cluster.count_blocks(joiner), 0);
+        assert_filled_after_repair(&mut cluster, joiner);
+    }
+}
+
+#[test]
 fn reachable_joiner_that_rejects_every_members_certificate_is_not_ready() {
-    let mut cluster = Cluster::with_blocks(2);
-    let joiner = add_joiner_with_security_mismatch(&mut cluster);
-    cluster.nodes[joiner].rebalancer.record_address_check(cluster.get_epoch(joiner).incarnation);
-    cluster.run_for(FILL_TIMEOUT + SECOND);
-    assert_eq!(cluster.count_blocks(joiner), 0);
-    assert!(cluster.get_progress(joiner).is_filling, "the joiner is ready");
+    check_reachable_joiner_is_not_ready(Some(SecurityMismatch));
+}
+
+#[test]
+fn reachable_joiner_without_outbound_connections_is_not_ready() {
+    check_reachable_joiner_is_not_ready(None);
+}
+
+#[test]
+fn fill_times_out_only_if_half_of_the_members_answer_or_have_expired_certificates() {
+    for (failing_count, cause, is_ready) in [
+        (2, None, true),
+        (3, None, false),
+        (2, Some(SecurityMismatch), true),
+        (3, Some(SecurityMismatch), false),
+        (4, Some(ExpiredCertificate), true),
+    ] {
+        let mut cluster = Cluster::with_blocks(4);
+        let joiner = add_joiner_with_failing_connections(&mut cluster, failing_count, cause);
+        cluster.run_for(FILL_TIMEOUT + SECOND);
+        assert_eq!(cluster.get_progress(joiner).is_filling, !is_ready, "{failing_count} with {cause:?}");
+        // Later failures do not revoke the readiness.
+        for node in &mut cluster.nodes[..4] {
+            (node.is_unreachable, node.handshake_failure) = (true, None);
+        }
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.get_progress(joiner).is_filling, !is_ready, "{failing_count} with {cause:?}");
+    }
 }
 
 #[test]
