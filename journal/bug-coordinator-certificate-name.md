@@ -1,10 +1,18 @@
-# A coordinator without `tls_server_name` reloads a certificate with any name
+# A coordinator without `tls_server_name` reloaded a certificate with any name
 
-Found by an independent tester (a model), by reading, and then reproduced. **Open.** New connections to the coordinator fail until the file is corrected.
+Found by an independent tester (a model), by reading, and then reproduced. New connections to the coordinator failed until the file was corrected.
 
-**Cause.** A coordinator has no advertised host, so it does not know which name its nodes expect.
+**Cause.** A coordinator has no advertised host, so it did not know which name its nodes expect.
 
 **Failed fix.** 8c124de required a name in common with the current certificate. A second tester showed that a coordinator which had started with a misnamed
-certificate then refused the correct one, and the fix was undone. To require the host of `--listen` would refuse valid renewals. Learning the name from the nodes was not tried.
+certificate then refused the correct one, and the fix was undone. To require the host of `--listen` would refuse valid renewals.
 
-**Test.** `coordinator_refuses_a_certificate_without_any_of_its_names` and `coordinator_refuses_a_certificate_that_keeps_only_an_unused_name` are the expected failures.
+**Fix.** The coordinator learns the names from its authenticated connections, or from the last handshake while it has none. A new certificate needs each such name
+that the certificate of that handshake had, so a misnamed certificate requires nothing. A client that expects an IP address sends no name. The connection's local address
+stands for it, or, if the certificate lacks that, any of the certificate's addresses.
+
+**Test.** `coordinator_refuses_a_certificate_without_any_of_its_names`, `coordinator_refuses_a_certificate_that_keeps_only_an_unused_name` and
+`reloaded_certificate_needs_exactly_the_names_in_use`.
+
+**Cost.** A change of the name needs a certificate with both names while nodes are connected with the old one. Behind address translation, the coordinator
+cannot see which of a certificate's several IP addresses its nodes use.
