@@ -53,6 +53,8 @@ pub struct NodeState {
     pub(crate) move_counters: MoveCounters,
     /// Notified when the rebalancer should be polled.
     pub(crate) moves_changed: Notify,
+    /// Counts the announcements that arrived while this node could not pull some of its blocks.
+    pub(crate) stalled_move_count: AtomicU64,
     /// One for each I/O thread.
     pub(crate) load_shedders: Vec<LoadShedder>,
     registration: RwLock<Registration>,
@@ -73,6 +75,7 @@ impl NodeState {
             age_inquiries: AgeInquiries::default(),
             move_counters: MoveCounters::default(),
             moves_changed: Notify::new(),
+            stalled_move_count: AtomicU64::new(0),
             load_shedders: (0..thread_count).map(|_| LoadShedder::default()).collect(),
             registration: RwLock::default(),
             ring_change_count: AtomicU64::new(0),

@@ -187,6 +187,11 @@ impl Rebalancer {
         handles.into_iter().filter_map(|handle| self.store.export_block(handle, now)).count()
     }
 
+    /// Whether blocks that this node owns wait on a member to which it cannot connect.
+    pub fn has_unreachable_blocks(&self) -> bool {
+        self.incoming.lock().has_unreachable_blocks()
+    }
+
     /// Returns the progress at `now`.
     pub fn get_progress(&self, now: Timestamp) -> Progress {
         let (outgoing, incoming) = (self.outgoing.lock(), self.incoming.lock());

@@ -17,6 +17,7 @@ mod transfer;
 mod transfer_queue;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -42,6 +43,8 @@ use crate::store::RunOptions;
 /// About this many nodes announce a ring change to each client. If all did, one change would cost a
 /// packet on every connection of the cluster. Every response carries the ring version as well.
 const RING_NOTICE_COUNT: usize = 16;
+/// The shortest time between two repeated fill notices. A client acts on each for 60 s.
+const FILL_NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The properties of one connection.
 pub struct SessionConfig {
@@ -67,6 +70,9 @@ pub struct NodeSession {
     transfers: TransferQueue,
     /// The ring changes that [`Self::take_ring_notice`] has handled.
     ring_change_count: u64,
+    /// [`NodeState::stalled_move_count`] at the last fill notice, and the earliest time of the next.
+    stalled_move_count: u64,
+    next_fill_notice_at: Timestamp,
     /// The epoch in the last read or write of a client.
     contacted_epoch: Option<Epoch>,
 }
@@ -83,6 +89,8 @@ impl NodeSession {
             puts: OpenPuts::new(waker),
             transfers: TransferQueue::new(scheduled, route.segment_bytes, max_write_bytes),
             ring_change_count,
+            stalled_move_count: node.stalled_move_count.load(Ordering::Relaxed),
+            next_fill_notice_at: Timestamp::ZERO,
             contacted_epoch: None,
             node,
         }
@@ -290,8 +298,19 @@ impl NodeSession {
     /// Returns the response with request id 0 that precedes all others while the node waits for its blocks. A client
     /// that did not see the join then asks the previous owners too.
     pub fn create_fill_notice(&self, now: Timestamp) -> Option<Response> {
-        let is_filling = self.node.get_move_progress(now).is_filling;
+        let is_filling = self.node.get_move_progress(now).is_filling
+            || self.node.get_rebalancer().is_some_and(|rebalancer| rebalancer.has_unreachable_blocks());
         is_filling.then(|| self.node.create_response(Reply::Pong { grant: self.node.get_grant(now) }))
+    }
+
+    /// Repeats [`Self::create_fill_notice`] for as long as the node cannot pull blocks that members announce.
+    pub fn take_repeated_fill_notice(&mut self, now: Timestamp) -> Option<Response> {
+        let count = self.node.stalled_move_count.load(Ordering::Relaxed);
+        if count == self.stalled_move_count || now < self.next_fill_notice_at {
+            return None;
+        }
+        (self.stalled_move_count, self.next_fill_notice_at) = (count, now + FILL_NOTICE_INTERVAL);
+        self.create_fill_notice(now)
     }
 
     /// Returns the response with request id 0 that announces a changed ring, if this session is to send one.

@@ -174,7 +174,7 @@ impl<'a> Writer<'a> {
         .await;
     }
 
-    /// Runs the session's due timers, and queues a ring notice and the replies of finished membership calls.
+    /// Runs the session's due timers, and queues its notices and the replies of finished membership calls.
     fn handle_events(&self, shared: &mut SharedState, context: &mut Context<'_>, now: Timestamp) {
         let SharedState { session, pending, membership_calls, .. } = shared;
         session.expire_reservations(now);
@@ -185,6 +185,9 @@ impl<'a> Writer<'a> {
             pending.push(request_id, &response, None);
         }
         if let Some(response) = session.take_ring_notice(rand::random) {
+            pending.push(0, &response, None);
+        }
+        if let Some(response) = session.take_repeated_fill_notice(now) {
             pending.push(0, &response, None);
         }
         while !membership_calls.is_empty()

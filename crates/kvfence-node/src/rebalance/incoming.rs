@@ -23,7 +23,7 @@ pub(super) const FILL_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) const SAMPLE_COUNT: usize = 8;
 /// The first pause after a failed pull, which keeps a silent member from occupying a pull all the time.
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
-/// After this many pulls without an answer, a draining sender is told that its blocks may not arrive.
+/// After this many pulls without an answer, clients and a draining sender are told that the blocks may not arrive.
 const UNREACHABLE_FAILURE_COUNT: u32 = 3;
 /// A pause doubles this often while pulls get no offer.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
@@ -76,6 +76,10 @@ impl Source {
     /// Counts the pulls that have ended since the member's last answer, and had none themselves.
     fn count_failed_connections(&self) -> u32 {
         self.unanswered_pull_count.saturating_sub(self.is_running.into())
+    }
+
+    fn is_unreachable(&self) -> bool {
+        self.count_failed_connections() >= UNREACHABLE_FAILURE_COUNT
     }
 
     fn delay_pull(&mut self, first_delay: Duration, now: Timestamp) {
@@ -328,9 +332,13 @@ impl Incoming {
 
     /// Whether `sender` drains, and its last [`UNREACHABLE_FAILURE_COUNT`] pulls had no answer.
     pub(super) fn is_draining_source_unreachable(&self, sender: Epoch) -> bool {
-        let failure_count =
-            self.find_index(sender).map_or(0, |index| self.sources[index].count_failed_connections());
-        failure_count >= UNREACHABLE_FAILURE_COUNT && is_member_draining(&self.ring, sender)
+        self.find_index(sender).is_some_and(|index| self.sources[index].is_unreachable())
+            && is_member_draining(&self.ring, sender)
+    }
+
+    /// Whether a member that does not answer this node's pulls has announced blocks for it.
+    pub(super) fn has_unreachable_blocks(&self) -> bool {
+        self.sources.iter().any(|source| source.pending_count > 0 && source.is_unreachable())
     }
 
     pub(super) fn is_speculative(&self, sender: Epoch) -> bool {

@@ -1,5 +1,6 @@
 //! Answers the requests with which another node takes over blocks or reports their ages.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use kvfence_core::credential::Rights;
@@ -29,9 +30,13 @@ impl NodeSession {
         };
         match request {
             MoveRequest::Announce { sender, receiver, block_count } => {
-                get_rebalancer(receiver)?.handle_announcement(sender, block_count)?;
+                let rebalancer = get_rebalancer(receiver)?;
+                let result = rebalancer.handle_announcement(sender, block_count);
                 node.moves_changed.notify_one();
-                Ok(Reply::Pong { grant: node.get_grant(now) })
+                if rebalancer.has_unreachable_blocks() {
+                    node.stalled_move_count.fetch_add(1, Ordering::Relaxed);
+                }
+                result.map(|()| Reply::Pong { grant: node.get_grant(now) })
             }
             MoveRequest::List { sender, receiver, receipt } => {
                 Ok(Reply::Offer(get_rebalancer(sender)?.create_offer(receiver, receipt, now)))

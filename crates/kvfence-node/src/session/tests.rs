@@ -242,3 +242,28 @@ fn only_a_clients_request_completes_the_evidence_of_one_address_check() {
         );
     }
 }
+
+#[test]
+fn fill_notice_is_repeated_only_while_announced_blocks_cannot_be_pulled() {
+    let epochs = [EPOCH, Epoch { revision: EPOCH.revision + 1, ..EPOCH }];
+    let members =
+        epochs.map(|epoch| Member { name: epoch.to_string().into(), address: "".into(), epoch, weight: 1 });
+    let mut thread = VirtualThread::new();
+    let rebalancer = thread.session.node.get_rebalancer().unwrap();
+    let notice_seconds = (0..100).filter(|&second| {
+        let now = Timestamp::ZERO + Duration::from_secs(second);
+        let member_count = if (1..40).contains(&second) { 2 } else { 1 };
+        let ring = Arc::new(Ring { members: members[..member_count].into(), ..Ring::default() });
+        rebalancer.poll(&ring, now).into_iter().for_each(|pull| pull.finish(now));
+        let announcement = MoveRequest::Announce { sender: epochs[1], receiver: EPOCH, block_count: 1 };
+        thread.free_at = now;
+        assert_eq!(thread.find_rejection(Request::Move(announcement), Duration::ZERO), None);
+        assert_eq!(
+            thread.session.create_fill_notice(now).is_some(),
+            (4..40).contains(&second),
+            "at {second} s"
+        );
+        thread.session.take_repeated_fill_notice(now).is_some()
+    });
+    assert_eq!(Vec::from_iter(notice_seconds), [4, 14, 24, 34]);
+}

@@ -77,17 +77,11 @@ fn drain_beside_a_member_that_has_become_unreachable_gives_its_blocks_to_substit
     );
 }
 
-/// Returns a cluster whose member 1 cannot connect to any other, after the drain of the sender.
-fn drain_beside_member_without_outbound_connections() -> Cluster {
+#[test]
+fn member_without_outbound_connections_gets_its_share_of_a_drain_from_substitutes_after_the_repair() {
     let mut cluster = Cluster::with_blocks(4);
     cluster.nodes.iter_mut().for_each(|node| node.blocked_indexes = 1..2);
     run_drain(&mut cluster);
-    cluster
-}
-
-#[test]
-fn member_without_outbound_connections_gets_its_share_of_a_drain_from_substitutes_after_the_repair() {
-    let mut cluster = drain_beside_member_without_outbound_connections();
     cluster.nodes.iter_mut().for_each(|node| node.blocked_indexes = 0..0);
     cluster.run_for(2 * SUBSTITUTE_IDLE_TIME);
     assert_eq!(cluster.count_owned_blocks(), BLOCK_COUNT);

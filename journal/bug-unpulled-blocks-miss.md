@@ -1,0 +1,12 @@
+# Blocks missed while their owner could not pull them
+
+Found by a developer (a model). Beside a member [without outbound connections](bug-drain-beside-member-without-outbound-connections.md), 68 of 2,000 reads
+were `not_found` after a drain, although substitutes held the blocks. The share of a [joiner with wrong TLS settings](bug-one-way-tls-mismatch.md) missed after 60 s in the same way.
+
+**Cause.** Clients reach such an owner, so they ask other members only for 60 s after its join.
+
+**Fix.** After three pulls without an answer from a member that has announced blocks, the node sends its clients the `Pong` of a joiner, and repeats it every 10 s.
+
+**Test.** `fill_notice_is_repeated_only_while_announced_blocks_cannot_be_pulled`.
+
+**Cost.** Each miss on that node takes another request until the repair. An idle connection gets the `Pong` only with its next reply.
