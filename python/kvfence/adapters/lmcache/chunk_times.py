@@ -9,12 +9,14 @@ import functools
 import secrets
 import threading
 import time
+import weakref
 from collections import OrderedDict
 from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any
 
 from lmcache.v1.distributed.key_codec import encode_storage_key
+from lmcache.v1.distributed.l1_manager.base import BaseL1Manager
 from lmcache.v1.distributed.storage_manager import StorageManager
 from lmcache.v1.multiprocess.engine_context import MPCacheServerContext
 
@@ -50,13 +52,19 @@ class ChunkTimes:
             return min((self._times.get(each, self._start_time) for each in names), default=time.monotonic())
 
     def set_time(self, names: Iterable[str], state_time: float) -> None:
-        """Record that L1 gets new content for `names`."""
+        """Record new content for `names`. L1 can keep any copy of a key, so the earliest time applies."""
         with self._lock:
             for name in names:
-                self._times[name] = state_time
+                self._times[name] = min(state_time, self._times.get(name, state_time))
                 self._times.move_to_end(name)
             while len(self._times) > _MAX_CHUNK_COUNT:
                 self._times.popitem(last=False)
+
+    def reset_time(self, names: Iterable[str]) -> None:
+        """Record that L1 has no content for `names`."""
+        with self._lock:
+            for name in names:
+                self._times.pop(name, None)
 
     def record_load(self, names: Iterable[str]) -> None:
         """Record that an engine loads `names` from L1."""
@@ -97,10 +105,29 @@ def _mask_keys(group: Any, masked_keys: set[Any]) -> Any:
     return replace(group, keys=keys)
 
 
+def _install_time_reset(times: ChunkTimes) -> None:
+    """Reset a key's time when its only copy is reserved. A store and each prefetch stage their own copies."""
+    reserve_write, reservation_lock = BaseL1Manager.reserve_write, threading.Lock()
+    managers: weakref.WeakSet[Any] = weakref.WeakSet()
+
+    def reserve_copies(manager: Any, keys: list[Any], *arguments: Any, **keywords: Any) -> Any:
+        with reservation_lock:
+            managers.add(manager)
+            new_keys = keys
+            for each in managers:
+                with each._lock:
+                    new_keys = [key for key in new_keys if not (key in each._objects or key in each._staging)]
+            times.reset_time(map(encode_storage_key, new_keys))
+            return reserve_write(manager, keys, *arguments, **keywords)
+
+    BaseL1Manager.reserve_write = reserve_copies
+
+
 @functools.cache
 def install_chunk_times() -> ChunkTimes:
     """Wrap the methods by which engines use L1. All plugins of a server share the result, as they do L1."""
     times = ChunkTimes()
+    _install_time_reset(times)
     reserve_write, submit_prefetch = StorageManager.reserve_write, StorageManager.submit_prefetch_task
     resolve_keys = MPCacheServerContext.resolve_obj_keys
 
