@@ -88,7 +88,7 @@ The [README](../README.md#known-issues) says what is still open of a row that ha
 | Other lead | Verdict and reason |
 |---|---|
 | A secret file that is mounted alone misses a rename | No promise: the manual requires a mount of the directory |
-| `save_pretrained` makes the next `prefill` raise `ValueError` | Not tried; a refusal, not a wrong hit |
+| `save_pretrained` makes the next `prefill` raise `ValueError` | [Reproduced, and fixed](bug-transformers-saved-model.md) |
 | `enable_kv_checksum`, `enable_permute_local_kv` and `mm_tensor_ipc` are not restricted | Not tried; their effect on the state is unknown |
 | A fork into a new PID namespace keeps process id 1 | Not tried; forks are still detected by the process id |
 | An etcd learner's refusal is taken for disabled authentication | Not tried: etcd 3.4 does not show it |

@@ -117,7 +117,9 @@ class PrefixCache:
         self._forward_methods = _list_class_methods(self._modules) + _list_registered_functions(model)
         self._code_descriptions = self._describe_functions()
         self._child_configs = copy.deepcopy(_list_child_configs(model, self._modules))
-        self._config_fields = copy.deepcopy(vars(model.config))
+        self._config_fields = copy.deepcopy(_get_config_fields(model))
+        # `save_pretrained` sets the field to the name of the parameters' dtype.
+        self._config_dtypes = (model.config.dtype, str(model.dtype).removeprefix("torch."))
         self._precision = _describe_precision(model.device)
         devices = {sample.device for sample in samples}
         configuration = model.config.to_dict() | {"_name_or_path": None}
@@ -242,7 +244,8 @@ class PrefixCache:
             or _list_replaced_methods(self._modules) != self._replaced_methods
             or self._describe_functions() != self._code_descriptions
             or has_global_hooks()
-            or vars(self._model.config) != self._config_fields
+            or _get_config_fields(self._model) != self._config_fields
+            or self._model.config.dtype not in self._config_dtypes
             or _describe_precision(self._model.device) != self._precision
             or any(module.training for module in self._modules)
             or list(map(describe_forward, self._modules)) != self._forward_descriptions
@@ -314,6 +317,11 @@ def _has_script_state(module: torch.nn.Module) -> bool:
 def _list_class_methods(modules: Sequence[torch.nn.Module]) -> list[Any]:
     classes: dict[Any, None] = dict.fromkeys(map(type, modules))
     return [method for each in classes for method in (each.forward, each.__call__)]
+
+
+def _get_config_fields(model: Any) -> dict[str, Any]:
+    """Omit the values that `save_pretrained` overwrites. The first two only select a class at load time."""
+    return {**vars(model.config), "architectures": None, "auto_map": None, "dtype": None}
 
 
 def _list_child_configs(model: Any, modules: Sequence[torch.nn.Module]) -> list[tuple[int, dict[str, Any]]]:

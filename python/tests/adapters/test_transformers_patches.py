@@ -238,3 +238,15 @@ def test_registered_attention_function_is_a_change_and_is_refused(client, tenant
         cache.prefill([1, 2])
     with pytest.raises(ValueError, match="refuses"):
         create_cache(client, tenant, model)
+
+
+def test_saving_the_model_is_no_change(client, tenant, tmp_path):
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    tokens = [1] * (cache.identity.block_tokens + 1)
+    assert cache.store(cache.prefill(tokens)) == 1
+    model.save_pretrained(tmp_path)
+    assert cache.prefill(tokens).restored_blocks == 1
+    model.config.dtype = torch.float16
+    with pytest.raises(ValueError, match="the model changed"):
+        cache.prefill(tokens)
