@@ -7,7 +7,10 @@ a second engine answered 5 of 5 prompts wrongly through the tier. An earlier dir
 
 **Fix.** All three connectors refuse that setting. The overflow itself can be in a partial block, which no store sees.
 The tier also refuses a drafter's own `kv_cache_dtype`, which another tester found by reading (`test_uncovered_layers_are_refused`).
+A drafter's checkpoint can select FP8 through `kv_cache_scheme` without any setting, so the connectors also compare the dtypes of the layers that vLLM has built.
 
-**Test.** `test_unsafe_setting_is_refused`.
+FP8 attention beside linear attention stays accepted. With Qwen3-Next on the CPU, vLLM aligned the blocks to that kernel's chunks, and 0 of 6 answers after an overflow were wrong.
+
+**Test.** `test_unsafe_setting_is_refused` and `test_uncovered_layers_are_refused`.
 
 **Cost.** Such an engine needs one KV dtype for all attention layers.

@@ -155,6 +155,9 @@ def create_caches(config, stages, page_count, head_size):
     )
     layers = {
         "full": managers.FullAttentionManager.layer_config(attention),
+        "fp8": managers.FullAttentionManager.layer_config(
+            interface.AttentionSpec(**shape | {"dtype": torch.uint8})
+        ),
         "mla": managers.FullAttentionManager.layer_config(interface.MLAAttentionSpec(**shape)),
         "indexer": managers.FullAttentionManager.layer_config(
             interface.MLAAttentionSpec(**shape, cache_role=interface.SparseCacheRole.INDEXER)

@@ -169,6 +169,13 @@ def check_configuration(config: Any, kv_cache_config: Any, options: Options, cov
         f"the model has {len(kinds)} KV cache groups, expected 1",
         _USE_OFFLOADING,
     )
+    # A drafter's checkpoint can select FP8 with `kv_cache_scheme`, which no setting shows.
+    specs = [spec for each in groups.list_groups(kv_cache_config) for spec in each.specs]
+    refusals.refuse_if(
+        len({spec.dtype.itemsize == 1 for spec in specs if hasattr(spec, "head_size")}) > 1,
+        "only some attention layers have an FP8 KV cache, which stores the others' NaN as a finite value",
+        "set kv_cache_dtype to a value other than 'auto'",
+    )
     if groups.MAMBA in kinds:
         # vLLM moves Mamba states between pages when it allocates a chunk, even if it then cancels the chunk.
         policy = config.scheduler_config.policy
