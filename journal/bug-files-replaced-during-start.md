@@ -10,20 +10,23 @@ The marker covers the draft model too. SGLang imports a back end only after its 
 On real SGLang servers, a rename between the load and the hash gave a wrong hit of 512 tokens; now the server refuses to start.
 
 A change that is undone before the hash leaves both records equal. For a rename, the record therefore also has the ctime of each directory on the path.
-For a mount, a thread polls `/proc/self/mountinfo` and records the time at which each mount point changed. A signal without a visible difference counts as a change of every path.
-On real SGLang servers, a mount during the load gave a wrong hit of 512 tokens; now the server refuses to start.
 
-**Still open.** The kernel merges signals. A mount and its unmount stay hidden if both, and a lasting change of another mount, precede the thread's next read.
-A rename that is undone also stays hidden in a sticky directory, or above the model's file system, if the directory then gets a new entry.
+That missed a mount, and a rename in a sticky directory or above the model's file system if the directory then got a new entry. Both gave wrong hits on real servers.
+No observation of a path shows what the engine read through it. During the load, `opened_files.py` therefore wraps `open` and records the inode of each descriptor.
+Native readers (`safe_open`, Run:ai's streamer and fastsafetensors) get `/proc/self/fd/N` of such a descriptor, or a link to it. The hash checks the inode of each descriptor that it reads, too.
+All must agree, for each rank. An engine that opened none of the weight files is refused, so a loader that bypasses the wrappers stops the start.
 
 | Rejected | Why |
 |---|---|
+| A thread that polls `/proc/self/mountinfo` | The first fix, now deleted. The kernel merges signals, so another mount hid an undone one, and [a remount stopped the start](bug-remount-stops-start.md). |
 | Refuse after any change of the mount table | Each login and container start on the host would stop an engine's start |
 | fanotify's mount events | They need Linux 6.15 and `CAP_SYS_ADMIN` |
+| An audit hook | It gets the path but not the descriptor, and cannot be removed |
 | A digest of the loaded parameters | Quantization methods move weights out of them |
 
-**Test.** `test_model_directory_that_is_replaced_before_the_hash_is_refused`, `test_draft_model_that_is_replaced_before_the_hash_is_refused`, `test_sglang_plugin.py` and
-`test_weight_mounts.py`, which uses real mounts. There, `test_undone_mount_is_detected_if_another_mount_shares_its_signal` is expected to fail.
+**Test.** `test_model_directory_that_is_replaced_before_the_hash_is_refused`, `test_draft_model_that_is_replaced_before_the_hash_is_refused`, `test_sglang_plugin.py`,
+`test_undone_rename_that_a_new_entry_hides_is_refused` for each engine, and `test_weight_mounts.py`, which uses real mounts and renames.
 
-**Cost.** One `stat` of each file for each copy of the configuration, and one idle thread with two descriptors in each engine process.
-An unrelated mount that lasts only milliseconds can stop a start: beside a busy Python thread, 37 of 100 back-to-back mounts were not attributed to their path. SGLang runs no plugin with `--use-ray`, so such a server can attach the back end only after its start.
+**Cost.** One `stat` of each file for each copy of the configuration, and one `fstat` for each `open` during the load. The identity changes once if a model's directory has weight files that the engine does not open.
+SGLang runs no plugin with `--use-ray`, so such a server can attach the back end only after its start.
+With an explicit `disable_hybrid_kv_cache_manager` and without full CUDA graphs, vLLM 0.33 imports the connector only after the load, and is refused. fastsafetensors needs a GPU, and has not run.

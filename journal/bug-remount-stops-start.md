@@ -2,11 +2,10 @@
 
 Found by an independent tester (a model), in the fix for [mounts during a load](bug-files-replaced-during-start.md). SGLang refused to start after an unrelated tmpfs was resized.
 
-**Cause.** The watcher did not read a mount's options. It took the signal of a remount for a mount that had been undone, which counts for every path.
+**Cause.** A thread watched the mount table. It took a signal without a new or removed mount for a mount that had been undone, which counted for every path.
 
-**Fix.** Changed options explain a signal, and mark no path.
+**Fix.** Comparing the mounts' options left short mounts and remounts that change no option. The thread is now deleted, because the adapter checks the inodes that the engine opened.
 
-**Test.** `test_remount_is_accepted`.
+**Test.** `test_remount_and_mount_at_another_path_are_accepted`.
 
-**Cost.** A remount can share its signal with an undone mount and hide it, as another mount already can. A remount that changes no option still stops the start,
-because it looks exactly like an undone mount (`test_remount_that_changes_no_option_is_accepted` is expected to fail).
+**Cost.** None.

@@ -6,9 +6,10 @@ SGLang's internals.
 
 import logging
 import sys
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from kvfence.adapters.mounts import start_mount_watcher
+from kvfence.adapters.opened_files import OpenedFile, record_opened_files
 from kvfence.adapters.weight_files import FileStates, read_file_states
 
 _logger = logging.getLogger(__name__)
@@ -25,6 +26,7 @@ class WeightSource(NamedTuple):
 
 
 _initial_states: dict[WeightSource, FileStates] = {}
+_opened_files: list[set[OpenedFile]] = []
 
 
 def register_hooks() -> None:
@@ -34,15 +36,22 @@ def register_hooks() -> None:
     # Each scheduler process has imported the module. In the launcher, a hook would change the import order.
     if _SCHEDULER_MODULE in sys.modules:
         target = f"{_SCHEDULER_MODULE}.Scheduler.__init__"
-        HookRegistry.register(target, record_initial_states, HookType.BEFORE)
+        HookRegistry.register(target, _record_load, HookType.AROUND)
 
 
-def record_initial_states(*arguments: Any, **keywords: Any) -> None:
-    """Record the file states of each weight source. It ignores the arguments of `Scheduler.__init__`."""
+def _record_load(initialize_scheduler: Callable[..., None], /, *arguments: Any, **keywords: Any) -> None:
+    record_initial_states()
+    with record_opened_files() as opened_files:
+        _opened_files.append(opened_files)
+        initialize_scheduler(*arguments, **keywords)
+
+
+def record_initial_states() -> None:
+    """Record the file states of each weight source."""
     _initial_states.clear()
+    _opened_files.clear()
     try:
         states = {source: read_file_states(*source) for source in list_weight_sources()}
-        start_mount_watcher()
         _initial_states.update(states)
     except Exception:
         # The server may not use the back end. If it does, `get_initial_states` raises.
@@ -69,3 +78,8 @@ def get_initial_states(source: WeightSource) -> FileStates:
             "--use-ray, or attach the back end to the running server"
         )
     return _initial_states[source]
+
+
+def get_opened_files() -> list[set[OpenedFile]]:
+    """Return this process's `opened_files` for `compute_files_digest`."""
+    return _opened_files

@@ -2,7 +2,7 @@
 
 The evidence is the status change time (ctime), which every write, rename and link sets and which no
 program can set back. It must precede the start of the load, for each file and along its path. A mount
-sets no ctime, so `mounts` records those.
+sets no ctime and a new entry can hide a rename, so the hashed inodes must also be those of `opened_files`.
 """
 
 import json
@@ -11,12 +11,12 @@ import re
 import stat
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from kvfence.adapters.common import compute_digest
-from kvfence.adapters.mounts import get_mount_change_time_ns
+from kvfence.adapters.opened_files import OpenedFile, get_file_id
 from kvfence.adapters.weights import CHUNK_BYTES, hash_chunks
 
 _WEIGHT_SUFFIXES = (".safetensors", ".bin", ".pt", ".pth", ".gguf")
@@ -55,8 +55,7 @@ def read_file_states(model: str, revision: str | None = None, hub_directory: str
         }
     except (ImportError, OSError, ValueError):
         return FileStates({}, {})
-    files = {name: (each.st_dev, each.st_ino, each.st_ctime_ns) for name, each in statuses.items()}
-    return FileStates(files, path_ctimes_ns)
+    return FileStates(_describe_statuses(statuses), path_ctimes_ns)
 
 
 def compute_files_digest(
@@ -66,6 +65,8 @@ def compute_files_digest(
     revision: str | None = None,
     hub_directory: str | None = None,
     initial_states: FileStates | None = None,
+    opened_files: Sequence[set[OpenedFile]] = (),
+    may_be_unused: bool = False,
 ) -> str:
     """Return a digest of the names and all bytes of the files that an engine loaded for `model`.
 
@@ -75,6 +76,9 @@ def compute_files_digest(
 
     `initial_states` is a result of `read_file_states` from before the load. It needs no clock, and also
     reveals a mount over the path and each renamed directory.
+
+    `opened_files` has a result of `record_opened_files` for each process that loaded this copy of the model.
+    Each must include one of its weight files, unless `may_be_unused`.
     """
     root = Path(model).absolute()
     if not root.exists():
@@ -84,8 +88,12 @@ def compute_files_digest(
             initial_states = None
     initial_ctimes_ns = initial_states.path_ctimes_ns if initial_states else {}
     files = _list_model_files(root)
-    sizes = {name: path.stat().st_size for name, path in files.items()}
-    chunks = [(files[name], offset) for name, size in sizes.items() for offset in range(0, size, CHUNK_BYTES)]
+    statuses = {name: path.stat() for name, path in files.items()}
+    sizes = {name: status.st_size for name, status in statuses.items()}
+    hashed_files = {name: OpenedFile(str(path), get_file_id(statuses[name])) for name, path in files.items()}
+    chunks = [
+        (hashed_files[name], offset) for name, size in sizes.items() for offset in range(0, size, CHUNK_BYTES)
+    ]
     content_digest = hash_chunks(chunks, _read_chunk)
     # Checked last, so that the evidence also covers the time of hashing.
     if _HUB_SNAPSHOT_PATTERN.fullmatch(str(root)):
@@ -98,18 +106,55 @@ def compute_files_digest(
         _require_unchanged(root, not _has_new_ctime(root.resolve(), load_start_time_ns, initial_ctimes_ns))
     for path in changeable_paths:
         _check_path(path, load_start_time_ns, initial_ctimes_ns)
-    for entry in {entry for path in files.values() for entry in _iterate_path_entries(path)}:
-        if get_mount_change_time_ns(entry) >= load_start_time_ns:
-            raise ValueError(
-                f"a mount on the path of {root}, or one that ended before its path could be read, "
-                "changed after the engine started to load the model, so kvfence cannot tell which weights "
-                "were loaded: restart the engine, and if this recurs, run it in a private mount namespace"
-            )
     if initial_states is not None:
+        _require_unchanged(root, initial_states.files in (root, _describe_statuses(statuses)))
         _require_unchanged(
             root, initial_states.files == read_file_states(model, revision, hub_directory).files
         )
-    return compute_digest(sizes, content_digest)
+    selections = {_check_opened_files(root, hashed_files, each.copy()) for each in opened_files}
+    if () in selections and not may_be_unused:
+        raise ValueError(
+            f"the engine opened no weight file of {root}, so kvfence cannot tell which weights were loaded: "
+            "restart the engine with the default load format"
+        )
+    # An engine selects files from a listing of the directory, which a mount can also change.
+    selections -= {(), tuple(filter(_is_weight_name, files))}
+    return compute_digest(sizes, content_digest, *sorted(selections))
+
+
+def _check_opened_files(
+    root: Path, hashed_files: dict[str, OpenedFile], opened_files: set[OpenedFile]
+) -> tuple[str, ...]:
+    """Return the names of the opened weight files. Raise `ValueError` if a model file was not hashed."""
+    # An engine may resolve symbolic links first.
+    aliases = {name: _list_aliases(each.path) for name, each in hashed_files.items()}
+    expected_ids = {path: hashed_files[name].file_id for name, paths in aliases.items() for path in paths}
+    directories = _list_aliases(str(root))
+    for path, file_id in opened_files:
+        directory, name = os.path.split(path)
+        if path in expected_ids or (directory in directories and _is_model_file_name(name)):
+            _require_unchanged(Path(path), file_id == expected_ids.get(path))
+    opened_paths = {each.path for each in opened_files}
+    return tuple(name for name, paths in aliases.items() if _is_weight_name(name) and paths & opened_paths)
+
+
+def _list_aliases(path: str) -> set[str]:
+    directory, name = os.path.split(path)
+    return {os.path.abspath(path), os.path.join(os.path.realpath(directory), name), os.path.realpath(path)}
+
+
+def _is_weight_name(name: str) -> bool:
+    """`name` is a key of `_list_model_files`, which has no suffix unless the model is a directory."""
+    return not name.endswith(_DESCRIPTION_SUFFIXES)
+
+
+def _is_model_file_name(name: str) -> bool:
+    has_suffix = name.endswith(_WEIGHT_SUFFIXES + _DESCRIPTION_SUFFIXES)
+    return has_suffix and not _IGNORED_NAME_PATTERN.fullmatch(name)
+
+
+def _describe_statuses(statuses: dict[str, os.stat_result]) -> dict[str, tuple[int, int, int]]:
+    return {name: (*get_file_id(each), each.st_ctime_ns) for name, each in statuses.items()}
 
 
 def _find_hub_snapshot(name: str, revision: str | None, hub_directory: str | None, start_ns: int) -> Path:
@@ -140,13 +185,7 @@ def _list_model_files(root: Path) -> dict[str, Path]:
 
 
 def _list_files(directory: Path) -> dict[str, Path]:
-    names = {
-        path.name
-        for path in directory.iterdir()
-        if path.name.endswith(_WEIGHT_SUFFIXES + _DESCRIPTION_SUFFIXES)
-        and not _IGNORED_NAME_PATTERN.fullmatch(path.name)
-        and path.is_file()
-    }
+    names = {path.name for path in directory.iterdir() if _is_model_file_name(path.name) and path.is_file()}
     # An index may name files in subdirectories.
     for index_path in directory.glob("*.index.json"):
         indexed_names = set(json.loads(index_path.read_bytes()).get("weight_map", {}).values())
@@ -168,9 +207,11 @@ def _list_shards(path: Path) -> dict[str, Path]:
     return {number: path.with_name(f"{stem}-{number}-of-{count}.gguf") for number in numbers}
 
 
-def _read_chunk(chunk: tuple[Path, int]) -> bytes:
-    path, offset = chunk
-    with path.open("rb") as file:
+def _read_chunk(chunk: tuple[OpenedFile, int]) -> bytes:
+    (path, file_id), offset = chunk
+    # `record_opened_files` ignores a descriptor, so this does not count as a read by the engine.
+    with open(os.open(path, os.O_RDONLY), "rb") as file:
+        _require_unchanged(Path(path), get_file_id(os.fstat(file.fileno())) == file_id)
         file.seek(offset)
         return file.read(CHUNK_BYTES)
 

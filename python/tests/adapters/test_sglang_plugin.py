@@ -16,7 +16,7 @@ from test_sglang import LoRARef, Scheduler, start_scheduler_process, weights
 from sglang.srt import plugins
 from sglang_driver import Server, create_server, provide_server, start_controller  # noqa: F401
 
-from kvfence.adapters import mounts, sglang_plugin
+from kvfence.adapters import sglang_plugin
 
 CHANGED_MESSAGE = "changed after the engine started"
 
@@ -68,12 +68,36 @@ def test_directory_replaced_and_restored_during_the_load_is_refused(server, dire
             process.compute_digest()
 
 
-def test_mount_during_the_load_is_refused(server, monkeypatch):
-    watcher = mock.Mock(get_change_time_ns=lambda _: sys.maxsize)
-    monkeypatch.setattr(mounts, "_watcher", None)
-    monkeypatch.setattr(mounts, "MountWatcher", lambda: watcher)
-    with start_with_lagging_ctimes(server) as process, pytest.raises(ValueError, match=CHANGED_MESSAGE):
-        process.compute_digest()
+@pytest.mark.parametrize("argument", ["model_path", "quantization_param_path", "lora_paths"])
+def test_undone_rename_that_a_new_entry_hides_is_refused(server, tmp_path, monkeypatch, argument):
+    live, other = tmp_path / "sticky/live", tmp_path / "sticky/next"
+    for directory in (live, other):
+        directory.mkdir(parents=True)
+        create_server(directory / "model", {})
+    live.parent.chmod(0o1777)
+    path = live / "model/model.safetensors"
+    values = {
+        "model_path": str(path.parent),
+        "quantization_param_path": str(path),
+        "lora_paths": [LoRARef(lora_name="name", lora_path=str(path.parent))],
+    }
+
+    def load_other_files(_):
+        (server.model_directory / "model.safetensors").read_bytes()
+        swap_directories(live, other)
+        path.read_bytes()
+        swap_directories(live, other)
+        (live / "READY").touch()
+
+    scheduler = SimpleNamespace(Scheduler=type("Scheduler", (), {"__init__": load_other_files}))
+    monkeypatch.setitem(sys.modules, "sglang.srt.managers.scheduler", scheduler)
+    with start_with_lagging_ctimes(replace(server, arguments={argument: values[argument]})) as process:
+        sglang_plugin.register_hooks()
+        plugins.HookRegistry.apply_hooks()
+        plugins.HookRegistry.reset()
+        scheduler.Scheduler()
+        with pytest.raises(ValueError, match=CHANGED_MESSAGE):
+            process.compute_digest()
 
 
 def test_hub_download_is_accepted_and_a_changed_commit_is_refused(server, tmp_path):
@@ -108,6 +132,7 @@ def test_launch_requires_the_entry_point_of_the_package(server, directories, tmp
     monkeypatch.setattr(plugins, "_plugins_loaded", False)
     # The real module imports the dependencies of the HTTP server.
     load_model = mock.Mock(return_value=None)
+    load_model.side_effect = lambda: (server.model_directory / "model.safetensors").open().close()
     scheduler = SimpleNamespace(Scheduler=type("Scheduler", (), {"__init__": lambda *_: load_model()}))
     monkeypatch.setitem(sys.modules, "sglang.srt.managers.scheduler", scheduler)
     with start_scheduler_process(server):

@@ -4,6 +4,7 @@ import dataclasses
 import operator
 import re
 import time
+from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest import mock
 
@@ -14,6 +15,8 @@ from vllm_simulation import Engine, create_prompt
 
 # isort: split
 import torch
+from test_weight_mounts import replace_by_rename
+from vllm.v1.worker.worker_base import WorkerWrapperBase
 
 from kvfence.adapters.vllm import acceptance, identity
 from kvfence.adapters.vllm.options import Options
@@ -185,6 +188,8 @@ def test_untested_model_type_needs_the_operators_statement(create_config, tmp_pa
             {"speculative_config": setup.NGRAM | {"kv_cache_dtype": "fp8"}},
             "speculative_config.kv_cache_dtype is 'fp8'",
         ),
+        (OFFLOADING, [["full", "fp8"]], {}, "only some attention layers have an FP8"),
+        (OFFLOADING, [["full"], ["fp8"]], {"pipeline_parallel_size": 2}, "only some attention layers"),
         (OFFLOADING, [["mla", "indexer"]], {}, "'sparse attention'"),
         (OFFLOADING, [["full", "chunked"]], {}, "ChunkedLocalAttentionManager"),
         (OFFLOADING, [["full", "mamba"]], {"scheduling_policy": "priority"}, "with Mamba layers, scheduling"),
@@ -270,12 +275,28 @@ def test_model_directory_that_is_replaced_before_the_hash_is_refused(cluster, tm
         Engine(config)
 
 
-def test_mount_during_the_load_is_refused(cluster, model_directory, monkeypatch):
-    watcher = mock.Mock(get_change_time_ns=lambda _: time.time_ns() + 3600 * 10**9)
-    monkeypatch.setattr("kvfence.adapters.mounts._watcher", None)
-    monkeypatch.setattr("kvfence.adapters.mounts.MountWatcher", lambda: watcher)
-    with pytest.raises(ValueError, match="changed after the engine started"):
-        Engine(setup.create_config(model_directory, setup.create_transfer(cluster, "acme", DIRECT)))
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_undone_rename_that_a_new_entry_hides_is_refused(cluster, tmp_path, is_replaced):
+    live, other = (setup.save_model(tmp_path / f"{seed}/model", seed).parent for seed in (1, 2))
+    tmp_path.chmod(0o1777)
+    config = setup.create_config(live / "model", setup.create_transfer(cluster, "acme", DIRECT))
+    wrapper = object.__new__(WorkerWrapperBase)
+    wrapper.vllm_config = config
+    wrapper.worker = SimpleNamespace(load_model=(live / "model/model.safetensors").read_bytes)
+    with replace_by_rename(live, other) if is_replaced else nullcontext():
+        wrapper.load_model()
+    (live / "READY").touch()
+    with (
+        pytest.raises(ValueError, match="changed after the engine started") if is_replaced else nullcontext()
+    ):
+        identity._hash_weights(config)
+
+
+def test_load_before_the_import_of_the_connector_is_refused(create_config):
+    config = create_config()
+    del config.model_config._kvfence_marker
+    with pytest.raises(ValueError, match="before it imported the connector"):
+        identity._hash_weights(config)
 
 
 def test_block_above_the_limit_is_refused(cluster, model_directory):

@@ -1,94 +1,131 @@
-"""Mounts during a model's load. Each scenario runs in a process with a mount namespace of its own."""
+"""Mounts and renames during a model's load. A scenario with mounts runs in a mount namespace of its own."""
 
+import builtins
+import io
+import json
 import os
 import subprocess
 import sys
-import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
+from typing import Any
 
 import pytest
-from support import wait_until
 
-pytest.importorskip("torch")
+pytest.importorskip("transformers")
 
-from kvfence.adapters import mounts
+import safetensors
+import torch
+from safetensors import safe_open
+from safetensors.torch import load, load_file, save_file
+
+from kvfence.adapters import weight_files
+from kvfence.adapters.opened_files import record_opened_files
 from kvfence.adapters.weight_files import compute_files_digest, read_file_states
 
-
-def mount_and_unmount(path: Path, watcher: mounts.MountWatcher | None = None) -> None:
-    """With `watcher`, wait until its thread has recorded each change."""
-    for command in (["mount", "-t", "tmpfs", "tmpfs"], ["umount"]):
-        start_time_ns = time.time_ns()
-        subprocess.run([*command, path], check=True)
-        if watcher:
-            wait_until(lambda since=start_time_ns: watcher._change_times_ns.get(path, 0) >= since)
+CHANGED_MESSAGE = "changed after the engine started"
+Replacement = Callable[[Path, Path], AbstractContextManager[None]]
 
 
-def start_load(directory: Path) -> tuple[Path, Callable[[], str]]:
-    model_directory = directory / "all models/model"
-    model_directory.mkdir(parents=True)
-    (model_directory / "model.safetensors").write_text("weights")
-    (directory / "other").mkdir()
-    (link := directory / "link").symlink_to(model_directory)
-    start_time_ns, states = time.time_ns(), read_file_states(str(link))
-    mounts.start_mount_watcher()
-    return model_directory, lambda: compute_files_digest(str(link), start_time_ns, initial_states=states)
+def write_models(directory: Path) -> tuple[Path, Path]:
+    """Return two directories, each with a model in `model`. Their only weights are 0 and 1."""
+    for value, name in enumerate(("live", "next")):
+        (model_directory := directory / name / "model").mkdir(parents=True)
+        (model_directory / "config.json").write_text(str(value))
+        save_file({"weight": torch.tensor(value)}, model_directory / "model.safetensors")
+        torch.save(torch.tensor(value), model_directory / "model.bin")
+    return directory / "live", directory / "next"
 
 
-def check_mount_on_the_path(directory: Path) -> None:
-    for index, name in enumerate(("all models/model", "all models")):
-        _, compute_digest = start_load(directory / str(index))
-        compute_digest()
-        mount_and_unmount(directory / str(index) / name, mounts._watcher)
-        with pytest.raises(ValueError, match="changed after the engine started"):
-            compute_digest()
+def runai_safetensors_weights_iterator(hf_weights_files: list[str]) -> Iterator[tuple[str, Any]]:
+    """Has the name of the engines' function, and does not call `open` either."""
+    for path in hf_weights_files:
+        with io.FileIO(path) as file:
+            yield from load(file.readall()).items()
 
 
-def check_mount_at_another_path(directory: Path) -> None:
-    _, compute_digest = start_load(directory)
-    expected_digest = compute_digest()
-    mount_and_unmount(directory / "other", mounts._watcher)
-    assert compute_digest() == expected_digest
+def load_with_safe_open(directory: Path) -> Any:
+    with safe_open(directory / "model.safetensors", framework="pt") as file:
+        return file.get_tensor("weight")
 
 
-def check_remount(directory: Path) -> None:
+def load_with_native_iterator(directory: Path) -> Any:
+    return dict(runai_safetensors_weights_iterator([f"{directory}/model.safetensors"]))["weight"]
+
+
+LOADERS: dict[str, Callable[[Path], Any]] = {
+    "safe_open": load_with_safe_open,
+    "load_file": lambda directory: load_file(directory / "model.safetensors")["weight"],
+    "native": load_with_native_iterator,
+    "torch": lambda directory: torch.load(directory / "model.bin"),
+    "json": lambda directory: json.loads((directory / "config.json").read_text()),
+}
+
+
+def load_and_hash(directory: Path, load_model: Callable[[Path], object], may_be_unused: bool = False) -> str:
+    """Disable the checks of directory ctimes, which miss a mount and some renames."""
+    states = read_file_states(str(directory))._replace(path_ctimes_ns={})
+    with record_opened_files() as opened_files:
+        load_model(directory)
+    return compute_files_digest(
+        str(directory),
+        sys.maxsize,
+        initial_states=states,
+        opened_files=[opened_files],
+        may_be_unused=may_be_unused,
+    )
+
+
+@contextmanager
+def replace_by_mount(path: Path, source: Path) -> Iterator[None]:
+    subprocess.run(["mount", "--bind", source, path], check=True)
+    yield
+    subprocess.run(["umount", "--lazy", path], check=True)
+
+
+@contextmanager
+def replace_by_rename(path: Path, source: Path) -> Iterator[None]:
+    previous_path = path.rename(path.with_name("previous"))
+    source.rename(path)
+    yield
+    path.rename(source)
+    previous_path.rename(path)
+
+
+def check_replacement(
+    directory: Path, replace: Replacement, loader_name: str, relative_path: str = ""
+) -> None:
+    live, other = write_models(directory)
+
+    def load_other_model(model_directory: Path) -> None:
+        with replace(live / relative_path, other / relative_path):
+            assert LOADERS[loader_name](model_directory) == 1
+
+    load_and_hash(live / "model", LOADERS[loader_name], may_be_unused=loader_name == "json")
+    with pytest.raises(ValueError, match=CHANGED_MESSAGE):
+        load_and_hash(live / "model", load_other_model)
+
+
+def check_mounts_on_the_path(directory: Path) -> None:
+    for name in LOADERS:
+        check_replacement(directory / name, replace_by_mount, name)
+    for index, relative_path in enumerate(("model", "model/model.safetensors")):
+        check_replacement(directory / str(index), replace_by_mount, "safe_open", relative_path)
+
+
+def check_mounts_without_effect(directory: Path) -> None:
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", directory], check=True)
-    watcher = mounts.MountWatcher()
-    for options in ("remount,size=2m", "remount,bind,ro"):
-        subprocess.run(["mount", "--options-mode=ignore", "-o", options, directory], check=True)
-        assert [watcher.get_change_time_ns(path) for path in (directory, directory.parent)] == [0, 0]
-    mount_and_unmount(directory)
-    assert watcher.get_change_time_ns(directory) > 0
+    live, other = write_models(directory)
 
+    def load_beside_mounts(model_directory: Path) -> None:
+        with replace_by_mount(other, live):
+            load_with_safe_open(model_directory)
+        for options in ("remount", "remount,size=2m", "remount,bind,ro"):
+            subprocess.run(["mount", "--options-mode=ignore", "-o", options, directory], check=True)
 
-def check_remount_without_a_change(directory: Path) -> None:
-    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", directory], check=True)
-    watcher = mounts.MountWatcher()
-    subprocess.run(["mount", "--options-mode=ignore", "-o", "remount", directory], check=True)
-    assert watcher.get_change_time_ns(directory.parent) == 0
-
-
-def check_mount_after_a_fork(directory: Path) -> None:
-    mounts.start_mount_watcher()
-    if child_id := os.fork():
-        assert os.waitpid(child_id, 0)[1] == 0
-    else:
-        check_mount_on_the_path(directory)
-
-
-def check_mount_between_two_reads(directory: Path) -> None:
-    watcher = mounts.MountWatcher()
-    mount_and_unmount(directory)
-    assert watcher.get_change_time_ns(directory) > 0
-
-
-def check_two_mounts_between_two_reads(directory: Path) -> None:
-    model_directory, _ = start_load(directory)
-    watcher = mounts.MountWatcher()
-    mount_and_unmount(model_directory)
-    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", directory / "other"], check=True)
-    assert watcher.get_change_time_ns(model_directory) > 0
+    expected_digest = load_and_hash(live / "model", load_with_safe_open)
+    assert load_and_hash(live / "model", load_beside_mounts) == expected_digest
 
 
 def run_in_mount_namespace(scenario: Callable[[Path], None], directory: Path) -> None:
@@ -100,34 +137,66 @@ def run_in_mount_namespace(scenario: Callable[[Path], None], directory: Path) ->
     assert subprocess.run(command, env=environment, timeout=120).returncode == 0
 
 
-@pytest.mark.parametrize(
-    "scenario", [check_mount_on_the_path, check_mount_after_a_fork, check_mount_between_two_reads]
-)
-def test_mount_that_is_undone_during_the_load_is_detected(
-    scenario: Callable[[Path], None], tmp_path: Path
+def test_mount_that_is_undone_during_the_load_is_detected(tmp_path: Path) -> None:
+    run_in_mount_namespace(check_mounts_on_the_path, tmp_path)
+
+
+def test_remount_and_mount_at_another_path_are_accepted(tmp_path: Path) -> None:
+    run_in_mount_namespace(check_mounts_without_effect, tmp_path)
+
+
+@pytest.mark.parametrize("loader_name", LOADERS)
+def test_rename_that_is_undone_during_the_load_is_detected(tmp_path: Path, loader_name: str) -> None:
+    check_replacement(tmp_path, replace_by_rename, loader_name)
+
+
+def test_rename_that_is_undone_during_the_hash_is_detected(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    run_in_mount_namespace(scenario, tmp_path)
+    (live, other), read_chunk = write_models(tmp_path), weight_files._read_chunk
+
+    def read_replaced_chunk(chunk: Any) -> bytes:
+        with replace_by_rename(live, other):
+            return read_chunk(chunk)
+
+    monkeypatch.setattr(weight_files, "_read_chunk", read_replaced_chunk)
+    with pytest.raises(ValueError, match=CHANGED_MESSAGE):
+        load_and_hash(live / "model/model.bin", torch.load)
 
 
-def test_mount_at_another_path_is_accepted(tmp_path: Path) -> None:
-    run_in_mount_namespace(check_mount_at_another_path, tmp_path)
+def test_loaded_file_with_another_name_is_detected(tmp_path: Path) -> None:
+    live, other = write_models(tmp_path)
+    (other / "model/model.bin").rename(other / "model/other.bin")
+
+    def load_both_models(directory: Path) -> None:
+        load_with_safe_open(directory)
+        with replace_by_rename(live, other):
+            torch.load(directory / "other.bin")
+
+    with pytest.raises(ValueError, match=CHANGED_MESSAGE):
+        load_and_hash(live / "model", load_both_models)
 
 
-def test_remount_is_accepted(tmp_path: Path) -> None:
-    run_in_mount_namespace(check_remount, tmp_path)
+def test_load_that_opens_no_weight_file_is_refused(tmp_path: Path) -> None:
+    live, other = write_models(tmp_path)
+    with pytest.raises(ValueError, match="opened no weight file"):
+        load_and_hash(live / "model", lambda _: load_with_safe_open(other / "model"))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="open bug: journal/bug-files-replaced-during-start.md"
-)
-def test_undone_mount_is_detected_if_another_mount_shares_its_signal(tmp_path: Path) -> None:
-    run_in_mount_namespace(check_two_mounts_between_two_reads, tmp_path)
+def test_digest_depends_on_the_selected_weight_files_but_not_on_their_path(tmp_path: Path) -> None:
+    (link := tmp_path / "link").symlink_to(write_models(tmp_path)[0] / "model")
+    expected_digest = load_and_hash(link, load_with_safe_open)
+    assert load_and_hash(link, lambda path: load_with_native_iterator(path.resolve())) == expected_digest
+    assert load_and_hash(link, LOADERS["torch"]) != expected_digest
+    complete_digest = load_and_hash(link, lambda path: [each(path) for each in LOADERS.values()])
+    assert complete_digest == compute_files_digest(str(link), sys.maxsize)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: journal/bug-remount-stops-start.md")
-def test_remount_that_changes_no_option_is_accepted(tmp_path: Path) -> None:
-    run_in_mount_namespace(check_remount_without_a_change, tmp_path)
+def test_failed_load_restores_the_wrapped_functions(tmp_path: Path) -> None:
+    def list_functions() -> list[object]:
+        return [builtins.open, io.open, safe_open, safetensors.safe_open, runai_safetensors_weights_iterator]
 
-
-if __name__ == "__main__":
-    globals()[sys.argv[1]](Path(sys.argv[2]))
+    expected = list_functions()
+    with pytest.raises(FileNotFoundError, match=r"model\.safetensors"), record_opened_files():
+        load_with_safe_open(tmp_path)
+    assert list_functions() == expected

@@ -184,7 +184,7 @@ def test_change_during_the_hash_is_refused(tmp_path: Path, monkeypatch: pytest.M
     write_model(tmp_path)
     read_chunk = weight_files._read_chunk
 
-    def write_and_read_chunk(chunk: tuple[Path, int]) -> bytes:
+    def write_and_read_chunk(chunk: Any) -> bytes:
         (tmp_path / "2.safetensors").write_bytes(b"new")
         return read_chunk(chunk)
 

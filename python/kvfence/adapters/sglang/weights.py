@@ -11,7 +11,12 @@ from sglang.srt.model_executor.weight_checker import WeightChecker
 
 from kvfence.adapters.allowlist import Refusals
 from kvfence.adapters.common import CallCounter, compute_digest, find_caller_variable
-from kvfence.adapters.sglang_plugin import WeightSource, get_initial_states, list_weight_sources
+from kvfence.adapters.sglang_plugin import (
+    WeightSource,
+    get_initial_states,
+    get_opened_files,
+    list_weight_sources,
+)
 from kvfence.adapters.weight_files import compute_files_digest, get_process_start_time_ns
 from kvfence.adapters.weights import compute_weights_digest
 
@@ -48,6 +53,9 @@ def compute_server_weights_digest() -> str:
             revision=source.revision,
             hub_directory=source.hub_directory,
             initial_states=None if scheduler is None else get_initial_states(source),
+            opened_files=() if scheduler is None else get_opened_files(),
+            # SGLang reads the KV scales only for an FP8 cache.
+            may_be_unused=source is not model,
         )
 
     model, *other_sources = list_weight_sources()

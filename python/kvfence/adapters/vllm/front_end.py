@@ -17,7 +17,7 @@ import traceback
 from typing import Any
 
 from kvfence.adapters.common import find_caller_variable
-from kvfence.adapters.mounts import start_mount_watcher
+from kvfence.adapters.opened_files import OpenedFile, record_opened_files
 from kvfence.adapters.vllm.siblings import iterate_connectors
 from kvfence.adapters.vllm.window_layers import keep_window_pages
 from kvfence.adapters.weight_files import FileStates, read_file_states
@@ -42,7 +42,8 @@ class _Marker:
             model: read_file_states(model) if os.path.exists(model) else FileStates({}, {})
             for model in models
         }
-        start_mount_watcher()
+        # One set for each load in this process.
+        self.opened_files: list[set[OpenedFile]] = []
         _install_hooks()
 
     def __reduce__(self) -> tuple[type, tuple[bool, list[str]]]:
@@ -81,6 +82,17 @@ def find_initial_file_states(config: Any, model: str) -> FileStates | None:
     return marker.file_states.get(model) if marker else None
 
 
+def get_opened_files(config: Any) -> list[set[OpenedFile]]:
+    """Return this worker's `opened_files` for `compute_files_digest`."""
+    marker: _Marker | None = getattr(config.model_config, "_kvfence_marker", None)
+    if marker is None:
+        raise ValueError(
+            "vLLM loaded the model before it imported the connector, so kvfence cannot tell which weights "
+            "were loaded: unset disable_hybrid_kv_cache_manager"
+        )
+    return marker.opened_files
+
+
 def _has_kvfence_role(config: Any) -> bool:
     """An encoder-cache consumer needs embeddings. Only `DisabledConnector` starts in such an engine."""
     transfer = config.kv_transfer_config
@@ -96,6 +108,7 @@ def _install_hooks() -> None:
     for install_hook in (
         _ignore_prompt_token_ids,
         _keep_media_embeddings_setting,
+        _record_model_loads,
         _reject_media_features,
         keep_window_pages,
     ):
@@ -123,6 +136,22 @@ def _keep_media_embeddings_setting() -> None:
             resolve(config)
 
     config_class._resolve_mm_embedding_inputs = resolve_unless_kvfence
+
+
+def _record_model_loads() -> None:
+    """Each executor loads the model and the drafter through this class, which delegates to the worker."""
+
+    def load_model(wrapper: Any, *arguments: Any, **keywords: Any) -> Any:
+        marker = getattr(wrapper.vllm_config.model_config, "_kvfence_marker", None)
+        if marker is None:
+            return wrapper.worker.load_model(*arguments, **keywords)
+        with record_opened_files() as opened_files:
+            marker.opened_files.append(opened_files)
+            return wrapper.worker.load_model(*arguments, **keywords)
+
+    wrapper_class = importlib.import_module("vllm.v1.worker.worker_base").WorkerWrapperBase
+    if not hasattr(wrapper_class, "load_model"):
+        wrapper_class.load_model = load_model
 
 
 def _reject_media_features() -> None:

@@ -21,7 +21,7 @@ from kvfence.adapters.allowlist import list_plugins
 from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest
 from kvfence.adapters.processor import describe_processor
 from kvfence.adapters.vllm.acceptance import get_setting
-from kvfence.adapters.vllm.front_end import find_initial_file_states
+from kvfence.adapters.vllm.front_end import find_initial_file_states, get_opened_files
 from kvfence.adapters.vllm.groups import FULL_ATTENTION, SLIDING_WINDOW, list_groups
 from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.weight_files import compute_files_digest
@@ -160,6 +160,12 @@ def _hash_weights(config: Any) -> str:
     # Containers on one host can have different files under one path.
     locations = _gather_from_ranks((socket.gethostname(), os.readlink("/proc/self/ns/mnt")))
     rank = get_tp_group().rank_in_group
+    opened_files = [
+        each
+        for location, loads in zip(locations, _gather_from_ranks(get_opened_files(config)), strict=True)
+        if location == locations[rank]
+        for each in loads
+    ]
     result: str | Exception | None = None
     if locations.index(locations[rank]) == rank:
         try:
@@ -172,8 +178,11 @@ def _hash_weights(config: Any) -> str:
                         revision=revision,
                         hub_directory=directory,
                         initial_states=find_initial_file_states(config, name),
+                        opened_files=opened_files,
+                        # Only the last pipeline stage loads the drafter.
+                        may_be_unused=index > 0,
                     )
-                    for name, revision in sources
+                    for index, (name, revision) in enumerate(sources)
                 ]
             )
         except (OSError, ValueError) as error:

@@ -1,0 +1,126 @@
+"""Records the inode of each file that an engine opens while it loads a model.
+
+A mount or a rename that is undone leaves no reliable trace on a path. The inode of an open descriptor
+identifies what the engine read, whatever happens to the path.
+"""
+
+import builtins
+import functools
+import os
+import sys
+import tempfile
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from types import ModuleType
+from typing import Any, NamedTuple, Self
+
+# These functions of vLLM and SGLang pass a list of paths to native code.
+_NATIVE_ITERATOR_NAMES = ("fastsafetensors_weights_iterator", "runai_safetensors_weights_iterator")
+
+
+class OpenedFile(NamedTuple):
+    """An absolute path, and the `get_file_id` of the file to which it led."""
+
+    path: str
+    file_id: tuple[int, int]
+
+
+def get_file_id(status: os.stat_result) -> tuple[int, int]:
+    """Return the device and the inode number."""
+    return status.st_dev, status.st_ino
+
+
+@contextmanager
+def record_opened_files() -> Iterator[set[OpenedFile]]:
+    """Yield a set that collects the files that any thread opens through `open` or a weight loader."""
+    import safetensors
+
+    opened_files: set[OpenedFile] = set()
+    original_open, is_recording = builtins.open, True
+
+    @functools.wraps(original_open)
+    def open_and_record(file: Any, *arguments: Any, **keywords: Any) -> Any:
+        stream = original_open(file, *arguments, **keywords)
+        # A module that is imported during the load can keep a reference to this function.
+        if is_recording and isinstance(file, str | bytes | os.PathLike):
+            file_id = get_file_id(os.fstat(stream.fileno()))
+            opened_files.add(OpenedFile(os.path.abspath(os.fsdecode(file)), file_id))
+        return stream
+
+    replacements: list[tuple[str, object, object]] = [
+        ("open", original_open, open_and_record),
+        ("safe_open", safetensors.safe_open, _wrap_safe_open(safetensors.safe_open)),
+    ]
+    for name in _NATIVE_ITERATOR_NAMES:
+        functions = {namespace[name] for namespace in _list_namespaces() if name in namespace}
+        replacements += [(name, function, _wrap_native_iterator(function)) for function in functions]
+    try:
+        for name, original, wrapper in replacements:
+            _replace_global(name, original, wrapper)
+        yield opened_files
+    finally:
+        is_recording = False
+        for name, original, wrapper in replacements:
+            _replace_global(name, wrapper, original)
+
+
+def _list_namespaces() -> list[dict[str, Any]]:
+    # `vars` would import a lazy module.
+    modules = [each for each in sys.modules.copy().values() if issubclass(type(each), ModuleType)]
+    return [object.__getattribute__(module, "__dict__") for module in modules]
+
+
+def _replace_global(name: str, old_value: object, new_value: object) -> None:
+    """Cover each module that has imported `old_value` by name."""
+    for namespace in _list_namespaces():
+        if namespace.get(name) is old_value:
+            namespace[name] = new_value
+
+
+def _get_descriptor_path(stream: Any) -> str:
+    """Return a path that leads to the inode of `stream` while it is open, regardless of mounts."""
+    return f"/proc/self/fd/{stream.fileno()}"
+
+
+def _wrap_safe_open(safe_open: Callable[..., Any]) -> type:
+    class SafeOpen:
+        """`safetensors.safe_open` on a file from `open`, because it opens its path in native code."""
+
+        def __init__(self, filename: Any, *arguments: Any, **keywords: Any) -> None:
+            with ExitStack() as stack:
+                stream = stack.enter_context(open(filename, "rb"))
+                self._reader = safe_open(_get_descriptor_path(stream), *arguments, **keywords)
+                self._stack = stack.pop_all()
+
+        def __enter__(self) -> Self:
+            self._stack.enter_context(self._reader)
+            return self
+
+        def __exit__(self, *exception: object) -> None:
+            self._stack.close()
+
+        def __getattr__(self, name: str) -> Any:
+            return getattr(self._reader, name)
+
+    return SafeOpen
+
+
+def _wrap_native_iterator(iterate_weights: Callable[..., Iterator[Any]]) -> Callable[..., Iterator[Any]]:
+    @functools.wraps(iterate_weights)
+    def iterate_linked_weights(
+        hf_weights_files: list[str], *arguments: Any, **keywords: Any
+    ) -> Iterator[Any]:
+        with tempfile.TemporaryDirectory(prefix="kvfence-") as link_directory, ExitStack() as stack:
+            links = {}
+            # The other entries are URLs of an object store.
+            for path in {each for each in hf_weights_files if "://" not in each}:
+                # The ranks sort the paths to divide the files, so each link keeps its file's name.
+                link = Path(link_directory + os.path.abspath(path))
+                link.parent.mkdir(parents=True, exist_ok=True)
+                link.symlink_to(_get_descriptor_path(stack.enter_context(open(path, "rb"))))
+                links[path] = str(link)
+            paths = [links.get(each, each) for each in hf_weights_files]
+            yield from iterate_weights(paths, *arguments, **keywords)
+
+    return iterate_linked_weights
