@@ -13,6 +13,7 @@ from lmcache.v1.distributed.api import GroupedObjectKeys, PrefetchTaskSpec
 from lmcache.v1.distributed.storage_manager import l1_owners_of
 from lmcache.v1.multiprocess.modules.server_transfer import InlineTransferStrategy
 
+from kvfence.adapters.lmcache import lock_leases
 from kvfence.adapters.lmcache.chunk_times import install_chunk_times
 
 
@@ -58,3 +59,50 @@ def test_inline_store_publishes_no_unwritten_chunk(settings, invalid_chunks):  #
                 1, keys, [CHUNKS[0], *invalid_chunks], LAYOUT
             )
         assert all(keys[1] not in call.args[0] for call in manager.finish_write.call_args_list)
+
+
+@pytest.fixture
+def lookup(monkeypatch):
+    """A lookup at time 0, with a lease of 30 s and a TTL of 300 s. Its result has not been fetched."""
+    clock = mock.Mock(return_value=0)
+    monkeypatch.setattr(lock_leases, "time", SimpleNamespace(monotonic=clock))
+    table, module = lock_leases._LeaseTable(), mock.Mock(_prefetch_jobs={"request": None})
+    module.context.storage_manager._l1_managers = [mock.Mock(**{"config.read_ttl_seconds": 300})]
+
+    def fetch_result(request_id):
+        table.add_locks(request_id, {"first": 0, "second": 0})
+        del module._prefetch_jobs[request_id]
+
+    def list_released_keys(now):
+        clock.return_value = now
+        table.release_expired_locks()
+        return [call.args[0] for call in module.context.storage_manager.finish_read_prefetched.mock_calls]
+
+    module.query_prefetch_status = fetch_result
+    options = {lock_leases.LEASE_OPTION: 30}
+    table.start_lookup(
+        module, SimpleNamespace(request_id="request", num_kv_readers=1, request_configs=options)
+    )
+    return SimpleNamespace(table=table, fetch_result=fetch_result, list_released_keys=list_released_keys)
+
+
+def test_locks_of_an_unfetched_result_are_released_once_after_the_lease(lookup):
+    assert lookup.list_released_keys(29) == []
+    lookup.table.renew_leases(30, ["request"])
+    assert lookup.list_released_keys(58) == []
+    assert lookup.list_released_keys(59) == lookup.list_released_keys(60) == [["first", "second"]]
+    assert lookup.table.take_locks("request", ["first"], 1) == []
+
+
+def test_expiry_does_not_release_the_locks_of_a_load(lookup):
+    lookup.fetch_result("request")
+    assert lookup.table.take_locks("request", ["first", "first", "other"], 1) == ["first"]
+    assert lookup.list_released_keys(30) == [["second"]]
+
+
+def test_locks_are_neither_used_nor_released_after_their_ttl(lookup):
+    """LMCache has reset the counts, which can now belong to other readers."""
+    lookup.fetch_result("request")
+    lookup.table.renew_leases(400, ["request"])
+    assert lookup.list_released_keys(300) == lookup.table.take_locks("request", ["first"], 1) == []
+    assert lookup.list_released_keys(400) == []

@@ -1,11 +1,14 @@
 """State that an engine or an LMCache server holds from before a purge."""
 
+import itertools
+import time
 from unittest import mock
 
 import pytest
 
 pytest.importorskip("lmcache")
 
+from lmcache.integration.vllm.vllm_multi_process_adapter import HeartbeatThread
 from support import wait_until
 from test_vllm_guards import purge_tenant
 from test_vllm_lmcache import (  # noqa: F401
@@ -97,9 +100,6 @@ def test_abort_before_the_lookup_result_releases_only_its_own_locks(cluster, ten
             wait_until(lambda: count_hit_tokens(config, PROMPT) == 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="open bug: journal/bug-lmcache-locked-chunks.md"
-)
 def test_locks_of_a_stopped_engine_are_released(cluster, tenant, model_directory):  # noqa: F811
     with start_server(cluster, tenant, model_directory) as (port, _):
         config = create_config(model_directory, port)
@@ -109,3 +109,40 @@ def test_locks_of_a_stopped_engine_are_released(cluster, tenant, model_directory
             wait_until(lambda: connector.get_num_new_matched_tokens(request, 0)[0])
         purge_tenant(cluster, tenant)
         assert count_hit_tokens(config, PROMPT) == 0
+
+
+@pytest.mark.parametrize("mode", ["engine_driven", "lmcache_driven"])
+def test_locks_expire_without_a_heartbeat(cluster, tenant, model_directory, mode):  # noqa: F811
+    with (
+        start_server(cluster, tenant, model_directory) as (port, _),
+        mock.patch.object(HeartbeatThread, "start"),
+    ):
+        settings = {"lmcache.mp.mp_transfer_mode": mode, "lmcache.mp.heartbeat_interval": 120}
+        config = create_config(model_directory, port, settings)
+        wait_until(lambda: count_hit_tokens(config, PROMPT) == 4 * CHUNK_TOKENS)
+        with LMCacheEngine(config) as reader, LMCacheEngine(config) as engine:
+            # The engines must not share a request id.
+            reader._request_ids, engine._request_ids = itertools.count(100), itertools.count(200)
+            reader_run, late_run = (lock_prompt(each) for each in (reader, engine))
+            # The engine's last heartbeat renews its lease for 0.2 s.
+            leases = engine.scheduler.connector._leases
+            leases._send_renewal = lambda _, send=leases._send_renewal: (
+                (future := send(0.2)) and future.result(60)
+            )
+            (heartbeat,) = engine.scheduler.connector.scheduler_adapter._heartbeats.values()
+            heartbeat._execute()
+            time.sleep(0.5)
+            # The late load fails, and does not release the reader's locks.
+            engine.run_until_idle()
+            reader.run_until_idle()
+            assert (late_run.hit_tokens, reader_run.hit_tokens) == (0, 4 * CHUNK_TOKENS)
+            assert engine.wrong_reads == reader.wrong_reads == []
+            purge_tenant(cluster, tenant)
+            wait_until(lambda: count_hit_tokens(config, PROMPT) == 0)
+
+
+def lock_prompt(engine):
+    """Complete the lookup of a new request, but do not start its load."""
+    run = engine.add_request(PROMPT)
+    wait_until(lambda: engine.scheduler.connector.get_num_new_matched_tokens(run.request, 0)[0])
+    return run

@@ -25,6 +25,7 @@ from kvfence.adapters.common import compute_digest, find_caller_variable
 from kvfence.adapters.lmcache.chunk_times import LOAD_OPTION, STATE_TIME_OPTION
 from kvfence.adapters.lmcache.connector import LIBRARY_RELEASES, VLLM_RELEASES
 from kvfence.adapters.lmcache.cutoff import CutoffPoller
+from kvfence.adapters.lmcache.lock_leases import LEASE_OPTION, LeaseHolder
 from kvfence.adapters.lmcache.lookups import AbortedLookups, discard_lookups
 from kvfence.adapters.lmcache.pins import PagePins, PendingTransfers
 from kvfence.adapters.lmcache.plugin import create_key_model_name
@@ -114,6 +115,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         # The requests for which vLLM's scheduler expects `finished_recving`, or `finished_sending`.
         self._loading_request_ids: set[str] = set()
         self._sending_request_ids: set[str] = set()
+        self._leases: LeaseHolder | None = None
         if role == KVConnectorRole.WORKER:
             # By request id: the pages of a local hit that a running load lists, but does not write.
             self._skipped_page_ids: dict[str, list[int]] = {}
@@ -147,6 +149,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         self._cutoff = CutoffPoller(client)
         self._aborted_lookups = AbortedLookups(self.scheduler_adapter)
         ServerMonitor(self.scheduler_adapter, client, lambda: discard_lookups(self.scheduler_adapter))
+        self._leases = LeaseHolder(self.scheduler_adapter, self._loading_request_ids)
 
     def on_new_request(self, request: Any) -> None:
         self._scheduler_guard.add_request(request, _find_bypass_reason(request))
@@ -213,6 +216,12 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
             self._scheduler_guard.handle_cache_reset()
         return super().reset_cache()
 
+    def shutdown(self) -> None:
+        leases, self._leases = self._leases, None
+        if leases:
+            leases.end_leases()
+        super().shutdown()
+
     def _get_or_create_request_tracker(self, request: Any) -> Any:
         old_tracker = self.request_trackers.get(request.request_id)
         tracker = super()._get_or_create_request_tracker(request)
@@ -230,8 +239,11 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
     def _prepare_transfer(self, transfer: Any) -> bool:
         """Add the options that the plugin reads, and return whether the transfer may run."""
         options = transfer.request_configs = dict(transfer.request_configs or {})
+        options.pop(LEASE_OPTION, None)
         if transfer.direction != "STORE":
             options[LOAD_OPTION] = True
+            if self._leases:
+                options[LEASE_OPTION] = self._leases.lease_seconds
             return True
         page_times = self._scheduler_guard.page_times
         state_time = page_times.get_request_time(transfer.request_id)

@@ -78,6 +78,7 @@ class KvfenceConnector:
             # An untested release may lack the classes that these modules import.
             from kvfence.adapters.lmcache.chunk_times import install_chunk_times
             from kvfence.adapters.lmcache.inline_writes import install_inline_write_guard
+            from kvfence.adapters.lmcache.lock_leases import install_lock_leases
             from kvfence.adapters.lmcache.locks import install_lock_guard
             from kvfence.adapters.lmcache.reaped_workers import install_reap_report
             from kvfence.adapters.lmcache.server_monitor import install_server_id
@@ -90,6 +91,8 @@ class KvfenceConnector:
             install_server_id()
             install_session_guard()
             self._times = install_chunk_times()
+            # Installed last, so that `ChunkTimes` sees the real keys of a load.
+            install_lock_leases()
         refusals = Refusals("LMCache")
         refusals.require_one_of(
             "engine_connector",
