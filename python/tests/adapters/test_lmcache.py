@@ -242,6 +242,7 @@ def test_only_the_finite_chunks_of_a_batch_are_stored(settings: dict[str, Any], 
             (completion,) = connector.drain_completions()
             return completion.key_results
 
+        connector._times.reset_time(keys)
         connector._times.set_time(keys, time.monotonic())
         connector.submit_batch_set(keys, [each.view(torch.uint8).numpy().data for each in chunks])
         assert wait_for_results() == expected
