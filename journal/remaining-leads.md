@@ -91,7 +91,7 @@ The [README](../README.md#known-issues) says what is still open of a row that ha
 | `save_pretrained` makes the next `prefill` raise `ValueError` | [Reproduced, and fixed](bug-transformers-saved-model.md) |
 | `enable_kv_checksum`, `enable_permute_local_kv` and `mm_tensor_ipc` are not restricted | Not tried; their effect on the state is unknown |
 | A fork into a new PID namespace keeps process id 1 | Not tried; forks are still detected by the process id |
-| An etcd learner's refusal is taken for disabled authentication | Not tried: etcd 3.4 does not show it |
+| An etcd learner's refusal is taken for disabled authentication | Fixed: [a learner is not selected](bug-etcd-learner.md) |
 | The 33rd admin connection aborts the oldest instead of waiting | [Reproduced, and open](bug-admin-connection-closed-early.md) |
 | `in_progress` keys count against a connection's reservations; pinned victims refuse a write | Not tried; the effect is refused writes |
 | A protected block shields older ones; only 16 versions are compared | Not tried; the effect is the order of eviction |

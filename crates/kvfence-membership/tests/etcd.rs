@@ -208,6 +208,30 @@ async fn grpc_proxy_is_refused() {
 }
 
 #[tokio::test]
+async fn learner_is_not_selected() {
+    let (etcd, directory) = (start_single_member(None), tempfile::tempdir().unwrap());
+    let (address, peer_url) = (allocate_address(), format!("http://{}", allocate_address()));
+    let settings =
+        etcd.run_etcdctl(0, &["member", "add", "learner", "--learner", "--peer-urls", &peer_url]).unwrap();
+    let variables = settings.lines().filter_map(|line| line.split_once('='));
+    let mut command = Command::new("etcd");
+    command.envs(variables.map(|(name, value)| (name, value.trim_matches('"'))));
+    command.args(["--unsafe-no-fsync", "--listen-peer-urls", &peer_url]).current_dir(&directory);
+    command.args(["listen", "advertise"].map(|kind| format!("--{kind}-client-urls=http://{address}")));
+    command.stderr(std::process::Stdio::null());
+    let _learner = Process::spawn(command).unwrap();
+    wait_until("the learner serves local reads", || {
+        let arguments = ["--endpoints", &address.to_string(), "get", "--consistency=s", "key"];
+        Command::new("etcdctl").args(arguments).output().unwrap().status.success()
+    })
+    .await;
+    let mut store =
+        create_store_client(&format!("etcd://{address}"), &LONG_TIMEOUT_FLAGS, ClientSecurity::default());
+    let error = store.execute(&build_put("key")).await.unwrap_err().to_string();
+    assert!(error.contains("no etcd member is available") && error.contains("learner"), "{error}");
+}
+
+#[tokio::test]
 async fn clusters_on_one_etcd_have_disjoint_keys() {
     let etcd = start_single_member(None);
     for (cluster_name, flags) in [("a/b", &[][..]), ("a", &[]), ("a", &["--etcd-prefix", "/other/"])] {

@@ -81,8 +81,11 @@ impl Connector {
                 let connection = MemberConnection::open(endpoint, target, probe.clone()).await?;
                 // A member with a stalled disk answers local reads only, so this lets the other members win.
                 let session = Session { channel: connection.channel.clone(), token: None };
-                _ = timeout(request_timeout / 4, session.call::<()>(RANGE_METHOD, probe)).await;
-                Ok(connection)
+                match timeout(request_timeout / 4, session.call::<()>(RANGE_METHOD, probe)).await {
+                    // A learner refuses this read sooner than a voting member can answer it.
+                    Ok(Err(status)) if !is_request_error(&status) => Err(describe_status(status)),
+                    _ => Ok(connection),
+                }
             }
         });
         find_first_success(attempts.collect()).await
