@@ -9,10 +9,12 @@ mod drain;
 mod exchange;
 mod fetch;
 mod incoming;
+mod limit_waits;
 mod outcome;
 mod outgoing;
 mod plan;
 mod purge_history;
+mod run_layout;
 #[cfg(test)]
 mod tests;
 
@@ -27,8 +29,9 @@ pub(crate) use incoming::MAX_RUNNING_PULLS;
 use kvfence_core::membership::{PurgePosition, PurgeScope};
 use kvfence_core::message::Rejection;
 use kvfence_core::message::moves::{Offer, Receipt};
-use kvfence_core::ring::{Epoch, Ring};
+use kvfence_core::ring::{Epoch, Ring, RunLayout};
 use kvfence_core::time::Timestamp;
+use limit_waits::LimitWaits;
 use outgoing::Outgoing;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -78,6 +81,9 @@ pub struct Rebalancer {
     purges: Mutex<PurgeHistory>,
     outgoing: Mutex<Outgoing>,
     incoming: Mutex<Incoming>,
+    limit_waits: Mutex<LimitWaits>,
+    /// The layout of the last polled ring.
+    run_layout: Mutex<Option<RunLayout>>,
     /// Held while recent commits are neither in the store's list nor in `outgoing`.
     commit_queue_lock: Mutex<()>,
 }
@@ -89,6 +95,8 @@ impl Rebalancer {
             purges: Mutex::new(PurgeHistory::new(last_purge)),
             outgoing: Mutex::new(Outgoing::new(counters.clone())),
             incoming: Mutex::default(),
+            limit_waits: Mutex::default(),
+            run_layout: Mutex::default(),
             commit_queue_lock: Mutex::default(),
             store,
             counters,
@@ -116,6 +124,10 @@ impl Rebalancer {
         let Some(own_index) = ring.members.iter().position(|member| member.epoch == own_epoch) else {
             return Vec::new();
         };
+        let previous_layout = self.run_layout.lock().replace(ring.run_layout);
+        if let Some(previous) = previous_layout.filter(|layout| *layout != ring.run_layout) {
+            run_layout::remove_misplaced_blocks(&self.store, previous, ring.run_layout);
+        }
         // This precedes a scan, which would otherwise queue the same blocks again.
         self.queue_recent_commits(now);
         let plan = self.outgoing.lock().prepare_plan(ring, own_index);

@@ -52,7 +52,7 @@ pub(super) struct Fetch {
     is_awaiting_admission: bool,
     /// Whether the sender had no time for a block, so that the offer must be repeated.
     is_incomplete: bool,
-    /// Whether a block has a put in progress here. That may be aborted, so the offer must be repeated.
+    /// Whether a put in progress here holds a block's key or its room. That put will end, so the offer is repeated.
     has_open_put: bool,
 }
 
@@ -115,6 +115,16 @@ impl Fetch {
                     Some(rebalancer.store.reserve_moved(name, block.metadata, self.listed_at, now))
                 }
             };
+            match result {
+                // The reservations of `batch` count toward the limit.
+                Some(Err(NotReserved::LimitReached(_))) if batch.is_some() => break,
+                Some(Err(NotReserved::LimitReached(_))) => {
+                    self.has_open_put |=
+                        rebalancer.limit_waits.lock().record_refusal(&block.namespace.tenant, now);
+                }
+                Some(Ok(_)) => rebalancer.limit_waits.lock().record_reservation(&block.namespace.tenant),
+                _ => {}
+            }
             let is_present = matches!(result, Some(Err(NotReserved::AlreadyPresent)));
             if is_present {
                 retain_copy(rebalancer, block, now)?;

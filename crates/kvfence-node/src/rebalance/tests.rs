@@ -3,6 +3,8 @@
 mod cluster;
 mod interruptions;
 mod reachability;
+mod reservation_limits;
+mod run_layouts;
 mod safety;
 mod slow_transfers;
 mod substitutes;

@@ -79,7 +79,7 @@ impl OpenPuts {
                 node.metrics.counters.in_progress_puts.inc();
                 ReserveOutcome::InProgress
             }
-            Err(NotReserved::Refused(refusal)) => {
+            Err(NotReserved::Refused(refusal) | NotReserved::LimitReached(refusal)) => {
                 node.metrics.record_refusal(refusal);
                 ReserveOutcome::Refused(refusal)
             }

@@ -28,6 +28,8 @@ pub enum NotReserved {
     InProgress,
     /// The store does not take the block.
     Refused(Refusal),
+    /// The store takes no moved block of the tenant until unfinished writes have ended. A writer gets `Refused`.
+    LimitReached(Refusal),
 }
 
 /// What a reserve request says about its keys.
@@ -169,6 +171,12 @@ impl BlockStore {
         let tenant_limit_bytes = (reserved_limit_bytes / 4 * 3).max(MIN_TENANT_LIMIT_BYTES);
         let quota = self.context.get_quota(tenant);
         let exceeds_quota = |byte_count: usize| quota.is_some_and(|quota| byte_count as u64 > quota);
+        let create_limit_error = match source {
+            BlockSource::Node { .. } if footprint <= reserved_limit_bytes && !exceeds_quota(footprint) => {
+                NotReserved::LimitReached
+            }
+            _ => NotReserved::Refused,
+        };
 
         // Declared before the lock guard, so dropped after it.
         let mut victims = Vec::new();
@@ -180,12 +188,14 @@ impl BlockStore {
         let State { index, claims, is_closed, .. } = &mut *state;
         if claims.is_exclusive(name.id, now) || claims.is_full(name.id) {
             return Err(NotReserved::InProgress);
-        } else if *is_closed || index.get_total_usage().reserved_bytes + footprint > reserved_limit_bytes {
+        } else if *is_closed {
             return Err(NotReserved::Refused(Refusal::OutOfMemory));
+        } else if index.get_total_usage().reserved_bytes + footprint > reserved_limit_bytes {
+            return Err(create_limit_error(Refusal::OutOfMemory));
         } else if exceeds_quota(index.get_tenant_usage(tenant).reserved_bytes + footprint) {
-            return Err(NotReserved::Refused(Refusal::QuotaExceeded));
+            return Err(create_limit_error(Refusal::QuotaExceeded));
         } else if index.get_tenant_usage(tenant).reserved_bytes + footprint > tenant_limit_bytes {
-            return Err(NotReserved::Refused(Refusal::OutOfMemory));
+            return Err(create_limit_error(Refusal::OutOfMemory));
         }
         let partition = index.add_reservation(name.namespace, &self.context);
         // The excess over a lowered quota is left to the maintenance.
