@@ -1,6 +1,7 @@
 //! Requests that are not about blocks. Each opens a connection of its own.
 
 use std::collections::HashSet;
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,16 +10,19 @@ use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Rejection, Reply, Request, Response};
 use kvfence_core::ring::Ring;
 use kvfence_net::clock::read_clock;
-use kvfence_net::{ClientSecurity, NetError, connect};
+use kvfence_net::{ClientSecurity, Connection, NetError, connect, resolve_address};
 use rand::seq::IteratorRandom;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
 use crate::config::ClientConfig;
 use crate::state::RingOffer;
 
 const UNEXPECTED_REPLY: NetError = NetError::Protocol("the reply does not fit the request");
-/// How long [`fetch_ring`] waits for further seeds once one has answered.
+/// How long [`fetch_ring`] waits for further seeds once one has answered with a lease.
 const SEED_GRACE_PERIOD: Duration = Duration::from_millis(100);
+/// The same while only seeds without a lease have answered.
+const SEED_GRACE_PERIOD_WITHOUT_LEASE: Duration = Duration::from_secs(1);
 /// A purge takes less than two of its node's leases. After this many, another node repeats it.
 const STALL_LEASE_COUNT: u32 = 3;
 /// The same limit for a node without a lease.
@@ -41,6 +45,8 @@ pub enum AdminError {
     Rejected { address: String, rejection: Rejection },
     #[error("{address}: no answer within {timeout:?}")]
     Timeout { address: String, timeout: Duration },
+    #[error("{} and {} serve in different rings; give all nodes the same --membership and --etcd-prefix", addresses[0], addresses[1])]
+    DifferentRings { addresses: [SocketAddr; 2] },
 }
 
 impl AdminError {
@@ -57,6 +63,8 @@ impl AdminError {
 /// A seed's answer to [`Request::GetRing`].
 struct Seed {
     address: String,
+    /// The one of the seed's socket addresses that has answered.
+    target: SocketAddr,
     offer: RingOffer,
     grant: Option<LeaseGrant>,
 }
@@ -70,15 +78,18 @@ pub(crate) async fn send_request(
 }
 
 pub(crate) async fn request_ring(address: &str, security: &ClientSecurity) -> Result<RingOffer, NetError> {
-    Ok(query_seed(address, security).await?.offer)
+    Ok(query_ring(connect(address, security)).await?.0)
 }
 
-async fn query_seed(address: &str, security: &ClientSecurity) -> Result<Seed, NetError> {
+async fn query_ring(
+    connection: impl Future<Output = Result<Connection, NetError>>,
+) -> Result<(RingOffer, Option<LeaseGrant>), NetError> {
     let sent_at = read_clock();
-    let Reply::Ring { ring, grant } = send_request(address, security, &Request::GetRing).await? else {
+    let Reply::Ring { ring, grant } = connection.await?.call::<Response>(&Request::GetRing).await?.reply
+    else {
         return Err(UNEXPECTED_REPLY);
     };
-    Ok(Seed { address: address.to_owned(), offer: RingOffer::new(ring, grant, sent_at, read_clock()), grant })
+    Ok((RingOffer::new(ring, grant, sent_at, read_clock()), grant))
 }
 
 async fn limit_time<T>(
@@ -101,27 +112,64 @@ fn describe_reply(address: &str, reply: Reply) -> AdminError {
     }
 }
 
+/// Asks each socket address of the seed `address` for its ring, and sends each result to `results`.
+async fn query_seed(
+    address: String,
+    security: ClientSecurity,
+    timeout: Duration,
+    results: UnboundedSender<Result<Seed, AdminError>>,
+) {
+    let started_at = Instant::now();
+    let targets = match limit_time(&address, timeout, async { Ok(resolve_address(&address).await?) }).await {
+        Ok(targets) => targets,
+        Err(error) => {
+            _ = results.send(Err(error));
+            return;
+        }
+    };
+    let remaining_time =
+        timeout.saturating_sub(Duration::from_millis(started_at.elapsed().as_millis() as u64));
+    let mut requests = JoinSet::new();
+    for target in targets {
+        let (address, security, results) = (address.clone(), security.clone(), results.clone());
+        requests.spawn(async move {
+            let request = query_ring(Connection::open_to_target(target, &address, &security));
+            let result = limit_time(&address, remaining_time, request).await;
+            _ = results.send(result.map(|(offer, grant)| Seed { address, target, offer, grant }));
+        });
+    }
+    requests.join_all().await;
+}
+
 /// Returns the seed with the best ring: confirmed if possible, then the newest.
 async fn find_best_seed(config: &ClientConfig, timeout: Duration) -> Result<Seed, AdminError> {
-    let mut requests = JoinSet::new();
-    for seed in &config.seeds {
-        let (seed, security) = (seed.clone(), config.to_security());
-        requests.spawn(async move { limit_time(&seed, timeout, query_seed(&seed, &security)).await });
-    }
-    let rank = |result: &Result<Seed, _>| {
-        result
-            .as_ref()
-            .ok()
-            .map(|Seed { offer, .. }| (offer.confirming_epoch.is_some(), offer.ring.version.revision))
+    let (sender, mut results) = unbounded_channel();
+    let requests = config
+        .seeds
+        .iter()
+        .map(move |seed| query_seed(seed.clone(), config.to_security(), timeout, sender.clone()));
+    let _requests = JoinSet::from_iter(requests);
+    let rank = |result: &Result<Seed, _>| match result {
+        Ok(Seed { offer, .. }) => (2, offer.confirming_epoch.is_some(), offer.ring.version.revision),
+        Err(AdminError::NoSeeds | AdminError::Connection { error: NetError::Io(_), .. }) => (0, false, 0),
+        Err(_) => (1, false, 0),
     };
     let mut best = Err(AdminError::NoSeeds);
     let mut wait_limit = Duration::MAX;
-    while let Ok(Some(Ok(result))) = tokio::time::timeout(wait_limit, requests.join_next()).await {
+    while let Ok(Some(result)) = tokio::time::timeout(wait_limit, results.recv()).await {
+        // The leases of one generation end before those of its successor begin.
+        if let (Ok(first), Ok(second)) = (&best, &result)
+            && let [Some(epoch), Some(other)] = [first, second].map(|seed: &Seed| seed.offer.confirming_epoch)
+            && epoch.generation != other.generation
+        {
+            return Err(AdminError::DifferentRings { addresses: [first.target, second.target] });
+        }
         if rank(&result) >= rank(&best) {
             best = result;
         }
-        if best.is_ok() {
-            wait_limit = SEED_GRACE_PERIOD;
+        if let Ok(Seed { offer, .. }) = &best {
+            wait_limit =
+                offer.confirming_epoch.map_or(SEED_GRACE_PERIOD_WITHOUT_LEASE, |_| SEED_GRACE_PERIOD);
         }
     }
     best
@@ -192,8 +240,14 @@ fn has_new_member(ring: &Ring, previous: &Ring) -> bool {
     ring.members.iter().any(|member| !incarnations.contains(&member.epoch.incarnation))
 }
 
-async fn send_purge(address: &str, security: &ClientSecurity, request: &Request) -> Result<Reply, NetError> {
-    let mut connection = connect(address, security).await?;
+async fn send_purge(
+    target: SocketAddr,
+    address: &str,
+    security: &ClientSecurity,
+    request: &Request,
+) -> Result<Reply, NetError> {
+    let open_connection = || Connection::open_to_target(target, address, security);
+    let mut connection = open_connection().await?;
     let request_id = connection.sender.allocate_request_id();
     connection.sender.queue(request_id, request, 0);
     connection.sender.flush().await?;
@@ -203,7 +257,7 @@ async fn send_purge(address: &str, security: &ClientSecurity, request: &Request)
             // A node of an earlier release cannot decode the request, and says so with request id 0.
             (Reply::Rejected(Rejection::Invalid(_)), Request::PurgeOnce { tenant, model_version, .. }) => {
                 let request = Request::Purge { tenant: tenant.clone(), model_version: model_version.clone() };
-                return send_request(address, security, &request).await;
+                return Ok(open_connection().await?.call::<Response>(&request).await?.reply);
             }
             (reply, _) if frame.request_id == request_id => return Ok(reply),
             _ => {}
@@ -213,7 +267,7 @@ async fn send_purge(address: &str, security: &ClientSecurity, request: &Request)
 
 /// Sends `request` to `seed`, and then to the best of the other seeds. The first success of either counts.
 async fn purge_with_failover(
-    Seed { address, grant, .. }: Seed,
+    Seed { address, target, grant, .. }: Seed,
     mut config: ClientConfig,
     request: &Request,
     (started_at, timeout): (Instant, Duration),
@@ -221,7 +275,9 @@ async fn purge_with_failover(
     let compute_timeout = || timeout.saturating_sub(started_at.elapsed());
     let security = config.to_security();
     let mut attempt = pin!(async {
-        match limit_time(&address, compute_timeout(), send_purge(&address, &security, request)).await? {
+        match limit_time(&address, compute_timeout(), send_purge(target, &address, &security, request))
+            .await?
+        {
             Reply::Purged { block_count } => Ok(block_count),
             reply => Err(describe_reply(&address, reply)),
         }

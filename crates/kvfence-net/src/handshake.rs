@@ -74,6 +74,15 @@ impl Connection {
         Ok(try_addresses(address, attempt).await?.0)
     }
 
+    /// Like [`connect`], but only to `target`, which is one of the addresses that `address` resolves to.
+    pub async fn open_to_target(
+        target: SocketAddr,
+        address: &str,
+        security: &ClientSecurity,
+    ) -> Result<Self, NetError> {
+        Ok(connect_target(target, address.to_owned(), security.clone(), 0, Arc::default()).await?.0)
+    }
+
     /// Like [`connect`], but sets `has_progress` after each round trip before the last, and also returns the send queue.
     pub async fn open_observed(
         address: &str,

@@ -135,3 +135,15 @@ async fn a_purge_that_began_with_the_ring_of_an_earlier_generation_is_repeated_w
     });
     assert_eq!((purge_through(&[&node]).await.unwrap(), count_purges(&node)), (7, 2));
 }
+
+#[tokio::test]
+async fn a_purge_fails_if_its_seeds_have_leases_in_different_rings() {
+    let nodes = [start_working_node(), start_working_node()];
+    nodes[0].offer_ring(EPOCH, true);
+    let other_epoch = Epoch { generation: Generation([0xab; 16]), ..EPOCH };
+    nodes[1].offer_ring(other_epoch, true);
+    let error = purge_through(&nodes.each_ref()).await.unwrap_err().to_string();
+    assert!(nodes.iter().all(|node| error.contains(&node.address)), "{error}");
+    nodes[1].offer_ring(other_epoch, false);
+    assert_eq!(purge_through(&nodes.each_ref()).await.unwrap(), 7);
+}

@@ -17,5 +17,6 @@ mod reservations;
 mod retransmission;
 mod rotation;
 mod security;
+mod seeds;
 mod support;
 mod up;
