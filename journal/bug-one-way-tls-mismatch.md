@@ -36,3 +36,4 @@ Both nodes see the same packets as with a firewall in front of that other node, 
 
 **Cost.** A rolling restart also stops at a correct node if most members have misnamed certificates, or if a network policy blocks all traffic between nodes.
 It continues once the files or the policy are corrected. The node serves meanwhile.
+With `--outage-limit`, a joiner is also not ready while lost members that stay in the ring are most of those that it asks.

@@ -159,7 +159,8 @@ impl Exchange {
 
     /// Handles the message of a frame. Request id 0 marks one that answers no request.
     pub fn handle_reply(&mut self, request_id: u64, reply: Reply) {
-        if self.is_pull && request_id != 0 && matches!(self.state, State::Waiting(_)) {
+        let is_answer = request_id != 0 || matches!(reply, Reply::Rejected(_));
+        if self.is_pull && is_answer && matches!(self.state, State::Waiting(_)) {
             self.rebalancer.incoming.lock().record_answer(self.peer.epoch);
         }
         let outcome = match (&mut self.state, reply) {

@@ -114,6 +114,15 @@ fn fill_times_out_only_if_half_of_the_members_answer_or_have_expired_certificate
 }
 
 #[test]
+fn member_of_a_release_without_moves_counts_as_an_answer_at_the_fill_timeout() {
+    let mut cluster = Cluster::with_blocks(3);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.is_earlier_release = true);
+    let joiner = add_joiner_with_failing_connections(&mut cluster, 1, None);
+    cluster.run_for(FILL_TIMEOUT + SECOND);
+    assert!(!cluster.get_progress(joiner).is_filling);
+}
+
+#[test]
 fn unreachable_joiner_is_not_filled_by_members_of_the_previous_release() {
     for mut cluster in [Cluster::new(2), Cluster::with_blocks(2)] {
         cluster.nodes.iter_mut().for_each(|node| node.is_check_skipped = true);
