@@ -14,5 +14,7 @@ stands for it, or, if the certificate lacks that, any of the certificate's addre
 **Test.** `coordinator_refuses_a_certificate_without_any_of_its_names`, `coordinator_refuses_a_certificate_that_keeps_only_an_unused_name` and
 `reloaded_certificate_needs_exactly_the_names_in_use`.
 
-**Cost.** A change of the name needs a certificate with both names while nodes are connected with the old one. Behind address translation, the coordinator
-cannot see which of a certificate's several IP addresses its nodes use.
+**Cost.** A change of the name needs a certificate with both names while nodes are connected with the old one.
+
+**Open.** Behind address translation, no handshake shows which of a certificate's several IP addresses the nodes use. To require all of them would refuse valid renewals.
+`server_behind_address_translation_refuses_a_certificate_that_keeps_only_an_unused_address` is the expected failure.

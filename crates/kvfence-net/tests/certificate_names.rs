@@ -9,10 +9,14 @@ use kvfence_net::{
 use rcgen::{CertificateParams, CertifiedIssuer, KeyPair};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Held by each test that reloads a file, because `count_unusable_files` covers the whole process.
+static RELOAD_LOCK: Mutex<()> = Mutex::const_new(());
 
 struct Server {
     directory: TempDir,
@@ -73,9 +77,9 @@ impl Server {
     }
 }
 
-/// The steps share one test, because `count_unusable_files` covers the whole process.
 #[tokio::test]
 async fn reloaded_certificate_needs_exactly_the_names_in_use() {
+    let _guard = RELOAD_LOCK.lock().await;
     let steps = async {
         // 192.0.2.1 stands for an address that is translated to 127.0.0.1.
         for (name, other_names) in
@@ -100,6 +104,28 @@ async fn reloaded_certificate_needs_exactly_the_names_in_use() {
         }
     };
     timeout(TIMEOUT, steps).await.expect("a certificate is wrongly accepted or refused");
+}
+
+/// A known issue: the handshake does not show which IP address the client expects.
+#[tokio::test]
+#[should_panic(expected = "the server uses the misnamed certificate")]
+async fn server_behind_address_translation_refuses_a_certificate_that_keeps_only_an_unused_address() {
+    let _guard = RELOAD_LOCK.lock().await;
+    let server = Server::new(create_parameters("192.0.2.1 192.0.2.2"));
+    let _connections = server.connect_client("192.0.2.1").await.unwrap();
+    server.replace_certificate(create_parameters("192.0.2.2"));
+    let steps = async {
+        while count_unusable_files() == 0 {
+            assert!(
+                server.connect_client("192.0.2.1").await.is_ok(),
+                "the server uses the misnamed certificate"
+            );
+            sleep(POLL_INTERVAL).await;
+        }
+        server.replace_certificate(create_parameters("192.0.2.1 a"));
+        server.wait_for_name("a").await;
+    };
+    timeout(TIMEOUT, steps).await.unwrap();
 }
 
 #[tokio::test]
