@@ -6,6 +6,7 @@ Found by an independent tester (a model). With `--outage-limit`, three of four n
 
 **Fix.** With an outage limit, that time is 7 member timeouts, which is longer than any purge that succeeds. The tester's script then had no hit.
 
-**Test.** `test_with_an_outage_limit_state_is_refused_for_as_long_as_a_purge_can_take`.
+**Test.** `state_from_members_on_promises_is_refused_after_the_purge_is_complete`.
 
-**Cost.** With an outage limit, engines store no state of the purged scope from the 42 s after a purge is recorded. SGLang needs its `/flush_cache` after that time.
+**Cost.** With an outage limit, engines store no state of the purged scope from the 42 s after a purge is recorded, or until its
+[completion](bug-state-refused-after-complete-purge.md) is known.

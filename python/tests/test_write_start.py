@@ -74,16 +74,17 @@ def test_age_of_a_streamed_block_starts_at_submit(client, release_delay):
     assert client.lookup(keys) == 0
 
 
-def test_with_an_outage_limit_state_is_refused_for_as_long_as_a_purge_can_take(identity):
+def test_with_an_outage_limit_state_is_refused_only_until_a_purge_is_complete(identity):
     with (
         LocalCluster(1, "64MiB", ["--", "--member-timeout=2s", "--outage-limit=1m"]) as cluster,
         kvfence.Client(cluster.seeds) as client,
     ):
         keys, state = create_prompt(identity, 1)
         assert client.wait_until_ready(LONG_TIMEOUT)
-        command = [find_executable(), "purge", "--seeds", cluster.seeds[0], "--tenant", identity.tenant]
-        subprocess.run(command, check=True)
+        # A purge takes longer than a member timeout.
+        purged_time = time.monotonic() + 2
+        purge_tenant(cluster, identity.tenant)
         time.sleep(2)
+        assert client.store(keys.with_state_time(purged_time), state, LONG_TIMEOUT).statuses != ["committed"]
         outcome = client.store(keys.with_state_time(time.monotonic()), state, LONG_TIMEOUT)
-        assert outcome.statuses != ["committed"]
-        assert client.store(keys, state, LONG_TIMEOUT).statuses == ["committed"]
+        assert outcome.statuses == ["committed"]

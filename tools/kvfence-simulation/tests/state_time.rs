@@ -248,10 +248,23 @@ fn new_node_accepts_state_from_before_33_purges_of_another_tenant() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn first_state_of_a_client_that_started_after_a_purge_is_accepted() {
     let mut writer = Writer::start(0);
     writer.purge_tenant("acme");
+    writer.replace_client();
+    let state_time = writer.read_clock();
+    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
+    writer.restart_nodes_in_turn();
+    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn first_state_of_a_client_that_started_after_a_failed_purge_is_accepted() {
+    let mut writer = Writer::start(0);
+    writer.cluster.purge_tenant(0);
+    writer.cluster.world.run_for(SECOND);
+    writer.restart_nodes_in_turn();
     writer.replace_client();
     let state_time = writer.read_clock();
     assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
@@ -260,10 +273,48 @@ fn first_state_of_a_client_that_started_after_a_purge_is_accepted() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn state_from_after_a_purge_is_accepted_with_an_outage_limit() {
-    let mut writer = Writer::start_with(0, create_outage_settings(3));
-    writer.complete_purge();
-    writer.cluster.world.run_for(SECOND);
-    assert_eq!(writer.store_prompt(writer.read_clock()), BLOCK_COUNT, "known issue: the state is refused");
+    for seed in 0..5 {
+        let mut writer = Writer::start_with(seed, create_outage_settings(3));
+        writer.complete_purge();
+        writer.cluster.world.run_for(3 * SECOND);
+        let state_time = writer.read_clock();
+        assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
+        writer.purge_tenant("other");
+        assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
+        writer.purge_tenant("acme");
+        assert_eq!(writer.store_prompt(state_time), 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn state_from_the_return_of_a_purge_is_accepted_with_an_outage_limit() {
+    for seed in 0..5 {
+        let mut writer = Writer::start_with(seed, create_outage_settings(3));
+        writer.complete_purge();
+        assert_eq!(
+            writer.store_prompt(writer.read_clock()),
+            BLOCK_COUNT,
+            "known issue: the state is refused"
+        );
+    }
+}
+
+#[test]
+fn state_from_members_on_promises_is_refused_after_the_purge_is_complete() {
+    for seed in 0..5 {
+        let mut writer = Writer::start_with(seed, create_outage_settings(4));
+        writer.complete_purge();
+        let cut = Fault::Cut(writer.cluster.hosts[1..].to_vec(), vec![STORE_HOST], 20 * SECOND);
+        writer.cluster.world.inject_fault(cut);
+        writer.cluster.purge_tenant(0);
+        writer.cluster.assert_no_node_is_fenced(19 * SECOND);
+        let state_time = writer.read_clock();
+        writer.cluster.world.run_for(12 * SECOND);
+        assert_eq!(writer.cluster.world.get_counters().purge_count, 2);
+        assert_eq!([state_time, writer.read_clock()].map(|time| writer.store_prompt(time)), [0, BLOCK_COUNT]);
+        writer.restart_nodes_in_turn();
+        assert_eq!(writer.store_prompt(state_time), 0);
+    }
 }

@@ -22,6 +22,6 @@ pub use admission::{Fingerprint, ProbeResult};
 pub use machine::{Config, Machine, Output, Phase, Statistics};
 pub use promise::{PeerCall, PeerReply, PeerRequest, find_quorum_time, get_vote_quorum};
 pub use purge::{PurgeCall, PurgeError};
-pub use purge_log::{PurgeDelay, PurgeHistory, PurgePosition, PurgeScope};
+pub use purge_log::{PurgeCompletion, PurgeDelay, PurgeHistory, PurgePosition, PurgeScope};
 pub use reachability::AddressReport;
 pub use timing::{MIN_MEMBER_TIMEOUT, Timing, subtract_drift_margin};

@@ -105,6 +105,12 @@ pub(super) struct RunningPurges {
     /// The last sequence number and the revision of each log that the node has read in `generation`, from the first
     /// that includes all calls which `calls` has dropped.
     log_revisions: VecDeque<(u64, u64)>,
+    /// [`Snapshot::completed_purge`] in that read.
+    pub stored_completion: Option<(Generation, PurgePosition)>,
+    /// [`Snapshot::find_completed_sequence`] in that read.
+    stored_completed_sequence: Option<u64>,
+    /// The last purge in the log that this node has completed, until the store has recorded it or a later one.
+    unrecorded_completion: Option<PurgePosition>,
 }
 
 impl RunningPurges {
@@ -182,6 +188,8 @@ impl RunningPurges {
     pub fn observe_members(&mut self, snapshot: &Snapshot, now: Timestamp) {
         let records = || snapshot.members.values().map(|member| &member.record);
         self.record_log_revision(snapshot);
+        self.stored_completion = snapshot.completed_purge;
+        self.stored_completed_sequence = snapshot.find_completed_sequence();
         (self.generation, self.calls) = (snapshot.generation, snapshot.purge_calls.clone());
         self.free_entry_count =
             Some(snapshot.purges.count_free_entries(records().map(|record| record.last_purge)));
@@ -233,10 +241,23 @@ impl RunningPurges {
     /// Records that the store still had its history at `time`.
     pub fn confirm_history(&mut self, time: Timestamp) {
         for purge in &mut self.purges {
-            if matches!(purge.stage, Stage::Applied { grants_end_at, .. } if grants_end_at <= time) {
+            if let Stage::Applied { position, grants_end_at } = purge.stage
+                && grants_end_at <= time
+            {
                 purge.stage = Stage::Complete;
+                self.unrecorded_completion =
+                    self.unrecorded_completion.into_iter().chain([position]).max_by_key(|each| each.sequence);
             }
         }
+    }
+
+    /// Returns the purge in `log` that this node must record as complete.
+    pub fn plan_completion(&mut self, log: &PurgeLog) -> Option<PurgePosition> {
+        self.unrecorded_completion = self.unrecorded_completion.filter(|position| {
+            Some(position.sequence) > self.stored_completed_sequence
+                && log.count_entries_through(*position).is_some()
+        });
+        self.unrecorded_completion
     }
 
     pub fn get_wake_time(&self) -> Option<Timestamp> {
@@ -257,6 +278,7 @@ impl RunningPurges {
 
     /// Removes all purges and returns their ids.
     pub fn take_all(&mut self) -> Vec<u64> {
+        self.unrecorded_completion = None;
         self.purges.drain(..).map(|purge| purge.id).collect()
     }
 }

@@ -49,11 +49,26 @@ impl PurgeDelay {
     }
 }
 
+/// Shows that no block of the purges up to `sequence` can pass a client's final check any more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PurgeCompletion {
+    /// See [`PurgePosition::sequence`].
+    pub sequence: u64,
+    /// A store revision from after those purges were complete.
+    pub revision: u64,
+    /// A time after they were complete.
+    pub time: Timestamp,
+}
+
 /// What a node needs to compare the purges so far, applied or from before its epoch, with a client's ring versions.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PurgeHistory {
     /// No purge has a later store revision.
     pub revision: u64,
+    /// The sequence number of the last purge.
+    pub sequence: u64,
+    /// The last completion that the store has recorded.
+    pub completion: Option<PurgeCompletion>,
     /// The delay of the purges that may have run beside a member of another release or with other timeouts.
     pub mixed_ring_delay: PurgeDelay,
     /// A time after the records of those purges at which no member had a longer delay than this node.

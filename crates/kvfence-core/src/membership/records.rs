@@ -30,6 +30,8 @@ pub const PURGES_KEY: &str = "purges";
 pub const PURGE_CALLS_KEY: &str = "purge-calls";
 /// Holds [`PurgeHistory::mixed_ring_delay`](super::PurgeHistory), for the nodes that join after an upgrade.
 pub const PURGE_DELAY_KEY: &str = "purge-delay";
+/// Holds the generation and the position of a purge that is complete. Earlier releases neither write nor delete it.
+pub const COMPLETED_PURGE_KEY: &str = "completed-purge";
 /// Followed by a node name, holds that node's [`MemberRecord`].
 pub const MEMBER_PREFIX: &str = "members/";
 /// Followed by a node name, holds the number of blocks that recent purges removed on that node.
@@ -123,6 +125,10 @@ pub struct Snapshot {
     pub(super) purge_revision: u64,
     /// The value of [`PURGE_DELAY_KEY`].
     pub(super) mixed_ring_delay: Option<PurgeDelay>,
+    /// The value of [`COMPLETED_PURGE_KEY`].
+    pub(super) completed_purge: Option<(Generation, PurgePosition)>,
+    /// The revision of [`COMPLETED_PURGE_KEY`].
+    pub(super) completion_revision: u64,
     /// The value of [`PURGE_CALLS_KEY`].
     pub(super) purge_calls: PurgeCalls,
     /// The values under [`PURGE_COUNTS_PREFIX`], by name.
@@ -152,6 +158,10 @@ impl Snapshot {
                     (snapshot.purges, snapshot.purge_revision) = (decode_value(entry)?, entry.modify_revision)
                 }
                 PURGE_DELAY_KEY => snapshot.mixed_ring_delay = Some(decode_value(entry)?),
+                COMPLETED_PURGE_KEY => {
+                    snapshot.completed_purge = Some(decode_value(entry)?);
+                    snapshot.completion_revision = entry.modify_revision;
+                }
                 PURGE_CALLS_KEY => snapshot.purge_calls = decode_value(entry)?,
                 key if key.starts_with(PURGE_COUNTS_PREFIX) => {
                     snapshot
@@ -196,6 +206,14 @@ impl Snapshot {
         let earlier_records = records.clone().filter(|record| record.sequence < FIRST_SEQUENCE);
         let delays = earlier_records.map(|record| record.member_timeout * 2);
         delays.fold(find_longest_timing(records).purge_delay(), Duration::max)
+    }
+
+    /// Returns the sequence number through which the purges of the log are known to be complete.
+    pub(super) fn find_completed_sequence(&self) -> Option<u64> {
+        let (generation, position) = self.completed_purge?;
+        let is_in_log =
+            Some(generation) == self.generation && self.purges.count_entries_through(position).is_some();
+        is_in_log.then_some(position.sequence)
     }
 
     /// Returns the ring. The snapshot must contain all members.

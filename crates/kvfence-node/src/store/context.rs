@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kvfence_core::eviction::VersionId;
 use kvfence_core::identity::Namespace;
-use kvfence_core::membership::PurgeHistory;
+use kvfence_core::membership::{PurgeCompletion, PurgeHistory};
 use kvfence_core::time::Timestamp;
 use parking_lot::RwLock;
 use prometheus_client::metrics::counter::Counter;
@@ -89,7 +89,14 @@ impl StoreContext {
         }
         purge_log.mixed_ring_delay = history.mixed_ring_delay;
         purge_log.mixed_ring_end = history.mixed_ring_end;
-        purge_log.set_revision(history.revision);
+        purge_log.set_revision(history.revision, history.sequence);
+        if let Some(completion) = history.completion {
+            purge_log.record_completion(completion);
+        }
+    }
+
+    pub(super) fn find_purge_completion(&self, purge: PurgeBound) -> Option<PurgeCompletion> {
+        self.purge_log.read().find_completion(purge)
     }
 
     /// Returns how long after its record a member can serve the blocks of `purge`.

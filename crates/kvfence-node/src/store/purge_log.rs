@@ -1,12 +1,14 @@
 //! When each tenant and model version was last purged.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use kvfence_core::membership::PurgeDelay;
+use kvfence_core::membership::{PurgeCompletion, PurgeDelay};
 use kvfence_core::time::Timestamp;
 
 /// The log remembers this many different scopes.
 pub(super) const MAX_SCOPE_COUNT: usize = 1 << 16;
+/// The log remembers this many completions. The oldest then also stands for the earlier ones.
+const MAX_COMPLETION_COUNT: usize = 4096;
 /// The revision of a purge until [`PurgeLog::set_revision`].
 const UNKNOWN_REVISION: u64 = u64::MAX;
 
@@ -15,12 +17,18 @@ const UNKNOWN_REVISION: u64 = u64::MAX;
 pub(super) struct PurgeBound {
     pub(super) time: Timestamp,
     pub(super) revision: u64,
+    /// The number of purges that the store had at `revision`.
+    pub(super) store_sequence: u64,
 }
 
 impl PurgeBound {
     /// Returns the bound of both purges.
     pub(super) fn merge(self, other: Self) -> Self {
-        Self { time: self.time.max(other.time), revision: self.revision.max(other.revision) }
+        Self {
+            time: self.time.max(other.time),
+            revision: self.revision.max(other.revision),
+            store_sequence: self.store_sequence.max(other.store_sequence),
+        }
     }
 }
 
@@ -38,6 +46,8 @@ pub(super) struct PurgeLog {
     /// The delay of the purges for which this node's own is too short.
     pub mixed_ring_delay: PurgeDelay,
     pub mixed_ring_end: Option<Timestamp>,
+    /// The completions that the current epoch has read, by rising sequence number.
+    completions: VecDeque<PurgeCompletion>,
 }
 
 impl PurgeLog {
@@ -59,27 +69,43 @@ impl PurgeLog {
     pub(super) fn record_unknown_purge(&mut self, time: Timestamp) {
         self.forgotten = Some(create_bound(self.forgotten, time));
         self.last_sequence_with_revision = 0;
+        self.completions.clear();
     }
 
     /// Records that the membership store has only purges of `scopes`. Other scopes get the bound of an empty log. Call it
     /// before [`PurgeLog::set_revision`].
     pub(super) fn limit_unknown_purge(&mut self, scopes: impl Iterator<Item = u64>) {
         if let Some(bound) = self.forgotten.as_mut().filter(|bound| bound.revision == UNKNOWN_REVISION) {
-            bound.revision = 0;
+            (bound.revision, bound.store_sequence) = (0, 0);
             let time = bound.time;
             scopes.for_each(|scope| self.record_purge(scope, time));
         }
     }
 
-    /// Gives `revision` to the purges that have none.
-    pub(super) fn set_revision(&mut self, revision: u64) {
+    /// Gives `revision` and `store_sequence` to the purges that have none.
+    pub(super) fn set_revision(&mut self, revision: u64, store_sequence: u64) {
         let first_sequence = std::mem::replace(&mut self.last_sequence_with_revision, self.last_sequence) + 1;
         for (_, scope) in self.scopes_by_sequence.range(first_sequence..) {
-            self.last_purges.entry(*scope).and_modify(|(_, bound)| bound.revision = revision);
+            self.last_purges
+                .entry(*scope)
+                .and_modify(|(_, bound)| *bound = PurgeBound { revision, store_sequence, ..*bound });
         }
         if let Some(bound) = self.forgotten.as_mut().filter(|bound| bound.revision == UNKNOWN_REVISION) {
-            bound.revision = revision;
+            *bound = PurgeBound { revision, store_sequence, ..*bound };
         }
+    }
+
+    pub(super) fn record_completion(&mut self, completion: PurgeCompletion) {
+        if self.completions.back().is_none_or(|last| last.sequence < completion.sequence) {
+            self.completions.push_back(completion);
+            self.completions.drain(..self.completions.len().saturating_sub(MAX_COMPLETION_COUNT));
+        }
+    }
+
+    /// Returns the first completion that covers `purge`.
+    pub(super) fn find_completion(&self, purge: PurgeBound) -> Option<PurgeCompletion> {
+        let index = self.completions.partition_point(|completion| completion.sequence < purge.store_sequence);
+        self.completions.get(index).copied()
     }
 
     /// Returns the bound of the last purge of `scope`.
@@ -91,5 +117,7 @@ impl PurgeLog {
 
 /// Returns the bound of the `previous` purges and of one at `time`.
 fn create_bound(previous: Option<PurgeBound>, time: Timestamp) -> PurgeBound {
-    previous.into_iter().fold(PurgeBound { time, revision: UNKNOWN_REVISION }, PurgeBound::merge)
+    previous
+        .into_iter()
+        .fold(PurgeBound { time, revision: UNKNOWN_REVISION, store_sequence: u64::MAX }, PurgeBound::merge)
 }

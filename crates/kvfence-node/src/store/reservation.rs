@@ -164,9 +164,13 @@ impl Reservation {
             claim.store.context.get_last_purge(&claim.partition.namespace).is_some_and(|purge| {
                 let mixed_end = claim.store.context.find_mixed_purge_end(purge, purge_delay);
                 let purge_delay = claim.store.context.select_purge_delay(purge, purge_delay);
-                let served_until = mixed_end.into_iter().fold(purge.time + purge_delay, Timestamp::min);
+                let completion = claim.store.context.find_purge_completion(purge);
+                let ends =
+                    mixed_end.into_iter().chain(completion.map(|completion| completion.time.max(purge.time)));
+                let served_until = ends.fold(purge.time + purge_delay, Timestamp::min);
                 let includes_purge = |&(age, version): &(Duration, RingVersion)| {
-                    age >= purge_delay
+                    (age >= purge_delay
+                        || completion.is_some_and(|completion| version.revision >= completion.revision))
                         && version.generation == self.epoch.generation
                         && version.revision >= purge.revision
                 };

@@ -8,10 +8,10 @@ use crate::limits::MAX_MEMBER_COUNT;
 use crate::membership::admission::MemberSecrets;
 use crate::membership::reachability::AddressReport;
 use crate::membership::records::{
-    ADDRESS_REPORT_PREFIX, DEPARTURE_PREFIX, FIRST_SEQUENCE, FOUNDER_KEY, GENERATION_KEY,
-    MEMBER_KEY_PREFIXES, MEMBER_PREFIX, MemberRecord, PURGE_CALLS_KEY, PURGE_COUNTS_PREFIX, PURGE_DELAY_KEY,
-    PURGES_KEY, QUARANTINE_KEY, Quarantine, SECRETS_PREFIX, VERSION_KEY, bump_version, delete_key,
-    delete_member, format_departure_key, format_member_key, put_value, require_value,
+    ADDRESS_REPORT_PREFIX, COMPLETED_PURGE_KEY, DEPARTURE_PREFIX, FIRST_SEQUENCE, FOUNDER_KEY,
+    GENERATION_KEY, MEMBER_KEY_PREFIXES, MEMBER_PREFIX, MemberRecord, PURGE_CALLS_KEY, PURGE_COUNTS_PREFIX,
+    PURGE_DELAY_KEY, PURGES_KEY, QUARANTINE_KEY, Quarantine, SECRETS_PREFIX, VERSION_KEY, bump_version,
+    delete_key, delete_member, format_departure_key, format_member_key, put_value, require_value,
 };
 use crate::membership::store::{Condition, Selector, Transaction, Write};
 use crate::ring::Generation;
@@ -45,6 +45,7 @@ impl Machine {
                 .plan_purge_record()
                 .or_else(|| self.plan_removal(now))
                 .or_else(|| self.plan_address_report(now))
+                .or_else(|| self.plan_purge_completion())
                 .or_else(|| is_due.then(|| self.plan_heartbeat())?),
             (Some(_), false) => None,
             (None, false) => {
@@ -90,6 +91,7 @@ impl Machine {
             Some(names) => reads.extend(names.iter().map(|name| Selector::Key(format_member_key(name)))),
             None => reads.extend([
                 Selector::Key(PURGE_CALLS_KEY.into()),
+                Selector::Key(COMPLETED_PURGE_KEY.into()),
                 Selector::Prefix(MEMBER_PREFIX.into()),
                 Selector::Prefix(DEPARTURE_PREFIX.into()),
             ]),
@@ -294,6 +296,17 @@ impl Machine {
         let conditions = vec![require_value(PURGES_KEY, stored)];
         let writes = vec![put_value(PURGES_KEY, &log), put_value(PURGE_CALLS_KEY, &calls), bump_version()];
         Some(Plan(Purpose::RecordPurges, conditions, writes))
+    }
+
+    /// Raises the ring version, so that nodes and clients can tell which state dates from after a purge.
+    fn plan_purge_completion(&mut self) -> Option<Plan> {
+        let completion = (self.view.generation?, self.purges.plan_completion(&self.view.purges)?);
+        let conditions = vec![require_value(COMPLETED_PURGE_KEY, self.purges.stored_completion.as_ref())];
+        Some(Plan(
+            Purpose::RecordPurges,
+            conditions,
+            vec![put_value(COMPLETED_PURGE_KEY, &completion), bump_version()],
+        ))
     }
 
     /// Reports a member that sends heartbeats and fails its address checks. A silent one is removed instead.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::{Machine, Output, Pending, Purpose, View};
 use crate::membership::handover::Handover;
 use crate::membership::promise::Neighbors;
-use crate::membership::purge_log::{PurgeDelay, PurgeHistory, PurgeLog};
+use crate::membership::purge_log::{PurgeCompletion, PurgeDelay, PurgeHistory, PurgeLog};
 use crate::membership::records::{FormatError, Snapshot};
 use crate::membership::registration::Registration;
 use crate::membership::store::{HistoryId, TransactionResult};
@@ -286,6 +286,12 @@ impl Machine {
             ends.find(|(_, revision)| *revision >= self.view.mixed_ring_delay.revision);
         let history = PurgeHistory {
             revision: snapshot.purge_revision,
+            sequence: snapshot.purges.get_last_position().sequence,
+            completion: snapshot.find_completed_sequence().map(|sequence| PurgeCompletion {
+                sequence,
+                revision: snapshot.completion_revision,
+                time: now,
+            }),
             mixed_ring_delay: self.view.mixed_ring_delay,
             mixed_ring_end: self.view.mixed_ring_end.map(|(time, _)| time),
             scopes: snapshot.purges.list_all_scopes(),

@@ -1,6 +1,6 @@
 //! Purges, the maximum age and changes of the policies.
 
-use kvfence_core::membership::{PurgeDelay, PurgeHistory};
+use kvfence_core::membership::{PurgeCompletion, PurgeDelay, PurgeHistory};
 use kvfence_core::message::StateOrigin;
 use kvfence_core::ring::RingVersion;
 
@@ -73,13 +73,38 @@ fn end_of_a_mixed_ring_admits_later_state_and_no_earlier_state() {
             revision: 9,
             mixed_ring_delay,
             mixed_ring_end,
-            scopes: None,
+            ..PurgeHistory::default()
         });
         let version = RingVersion { generation: EPOCH.generation, revision: 9 };
         let ring_versions = vec![(Duration::from_secs(state_seconds), version)];
         let state = StateOrigin { age: Duration::from_secs(30 - state_seconds), ring_versions };
         let reservation = store.reserve(&create_namespace("acme", 1), &create_key(1), now).unwrap();
         assert_eq!(reservation.may_be_purged(&state, delay, now), expected, "state_seconds: {state_seconds}");
+    }
+}
+
+#[test]
+fn completion_admits_only_later_state_and_covers_no_later_purge_or_epoch() {
+    let completion = Some(PurgeCompletion { sequence: 1, revision: 12, time: get_time(8000) });
+    for (sequence, is_new_epoch, state_seconds, revision, expected) in [
+        (1, false, 7, 11, true),
+        (1, false, 7, 12, false),
+        (1, false, 9, 11, false),
+        (2, false, 9, 12, true),
+        (1, true, 9, 12, true),
+    ] {
+        let (store, now) = (create_store(2 * MIB), get_time(10_000));
+        store.purge("acme", None, get_time(0));
+        let history = PurgeHistory { revision: 9, sequence, ..PurgeHistory::default() };
+        store.context.set_purge_history(&PurgeHistory { completion, ..history.clone() });
+        if is_new_epoch {
+            store.context.record_unknown_purge(get_time(0));
+            store.context.set_purge_history(&history);
+        }
+        let ring_versions = vec![(Duration::ZERO, RingVersion { generation: EPOCH.generation, revision })];
+        let state = StateOrigin { age: Duration::from_secs(10 - state_seconds), ring_versions };
+        let reservation = store.reserve(&create_namespace("acme", 1), &create_key(1), now).unwrap();
+        assert_eq!(reservation.may_be_purged(&state, Duration::from_secs(42), now), expected, "{state:?}");
     }
 }
 
