@@ -16,6 +16,10 @@ earlier member confirms. Passing purge times between nodes was rejected, because
 **Remaining refusals.** State that is older than a node is still refused if it is older than the client too, or if no node survived. Neither case can exclude a lost purge.
 Once the log has dropped an entry, after 32 purges, a purge of any tenant between the state time and the node's start also counts. That would need a stored revision for each entry.
 
+No rule accepts the first two. Save etcd, complete a purge, kill all nodes, restore the snapshot and start the nodes. They have the inputs of a run without the purge, and
+so has a client that started later or was cut off meanwhile. Its state must be refused in the first run. If nodes survive, they could pass on how long they have known
+of no purge, but the margin for drift grows at each step, so that would only narrow the first case.
+
 **Test.** `tools/kvfence-simulation/tests/state_time.rs`.
 
 **Cost.** After a purge, a store of earlier state uploads its blocks before the node refuses them. A client keeps up to 4,096 versions.

@@ -54,6 +54,16 @@ if only members of an earlier release are registered, and their addresses are si
 
 ## Open
 
+**No rule ends all lockouts,** because nothing marks a secret as the correct one. Let members with secret A fall silent, and nodes with B start. Later a node with A starts or resumes.
+
+| Run | The correct secret | Required |
+|---|---|---|
+| A was replaced, and one node missed that | B | B's nodes take the ring, and keep it |
+| B is a misconfiguration | A | A's node gets the ring |
+
+Every process has the same inputs in both, for any number and any names of nodes. A rule that serves one secret at a time therefore fails one run of each pair, and a
+simpler rule only exchanges the cases below for those in [bug-restore-before-rotation.md](bug-restore-before-rotation.md). The rule stays as it is.
+
 **An empty ring passes to any secret.** It is empty after a wipe, or once its last members have left or been replaced. A node that then starts with another secret
 has the inputs of the documented replacement, and a node that comes later with the first secret has those of a node that missed the replacement. So the second is
 refused until the first stops, and for 48 s after that. A node that was refused before founds a ring only after those 48 s, as it must if the stopped

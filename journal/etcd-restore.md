@@ -23,6 +23,7 @@ that nothing happened which the store no longer shows.
 | Resume if the known peers are the same incarnations and have removed nobody | The first idea, and wrong. Pause all nodes and save; a new node removes them, purges and dies; restore. The old nodes vouch for each other truthfully. The model refutes it in 7 steps (`TrustKnownPeers`). |
 | The same, and only known peers may remove a node | A cluster whose nodes are all replaced at new addresses never starts. Not built. |
 | Compare etcd's Raft term or index | `snapshot restore` resets both, but they grow again, and a copy of the data directories keeps both. Not built. |
+| Resume if every member refused connections for the whole outage | A firewall or proxy can refuse one node while the others remove it, purge and crash, and a snapshot from the start of that time is restored. Not built. |
 | Resume only if a connection from before the outage still answers | Chosen |
 
 A restart of etcd on its own disks and a restart on an earlier copy of them give the old nodes identical inputs. So no
