@@ -3,6 +3,7 @@ mod erasure;
 mod migration;
 mod policies;
 mod runs;
+mod versions;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -1,0 +1,43 @@
+//! The store gives the eviction policy the time of each use of a model version.
+
+use super::*;
+
+const BLOCK_BYTES: usize = 4096;
+const CAPACITY_BLOCKS: u64 = (2 * MIB / BLOCK_BYTES) as u64;
+
+fn put_blocks(store: &Arc<BlockStore>, namespace: &Namespace, numbers: std::ops::Range<u64>, now: Timestamp) {
+    for number in numbers {
+        let reservation = store.reserve(namespace, &create_key(number), now).unwrap();
+        assert_eq!(write_and_commit(reservation, namespace, number), CommitOutcome::Committed);
+    }
+}
+
+/// Calls `use_blocks` every 3 s, and checks that a burst of a new version evicts those blocks only once it has stopped.
+fn check_bursts(use_blocks: impl Fn(&Arc<BlockStore>, &Batch, Timestamp)) {
+    for (idle_milliseconds, expected_count) in [(2_000, 16), (20_000, 0)] {
+        let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", BLOCK_BYTES));
+        let batch = create_batch(&namespace, 0..16, 0);
+        put_blocks(&store, &namespace, 0..16, START);
+        // These writes teach the policy that most blocks have no reuse.
+        for round in 1..=20 {
+            let now = get_time(round * 3000);
+            put_blocks(&store, &namespace, round * 64..(round + 1) * 64, START);
+            use_blocks(&store, &batch, now);
+        }
+        let now = get_time(60_000 + idle_milliseconds);
+        let new_namespace = Namespace { model_version: "new".into(), ..namespace };
+        put_blocks(&store, &new_namespace, 0..CAPACITY_BLOCKS * 5 / 6, now);
+        let hit_count = store.probe_batch(&batch, Purpose::Recheck, now).flatten().count();
+        assert_eq!(hit_count, expected_count, "idle_milliseconds: {idle_milliseconds}");
+    }
+}
+
+#[test]
+fn burst_of_a_new_version_keeps_one_with_regular_restores() {
+    check_bursts(|store, batch, now| store.probe_batch(batch, Purpose::Restore, now).for_each(drop));
+}
+
+#[test]
+fn burst_of_a_new_version_keeps_one_with_regular_duplicate_puts() {
+    check_bursts(|store, batch, now| _ = store.reserve_run(batch, RunOptions::new(None, 0), now, || true));
+}
