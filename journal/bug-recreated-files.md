@@ -11,9 +11,22 @@ form of this refused a renamed symbolic link, and trusted a recreated directory.
 A file that is incomplete at the start or at a rename stays open. A configuration without its last table is byte for byte another valid configuration,
 and a failed writer leaves no other trace. Only an end marker tells them apart, and every released file lacks one.
 
-An independent tester (a model) showed that this argument holds only once the writer has closed the file. Until then, a read lease (`F_SETLEASE`) detects it.
-That is not built: it needs the file's owner or `CAP_LEASE`, which a node has under neither the unit nor the chart, and a program may keep a complete file open.
-
 **Test.** `two_changes_between_polls_are_judged_by_the_last` and `recreated_directory_is_a_creation_and_a_renamed_link_is_not`. Expected failure: `test_configuration_that_is_truncated_at_the_start_keeps_its_maximum_age`.
 
 **Cost.** Up to three inotify instances for a server. An editor that recreates the file can no longer remove a limit; rename the file instead.
+
+## A writer that has the file open
+
+An independent tester (a model) showed that the argument above holds only once the writer has closed the file.
+
+**Fix.** A read lease (`F_SETLEASE`) fails while any process has the file open for writing. A renamed file with a writer counts as written in place. At the start, a server waits
+for the writer and reads under the lease; only a secret file whose last line is complete needs no wait. The lease's signal is SIGURG, because SIGIO would end the process.
+NFS and SMB refuse a lease also without a writer, so only known local file systems are checked. inotify now also reports modifications, so a truncation just after a rename is a write in place.
+
+**Tests.** `renamed_file_counts_as_complete_only_if_it_is_closed_and_unmodified`, `test_start_waits_for_the_writer_of_the_configuration`,
+`test_first_read_waits_for_the_writer_of_an_incomplete_secret` and `lease_excludes_writers_and_its_signal_does_not_end_the_process`.
+
+**Cost.** A start fails after 10 s if a program keeps a complete configuration file, or a secret file without a final line end, open for writing.
+
+**Still open.** A lease needs the file's owner or `CAP_LEASE`, which a node has under neither the unit nor the chart. Kubernetes mounts only complete files.
+Expected failure: `test_start_waits_for_the_writer_of_another_users_configuration`.

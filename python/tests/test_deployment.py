@@ -1,6 +1,9 @@
 """The shipped systemd files, and files that are incomplete when a node first reads them."""
 
+import contextlib
+import os
 import subprocess
+import threading
 import time
 import tomllib
 from pathlib import Path
@@ -58,6 +61,55 @@ def test_local_cluster_arguments_override_its_own():
 
 def test_sample_configuration_shows_tenant_names_only_on_loopback():
     assert tomllib.loads((SYSTEMD_DIRECTORY / "node.toml").read_text())["admin_listen"] == "127.0.0.1:7501"
+
+
+def start_slow_write(path: Path, text: str, prefix_length: int) -> None:
+    """Write `prefix_length` characters of `text` now. Write the rest and close `path` after 1 s."""
+    writer = path.open("w")
+    print(text[:prefix_length], end="", file=writer, flush=True)
+
+    def finish_write() -> None:
+        with writer:
+            writer.write(text[prefix_length:])
+
+    threading.Timer(1, finish_write).start()
+
+
+def check_start_reads_last_key(path: Path, write_seconds: float, *command_prefix: str) -> None:
+    with path.open("w") as writer:
+        print("weight = 1", file=writer, flush=True)
+        command = [*command_prefix, str(find_executable()), "node", "--config", str(path)]
+        process = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(write_seconds)
+        print("last_key = 1", file=writer)
+    assert 'unknown key "last_key"' in process.communicate(timeout=LONG_TIMEOUT)[1]
+
+
+def test_start_waits_for_the_writer_of_the_configuration(tmp_path: Path) -> None:
+    check_start_reads_last_key(tmp_path / "node.toml", 1)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change a file's owner")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a read lease needs the file's owner or CAP_LEASE"
+)
+def test_start_waits_for_the_writer_of_another_users_configuration(tmp_path: Path) -> None:
+    (tmp_path / "node.toml").touch()
+    os.chown(tmp_path / "node.toml", 65534, 65534)
+    check_start_reads_last_key(
+        tmp_path / "node.toml", 8, "setpriv", "--bounding-set=-lease", "--inh-caps=-lease"
+    )
+
+
+def test_first_read_waits_for_the_writer_of_an_incomplete_secret(tmp_path: Path) -> None:
+    command = [find_executable(), "token", "--all-tenants", "--secret-file"]
+    expected = subprocess.check_output([*command, "/dev/stdin"], input=NEW_SECRET, text=True)
+    start_slow_write(tmp_path / "secret", NEW_SECRET, 16)
+    assert subprocess.check_output([*command, tmp_path / "secret"], text=True) == expected
+    with (tmp_path / "secret").open("w") as writer:
+        print(NEW_SECRET, file=writer, flush=True)
+        assert subprocess.check_output([*command, tmp_path / "secret"], text=True) == expected
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a part of a valid file is a valid file")

@@ -18,6 +18,7 @@ use std::{fmt, thread};
 use arc_swap::ArcSwap;
 use tokio::sync::Notify;
 
+use crate::ReadLease;
 use crate::file_creations::FileCreations;
 
 /// Contents are used once two polls have seen them, so that a file in the middle of a write is not.
@@ -63,8 +64,8 @@ pub fn read_text_file(path: &Path) -> io::Result<String> {
 /// Returns the error for a file that was written in place and shows `evidence` of a missing end.
 pub fn describe_truncation(evidence: impl fmt::Display) -> io::Error {
     io::Error::other(format!(
-        "it was written in place and may be incomplete, because {evidence}; if it is complete, write it \
-         under another name and rename it"
+        "it was written in place or is open for writing, and may be incomplete, because {evidence}; if it is \
+         complete, write it under another name, close it and rename it"
     ))
 }
 
@@ -106,7 +107,8 @@ pub struct Watched<T>(Arc<Shared<T>>);
 
 impl<T: Send + Sync + 'static> Watched<T> {
     /// Calls `load` with the absolute `paths`, now and after each change of their contents. Its second
-    /// argument is the current value if a file may be incomplete, because no other file has replaced it.
+    /// argument is the current value if a file may be incomplete, because no other file has replaced it or a writer
+    /// has it open.
     pub fn load(
         paths: &[&Path],
         load: impl Fn(&[PathBuf], Option<&T>) -> io::Result<T> + Send + Sync + 'static,
@@ -240,7 +242,10 @@ impl Poller {
         }
         // A failure is retried at each poll, because its cause may lie outside the files.
         let may_be_incomplete = self.is_rewritten.contains(&true)
-            || self.creations.as_ref().is_some_and(FileCreations::has_created_file);
+            || self.creations.as_ref().is_some_and(FileCreations::has_created_file)
+            || self.creations.as_ref().is_some_and(FileCreations::has_modified_file)
+            || (shared.has_truncation_check
+                && shared.paths.iter().any(|path| ReadLease::try_acquire(path).is_none()));
         let result = (shared.load)(&shared.paths, may_be_incomplete.then_some(&current.value));
         if compute_fingerprint(&shared.paths) != fingerprint {
             return;
@@ -380,6 +385,30 @@ mod tests {
             }
             assert_eq!(poll_value(), expected);
         }
+    }
+
+    #[test]
+    fn renamed_file_counts_as_complete_only_if_it_is_closed_and_unmodified() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, other_path] = ["value", "other"].map(|name| directory.path().join(name));
+        fs::write(&path, "1234").unwrap();
+        let shared = create_unpolled(&path);
+        let mut poller = Poller::new(&shared);
+        let mut poll_value = || {
+            (0..2).for_each(|_| poller.poll_files(&shared));
+            *shared.current.load().value
+        };
+        fs::write(&other_path, "5678").unwrap();
+        fs::rename(&other_path, &path).unwrap();
+        fs::write(&path, "12").unwrap();
+        assert_eq!(poll_value(), 1234, "the file was truncated after its rename");
+
+        let mut writer = File::create(&other_path).unwrap();
+        writer.write_all(b"123").unwrap();
+        fs::rename(&other_path, &path).unwrap();
+        assert_eq!(poll_value(), 1234, "the file is open for writing");
+        drop(writer);
+        assert_eq!(poll_value(), 123);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use clap::Command;
-use kvfence_net::{Watched, describe_truncation, read_text_file};
+use kvfence_net::{ReadLease, Watched, describe_truncation, read_text_file};
 use toml::{Table, Value};
 
 use crate::config::NodeConfig;
@@ -25,6 +25,7 @@ pub fn watch_config_file(
 ) -> anyhow::Result<Option<Watched<Policies>>> {
     // A pipe cannot be read again.
     let Some(path) = config.config.as_deref().filter(|path| path.is_file()) else { return Ok(None) };
+    let _lease = ReadLease::acquire(path).with_context(|| describe_unusable_file(path))?;
     let initial_table = read_table(path)?;
     let load = move |path: &Path, previous: Option<&Policies>| {
         let (policies, table) = (parse_config()?.policies.collect_policies()?, read_table(path)?);
@@ -83,18 +84,41 @@ pub fn apply_config_file(
     subcommand_name: &str,
     arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>,
 ) -> anyhow::Result<Command> {
+    let path = find_config_path(&command, subcommand_name, arguments)?;
+    let (Some(path), Some(subcommand)) = (path, command.find_subcommand(subcommand_name)) else {
+        return Ok(command);
+    };
+    let subcommand =
+        set_defaults(subcommand.clone(), &path).with_context(|| describe_unusable_file(&path))?;
+    Ok(command.mut_subcommand(subcommand_name, |_| subcommand))
+}
+
+/// Waits until no process writes the file that [`apply_config_file`] reads with the same parameters.
+pub fn lease_config_file(
+    command: &Command,
+    subcommand_name: &str,
+    arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>,
+) -> anyhow::Result<Option<ReadLease>> {
+    let path = find_config_path(command, subcommand_name, arguments)?;
+    path.map(|path| ReadLease::acquire(&path).with_context(|| describe_unusable_file(&path))).transpose()
+}
+
+fn describe_unusable_file(path: &Path) -> String {
+    format!("cannot use configuration file {}", path.display())
+}
+
+fn find_config_path(
+    command: &Command,
+    subcommand_name: &str,
+    arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>,
+) -> anyhow::Result<Option<PathBuf>> {
     // Required flags may be missing until the file is read. The caller's parse reports all errors.
     let matches = command.clone().ignore_errors(true).try_get_matches_from(arguments).ok();
     let matches = matches.as_ref().and_then(|matches| matches.subcommand_matches(subcommand_name));
     let paths = matches.and_then(|matches| matches.get_many::<PathBuf>("config"));
     let paths: BTreeSet<_> = paths.into_iter().flatten().collect();
     ensure!(paths.len() <= 1, "--config names the files {paths:?}; expected one");
-    let (Some(path), Some(subcommand)) = (paths.first(), command.find_subcommand(subcommand_name)) else {
-        return Ok(command);
-    };
-    let subcommand = set_defaults(subcommand.clone(), path)
-        .with_context(|| format!("cannot use configuration file {}", path.display()))?;
-    Ok(command.mut_subcommand(subcommand_name, |_| subcommand))
+    Ok(paths.into_iter().next().cloned())
 }
 
 fn set_defaults(mut command: Command, path: &Path) -> anyhow::Result<Command> {

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use kvfence_core::credential::Secrets;
 use kvfence_net::{ServerSecurity, Watched, describe_truncation, read_text_file};
 
@@ -47,12 +47,15 @@ impl SecurityFiles {
 
 /// A file that ends after any whole secret is accepted, because a revocation must not wait.
 fn reload_secrets(path: &Path, previous: Option<&Secrets>) -> anyhow::Result<Secrets> {
-    let secrets = read_secrets(path)?;
-    match previous {
-        Some(previous) if previous.may_be_truncated(&read_text_file(path)?) => {
-            Err(describe_truncation("its last line is a new secret without a line end"))
-                .with_context(|| format!("cannot use secret file {}", path.display()))
-        }
-        _ => Ok(secrets),
-    }
+    let Some(previous) = previous else { return read_secrets(path) };
+    let read = || {
+        let text = read_text_file(path)?;
+        let secrets = text.parse()?;
+        ensure!(
+            !previous.may_be_truncated(&text),
+            describe_truncation("its last line is a new secret without a line end")
+        );
+        Ok(secrets)
+    };
+    read().with_context(|| format!("cannot use secret file {}", path.display()))
 }

@@ -76,12 +76,12 @@ async fn nodes_join_purge_rotate_their_secret_and_leave() {
     let secrets = Some(format!("{OLD_SECRET}\n{NEW_SECRET}").parse().unwrap());
     let security = ServerSecurity { secrets, ..ServerSecurity::default() };
     let listener = bind_listener("127.0.0.1:0", &security).unwrap();
-    let secret_file = tempfile::NamedTempFile::new().unwrap();
+    let secret_file = tempfile::NamedTempFile::new().unwrap().into_temp_path();
     std::fs::write(&secret_file, OLD_SECRET).unwrap();
     let flags = format!(
         "--membership=embedded://{} --secret-file={}",
         listener.local_addr().unwrap(),
-        secret_file.path().display()
+        secret_file.display()
     );
     tokio::spawn(run_coordinator(listener, security, CoordinatorOptions { new_cluster: true }));
     let first = start_node(&format!("{flags} --name=first")).await;

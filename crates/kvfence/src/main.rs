@@ -111,9 +111,18 @@ fn create_command() -> clap::Command {
     })
 }
 
+fn to_usage_error(error: anyhow::Error) -> clap::Error {
+    clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n"))
+}
+
+/// A reload compares an unfinished configuration file with its previous value. The start has none, so it waits.
+fn parse_initial_arguments() -> Result<Arguments, clap::Error> {
+    let _lease = kvfence_node::lease_config_file(&create_command(), "node", std::env::args_os())
+        .map_err(to_usage_error)?;
+    parse_arguments()
+}
+
 fn parse_arguments() -> Result<Arguments, clap::Error> {
-    let to_usage_error =
-        |error: anyhow::Error| clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n"));
     let command = kvfence_node::apply_config_file(create_command(), "node", std::env::args_os())
         .map_err(to_usage_error)?;
     let arguments = Arguments::from_arg_matches(&command.clone().try_get_matches()?)?;
@@ -143,7 +152,7 @@ fn parse_node_config() -> Result<kvfence_node::NodeConfig> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command } = parse_arguments().unwrap_or_else(|error| error.exit());
+    let Arguments { command } = parse_initial_arguments().unwrap_or_else(|error| error.exit());
     let log_format = command.get_logging().map_or(LogFormat::Text, |(logging, _)| logging.log_format);
     let log_queue = LogQueue::start(std::io::stderr(), log_format).expect("the log thread starts");
     let error = run_command(command, &log_queue).err().filter(|error| !error.is::<output::OutputClosed>());
