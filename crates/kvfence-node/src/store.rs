@@ -5,7 +5,7 @@
 
 mod age;
 mod age_report;
-mod age_sketch;
+mod age_table;
 mod block;
 mod block_store;
 mod claims;

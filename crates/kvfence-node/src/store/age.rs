@@ -14,9 +14,6 @@ fn convert_to_nanoseconds(duration: Duration) -> i64 {
 }
 
 impl AgeOrigin {
-    /// Earlier than any result of [`Self::new`].
-    pub(super) const MIN: Self = Self(i64::MIN);
-
     /// Returns the origin of a block that has `age` at `time`.
     pub(super) fn new(age: Duration, time: Timestamp) -> Self {
         Self(convert_to_nanoseconds(time.duration_since(Timestamp::ZERO)) - convert_to_nanoseconds(age))

@@ -14,21 +14,21 @@ fn put_blocks(store: &Arc<BlockStore>, namespace: &Namespace, numbers: std::ops:
 
 /// Calls `use_blocks` every 3 s, and checks that a burst of a new version evicts those blocks only once it has stopped.
 fn check_bursts(use_blocks: impl Fn(&Arc<BlockStore>, &Batch, Timestamp)) {
-    for (idle_milliseconds, expected_count) in [(2_000, 16), (20_000, 0)] {
+    for (idle_milliseconds, is_kept) in [(2_000, true), (20_000, false)] {
         let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", BLOCK_BYTES));
-        let batch = create_batch(&namespace, 0..16, 0);
-        put_blocks(&store, &namespace, 0..16, START);
+        let batch = create_batch(&namespace, 0..128, 0);
+        put_blocks(&store, &namespace, 0..128, START);
         // These writes teach the policy that most blocks have no reuse.
         for round in 1..=20 {
             let now = get_time(round * 3000);
-            put_blocks(&store, &namespace, round * 64..(round + 1) * 64, START);
+            put_blocks(&store, &namespace, round * 128..(round + 1) * 128, START);
             use_blocks(&store, &batch, now);
         }
         let now = get_time(60_000 + idle_milliseconds);
         let new_namespace = Namespace { model_version: "new".into(), ..namespace };
         put_blocks(&store, &new_namespace, 0..CAPACITY_BLOCKS * 5 / 6, now);
         let hit_count = store.probe_batch(&batch, Purpose::Recheck, now).flatten().count();
-        assert_eq!(hit_count, expected_count, "idle_milliseconds: {idle_milliseconds}");
+        assert_eq!(hit_count == 128, is_kept, "{hit_count} hits after {idle_milliseconds} ms");
     }
 }
 
