@@ -10,5 +10,6 @@ Found by reading the manual of b38aafd. **Open**; no fix was built.
 | Revoke an earlier reservation | Refuses that write instead, and two writers can keep revoking each other |
 | Delay the reply until memory is free | A client sends a run's data only after that reply, so a run above the quota would wait for itself |
 | The client repeats the reservation after its own commits | Covers one large store, but not a stalled writer, whose reservations last for 5 s |
+| Grant at once, and allocate at the first byte | Covers writers that have sent nothing. If half-sent blocks fill the quota, the next write must still exceed it, revoke one of them within its 5 s, or wait beyond its own deadline. |
 
 **Test.** `write_succeeds_while_unfinished_writes_fill_the_quota` is the expected failure.
