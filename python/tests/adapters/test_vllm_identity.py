@@ -1,6 +1,7 @@
 """What the connectors refuse, and what separates two engines, on vLLM's real configuration classes."""
 
 import dataclasses
+import json
 import operator
 import re
 import time
@@ -290,6 +291,24 @@ def test_undone_rename_that_a_new_entry_hides_is_refused(cluster, tmp_path, is_r
         pytest.raises(ValueError, match="changed after the engine started") if is_replaced else nullcontext()
     ):
         identity._hash_weights(config)
+
+
+def test_quantization_file_that_the_front_end_read_is_in_the_identity(cluster, tmp_path):
+    """The front end reads it before kvfence runs, so the hashed file can be another one."""
+    directory, digests = setup.save_model(tmp_path), []
+    for has_zero_point in (True, True, False):
+        fields = {"w_bit": 4, "q_group_size": 32, "zero_point": has_zero_point}
+        (directory / "quant_config.json").write_text(json.dumps(fields))
+        config = setup.create_config(
+            directory, setup.create_transfer(cluster, "acme", DIRECT), quantization="awq"
+        )
+        digests.append(identity._hash_settings(config))
+    assert digests[0] == digests[1] != digests[2]
+
+
+def test_quantization_file_outside_the_model_is_refused(create_config):
+    with pytest.raises(ValueError, match="quantization_config_file, which kvfence does not hash"):
+        Engine(create_config(hf_overrides={"quantization_config_file": "torchao.json"}))
 
 
 def test_load_before_the_import_of_the_connector_is_refused(create_config):

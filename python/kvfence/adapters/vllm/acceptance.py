@@ -156,6 +156,11 @@ def check_configuration(config: Any, kv_cache_config: Any, options: Options, cov
         "the model accepts media, and kvfence cannot keep this front end from passing a caller's tensors",
         "unset grpc, VLLM_USE_RUST_FRONTEND and disable_hybrid_kv_cache_manager, or set language_model_only",
     )
+    refusals.refuse_if(
+        get_setting(config, "model_config.hf_config.quantization_config_file"),
+        "hf_overrides names a quantization_config_file, which kvfence does not hash",
+        "pass its content as quantization_config_dict_json",
+    )
     refusals.require_model(
         config.model_config.hf_text_config.to_dict(),
         rope_types=_list_rope_types(config.model_config),

@@ -218,7 +218,15 @@ def _hash_settings(config: Any) -> str:
         [get_setting(config, path) for path in _INCLUDED_SETTINGS],
         # The replicas split the experts, and their number selects the kernels that combine the results.
         config.model_config.is_moe and config.parallel_config.data_parallel_size,
+        *_list_quantization_parameters(config),
     )
+
+
+def _list_quantization_parameters(config: Any) -> list[tuple[str, float]]:
+    """The front end reads an AWQ or GPTQ model's separate file before kvfence can record its inode."""
+    if config.quant_config is None or getattr(config.model_config.hf_config, "quantization_config", None):
+        return []
+    return sorted(item for item in vars(config.quant_config).items() if isinstance(item[1], int | float))
 
 
 def _hash_environment() -> str:
