@@ -32,4 +32,9 @@ A draining member that answers its pings stayed a candidate, except in an overlo
 
 Gets have priority over moves, so the readers took the link from the drain, and the node refused their excess as `overloaded`.
 No run lost a block, but a fuller node would reach `--drain-timeout` with fewer blocks moved. The change was dropped.
-A fix must limit the readers' share of that link.
+
+A second attempt asked that node last, and only if it had never been silent. One reader then had 1,154 hits and no failure at 25 MB/s, against 80 failures without the change.
+At 10 MB/s, the same reader delayed the drain beyond its timeout, and 19 of 400 blocks were lost for good. That is worse than a temporary miss, so this change was dropped too.
+
+If reads and moves together exceed what the link carries within the drain timeout, one of them must fail, and a client does not know how much the node has left to move.
+A fix needs the node to report that, and can only remove the misses of drains that have time to spare.

@@ -69,7 +69,7 @@ fn look_up_block(error_kind: ErrorKind) -> Reason {
 
 #[test]
 fn unreachable_fallback_member_is_no_miss() {
-    assert_eq!(look_up_block(ErrorKind::ConnectionRefused), Reason::NotFound);
+    assert_eq!(look_up_block(ErrorKind::ConnectionRefused), Reason::ConnectionFailed);
     for error_kind in [ErrorKind::HostUnreachable, ErrorKind::NetworkUnreachable, ErrorKind::NetworkDown] {
         assert_eq!(look_up_block(error_kind), Reason::HostUnreachable, "{error_kind:?}");
     }

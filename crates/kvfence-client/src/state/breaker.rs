@@ -106,6 +106,11 @@ impl CircuitBreaker {
         self.cause
     }
 
+    /// Whether the node reported that it had no lease, and has since refused a connection.
+    pub(super) fn has_exited(&self) -> bool {
+        self.cause == Some(Cause::Unreachable(Reason::ConnectionFailed)) && self.lease_lost_at.is_some()
+    }
+
     /// When the breaker last closed.
     pub(super) fn closed_at(&self) -> Option<Timestamp> {
         self.closed_at

@@ -59,10 +59,11 @@ pub(super) struct View {
 
 impl View {
     /// Whether the member at `index` may still have its blocks although it failed with `reason`. If not, its failure as
-    /// a fallback member is a miss. A draining member gives up its lease when it leaves.
+    /// a fallback member is a miss. A draining member gives up its lease when it leaves. A refused connection proves
+    /// nothing, because a firewall or a proxy can cause it.
     pub(super) fn may_hold_blocks(&self, (index, reason): (usize, Reason)) -> bool {
         match reason {
-            Reason::EpochRemoved | Reason::EpochMismatch | Reason::ConnectionFailed => false,
+            Reason::EpochRemoved | Reason::EpochMismatch => false,
             Reason::NoLease => self.members[index].1.weight > 0,
             _ => true,
         }
@@ -214,6 +215,11 @@ impl Router {
         }
     }
 
+    /// See [`CircuitBreaker::has_exited`].
+    fn has_exited(&self, id: NodeId) -> bool {
+        self.nodes.get(&id).is_some_and(|node| node.breaker.has_exited())
+    }
+
     /// Returns the last interval in which stores went to the node's substitutes. In an overload none do, and further
     /// candidates would prolong it.
     fn find_outage(&self, id: NodeId) -> Option<Range<Timestamp>> {
@@ -240,7 +246,7 @@ impl Router {
                 let failure = (index, cause.to_reason());
                 if owner_position.is_none() && !is_draining(index) {
                     skipped_owner.get_or_insert(failure);
-                } else if view.may_hold_blocks(failure) {
+                } else if view.may_hold_blocks(failure) && !(is_draining(index) && self.has_exited(id)) {
                     skipped_fallback.get_or_insert(failure);
                 }
                 last_resort = last_resort.or(matches!(cause, Cause::Degraded(_)).then_some(index));
@@ -600,6 +606,22 @@ mod tests {
     fn draining_member_with_a_slow_link_is_a_candidate() {
         for Route { candidates, .. } in list_routes_during_slow_drain() {
             assert!(candidates.contains(&0), "draining member 0 is not in candidates {candidates:?}");
+        }
+    }
+
+    #[test]
+    fn refused_connection_is_a_miss_only_after_a_draining_member_has_released_its_lease() {
+        for has_released_lease in [false, true] {
+            let mut router = create_router(&[Some(0), Some(1)]);
+            router.update_breaker(router.view().members[0].0, |breaker| {
+                if has_released_lease {
+                    breaker.handle_no_lease(START);
+                }
+                breaker.handle_unreachable(Reason::ConnectionFailed, START, START);
+            });
+            let failure =
+                (0..100).find_map(|hash| router.find_route(router.view(), hash, START).skipped_fallback);
+            assert_eq!(failure, (!has_released_lease).then_some((0, Reason::ConnectionFailed)));
         }
     }
 

@@ -78,7 +78,6 @@ fn blocks_on_the_substitute_stay_hits_after_the_breaker_closes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn substitute_whose_connections_keep_closing_is_no_miss() {
     static IS_OWNER_SERVING: AtomicBool = AtomicBool::new(false);
     static IS_CLOSING: AtomicBool = AtomicBool::new(false);
@@ -94,8 +93,11 @@ fn substitute_whose_connections_keep_closing_is_no_miss() {
     IS_OWNER_SERVING.store(true, Ordering::SeqCst);
     wait_until(|| restore_blocks(&client, 1).prefix_blocks == 1 && count_reads(&owner) > 2);
     IS_CLOSING.store(true, Ordering::SeqCst);
-    let reason = restore_blocks(&client, 1).blocks[0].reason;
-    assert_ne!(reason, Reason::NotFound, "known issue: a closed connection counts as lost blocks");
+    let outcome = restore_blocks(&client, 1);
+    assert_eq!(
+        (outcome.blocks[0].reason, count_blocks_of(&outcome, &substitute)),
+        (Reason::ConnectionFailed, 1)
+    );
 }
 
 #[test]
@@ -112,10 +114,23 @@ fn draining_member_serves_what_the_owner_lacks_and_its_failure_is_a_miss() {
 }
 
 #[test]
-fn draining_member_that_keeps_closing_its_connection_is_a_miss() {
+fn draining_member_that_keeps_closing_its_connection_is_no_miss() {
     let (owner, exiting) = (MockNode::start(serve_misses), MockNode::start(|_| vec![Reply::RingChanged]));
     let outcome = restore_blocks(&connect_to_ring(&[(&exiting, 0), (&owner, 1)]), 1);
-    assert_eq!(list_results(&outcome), [(Status::Miss, Reason::NotFound)]);
+    assert_eq!(list_results(&outcome), [(Status::Unavailable, Reason::ConnectionFailed)]);
+    assert!(count_reads(&exiting) > 1);
+}
+
+#[test]
+fn search_continues_after_a_fallback_member_that_keeps_closing_its_connection() {
+    let (owner, holder) = (MockNode::start(serve_misses), MockNode::start(serve_hits));
+    let exiting = MockNode::start(|_| vec![Reply::RingChanged]);
+    // Equal names have equal ranks, so in one of these rings `exiting` precedes `holder`.
+    for [first, others] in [[&exiting, &holder], [&holder, &exiting]] {
+        let mut nodes = vec![(first, 0), (&owner, 1)];
+        nodes.extend([(others, 0); 8]);
+        assert_eq!(restore_blocks(&connect_to_ring(&nodes), 1).prefix_blocks, 1);
+    }
     assert!(count_reads(&exiting) > 1);
 }
 
@@ -250,4 +265,22 @@ fn owner_that_has_its_lease_again_serves_before_its_breaker_closes() {
     assert_eq!(restore_blocks(&client, 1).blocks[0].reason, Reason::NoLease);
     has_lease.store(true, Ordering::SeqCst);
     assert_eq!(restore_blocks(&client, 1).prefix_blocks, 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn draining_member_that_regains_its_lease_was_no_miss() {
+    static HAS_LEASE: AtomicBool = AtomicBool::new(false);
+    let owner = MockNode::start(serve_misses);
+    let draining = MockNode::start(|request| match request {
+        Request::Probe { .. } if !HAS_LEASE.load(Ordering::SeqCst) => {
+            vec![Reply::Rejected(Rejection::NoLease)]
+        }
+        request => serve_hits(request),
+    });
+    let client = connect_to_ring(&[(&draining, 0), (&owner, 1)]);
+    let reason = restore_blocks(&client, 1).blocks[0].reason;
+    HAS_LEASE.store(true, Ordering::SeqCst);
+    wait_until(|| restore_blocks(&client, 1).prefix_blocks == 1);
+    assert_ne!(reason, Reason::NotFound, "known issue: a lease gap counts as the end of the drain");
 }
