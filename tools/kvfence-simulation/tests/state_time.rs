@@ -189,6 +189,35 @@ fn state_from_the_return_of_a_purge_is_accepted_at_any_clock_rates() {
 }
 
 #[test]
+fn state_from_right_after_many_ring_changes_is_accepted() {
+    for change_count in [4, 20] {
+        let mut writer = Writer::start(0);
+        let purged_time = writer.read_clock();
+        writer.purge_tenant("acme");
+        for index in 0..change_count {
+            let scope = PurgeScope { tenant: format!("other-{index}").into(), model_version: None };
+            writer.cluster.apply_fault(Fault::Purge(writer.cluster.hosts[0], scope), SECOND / 5);
+        }
+        let times = [purged_time, writer.read_clock()];
+        // Only the ring versions can then show that the second state follows the purge.
+        writer.cluster.world.run_for(25 * SETTLING_TIME);
+        assert_eq!(times.map(|time| writer.store_prompt(time)), [0, BLOCK_COUNT], "{change_count} changes");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn new_node_accepts_state_from_between_a_purge_of_its_tenant_and_one_of_another() {
+    let mut writer = Writer::start(0);
+    writer.purge_tenant("acme");
+    let state_time = writer.read_clock();
+    writer.purge_tenant("other");
+    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
+    writer.restart_nodes_in_turn();
+    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT, "known issue: the state is refused");
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn state_that_is_older_than_its_client_and_a_node_is_accepted() {
     let mut writer = Writer::start(0);

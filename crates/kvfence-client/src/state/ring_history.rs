@@ -16,8 +16,9 @@ use kvfence_core::time::Timestamp;
 use super::action::RingOffer;
 
 const MAX_VERSION_COUNT: usize = 4096;
-/// A node needs a version that is about a member timeout older than the state.
-const MAX_LISTED_COUNT: usize = 8;
+/// The first covers a node whose purge delay is longer than the client assumes. The second fits in one message.
+const MIN_LISTED_COUNT: usize = 8;
+const MAX_LISTED_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct RingHistory {
@@ -57,14 +58,18 @@ impl RingHistory {
         self.last_ring.version.revision < ring.version.revision && self.contains_epoch(epoch)
     }
 
-    /// Returns the last versions that existed at `time`, each with its age then.
-    pub(super) fn list_versions(&self, time: Timestamp) -> Vec<(Duration, RingVersion)> {
+    /// Returns the last versions that existed at `time`, each with its age then. A node needs the newest one that is
+    /// older than its purge delay, so they reach back beyond `max_purge_delay`.
+    pub(super) fn list_versions(
+        &self,
+        time: Timestamp,
+        max_purge_delay: Duration,
+    ) -> Vec<(Duration, RingVersion)> {
         let known = self.versions.range(..self.versions.partition_point(|entry| entry.0 <= time));
-        let mut versions: Vec<_> = known
-            .rev()
-            .take(MAX_LISTED_COUNT)
-            .map(|&(arrived_at, version)| (time.duration_since(arrived_at), version))
-            .collect();
+        let known = known.rev().map(|&(arrived_at, version)| (time.duration_since(arrived_at), version));
+        let recent_count = known.clone().take_while(|&(age, _)| age < max_purge_delay).count();
+        let mut versions =
+            Vec::from_iter(known.take((recent_count + 1).clamp(MIN_LISTED_COUNT, MAX_LISTED_COUNT)));
         // This one precedes every purge, and so passes where there has been none.
         versions.extend(
             versions.first().map(|&(_, version)| (Duration::MAX, RingVersion { revision: 0, ..version })),

@@ -209,17 +209,18 @@ impl Store {
         let (blocks, answered_count) = (&mut self.blocks, outcomes.len());
         let (request, now, history) = (blocks.request(), context.now, &context.router.history);
         let age = now.duration_since(request.started_at);
+        let member_timeout =
+            (context.router.longest_grant.saturating_mul(12) / 11).max(Timing::default().member_timeout);
         let mut state = request.keys.state_time().map(|time| StateOrigin {
             age: now.duration_since(time),
-            ring_versions: history.list_versions(time),
+            // A purge delay has at most 7 member timeouts, and a lease's remaining time understates one by a fifth.
+            ring_versions: history.list_versions(time, member_timeout.saturating_mul(9)),
         });
         // The node's clock may run faster than this one.
         let may_precede_purge = |age| time_since_purge.is_some_and(|time| age >= subtract_drift_margin(time));
         let mut refusal = may_precede_purge(age).then_some(Reason::ReservationExpired);
         // A node that cannot judge earlier state gets none from the longest time that a purge can take, because it may
         // serve on promises until then.
-        let member_timeout =
-            (context.router.longest_grant.saturating_mul(12) / 11).max(Timing::default().member_timeout);
         let [is_near_purge, may_overlap_purge] = [2, 7].map(|timeout_count| {
             let delay = member_timeout.saturating_mul(timeout_count);
             state.as_ref().is_some_and(|state| may_precede_purge(state.age.saturating_add(delay)))
