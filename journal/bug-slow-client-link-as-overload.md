@@ -4,9 +4,10 @@ Found by an independent tester (a model), in the [fix of the overload collapse](
 
 **Cause.** Late replies alone counted as an overload of the cluster.
 
-**Fix.** The verdict also needs a stall within the last 5 s. Only stalls cause the retries that it prevents.
-A single stall counts only until its breaker has closed; before that change, it made calls on such a link serial for 5 s. The verdict at the time of a stall is the same, so no retry is added.
+**Fix.** The verdict also needs stalls of four different nodes within the last 5 s. Only stalls cause the retries that it prevents, and those of fewer nodes are the retries of any fault.
+Two earlier fixes required one stall, and then one that had not ended. Calls on such a link were still serial for 5 s if one node stalled twice or stayed silent.
 
-**Tests.** `late_replies_without_a_stall_are_no_overload`, `recovery_ends_an_overload_only_after_a_single_stall` and `long_restore_behind_a_queue_on_the_client_link_is_complete_after_one_stall`.
+**Tests.** `late_replies_are_an_overload_only_after_recent_stalls_of_four_nodes`, which replaces the two tests of the earlier rules, and
+`long_restore_behind_a_queue_on_the_client_link_is_complete_after_two_stalls`.
 
-**Cost.** None measured. On such a link, calls are [still serial](bug-limits-of-failover.md) for up to 5 s while the node stays silent, or after a second stall.
+**Cost.** In an overload, a client repeats the reads of its first three stalled nodes. On such a link, calls are [still serial](bug-limits-of-failover.md) for up to 5 s after four nodes have stalled.

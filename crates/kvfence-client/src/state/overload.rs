@@ -3,6 +3,7 @@
 //! Nodes that lack CPU time look silent, and their rejections come too late. Retries, stores on substitutes and pings
 //! then have no healthy node to go to, and would by themselves keep the nodes silent.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
@@ -12,7 +13,7 @@ use super::baseline::Baseline;
 
 /// A node is delayed if a request waited for the stall timeout divided by this, 100 ms by default.
 const DELAY_DIVISOR: u32 = 2;
-/// Fewer delayed nodes count as separate faults, also if they are most of a small ring.
+/// Fewer stalled or delayed nodes count as separate faults, also if they are most of a small ring.
 const MIN_DELAYED_COUNT: usize = 4;
 /// An older delay no longer counts, so the verdict ends even if no call asks those nodes again.
 const MAX_DELAY_AGE: Duration = Duration::from_secs(5);
@@ -20,11 +21,8 @@ const MAX_DELAY_AGE: Duration = Duration::from_secs(5);
 pub(super) struct OverloadDetector {
     max_delay: Duration,
     delay_seconds: Baseline,
-    last_stall_at: Option<Timestamp>,
-    /// The node of the last stall, if no other stall came within [`MAX_DELAY_AGE`] before it.
-    only_stalled_node: Option<NodeId>,
-    /// Whether `only_stalled_node` serves again.
-    has_recovered: bool,
+    /// The last [`MIN_DELAYED_COUNT`] nodes that have stalled, each with its last stall, newest first.
+    stalls: VecDeque<(NodeId, Timestamp)>,
     last_overload_at: Option<Timestamp>,
 }
 
@@ -33,9 +31,7 @@ impl OverloadDetector {
         Self {
             max_delay: stall_timeout / DELAY_DIVISOR,
             delay_seconds: Baseline::default(),
-            last_stall_at: None,
-            only_stalled_node: None,
-            has_recovered: false,
+            stalls: VecDeque::new(),
             last_overload_at: None,
         }
     }
@@ -50,18 +46,10 @@ impl OverloadDetector {
 
     /// Records that the node has been silent for the stall timeout.
     pub(super) fn record_stall(&mut self, node: NodeId, now: Timestamp) {
-        self.only_stalled_node = (!self.has_recent_stall(now)).then_some(node);
-        (self.last_stall_at, self.has_recovered) = (Some(now), false);
+        self.stalls.retain(|&(other, _)| other != node);
+        self.stalls.push_front((node, now));
+        self.stalls.truncate(MIN_DELAYED_COUNT);
         self.record_delay(node, self.max_delay * DELAY_DIVISOR, now);
-    }
-
-    /// Records that the node has answered a ping and its breaker is closed.
-    pub(super) fn record_recovery(&mut self, node: NodeId) {
-        self.has_recovered |= self.only_stalled_node == Some(node);
-    }
-
-    fn has_recent_stall(&self, now: Timestamp) -> bool {
-        self.last_stall_at.is_some_and(|time| now < time + MAX_DELAY_AGE)
     }
 
     /// Whether [`Self::is_overloaded`] may have held at any time since `start`.
@@ -69,11 +57,11 @@ impl OverloadDetector {
         self.last_overload_at.is_some_and(|time| start < time + MAX_DELAY_AGE)
     }
 
-    /// Whether a node has stalled recently, and over half of the nodes that were asked last are delayed.
+    /// Whether several nodes have stalled recently, and over half of the nodes that were asked last are delayed.
     pub(super) fn is_overloaded(&self, now: Timestamp) -> bool {
-        // Delays alone cause no retries, and may come from a queue on the client's own link. The same holds
-        // after a single stall that has ended.
-        if !self.has_recent_stall(now) || self.has_recovered {
+        // Delays alone cause no retries, and may come from a queue on the client's own link. The stalls of
+        // a few nodes cause only the retries of any fault.
+        if self.stalls.get(MIN_DELAYED_COUNT - 1).is_none_or(|&(_, time)| now >= time + MAX_DELAY_AGE) {
             return false;
         }
         let delays = self.delay_seconds.iter_recent_costs(MAX_DELAY_AGE, now);
@@ -89,25 +77,17 @@ mod tests {
     const STALL_TIMEOUT: Duration = Duration::from_millis(200);
 
     #[test]
-    fn late_replies_without_a_stall_are_no_overload() {
-        let (mut detector, now) = (OverloadDetector::new(STALL_TIMEOUT), Timestamp::ZERO);
+    fn late_replies_are_an_overload_only_after_recent_stalls_of_four_nodes() {
+        let (mut detector, start) = (OverloadDetector::new(STALL_TIMEOUT), Timestamp::ZERO);
+        let now = start + MAX_DELAY_AGE / 2;
+        detector.record_stall(NodeId(0), start);
         (0..8).for_each(|index| detector.record_delay(NodeId(index), STALL_TIMEOUT * 2 / 3, now));
-        assert!(!detector.is_overloaded(now));
-        detector.record_stall(NodeId(0), now);
-        assert!(detector.is_overloaded(now));
-    }
-
-    #[test]
-    fn recovery_ends_an_overload_only_after_a_single_stall() {
-        let (mut detector, now) = (OverloadDetector::new(STALL_TIMEOUT), Timestamp::ZERO);
-        (0..8).for_each(|index| detector.record_delay(NodeId(index), STALL_TIMEOUT * 2 / 3, now));
-        for is_repeated in [false, true] {
-            detector.record_stall(NodeId(0), now);
-            detector.record_recovery(NodeId(1));
-            assert!(detector.is_overloaded(now));
-            detector.record_recovery(NodeId(0));
-            assert_eq!(detector.is_overloaded(now), is_repeated);
+        for index in [1, 1, 2, 1, 2, 3] {
+            assert!(!detector.is_overloaded(now));
+            detector.record_stall(NodeId(index), now);
         }
+        assert!(detector.is_overloaded(now));
+        assert!(!detector.is_overloaded(start + MAX_DELAY_AGE));
     }
 
     #[test]

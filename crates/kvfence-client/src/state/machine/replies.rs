@@ -262,9 +262,6 @@ impl State {
             }
             breaker.handle_pong(verdict, may_close, ping_interval, now)
         });
-        if self.router.find_cause(node).is_none() {
-            self.router.overload.record_recovery(node);
-        }
         // A node whose clock stood still may not know of its removal, so another one is asked during the hold time.
         let holding = Some(Cause::Degraded(Verdict::Passed));
         if previous_cause != holding
