@@ -24,3 +24,16 @@ The kernel of a paused or overloaded node still acknowledges, so that node gets 
 **Cost.** A timer and a system call after a ping. Recovery from a short network outage can also take longer: after one of 0.8 s, an independent tester (a model)
 measured the first hit at 1.67 s, against 0.83 to 1.52 s before the fix. Outages of 0.5 s and 2.5 s recovered sooner than before.
 The likely cause, which was not confirmed, is that the new connection waits for the retransmission of its SYN.
+
+## One of several connections was dropped
+
+The control of an independent tester's (a model's) script failed once: 9 restores in a row missed, although the client had a working connection to the node.
+
+**Cause.** If all reads of 200 ms happen to use the dropped connection, the node stalls. The breaker's ping then chose the connection that had been silent the longest, and waited for 2 s.
+
+**Fix.** A connection that owes a reply at a stall gets no request until it makes progress, unless all of the node's connections do. An outstanding ping moves to another connection.
+The silent one closes at its timeout, which is no further stall.
+
+**Tests.** `one_dropped_connection_fails_one_lookup_and_is_closed`, with `paused_node_keeps_all_its_connections` as the control.
+
+**Cost.** At most one more ping for each stall, and no handshake.

@@ -1,16 +1,16 @@
-//! Expected failures for a healthy node behind slow or dropped connections, on a virtual clock.
+//! A healthy node behind slow or dropped connections, on a virtual clock.
 //!
-//! Each test first checks a control, whose failure has another message. See `journal/bug-limits-of-failover.md`.
+//! Each expected failure first checks a control, whose failure has another message. See `journal/bug-limits-of-failover.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_client::state::{Action, CallRequest, ConnectionId, RingOffer, Settings, State, TICK};
+use kvfence_client::state::{Action, CallRequest, ConnectionId, Notice, RingOffer, Settings, State, TICK};
 use kvfence_client::{ClientConfig, Identity, Member, Operation, Outcome, Reason, Ring};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Commit, CommitId, Reply, Request, Response};
+use kvfence_core::message::{Admission, Commit, CommitId, Reply, Request, Response};
 use kvfence_core::ring::{Epoch, Generation};
 use kvfence_core::time::Timestamp;
 
@@ -31,14 +31,19 @@ struct Driver {
     handshake_duration: Duration,
     connections: BTreeMap<ConnectionId, Connection>,
     watched_ids: BTreeSet<ConnectionId>,
+    opened_breaker_count: usize,
 }
 
 impl Driver {
     fn new(handshake_duration: Duration) -> Self {
+        Self::with_connection_limit(handshake_duration, None)
+    }
+
+    fn with_connection_limit(handshake_duration: Duration, connections_per_node: Option<usize>) -> Self {
         let settings = Settings {
             seed_count: 1,
             thread_count: 1,
-            connections_per_node: None,
+            connections_per_node,
             stall_timeout: ClientConfig::new([""]).stall_timeout,
             has_host_cache: false,
             credential_version: 0,
@@ -53,7 +58,25 @@ impl Driver {
             handshake_duration,
             connections: BTreeMap::new(),
             watched_ids: BTreeSet::new(),
+            opened_breaker_count: 0,
         }
+    }
+
+    /// Returns a client with `connection_count` idle connections, which a large restore has opened.
+    fn with_open_connections(connection_count: usize) -> Self {
+        let mut driver = Self::with_connection_limit(TICK, Some(connection_count));
+        assert_eq!(driver.run_lookup(), Reason::Ok);
+        let identity =
+            Identity::builder("acme", "m", "l").block_tokens(1).block_bytes(2 << 20).build().unwrap();
+        let (keys, started_at) = (identity.derive_keys(&[1; 8]).unwrap(), driver.now);
+        let operation = Operation::Restore;
+        driver.state.handle_call(
+            started_at,
+            CallRequest { operation, keys, started_at, timeout: SECOND, allow_holes: false },
+        );
+        driver.run_until(started_at + SECOND);
+        assert_eq!(driver.connections.len(), connection_count);
+        driver
     }
 
     /// Advances the time by one tick. Returns the outcome of the call that has ended in it.
@@ -94,12 +117,14 @@ impl Driver {
                     self.connections.remove(&connection);
                     state.handle_closed(now, connection, Reason::ClientClosed);
                 }
-                Action::Send { connection, request_id, request } => {
+                Action::Send { connection, request_id, request }
+                | Action::Fetch { connection, request_id, request, .. } => {
                     if let Some(connection) = self.connections.get_mut(&connection) {
                         connection.requests.push((request_id, request));
                     }
                 }
                 Action::Watch { connection } => _ = self.watched_ids.insert(connection),
+                Action::Notify(Notice::BreakerOpened { .. }) => self.opened_breaker_count += 1,
                 Action::Finish { outcome, .. } => last_outcome = Some(outcome),
                 _ => {}
             }
@@ -140,6 +165,9 @@ fn create_reply(request: Request, ring: &Arc<Ring>) -> Option<Reply> {
             let commits = vec![Some(commit); batch.keys.len()];
             Reply::Probed { grant, wait: Duration::ZERO, demand_bytes: 0, commits }
         }
+        Request::Get { batch, .. } => {
+            Reply::Admitted { wait: Duration::ZERO, admissions: vec![Admission::Refused; batch.keys.len()] }
+        }
         _ => return None,
     })
 }
@@ -171,4 +199,32 @@ fn client_uses_a_node_one_second_after_its_connections_were_silently_dropped() {
         Reason::Ok,
         "known issue: the ping uses a connection that a proxy acknowledges and drops"
     );
+}
+
+#[test]
+fn one_dropped_connection_fails_one_lookup_and_is_closed() {
+    for lookup_interval in [TICK, 3 * SECOND] {
+        let mut driver = Driver::with_open_connections(2);
+        let dropped_id = *driver.connections.keys().next().unwrap();
+        driver.connections.get_mut(&dropped_id).unwrap().is_dropped = true;
+        let dropped_at = driver.now;
+        assert_eq!(driver.run_lookup(), Reason::NodeStalled);
+        driver.run_until(dropped_at + SECOND / 2);
+        while driver.now < dropped_at + 3 * SECOND {
+            assert_eq!(driver.run_lookup(), Reason::Ok);
+            driver.run_until(driver.now + lookup_interval);
+        }
+        assert_eq!((driver.connections.contains_key(&dropped_id), driver.opened_breaker_count), (false, 1));
+    }
+}
+
+#[test]
+fn paused_node_keeps_all_its_connections() {
+    let mut driver = Driver::with_open_connections(2);
+    let (expected_ids, paused_at) = (Vec::from_iter(driver.connections.keys().copied()), driver.now);
+    driver.connections.values_mut().for_each(|connection| connection.opens_at = paused_at + 2 * SECOND);
+    assert_eq!(driver.run_lookup(), Reason::NodeStalled);
+    driver.run_until(paused_at + 6 * SECOND);
+    assert_eq!((driver.run_lookup(), driver.opened_breaker_count), (Reason::Ok, 1));
+    assert_eq!(Vec::from_iter(driver.connections.into_keys()), expected_ids);
 }

@@ -48,6 +48,9 @@ struct Connection {
     opened_at: Option<Timestamp>,
     /// Whether the connection has an outdated credential. It serves only until a newer one is open.
     is_retiring: bool,
+    /// Whether it owed a reply when its node stalled, and has been silent since. The network may have dropped only
+    /// this connection, so the node's other ones are preferred.
+    has_stalled: bool,
     table: RequestTable,
     is_watched: bool,
     /// The consecutive ticks without progress on this connection, and on all connections of its node.
@@ -249,7 +252,9 @@ impl ConnectionPool {
         let connections = self.nodes.get(&node).into_iter().flat_map(|node| node.connections.iter().copied());
         let open = connections.filter(|id| self.connections[id].phase == Phase::Open);
         let has_current = open.clone().any(|id| !self.connections[&id].is_retiring);
-        open.filter(move |id| self.connections[id].is_retiring != has_current)
+        let current = open.filter(move |id| self.connections[id].is_retiring != has_current);
+        let have_all_stalled = current.clone().all(|id| self.connections[&id].has_stalled);
+        current.filter(move |id| self.connections[id].has_stalled == have_all_stalled)
     }
 
     /// Returns the node's least busy open connection.
@@ -317,6 +322,7 @@ impl ConnectionPool {
             phase: Phase::Connecting,
             opened_at: None,
             is_retiring: false,
+            has_stalled: false,
             table: RequestTable::default(),
             is_watched: false,
             silent_ticks: 0,
@@ -378,6 +384,25 @@ impl ConnectionPool {
             }));
         }
         blocks
+    }
+
+    /// Marks the node's connections that owe a reply as stalled. If another one is open, removes the breaker's ping
+    /// from them, and returns whether there was one.
+    pub(super) fn record_stall(&mut self, node: NodeId) -> bool {
+        for id in &self.nodes[&node].connections {
+            let connection = self.connections.get_mut(id).expect("the connection exists");
+            connection.has_stalled = connection.table.awaits_reply();
+        }
+        self.list_open_connections(node).any(|id| !self.connections[&id].has_stalled)
+            && self.nodes[&node].connections.clone().into_iter().any(|id| self.get_table(id).remove_ping())
+    }
+
+    /// Resumes the ticks of the node's stalled connections, so that each reaches its timeout if it stays silent.
+    pub(super) fn watch_stalled_connections(&mut self, node: NodeId) {
+        let connections = self.nodes[&node].connections.iter().copied();
+        for id in Vec::from_iter(connections.filter(|id| self.connections[id].has_stalled)) {
+            self.watch_connection(id);
+        }
     }
 
     /// Cancels a withdrawn get and returns its blocks. A get that has begun continues, unless its node has failed. Only
@@ -515,7 +540,7 @@ impl ConnectionPool {
 
     pub(super) fn record_progress(&mut self, id: ConnectionId) {
         let connection = self.connections.get_mut(&id).expect("the connection exists");
-        (connection.silent_ticks, connection.node_silent_ticks) = (0, 0);
+        (connection.silent_ticks, connection.node_silent_ticks, connection.has_stalled) = (0, 0, false);
         self.nodes.get_mut(&connection.node).into_iter().for_each(|node| node.progress_count += 1);
     }
 
@@ -540,7 +565,7 @@ impl ConnectionPool {
         let (node_id, phase) = (connection.node, connection.phase);
         let node = self.nodes.get(&node_id)?;
         if matches!(phase, Phase::Closing(_)) || !connection.table.awaits_reply() && phase == Phase::Open {
-            (connection.silent_ticks, connection.node_silent_ticks) = (0, 0);
+            (connection.silent_ticks, connection.node_silent_ticks, connection.has_stalled) = (0, 0, false);
             self.close_retired_connections(node_id);
             return None;
         }
@@ -559,7 +584,7 @@ impl ConnectionPool {
             self.settings.stall_timeout.max(self.get_min_round_trip(node_id) * MIN_STALL_ROUND_TRIPS);
         let is_dead = TICK * connection.silent_ticks >= self.settings.get_connection_timeout();
         let is_stalled = TICK * connection.node_silent_ticks >= stall_timeout
-            && (is_dead || connection.table.has_request(Pending::is_read));
+            && (is_dead && !connection.has_stalled || connection.table.has_request(Pending::is_read));
         if is_dead {
             self.close_connection(id, Reason::NodeStalled);
         }

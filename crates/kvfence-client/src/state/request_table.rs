@@ -88,6 +88,11 @@ impl RequestTable {
         Some(pending)
     }
 
+    /// Removes the breaker's ping, and returns whether there was one.
+    pub(super) fn remove_ping(&mut self) -> bool {
+        self.requests.extract_if(.., |_, request| matches!(request.pending, Pending::Ping)).count() > 0
+    }
+
     /// Records that the node queued `block_count` blocks of a get. Returns its call and the block of each key.
     pub(super) fn admit_get(
         &mut self,

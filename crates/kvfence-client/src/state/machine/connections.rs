@@ -71,6 +71,9 @@ impl State {
             }
             if is_stalled {
                 state.router.overload.record_stall(node, now);
+                if state.pool.record_stall(node) {
+                    state.update_breaker(node, |breaker| breaker.handle_lost_ping(Reason::NodeStalled, now));
+                }
                 return state.mark_unreachable(node, Reason::NodeStalled);
             }
             state.pool.watch_connection(id);

@@ -262,6 +262,7 @@ impl State {
             }
             breaker.handle_pong(verdict, may_close, ping_interval, now)
         });
+        self.pool.watch_stalled_connections(node);
         // A node whose clock stood still may not know of its removal, so another one is asked during the hold time.
         let holding = Some(Cause::Degraded(Verdict::Passed));
         if previous_cause != holding
