@@ -11,3 +11,5 @@ Two earlier fixes required one stall, and then one that had not ended. Calls on 
 `long_restore_behind_a_queue_on_the_client_link_is_complete_after_two_stalls`.
 
 **Cost.** In an overload, a client repeats the reads of its first three stalled nodes. On such a link, calls are [still serial](bug-limits-of-failover.md) for up to 5 s after four nodes have stalled.
+In four pairs of overload runs with 48 nodes and 200 clients on three cores of a busy machine, neither rule collapsed. In the two pairs whose clients had enough CPU time,
+goodput was 8,851 and 6,958 blocks a second, against 9,092 and 9,308 before. The runs already differed before their overload, so that may be noise.
