@@ -169,3 +169,21 @@ def test_misuse_raises(client, identity):
         ring.submit(create_prompt(identity, 1)[0], 1.0)
     with pytest.raises(ValueError, match="holds no received batch"):
         ring.release([0])
+
+
+def test_buffer_is_not_written_after_the_client_is_closed(cluster, client, tenant):
+    block_bytes, block_count, stride = 1 << 20, 32, 4096
+    keys = kvfence.Identity(tenant, "v1", "layout", 1, block_bytes).derive_keys(range(block_count))
+    buffer = bytearray(b"\7" * (block_count * block_bytes))
+    assert client.store(keys, buffer, LONG_TIMEOUT).prefix_blocks == block_count
+    zeros = bytes(len(buffer) // stride)
+    for trial_index in range(200):
+        reader = kvfence.Client(cluster.seeds)
+        assert reader.wait_until_ready(LONG_TIMEOUT)
+        ring = kvfence.SlotRing(reader, "restore", buffer, 4 * block_bytes)
+        ring.submit(keys, LONG_TIMEOUT)
+        time.sleep(trial_index % 10 * 0.0005)
+        reader.close()
+        buffer[::stride] = zeros
+        time.sleep(0.005)
+        assert buffer[::stride] == zeros, trial_index

@@ -211,6 +211,12 @@ impl Client {
         self.driver.close();
     }
 
+    /// Cancels all calls, also those of streams, and closes the client. Returns once no call accesses its memory.
+    #[doc(hidden)]
+    pub fn cancel_calls_and_close(&self) {
+        self.driver.cancel_calls_and_close();
+    }
+
     fn start_call(
         &self,
         operation: Operation,

@@ -28,7 +28,6 @@ pub(crate) struct Submission {
 
 impl Submission {
     pub(crate) fn new<B: Send + 'static>(session: Arc<Session>, pending: Pending<B>) -> Self {
-        session.track_call(pending.call());
         Self {
             call: pending.call().clone(),
             _pending: Some(Box::new(pending)),

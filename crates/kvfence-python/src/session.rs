@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 
-use kvfence_client::{Call, Client, ClientConfig, Runtime};
+use kvfence_client::{Client, ClientConfig, Runtime};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -16,8 +16,6 @@ use crate::process::{ProcessLocal, acquire_lock};
 pub(crate) struct Session {
     pub(crate) client: Arc<Client>,
     pub(crate) background: Arc<BackgroundUsage>,
-    /// All running calls, and some that have ended.
-    calls: Mutex<Vec<Call>>,
     _runtime: Arc<Runtime>,
 }
 
@@ -45,29 +43,13 @@ impl Session {
             get_shared_runtime()?
         };
         let client = Arc::new(Client::with_runtime(config.clone(), &runtime));
-        Ok(Arc::new(Self { client, background: Arc::default(), calls: Mutex::default(), _runtime: runtime }))
-    }
-
-    /// Records `call` for [`Self::close`].
-    pub(crate) fn track_call(&self, call: &Call) {
-        let mut calls = acquire_lock(&self.calls);
-        if calls.len() == calls.capacity() {
-            calls.retain(|call| !call.is_done());
-            // At least half of the capacity is free, so the scans take amortized constant time.
-            let running_count = calls.len();
-            calls.reserve(running_count);
-        }
-        calls.push(call.clone());
+        Ok(Arc::new(Self { client, background: Arc::default(), _runtime: runtime }))
     }
 
     /// Closes the client. Its I/O threads would end the calls only later, but a Python caller may reuse
     /// their buffers as soon as this returns.
     pub(crate) fn close(&self, py: Python<'_>) {
-        let calls = acquire_lock(&self.calls).clone();
-        py.detach(|| {
-            calls.iter().for_each(Call::cancel);
-            self.client.close();
-        });
+        py.detach(|| self.client.cancel_calls_and_close());
     }
 }
 

@@ -1,7 +1,7 @@
 //! The running calls, ordered by deadline.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use tokio::sync::Notify;
@@ -13,6 +13,8 @@ use crate::sync::Mutex;
 struct Table {
     /// By expiry time and the context's address.
     calls: BTreeMap<(Instant, usize), Arc<CallContext>>,
+    /// Also has the calls that have ended, because a copy can outlast the end.
+    started_calls: Vec<Weak<CallContext>>,
     wakes_at: Option<Instant>,
 }
 
@@ -25,12 +27,24 @@ pub(super) struct Deadlines {
 impl Deadlines {
     pub(super) fn insert(&self, expires_at: Instant, context: Arc<CallContext>) {
         let mut table = self.table.lock();
+        let started_calls = &mut table.started_calls;
+        if started_calls.len() == started_calls.capacity() {
+            started_calls.retain(|call| call.strong_count() > 0);
+            // At least half of the capacity is free, so the scans take amortized constant time.
+            started_calls.reserve(started_calls.len());
+        }
+        started_calls.push(Arc::downgrade(&context));
         table.calls.insert((expires_at, Arc::as_ptr(&context).addr()), context);
         if table.wakes_at.is_none_or(|time| expires_at < time) {
             table.wakes_at = Some(expires_at);
             drop(table);
             self.changed.notify_one();
         }
+    }
+
+    /// Returns all calls whose memory may be accessed, and some others.
+    pub(super) fn list_started_calls(&self) -> Vec<Arc<CallContext>> {
+        self.table.lock().started_calls.iter().filter_map(Weak::upgrade).collect()
     }
 
     /// Removes the entry that expires at the deadline of `context`.

@@ -120,6 +120,17 @@ impl Driver {
         self.shared.resources.revoke_access(context);
     }
 
+    pub(crate) fn cancel_calls_and_close(&self) {
+        let end_calls = |reason| {
+            let contexts = self.shared.resources.deadlines.list_started_calls();
+            contexts.iter().for_each(|context| _ = self.end_call(context, reason));
+        };
+        end_calls(Reason::Cancelled);
+        self.close();
+        // A stream or another thread may have started a call meanwhile.
+        end_calls(Reason::ClientClosed);
+    }
+
     pub(crate) fn close(&self) {
         self.run_queued_inputs(self.shared.dispatcher.lock(), Some(Input::Close));
         self.delegate_inputs();

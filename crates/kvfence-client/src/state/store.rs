@@ -225,7 +225,10 @@ impl Store {
             let delay = member_timeout.saturating_mul(timeout_count);
             state.as_ref().is_some_and(|state| may_precede_purge(state.age.saturating_add(delay)))
         });
-        let old_node_refusal = may_overlap_purge.then_some(Reason::ReservationExpired);
+        // Only a node of 0.2.0 reports no time. It does not know the purges before its start.
+        let is_purge_time_unknown = state.is_some() && time_since_purge.is_none();
+        let old_node_refusal =
+            (may_overlap_purge || is_purge_time_unknown).then_some(Reason::ReservationExpired);
         if let Some(state) = state.as_mut().filter(|_| !history.contains_epoch(&evidence.expected_epoch)) {
             // Unlike a refusal, this ends once an earlier member has confirmed the node's join.
             let is_pending = !state.ring_versions.is_empty() && is_near_purge;

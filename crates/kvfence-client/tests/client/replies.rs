@@ -281,6 +281,19 @@ fn earlier_release_gets_no_state_from_a_whole_lease_after_a_purge() {
     assert_eq!(outcome.blocks[0].reason, Reason::ReservationExpired);
 }
 
+#[test]
+fn earlier_release_that_reports_no_purge_time_gets_no_state_with_a_state_time() {
+    let node = MockNode::start(|request| match request {
+        Request::Reserve { .. } => vec![create_reservation(1)],
+        Request::Commit { .. } => vec![Reply::Committed { grant: GRANT, outcome: CommitOutcome::Committed }],
+        _ => Vec::new(),
+    });
+    let (client, keys) = (node.connect(), create_keys(1));
+    let statuses = [keys.with_state_time(kvfence_net::clock::read_clock()), keys]
+        .map(|keys| client.store(&keys, &[0; BLOCK_BYTES], LONG_TIMEOUT).unwrap().blocks[0].status);
+    assert_eq!(statuses, [Status::Refused, Status::Committed]);
+}
+
 /// Returns whether the client refuses to give current state to a node of the previous release. The node answers a lookup
 /// with a lease of `first_remaining`, and the reserve with one of 1 s.
 fn is_state_withheld(first_remaining: Duration, time_since_purge: Duration) -> bool {

@@ -97,6 +97,26 @@ fn running_copy_delays_only_its_own_call() {
 }
 
 #[test]
+fn cancellation_of_all_calls_waits_for_the_copy_of_a_running_or_ended_call() {
+    for has_ended in [false, true] {
+        let fixture = Fixture::new();
+        let (context, _) = fixture.start_call(Operation::Restore, LONG_TIMEOUT);
+        let copy = context.memory.access.acquire().unwrap();
+        if has_ended {
+            fixture.driver.force_end(&context, Reason::Deadline);
+        }
+        std::thread::scope(|scope| {
+            let thread = scope.spawn(|| fixture.driver.cancel_calls_and_close());
+            std::thread::sleep(TIMEOUT);
+            let has_returned = thread.is_finished();
+            drop(copy);
+            assert!(!has_returned);
+        });
+        assert!(context.memory.access.is_released());
+    }
+}
+
+#[test]
 fn panic_ends_the_running_calls_and_later_calls_work() {
     let fixture = Fixture::new();
     let (context, end) = fixture.start_call(Operation::Store, 2 * LONG_TIMEOUT);
