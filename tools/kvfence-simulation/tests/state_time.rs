@@ -190,17 +190,22 @@ fn state_from_the_return_of_a_purge_is_accepted_at_any_clock_rates() {
 
 #[test]
 fn state_from_right_after_many_ring_changes_is_accepted() {
-    for change_count in [4, 20] {
-        let mut writer = Writer::start(0);
+    for change_count in [4, 12] {
+        let mut writer = Writer::start_with(0, Settings::new(3 + change_count));
+        let joiners = writer.cluster.hosts[3..].to_vec();
+        joiners.iter().for_each(|&host| writer.cluster.world.inject_fault(Fault::Leave(host)));
+        writer.cluster.world.run_for(SETTLING_TIME);
         let purged_time = writer.read_clock();
-        writer.purge_tenant("acme");
-        for index in 0..change_count {
-            let scope = PurgeScope { tenant: format!("other-{index}").into(), model_version: None };
-            writer.cluster.apply_fault(Fault::Purge(writer.cluster.hosts[0], scope), SECOND / 5);
+        // Its node ends before it records the purge's completion, which any later version would include.
+        writer.cluster.purge_tenant(0);
+        writer.cluster.world.run_for(2 * SECOND);
+        writer.cluster.apply_fault(Fault::Kill(writer.cluster.hosts[0]), 15 * SECOND);
+        for host in joiners {
+            writer.cluster.apply_fault(Fault::Restart(host), 2 * SECOND / 5);
         }
         let times = [purged_time, writer.read_clock()];
         // Only the ring versions can then show that the second state follows the purge.
-        writer.cluster.world.run_for(25 * SETTLING_TIME);
+        writer.cluster.world.run_for(10 * SETTLING_TIME);
         assert_eq!(times.map(|time| writer.store_prompt(time)), [0, BLOCK_COUNT], "{change_count} changes");
     }
 }
