@@ -6,7 +6,8 @@ were `not_found` after a drain, although substitutes held the blocks. The share 
 **Cause.** Clients reach such an owner, so they ask other members only for 60 s after its join.
 
 **Fix.** After three pulls without an answer from a member that has announced blocks, the node sends its clients the `Pong` of a joiner, and repeats it every 10 s.
+At first that ended when the member left. A client that connected after a short drain, before the substitutes announced their copies, still missed them. It now lasts 40 s longer.
 
-**Test.** `fill_notice_is_repeated_only_while_announced_blocks_cannot_be_pulled`.
+**Test.** `fill_notice_is_repeated_until_40_seconds_after_a_stalled_move`.
 
 **Cost.** Each miss on that node takes another request until the repair. An idle connection gets the `Pong` only with its next reply.

@@ -44,6 +44,10 @@ impl Registration {
     }
 }
 
+/// Outlasts the time between the last announcement of a draining member and the failed pulls from its substitutes,
+/// which announce their copies only after 20 s.
+const STALLED_MOVE_PERIOD: Duration = Duration::from_secs(40);
+
 /// A node's lease, ring, blocks, scheduler and metrics.
 pub struct NodeState {
     pub(crate) store_context: StoreContext,
@@ -53,8 +57,8 @@ pub struct NodeState {
     pub(crate) move_counters: MoveCounters,
     /// Notified when the rebalancer should be polled.
     pub(crate) moves_changed: Notify,
-    /// Counts the announcements that arrived while this node could not pull some of its blocks.
-    pub(crate) stalled_move_count: AtomicU64,
+    /// The end of the last [`STALLED_MOVE_PERIOD`], in seconds since [`Timestamp::ZERO`].
+    stalled_move_end_seconds: AtomicU64,
     /// One for each I/O thread.
     pub(crate) load_shedders: Vec<LoadShedder>,
     registration: RwLock<Registration>,
@@ -75,7 +79,7 @@ impl NodeState {
             age_inquiries: AgeInquiries::default(),
             move_counters: MoveCounters::default(),
             moves_changed: Notify::new(),
-            stalled_move_count: AtomicU64::new(0),
+            stalled_move_end_seconds: AtomicU64::new(0),
             load_shedders: (0..thread_count).map(|_| LoadShedder::default()).collect(),
             registration: RwLock::default(),
             ring_change_count: AtomicU64::new(0),
@@ -126,6 +130,17 @@ impl NodeState {
         let progress =
             self.get_rebalancer().map(|rebalancer| rebalancer.get_progress(now)).unwrap_or_default();
         Progress { is_filling: progress.is_filling && self.get_ring().members.len() > 1, ..progress }
+    }
+
+    /// Records that this node cannot pull blocks that a member has announced.
+    pub(crate) fn record_stalled_move(&self, now: Timestamp) {
+        let end = now.duration_since(Timestamp::ZERO) + STALLED_MOVE_PERIOD;
+        self.stalled_move_end_seconds.store(end.as_secs(), Ordering::Relaxed);
+    }
+
+    /// Whether [`Self::record_stalled_move`] was called within [`STALLED_MOVE_PERIOD`] before `now`.
+    pub(crate) fn has_stalled_move(&self, now: Timestamp) -> bool {
+        now.duration_since(Timestamp::ZERO).as_secs() < self.stalled_move_end_seconds.load(Ordering::Relaxed)
     }
 
     /// Returns `None` until the node should leave. Before a drain is complete, the node stops taking puts and moves

@@ -17,7 +17,6 @@ mod transfer;
 mod transfer_queue;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -70,8 +69,7 @@ pub struct NodeSession {
     transfers: TransferQueue,
     /// The ring changes that [`Self::take_ring_notice`] has handled.
     ring_change_count: u64,
-    /// [`NodeState::stalled_move_count`] at the last fill notice, and the earliest time of the next.
-    stalled_move_count: u64,
+    /// The earliest time of the next repeated fill notice.
     next_fill_notice_at: Timestamp,
     /// The epoch in the last read or write of a client.
     contacted_epoch: Option<Epoch>,
@@ -89,7 +87,6 @@ impl NodeSession {
             puts: OpenPuts::new(waker),
             transfers: TransferQueue::new(scheduled, route.segment_bytes, max_write_bytes),
             ring_change_count,
-            stalled_move_count: node.stalled_move_count.load(Ordering::Relaxed),
             next_fill_notice_at: Timestamp::ZERO,
             contacted_epoch: None,
             node,
@@ -298,18 +295,16 @@ impl NodeSession {
     /// Returns the response with request id 0 that precedes all others while the node waits for its blocks. A client
     /// that did not see the join then asks the previous owners too.
     pub fn create_fill_notice(&self, now: Timestamp) -> Option<Response> {
-        let is_filling = self.node.get_move_progress(now).is_filling
-            || self.node.get_rebalancer().is_some_and(|rebalancer| rebalancer.has_unreachable_blocks());
+        let is_filling = self.node.get_move_progress(now).is_filling || self.node.has_stalled_move(now);
         is_filling.then(|| self.node.create_response(Reply::Pong { grant: self.node.get_grant(now) }))
     }
 
     /// Repeats [`Self::create_fill_notice`] for as long as the node cannot pull blocks that members announce.
     pub fn take_repeated_fill_notice(&mut self, now: Timestamp) -> Option<Response> {
-        let count = self.node.stalled_move_count.load(Ordering::Relaxed);
-        if count == self.stalled_move_count || now < self.next_fill_notice_at {
+        if now < self.next_fill_notice_at || !self.node.has_stalled_move(now) {
             return None;
         }
-        (self.stalled_move_count, self.next_fill_notice_at) = (count, now + FILL_NOTICE_INTERVAL);
+        self.next_fill_notice_at = now + FILL_NOTICE_INTERVAL;
         self.create_fill_notice(now)
     }
 

@@ -1,6 +1,5 @@
 //! Answers the requests with which another node takes over blocks or reports their ages.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use kvfence_core::credential::Rights;
@@ -34,7 +33,7 @@ impl NodeSession {
                 let result = rebalancer.handle_announcement(sender, block_count);
                 node.moves_changed.notify_one();
                 if rebalancer.has_unreachable_blocks() {
-                    node.stalled_move_count.fetch_add(1, Ordering::Relaxed);
+                    node.record_stalled_move(now);
                 }
                 result.map(|()| Reply::Pong { grant: node.get_grant(now) })
             }

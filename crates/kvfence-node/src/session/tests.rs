@@ -244,7 +244,7 @@ fn only_a_clients_request_completes_the_evidence_of_one_address_check() {
 }
 
 #[test]
-fn fill_notice_is_repeated_only_while_announced_blocks_cannot_be_pulled() {
+fn fill_notice_is_repeated_until_40_seconds_after_a_stalled_move() {
     let epochs = [EPOCH, Epoch { revision: EPOCH.revision + 1, ..EPOCH }];
     let members =
         epochs.map(|epoch| Member { name: epoch.to_string().into(), address: "".into(), epoch, weight: 1 });
@@ -260,10 +260,10 @@ fn fill_notice_is_repeated_only_while_announced_blocks_cannot_be_pulled() {
         assert_eq!(thread.find_rejection(Request::Move(announcement), Duration::ZERO), None);
         assert_eq!(
             thread.session.create_fill_notice(now).is_some(),
-            (4..40).contains(&second),
+            (4..79).contains(&second),
             "at {second} s"
         );
         thread.session.take_repeated_fill_notice(now).is_some()
     });
-    assert_eq!(Vec::from_iter(notice_seconds), [4, 14, 24, 34]);
+    assert_eq!(Vec::from_iter(notice_seconds), [4, 14, 24, 34, 44, 54, 64, 74]);
 }
