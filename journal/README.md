@@ -112,7 +112,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Which known weaknesses of the tests can hide a broken promise](test-weaknesses.md)
 - [Moves were abandoned](bug-abandoned-moves.md)
 - [The 33rd admin connection closes the oldest one](bug-admin-connection-closed-early.md)
-- [Young blocks expire early after millions of moves (open)](bug-age-sketch-expires-young-blocks.md)
+- [Young blocks expire early after millions of moves](bug-age-sketch-expires-young-blocks.md)
 - [A background store escaped a purge](bug-background-store-after-purge.md)
 - [One activation scale for a batch](bug-batch-activation-scale.md)
 - [Clients never returned to a repaired link](bug-breaker-never-closes.md)
@@ -126,13 +126,14 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A complete drain lost its last commits](bug-commit-at-end-of-drain.md)
 - [Clusters under a custom prefix never compacted etcd](bug-compaction-with-custom-prefix.md)
 - [A panic left a connection neither open nor closed](bug-connection-task-panic.md)
-- [A coordinator without `tls_server_name` reloads a certificate with any name](bug-coordinator-certificate-name.md)
+- [A coordinator without `tls_server_name` reloaded a certificate with any name](bug-coordinator-certificate-name.md)
 - [A copy of a `KeyChain` lost its state time](bug-copied-keys-lose-state-time.md)
 - [Members whose keys an operator deleted stayed in the ring](bug-deleted-member-key.md)
 - [The demo failed with a cluster's variables](bug-demo-environment.md)
 - [A lost node stayed in the ring while its removers restarted](bug-departed-removers.md)
 - [The direct connector refuses a model with only window layers](bug-direct-window-refused.md)
 - [A drain soon after a join lost all blocks](bug-drain-after-join.md)
+- [A drain lost the share of a member without outbound connections](bug-drain-beside-member-without-outbound-connections.md)
 - [A drain lost the share of a member that clients cannot use](bug-drain-beside-unusable-member.md)
 - [A drain logged purged blocks as lost](bug-drain-logs-purged-blocks-as-lost.md)
 - [A drain logged blocks as lost that substitutes held](bug-drain-logs-substituted-blocks-as-lost.md)
@@ -141,6 +142,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Earlier state was refused without a purge](bug-earlier-state-refused.md)
 - [Evicted bytes stayed in a reservation](bug-erasure-behind-reservation.md)
 - [Short-lived clients never erased unconfirmed copies](bug-erasure-with-short-lived-clients.md)
+- [Nodes selected an etcd learner](bug-etcd-learner.md)
 - [With an etcd user, a stalled follower got healthy nodes removed](bug-etcd-refused-token.md)
 - [A node exited at its thread limit](bug-etcd-thread-limit.md)
 - [Nodes dropped their blocks although etcd was not restored](bug-etcd-timeout-as-restore.md)
@@ -169,6 +171,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Hits after a removal or a purge, outside the assumptions of fencing](bug-limits-of-fencing.md)
 - [An upgrade step removed a maximum age on old nodes](bug-literal-limit-on-old-nodes.md)
 - [An abort during an LMCache load ends the engine](bug-lmcache-abort.md)
+- [A prefetch made an LMCache chunk from before a purge look new](bug-lmcache-concurrent-copies.md)
 - [An LMCache server that restarts between two heartbeats ends all caching](bug-lmcache-fast-restart.md)
 - [A forced clear of LMCache commits wrong state](bug-lmcache-forced-clear.md)
 - [LMCache could add another L2 adapter after the check](bug-lmcache-later-adapter.md)
@@ -187,6 +190,8 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Hits after a purge while the member timeout changes](bug-mixed-member-timeouts.md)
 - [A node committed moved blocks after its wall clock had ended its lease](bug-move-after-wall-clock-limit.md)
 - [A block moved after the end of its sender's lease](bug-move-checker-ignores-drift.md)
+- [Resizes lost blocks after a change of the run length](bug-moves-after-run-length-change.md)
+- [A drain lost its blocks beside stalled writes](bug-moves-beside-unfinished-writes.md)
 - [Moves made blocks expire early](bug-moves-inflate-ages.md)
 - [`MultiConnector` ends the server, or fails requests](bug-multi-connector.md)
 - [A node without a lease had no substitute](bug-no-substitute-without-lease.md)
@@ -195,19 +200,21 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [One request's overflow stores NaN under a shared prefix](bug-non-finite-state.md)
 - [A note beside a passphrase was a secret](bug-note-beside-passphrase.md)
 - [`max_offload_tokens` ends an engine with Mamba layers](bug-offload-limit.md)
-- [A node that rejects all members' certificates reports ready](bug-one-way-tls-mismatch.md)
+- [A node that could not connect to the members reported ready](bug-one-way-tls-mismatch.md)
 - [An overload of 5 s stopped all hits](bug-overload-collapse.md)
-- [A proxy that checks `/health` closes the standby connections](bug-proxy-health-check.md)
+- [A proxy that checks `/health` closed the standby connections](bug-proxy-health-check.md)
 - [A purge counted moved blocks twice](bug-purge-counts-copies.md)
 - [A purge counts a block on its owner and on its substitute (open)](bug-purge-counts-substitute-after-drain.md)
 - [Restarted nodes refused current state for a former member's purge delay](bug-purge-delay-never-expires.md)
 - [A running purge delayed a node's exit](bug-purge-delays-stop.md)
 - [A purge failed during a rolling upgrade](bug-purge-fails-in-upgrade.md)
+- [A purge succeeded on the ring of one misconfigured seed](bug-purge-on-second-ring.md)
 - [A repeated flag narrowed a purge](bug-purge-repeated-flag.md)
 - [A purge ran twice, or printed that no block matched](bug-purge-runs-twice.md)
 - [A large purge stopped the node](bug-purge-stalls-node.md)
 - [Purged bytes stayed on a node that was cut off from the store](bug-purged-bytes-on-fenced-node.md)
 - [An engine stores purged state again](bug-purged-state-in-engines.md)
+- [A node that was rolled back to 0.2.0 took purged state](bug-purged-state-on-rolled-back-node.md)
 - [Concurrent purges failed behind heartbeats](bug-purges-starved.md)
 - [Small faults of the Python API](bug-python-api-edges.md)
 - [Two scans in the client were quadratic](bug-quadratic-client-scans.md)
@@ -222,10 +229,13 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [NaN in a reused page enters another request's state](bug-reused-page-nan.md)
 - [A rolling restart fired the ring alert](bug-ring-alert.md)
 - [Clusters with different secrets formed one ring](bug-ring-with-two-secrets.md)
+- [A ring's buffer was written after `close()`](bug-ring-write-after-close.md)
 - [A reader on the node's host waited for its tenant's share of the link](bug-same-host-reader.md)
 - [A miss inside a run hid a node's failure](bug-scan-hides-failures.md)
 - [A connection to a second etcd counted as proof against a restore](bug-second-etcd-as-proof.md)
 - [A model version in use was evicted as abandoned](bug-second-version-evicted.md)
+- [`status` found no member in a serving cluster](bug-seed-name-without-ring.md)
+- [A separate quantization file was not bound to vLLM's identity](bug-separate-quantization-file.md)
 - [SGLang exports no client metrics](bug-sglang-client-metrics.md)
 - [An empty `lora_id` gets the page keys of a LoRA adapter](bug-sglang-empty-lora-id.md)
 - [A streaming session ends an SGLang server](bug-sglang-streaming-session.md)
@@ -236,9 +246,11 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [One late node delayed every store by 400 ms](bug-slow-peer-delays-stores.md)
 - [Three gaps in the standby connections to etcd](bug-standby-connections-behind-proxy.md)
 - [A partition during a check of the standby connections cost healthy nodes their blocks](bug-standby-connections-in-backoff.md)
+- [State from a resize was refused after an earlier purge](bug-state-after-many-ring-changes.md)
 - [Nodes of the previous release accepted state from during a purge](bug-state-during-purge-on-old-nodes.md)
 - [State from a node on promises outlived a purge](bug-state-during-purge-on-promises.md)
 - [State that was loaded during a purge was stored again](bug-state-loaded-during-purge.md)
+- [State from after a complete purge was refused](bug-state-refused-after-complete-purge.md)
 - [A stop of all members just after a joiner's start moved no block](bug-stop-before-registration.md)
 - [A stopped reader keeps evicted blocks allocated](bug-stopped-reader-pages.md)
 - [A streamed block outlived its maximum age](bug-stream-max-age.md)
@@ -253,9 +265,11 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A changed transformers model keeps its identity](bug-transformers-identity.md)
 - [A NumPy attribute was outside the identity](bug-transformers-numpy-attribute.md)
 - [Code that is replaced in place keeps a transformers model's identity](bug-transformers-replaced-code.md)
+- [`save_pretrained` disabled a `PrefixCache`](bug-transformers-saved-model.md)
 - [A write outside the sample keeps the identity](bug-uncounted-weight-writes.md)
 - [A full link was shared by connection](bug-unequal-link-share.md)
 - [Unfinished writes fill a tenant's quota](bug-unfinished-writes-fill-quota.md)
+- [Blocks missed while their owner could not pull them](bug-unpulled-blocks-miss.md)
 - [An unreachable node was ready and lost its share](bug-unreachable-joiner.md)
 - [A vanished client kept its connection for 15 minutes](bug-vanished-client.md)
 - [An idle node rejected all requests under a shifted wall clock](bug-wall-clock-offset.md)
