@@ -253,7 +253,8 @@ class PrefixCache:
             self._status.record_disabled(WEIGHTS_CHANGED)
             raise ValueError(
                 f"the model changed under model_version {self.identity.model_version!r}: its weights, "
-                "modules, hooks, configuration, precision or training mode differ; create a new PrefixCache"
+                "modules, hooks, configuration, precision, thread count or training mode differ; "
+                "create a new PrefixCache"
             )
 
     def _describe_functions(self) -> list[object]:
@@ -411,7 +412,12 @@ def _describe_precision(device: torch.device) -> str:
     ]
     flag_bits = "".join(str(int(flag() if callable(flag) else flag)) for flag in flags)
     order = torch._C._get_sdp_priority_order()
-    return f"autocast {autocast_dtype}, float32 {matmul.fp32_precision}, flags {flag_bits}, sdpa {order}"
+    # A CPU kernel partitions its sums by the thread count, which changes the rounding.
+    thread_count = torch.get_num_threads() if device.type == "cpu" else None
+    return (
+        f"autocast {autocast_dtype}, float32 {matmul.fp32_precision}, flags {flag_bits}, sdpa {order}, "
+        f"threads {thread_count}"
+    )
 
 
 def _check_model(model: Any, verified_model_type: str | None) -> None:

@@ -191,6 +191,19 @@ def test_other_processor_or_precision_misses(
     assert create_cache(client, tenant, model).prefill(TOKENS).restored_blocks == 0
 
 
+def test_other_thread_count_misses(client: kvfence.Client, tenant: str) -> None:
+    model, thread_count = create_model(), torch.get_num_threads()
+    cache = create_cache(client, tenant, model)
+    assert cache.store(cache.prefill(TOKENS)) == 4
+    torch.set_num_threads(thread_count + 1)
+    try:
+        assert create_cache(client, tenant, model).prefill(TOKENS).restored_blocks == 0
+        with pytest.raises(ValueError, match="thread count"):
+            cache.prefill(TOKENS)
+    finally:
+        torch.set_num_threads(thread_count)
+
+
 def test_generation_and_output_capture_are_no_changes(client: kvfence.Client, tenant: str) -> None:
     model = create_model()
     cache = create_cache(client, tenant, model)
