@@ -1,9 +1,15 @@
 """Suspends asyncio tasks on handles. All tasks of an event loop share one completion queue."""
 
 import asyncio
+import os
 from weakref import WeakValueDictionary
 
 from kvfence._native import CompletionQueue, Handle
+
+# In a forked child, an inherited loop watches the parent's eventfd. Its epoll instance is shared, so adding
+# the child's eventfd would wake the parent. The child polls instead, with a timer that it inherits.
+_PARENT_POLL_INTERVAL_SECONDS = 0.1
+_CHILD_POLL_INTERVAL_SECONDS = 0.001
 
 
 class _Dispatcher:
@@ -13,13 +19,28 @@ class _Dispatcher:
         self._loop = loop
         self._queue = CompletionQueue()
         self._futures: dict[Handle, list[asyncio.Future[None]]] = {}
+        self._process_id = os.getpid()
+        self._has_timer = False
         loop.add_reader(self._queue.fileno(), self._resolve_futures)
 
     def create_future(self, handle: Handle) -> asyncio.Future[None]:
         future = self._loop.create_future()
         self._futures.setdefault(handle, []).append(future)
         self._queue.add(handle)
+        self._start_timer()
         return future
+
+    def _start_timer(self) -> None:
+        if self._futures and not self._has_timer:
+            is_child = os.getpid() != self._process_id
+            interval = _CHILD_POLL_INTERVAL_SECONDS if is_child else _PARENT_POLL_INTERVAL_SECONDS
+            self._loop.call_later(interval, self._poll_queue)
+            self._has_timer = True
+
+    def _poll_queue(self) -> None:
+        self._has_timer = False
+        self._resolve_futures()
+        self._start_timer()
 
     def _resolve_futures(self) -> None:
         for handle in self._queue.drain():

@@ -1,9 +1,12 @@
 """Fork and interpreter exit."""
 
+import asyncio
 import multiprocessing
 import select
+import socket
 import threading
 from collections.abc import Callable
+from contextlib import closing
 
 import pytest
 from support import (
@@ -62,6 +65,33 @@ def test_children_of_a_busy_parent_reconnect(client: kvfence.Client, identity: k
             thread.join()
     assert results
     assert all(results)
+
+
+@pytest.mark.parametrize("is_in_flight", [False, True])
+def test_child_awaits_a_call_on_an_inherited_event_loop(
+    identity: kvfence.Identity, is_in_flight: bool
+) -> None:
+    keys, _ = create_prompt(identity, 1, 1)
+    with (
+        socket.create_server(("127.0.0.1", 0)) as silent_seed,
+        kvfence.Client([f"127.0.0.1:{silent_seed.getsockname()[1]}"], stall_timeout=LONG_TIMEOUT) as client,
+        closing(asyncio.new_event_loop()) as loop,
+    ):
+        task = loop.create_task(client.submit_lookup(keys, 0.2))
+        loop.run_until_complete(asyncio.wait([task], timeout=0 if is_in_flight else None))
+        has_parent_finished = multiprocessing.get_context("fork").Event()
+
+        def await_calls() -> None:
+            assert has_parent_finished.wait(LONG_TIMEOUT)
+            loop.call_later(LONG_TIMEOUT / 2, loop.stop)
+            assert loop.run_until_complete(task).prefix_blocks == 0
+            assert loop.run_until_complete(client.submit_lookup(keys, 0.2)).prefix_blocks == 0
+
+        child = start_child(await_calls)
+        loop.run_until_complete(task)
+        has_parent_finished.set()
+        child.join(LONG_TIMEOUT)
+        assert child.exitcode == 0
 
 
 def test_killing_a_child_mid_call_leaves_the_parent_correct(
