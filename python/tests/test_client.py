@@ -166,6 +166,20 @@ def test_invalid_seeds_raise(seeds: list[str]) -> None:
         kvfence.Client(seeds)
 
 
+def test_close_releases_the_buffers_of_live_handles(
+    client: kvfence.Client, identity: kvfence.Identity
+) -> None:
+    keys = identity.derive_keys(range(identity.block_tokens))
+    destination, source = bytearray(identity.block_bytes), bytearray(identity.block_bytes)
+    handles = [client.submit_restore(keys, destination), client.submit_store(keys, source)]
+    handles.append(client.submit_background_store(keys, source, copy=False))
+    client.close()
+    # Resizing an exported buffer raises `BufferError`.
+    destination.clear()
+    source.clear()
+    assert [len(handle.result().statuses) for handle in handles] == [1, 1, 1]
+
+
 def test_closed_client_raises(client: kvfence.Client, identity: kvfence.Identity) -> None:
     ring = kvfence.SlotRing(client, "restore", bytearray(identity.block_bytes), identity.block_bytes)
     client.close()

@@ -1,7 +1,7 @@
 //! `Handle`: a submitted call, and the owner of its buffer until it has ended.
 
 use std::any::Any;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use kvfence_client::{Call, Pending, Status};
@@ -23,17 +23,12 @@ pub(crate) struct Submission {
     pub(crate) _pending: Option<Box<dyn Any + Send>>,
     pub(crate) charge: Option<Arc<Charge>>,
     /// Keeps the connections open if the `Client` is dropped first.
-    pub(crate) _session: Arc<Session>,
+    pub(crate) session: Arc<Session>,
 }
 
 impl Submission {
     pub(crate) fn new<B: Send + 'static>(session: Arc<Session>, pending: Pending<B>) -> Self {
-        Self {
-            call: pending.call().clone(),
-            _pending: Some(Box::new(pending)),
-            charge: None,
-            _session: session,
-        }
+        Self { call: pending.call().clone(), _pending: Some(Box::new(pending)), charge: None, session }
     }
 }
 
@@ -42,10 +37,50 @@ enum State {
     Ended(Py<Outcome>),
 }
 
+impl State {
+    fn get_call(&self) -> Option<Call> {
+        match self {
+            Self::Running { submission, .. } => submission.get().map(|submission| submission.call.clone()),
+            Self::Ended(_) => None,
+        }
+    }
+}
+
+/// The handles of one session that hold a buffer.
+#[derive(Default)]
+pub(crate) struct HandleRegistry(Mutex<Vec<Weak<Mutex<State>>>>);
+
+impl HandleRegistry {
+    fn add_state(&self, state: &Arc<Mutex<State>>) {
+        let mut states = acquire_lock(&self.0);
+        if states.len() == states.capacity() {
+            states.retain(|state| state.strong_count() > 0);
+            let live_count = states.len();
+            states.reserve(live_count);
+        }
+        states.push(Arc::downgrade(state));
+    }
+
+    /// Ends each handle's call and releases its buffer.
+    pub(crate) fn release_buffers(&self, py: Python<'_>) {
+        let states = acquire_lock(&self.0).clone();
+        for state in states.iter().filter_map(Weak::upgrade) {
+            let Some(call) = acquire_lock(&state).get_call() else { continue };
+            py.detach(|| call.cancel());
+            let memory = match &mut *acquire_lock(&state) {
+                State::Running { memory, .. } => memory.take(),
+                State::Ended(_) => None,
+            };
+            // Releasing a buffer can run Python code, so it happens after the lock is released.
+            drop(memory);
+        }
+    }
+}
+
 /// A submitted call. Dropping the last reference cancels it.
 #[pyclass(module = "kvfence", frozen, weakref)]
 pub(crate) struct Handle {
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
     block_count: usize,
     /// The status of every block as a forked child sees it.
     status_after_fork: Status,
@@ -58,7 +93,10 @@ impl Handle {
         block_count: usize,
         status_after_fork: Status,
     ) -> Self {
-        let state = Mutex::new(State::Running { submission: ProcessLocal::new(submission), memory });
+        let session = memory.is_some().then(|| submission.session.clone());
+        let state =
+            Arc::new(Mutex::new(State::Running { submission: ProcessLocal::new(submission), memory }));
+        session.iter().for_each(|session| session.handles.add_state(&state));
         Self { state, block_count, status_after_fork }
     }
 
@@ -70,7 +108,7 @@ impl Handle {
         reason: &'static str,
     ) -> PyResult<Self> {
         let outcome = Py::new(py, Outcome::create_failure(block_count, status, reason))?;
-        Ok(Self { state: Mutex::new(State::Ended(outcome)), block_count, status_after_fork: status })
+        Ok(Self { state: Mutex::new(State::Ended(outcome)).into(), block_count, status_after_fork: status })
     }
 
     /// Returns the handle of a restore that timed out before its submission.
@@ -80,15 +118,16 @@ impl Handle {
         allow_holes: bool,
     ) -> PyResult<Self> {
         let outcome = Py::new(py, Outcome::create_restore_timeout(block_count, allow_holes))?;
-        Ok(Self { state: Mutex::new(State::Ended(outcome)), block_count, status_after_fork: Status::Timeout })
+        Ok(Self {
+            state: Mutex::new(State::Ended(outcome)).into(),
+            block_count,
+            status_after_fork: Status::Timeout,
+        })
     }
 
     /// Returns the call, unless its outcome has been recorded or it belongs to the parent process.
     pub(crate) fn get_call(&self) -> Option<Call> {
-        match &*acquire_lock(&self.state) {
-            State::Running { submission, .. } => submission.get().map(|submission| submission.call.clone()),
-            State::Ended(_) => None,
-        }
+        acquire_lock(&self.state).get_call()
     }
 
     /// Returns the outcome if the call has ended, and then releases the buffer.

@@ -11,11 +11,13 @@ use prometheus_client::registry::Registry;
 use pyo3::Python;
 
 use crate::background::BackgroundUsage;
+use crate::handle::HandleRegistry;
 use crate::process::{ProcessLocal, acquire_lock};
 
 pub(crate) struct Session {
     pub(crate) client: Arc<Client>,
     pub(crate) background: Arc<BackgroundUsage>,
+    pub(crate) handles: HandleRegistry,
     _runtime: Arc<Runtime>,
 }
 
@@ -43,13 +45,19 @@ impl Session {
             get_shared_runtime()?
         };
         let client = Arc::new(Client::with_runtime(config.clone(), &runtime));
-        Ok(Arc::new(Self { client, background: Arc::default(), _runtime: runtime }))
+        Ok(Arc::new(Self {
+            client,
+            background: Arc::default(),
+            handles: HandleRegistry::default(),
+            _runtime: runtime,
+        }))
     }
 
     /// Closes the client. Its I/O threads would end the calls only later, but a Python caller may reuse
     /// their buffers as soon as this returns.
     pub(crate) fn close(&self, py: Python<'_>) {
         py.detach(|| self.client.cancel_calls_and_close());
+        self.handles.release_buffers(py);
     }
 }
 
