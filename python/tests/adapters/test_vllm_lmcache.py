@@ -7,10 +7,12 @@ import signal
 import socket
 import subprocess
 import sys
-from contextlib import ExitStack, contextmanager
+import time
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 import pytest
+from lossy_proxy import LossyProxy
 from support import LONG_TIMEOUT, wait_until
 
 os.environ["LMCACHE_TRACK_USAGE"] = "false"
@@ -283,6 +285,43 @@ def schedule_first_chunk(engine, **fields):
     while not (plan := engine.scheduler.schedule()).kv_connector_metadata.requests:
         pass
     return plan
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="known issue: a closed connection leaks pinned pages"
+)
+def test_pages_are_freed_after_a_closed_connection(model_directory, port, tenant, monkeypatch):
+    from lmcache.integration.vllm.vllm_multi_process_adapter import HeartbeatThread
+
+    heartbeats = []
+    # The test runs each heartbeat itself, so the interval is only a timeout.
+    monkeypatch.setattr(HeartbeatThread, "start", lambda thread: heartbeats.append(thread))
+    settings = {"lmcache.mp.mp_transfer_mode": "lmcache_driven", "lmcache.mp.heartbeat_interval": 120}
+    # This engine waits for the server's start.
+    count_hit_tokens(create_config(model_directory, port), [3, 4])
+    heartbeats.clear()
+    with (
+        closing(LossyProxy(port)) as proxy,
+        LMCacheEngine(create_config(model_directory, proxy.port, settings)) as engine,
+    ):
+        pool = engine.scheduler.kv_cache_manager.block_pool
+        request_client = engine.workers[0].worker_adapter.req_client
+        free_page_count = pool.get_num_free_blocks()
+        plan = schedule_first_chunk(engine, cache_salt=tenant)
+        proxy.start_discarding()
+        engine.scheduler.update_from_output(plan, engine._execute_plan(plan))
+        request_client.query_prefetch_status("after the store")
+        wait_until(lambda: b"after the store" in proxy.discarded_bytes)
+        proxy.close_connections()
+        wait_until(lambda: request_client.get_chunk_size().wait(0.5))
+        deadline = time.monotonic() + 2
+        while time.monotonic() < deadline:
+            for heartbeat in heartbeats:
+                heartbeat._execute()
+            engine.run_prompt([3, 4])
+            if pool.get_num_free_blocks() == free_page_count:
+                return
+        pytest.fail(f"{pool.get_num_free_blocks()} pages are free; expected {free_page_count}")
 
 
 def test_forward_pass_that_raises_stores_nothing(model_directory, port, tenant, monkeypatch):
