@@ -9,7 +9,7 @@ a second engine answered 5 of 5 prompts wrongly through the tier. An earlier dir
 The tier also refuses a drafter's own `kv_cache_dtype`, which another tester found by reading (`test_uncovered_layers_are_refused`).
 A drafter's checkpoint can select FP8 through `kv_cache_scheme` without any setting, so the connectors also compare the dtypes of the layers that vLLM has built.
 
-FP8 attention beside linear attention stays accepted. With Qwen3-Next on the CPU, vLLM aligned the blocks to that kernel's chunks, and 0 of 6 answers after an overflow were wrong.
+FP8 attention beside linear attention stays accepted, [except with float16](bug-quantized-activations-hide-nan.md). With Qwen3-Next on the CPU, vLLM aligned the blocks to that kernel's chunks, and 0 of 6 answers after an overflow were wrong.
 
 **Test.** `test_unsafe_setting_is_refused` and `test_uncovered_layers_are_refused`.
 

@@ -445,6 +445,11 @@ def _check_model(model: Any, verified_model_type: str | None) -> None:
         "a module is quantized by torch.ao or compiled by torch.jit, so its weights or code cannot be hashed",
         "use the original module",
     )
+    refusals.refuse_if(
+        any(type(each).__module__.startswith("torch.ao.") for each in modules),
+        "a module of torch.ao may quantize activations, which makes the NaN of an overflow finite",
+        "use the original module",
+    )
     modules = [each for each in modules if not _has_script_state(each)]
     # The identity has the versions of these packages. Custom model code is the operator's to verify.
     classes: set[Any] = set(map(type, modules))

@@ -73,6 +73,20 @@ def test_one_activation_scale_for_a_batch_is_refused(server):
             start_server(quantization, num_experts=4)
 
 
+def test_quantization_that_hides_a_float16_overflow_is_refused(server, monkeypatch):
+    def start_server(**arguments):
+        with start_controller(replace(server, arguments={"dtype": "float16"} | arguments)):
+            pass
+
+    start_server(kv_cache_dtype="fp8_e4m3")
+    for quantization in ("fp8", "w8a8_int8"):
+        with pytest.raises(ValueError, match="may quantize activations"):
+            start_server(quantization=quantization)
+    monkeypatch.setattr("sglang.srt.configs.hybrid_arch.mamba2_config", lambda model: model.hf_config)
+    with pytest.raises(ValueError, match="NaN of a Mamba layer"):
+        start_server(kv_cache_dtype="fp8_e4m3")
+
+
 def test_client_metrics_reach_the_multiprocess_directory(server, monkeypatch):
     readers = []
     monkeypatch.setattr("kvfence._multiprocess.start_export", readers.append)

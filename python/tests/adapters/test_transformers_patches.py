@@ -250,3 +250,12 @@ def test_saving_the_model_is_no_change(client, tenant, tmp_path):
     model.config.dtype = torch.float16
     with pytest.raises(ValueError, match="the model changed"):
         cache.prefill(tokens)
+
+
+def test_activation_quantizer_is_refused(client, tenant):
+    model = create_model()
+    attention, quantized = model.model.layers[0].self_attn, torch.ao.nn.quantized
+    quantizer = quantized.Quantize(0.1, 0, torch.qint8)
+    attention.o_proj = torch.nn.Sequential(quantizer, quantized.DeQuantize(), attention.o_proj).eval()
+    with pytest.raises(ValueError, match="may quantize activations"):
+        create_cache(client, tenant, model)

@@ -191,6 +191,7 @@ def test_untested_model_type_needs_the_operators_statement(create_config, tmp_pa
         ),
         (OFFLOADING, [["full", "fp8"]], {}, "only some attention layers have an FP8"),
         (OFFLOADING, [["full"], ["fp8"]], {"pipeline_parallel_size": 2}, "only some attention layers"),
+        (OFFLOADING, [["fp8", "mamba"]], {"dtype": "float16"}, "NaN of a Mamba layer"),
         (OFFLOADING, [["mla", "indexer"]], {}, "'sparse attention'"),
         (OFFLOADING, [["full", "chunked"]], {}, "ChunkedLocalAttentionManager"),
         (OFFLOADING, [["full", "mamba"]], {"scheduling_policy": "priority"}, "with Mamba layers, scheduling"),
@@ -228,6 +229,41 @@ def test_other_attention_is_refused_by_single_spec_release(create_config, change
 def test_weights_from_a_second_repository_are_refused():
     with pytest.raises(ValueError, match="second repository"):
         acceptance.check_loaded_model(SimpleNamespace(secondary_weights=["source"], modules=list))
+
+
+def create_int8_overrides(has_int8_activations):
+    scheme = {"num_bits": 8, "type": "int", "symmetric": True}
+    group = {"targets": ["Linear"], "weights": scheme | {"strategy": "channel"}}
+    group["input_activations"] = scheme | {"strategy": "tensor"} if has_int8_activations else None
+    format_name = "int-quantized" if has_int8_activations else "pack-quantized"
+    quantization = {"quant_method": "compressed-tensors", "format": format_name}
+    return {"quantization_config": quantization | {"config_groups": {"group_0": group}}}
+
+
+@pytest.mark.parametrize(
+    "dtype",
+    [
+        "float16",
+        pytest.param(
+            "bfloat16",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="known issue: a quantizer hides NaN"
+            ),
+        ),
+    ],
+)
+def test_activation_quantization_that_hides_nan_is_refused(create_config, dtype):
+    config = create_config(dtype=dtype, hf_overrides=create_int8_overrides(True))
+    with pytest.raises(ValueError, match="may quantize activations"), Engine(config):
+        pass
+
+
+def test_float16_with_quantized_weights_is_accepted_with_16_bit_activations(create_config, monkeypatch):
+    config = create_config(dtype="float16", hf_overrides=create_int8_overrides(False))
+    assert count_hit_tokens(config) == 0
+    monkeypatch.setenv("VLLM_MARLIN_INPUT_DTYPE", "int8")
+    with pytest.raises(ValueError, match="VLLM_MARLIN_INPUT_DTYPE"):
+        Engine(config)
 
 
 def test_only_one_dynamic_activation_scale_for_a_batch_is_refused(create_config):

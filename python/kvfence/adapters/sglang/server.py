@@ -10,12 +10,14 @@ import sglang
 import torch
 from sglang.srt import runtime_context
 from sglang.srt.arg_groups.arg_utils import namespace_of
+from sglang.srt.configs.hybrid_arch import mambaish_config
 from sglang.srt.environ import Envs
 from sglang.srt.plugins import GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP
 
 from kvfence.adapters.allowlist import Refusals, list_plugins
 from kvfence.adapters.common import REQUEST_RULES_VERSION, compute_digest
 from kvfence.adapters.processor import describe_processor
+from kvfence.adapters.quantization import refuse_hidden_overflow
 from kvfence.adapters.sglang.releases import RELEASES
 
 # A server argument may differ from its default only if one of the next four values has it or its namespace.
@@ -127,6 +129,10 @@ def check_server(config: Any, verified_model_type: str | None) -> None:
     refusals.require_token_scales(
         _has_batch_scale(model), "use a quantization with static, per-token or per-block activation scales"
     )
+    # With `auto`, a quantized checkpoint can select FP8.
+    kv_dtype = get_argument("kv_cache_dtype")
+    may_have_fp8_kv = "fp8" in kv_dtype or (kv_dtype == "auto" and _has_kv_cache_scheme(model))
+    refuse_hidden_overflow(refusals, model, may_have_fp8_kv and mambaish_config(model) is not None)
     plugins = list_plugins(GENERAL_PLUGINS_GROUP, PLATFORM_PLUGINS_GROUP)
     plugins += filter(None, [os.environ.get("SGLANG_EXTERNAL_MODEL_PACKAGE")])
     refusals.refuse_if(
@@ -189,6 +195,11 @@ def describe_server(config: Any) -> dict[str, str]:
         ),
         "pipeline_parallel_rank": f"{config.pp_rank}/{config.pp_size}",
     }
+
+
+def _has_kv_cache_scheme(model: Any) -> bool:
+    quantization = model.hf_config.to_dict().get("quantization_config") or {}
+    return any(value for name, value in quantization.items() if name.startswith("kv_cache"))
 
 
 def _has_batch_scale(model: Any) -> bool:

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from kvfence.adapters.allowlist import ROPE_TYPES, Refusals
+from kvfence.adapters.quantization import refuse_hidden_overflow
 from kvfence.adapters.releases import Releases
 from kvfence.adapters.vllm import groups
 from kvfence.adapters.vllm.front_end import is_front_end_restricted
@@ -176,11 +177,16 @@ def check_configuration(config: Any, kv_cache_config: Any, options: Options, cov
     )
     # A drafter's checkpoint can select FP8 with `kv_cache_scheme`, which no setting shows.
     specs = [spec for each in groups.list_groups(kv_cache_config) for spec in each.specs]
+    fp8_flags = {spec.dtype.itemsize == 1 for spec in specs if hasattr(spec, "head_size")}
     refusals.refuse_if(
-        len({spec.dtype.itemsize == 1 for spec in specs if hasattr(spec, "head_size")}) > 1,
+        len(fp8_flags) > 1,
         "only some attention layers have an FP8 KV cache, which stores the others' NaN as a finite value",
         "set kv_cache_dtype to a value other than 'auto'",
     )
+    for model in filter(
+        None, [config.model_config, get_setting(config, "speculative_config.draft_model_config")]
+    ):
+        refuse_hidden_overflow(refusals, model, groups.MAMBA in kinds and any(fp8_flags))
     if groups.MAMBA in kinds:
         # vLLM moves Mamba states between pages when it allocates a chunk, even if it then cancels the chunk.
         policy = config.scheduler_config.policy

@@ -1,0 +1,60 @@
+"""Refuses the engines in which a quantizer can hide a float16 overflow from the check of each store.
+
+Attention spreads one token's infinity as NaN to earlier tokens of its tile. A quantizer then clamps the NaN,
+so the later layers' state of a shared prefix is finite but wrong. bfloat16 has the range of float32.
+"""
+
+import os
+from collections.abc import Mapping
+from typing import Any
+
+from kvfence.adapters.allowlist import Refusals
+
+# These methods quantize activations only if the configuration has one of `_ACTIVATION_FIELDS`.
+_WEIGHT_METHODS = (
+    *(None, "awq", "auto_awq", "awq_marlin", "gptq", "auto_gptq", "gptq_marlin", "moe_wna16"),
+    *("experts_int8", "int8_per_channel_weight_only", "nvfp4_weight_only", "compressed-tensors", "quark"),
+)
+_ACTIVATION_FIELDS = ("input_activations", "output_activations", "input_tensors", "output_tensors")
+_ACTIVATION_VARIABLES = (
+    "VLLM_MARLIN_INPUT_DTYPE",
+    "VLLM_ROCM_QUICK_REDUCE_QUANTIZATION",
+    "ROCM_QUICK_REDUCE_QUANTIZATION",
+)
+_REMEDY = "set dtype to bfloat16"
+
+
+def refuse_hidden_overflow(refusals: Refusals, model_config: Any, has_mamba_with_fp8_kv: bool) -> None:
+    """Add the reasons that apply to `model_config`, the `ModelConfig` of vLLM or SGLang."""
+    if str(model_config.dtype) != "torch.float16":
+        return
+    refusals.refuse_if(
+        _may_quantize_activations(model_config),
+        f"dtype is float16, and quantization {model_config.quantization!r} may quantize activations, "
+        "which makes the NaN of an overflow finite",
+        _REMEDY,
+    )
+    for name in _ACTIVATION_VARIABLES:
+        value = os.environ.get(name)
+        refusals.require_one_of(f"with dtype float16, {name}", value, (None, "", "NONE", "FP"), _REMEDY)
+    refusals.refuse_if(
+        has_mamba_with_fp8_kv,
+        "dtype is float16, and an FP8 KV cache stores the NaN of a Mamba layer as a finite value",
+        _REMEDY,
+    )
+
+
+def _may_quantize_activations(model_config: Any) -> bool:
+    config = model_config.hf_config.to_dict()
+    fields = config.get("quantization_config") or {}
+    if model_config.quantization == "bitsandbytes":
+        return bool(fields.get("load_in_8bit"))
+    if model_config.quantization in ("auto-round", "inc"):
+        return bool(fields.get("data_type", "int") != "int" or (fields.get("act_bits") or 16) < 16)
+    return model_config.quantization not in _WEIGHT_METHODS or _has_activation_field(config)
+
+
+def _has_activation_field(value: object) -> bool:
+    return isinstance(value, Mapping) and (
+        any(map(value.get, _ACTIVATION_FIELDS)) or any(map(_has_activation_field, value.values()))
+    )
