@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use kvfence_core::limits::MAX_REQUEST_BLOCKS;
-use kvfence_core::ring::Member;
+use kvfence_core::ring::{Epoch, Member};
 use kvfence_core::time::Timestamp;
 use kvfence_net::Connection;
 use kvfence_net::clock::read_clock;
@@ -28,7 +28,8 @@ const ROUND_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(200);
 /// Runs a task for each of [`Node::peers`], which also sends it the age reports.
 pub(crate) async fn run_inquirer(node: Arc<Node>) -> Infallible {
     let (mut peers, mut tasks) = (node.peers.subscribe(), JoinSet::new());
-    let mut handles = HashMap::<Member, AbortHandle>::new();
+    // A member keeps its task, and so its queued reports, when its weight changes.
+    let mut handles = HashMap::<Epoch, AbortHandle>::new();
     loop {
         let mut previous = std::mem::take(&mut handles);
         for member in peers.borrow_and_update().iter() {
@@ -37,7 +38,7 @@ pub(crate) async fn run_inquirer(node: Arc<Node>) -> Infallible {
                 let reports = report_ages(node.clone(), member.clone());
                 tasks.spawn(async { tokio::join!(inquiries, reports) })
             };
-            handles.insert(member.clone(), previous.remove(member).unwrap_or_else(start_task));
+            handles.insert(member.epoch, previous.remove(&member.epoch).unwrap_or_else(start_task));
         }
         previous.values().for_each(AbortHandle::abort);
         while tasks.try_join_next().is_some() {}

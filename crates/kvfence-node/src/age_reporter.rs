@@ -119,13 +119,19 @@ impl Reporter {
         };
         let keys = blocks.iter().map(|&(key, _)| key).collect::<Vec<_>>();
         while !self.is_earlier_release {
-            // The peer counts from the arrival, so a report that took longer than its margin was too young.
+            // The peer counts from the arrival of this request, so it is repeated if it took longer than the margin.
             let sent_at = read_clock();
-            let added_age = sent_at.duration_since(measured_at) + self.transit_margin;
-            let blocks = blocks.iter().map(|&(key, age)| (key, age.saturating_add(added_age))).collect();
+            let delay = sent_at.duration_since(measured_at);
+            let added_age = delay + self.transit_margin;
+            let blocks = blocks.iter().map(|&(key, age)| (key, age.saturating_add(added_age)));
+            let create_report =
+                |blocks| MoveRequest::ReportAges { namespace: namespace.clone(), blocks, delay };
             let request = match is_query {
-                true => MoveRequest::GetReportedAges { namespace: namespace.clone(), blocks },
-                false => MoveRequest::ReportAges { namespace: namespace.clone(), blocks },
+                true => MoveRequest::GetReportedAges {
+                    namespace: namespace.clone(),
+                    blocks: blocks.clone().collect(),
+                },
+                false => create_report(Vec::new()),
             };
             for (key, age) in keys.iter().zip(self.send_report(&mut connection, request).await?) {
                 if let Some(age) = age
@@ -135,6 +141,9 @@ impl Reporter {
                 }
             }
             if read_clock().duration_since(sent_at) <= self.transit_margin {
+                if !is_query {
+                    self.send_report(&mut connection, create_report(blocks.collect())).await?;
+                }
                 break;
             }
             self.transit_margin *= 2;

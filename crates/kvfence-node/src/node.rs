@@ -70,7 +70,12 @@ impl Node {
         let run_maintenance = move || {
             while let Some(store) = node.upgrade().map(|node| node.state.get_store()) {
                 match store {
-                    Some(store) => age_reports.add_reports(store.run_maintenance(read_clock()), None),
+                    Some(store) => {
+                        let mut reports = store.run_maintenance(read_clock());
+                        // A maximum age can change during the maintenance, and the blocks are hits until it does.
+                        reports.iter_mut().for_each(|report| report.advance_time(read_clock()));
+                        age_reports.add_reports(reports, None);
+                    }
                     None => arena.erase_free_memory(),
                 }
                 std::thread::sleep(MAINTENANCE_INTERVAL);

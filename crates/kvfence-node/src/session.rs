@@ -73,6 +73,8 @@ pub struct NodeSession {
     next_fill_notice_at: Timestamp,
     /// The epoch in the last read or write of a client.
     contacted_epoch: Option<Epoch>,
+    /// The time from which the ages of the next report count.
+    age_report_time: Option<Timestamp>,
 }
 
 impl NodeSession {
@@ -89,6 +91,7 @@ impl NodeSession {
             ring_change_count,
             next_fill_notice_at: Timestamp::ZERO,
             contacted_epoch: None,
+            age_report_time: None,
             node,
         }
     }

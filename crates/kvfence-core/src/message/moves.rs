@@ -24,8 +24,10 @@ pub enum MoveRequest {
     /// Answered like `Request::Get`. It is no use of the blocks, and waits for the gets of all clients.
     Get(Batch),
     /// Makes the receiver's copies of at most [`MAX_REQUEST_BLOCKS`](crate::limits::MAX_REQUEST_BLOCKS) keys at
-    /// least as old as the given ages. Answered by `Reply::Pong`, also by a fenced node.
-    ReportAges { namespace: Namespace, blocks: Vec<(BlockKey, Duration)> },
+    /// least as old as the given ages. Answered by `Reply::Pong`, also by a fenced node. The reported copies
+    /// existed `delay` ago. One that has expired since does not apply to a later write. After a report without
+    /// `blocks`, the connection's next one counts from the arrival of the first, so its own transit time has no effect.
+    ReportAges { namespace: Namespace, blocks: Vec<(BlockKey, Duration)>, delay: Duration },
     /// Asks for the ages of the receiver's copies of `keys`. Answered by `Reply::Ages`, also by a fenced node.
     GetAges { namespace: Namespace, keys: Vec<BlockKey> },
     /// Asks for the higher ages that offered copies with the given ages inherit from the receiver's recent reports.

@@ -40,9 +40,11 @@ impl NodeSession {
             MoveRequest::List { sender, receiver, receipt } => {
                 Ok(Reply::Offer(get_rebalancer(sender)?.create_offer(receiver, receipt, now)))
             }
-            MoveRequest::ReportAges { namespace, blocks } => {
-                let report = AgeReport { namespace, blocks, measured_at: now };
-                node.get_store().inspect(|store| store.raise_ages(&report));
+            MoveRequest::ReportAges { namespace, blocks, delay } => {
+                let announced_at =
+                    std::mem::replace(&mut self.age_report_time, blocks.is_empty().then_some(now));
+                let report = AgeReport { namespace, blocks, measured_at: announced_at.unwrap_or(now) };
+                node.get_store().inspect(|store| store.raise_ages(&report, delay));
                 Ok(Reply::Pong { grant: node.get_grant(now) })
             }
             MoveRequest::GetAges { namespace, keys } => {

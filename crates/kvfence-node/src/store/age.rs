@@ -38,3 +38,39 @@ impl AgeOrigin {
         max_age.is_some_and(|max_age| self.compute_remaining_age(max_age, now).is_zero())
     }
 }
+
+/// The origin of another node's copy, and the last time at which that copy may have been a hit.
+#[derive(Clone, Copy)]
+pub(super) struct CopyLifetime {
+    pub(super) origin: AgeOrigin,
+    pub(super) end: AgeOrigin,
+}
+
+impl CopyLifetime {
+    pub(super) fn new(origin: AgeOrigin, end_time: Timestamp) -> Self {
+        Self { origin, end: AgeOrigin::new(Duration::ZERO, end_time) }
+    }
+
+    /// Returns the lifetime of a copy that existed `delay` before `now`, on its node's clock. If the copy exceeded
+    /// `max_age` already then, it was a hit until then under another maximum age.
+    pub(super) fn from_report(
+        origin: AgeOrigin,
+        max_age: Option<Duration>,
+        delay: Duration,
+        now: Timestamp,
+    ) -> Self {
+        let end = match max_age.map(subtract_drift_margin) {
+            None => AgeOrigin(i64::MAX),
+            Some(expiry_age) if origin.compute_age(now).saturating_sub(delay) < expiry_age => {
+                AgeOrigin(origin.0.saturating_add(convert_to_nanoseconds(expiry_age)))
+            }
+            Some(_) => AgeOrigin::new(subtract_drift_margin(delay), now),
+        };
+        Self { origin, end }
+    }
+
+    /// Whether a copy with `origin` inherits this copy's age. A write after the end starts a new age.
+    pub(super) fn applies_to(self, origin: AgeOrigin) -> bool {
+        origin <= self.end
+    }
+}

@@ -7,7 +7,7 @@ use kvfence_core::keys::BlockKey;
 use kvfence_core::time::Timestamp;
 use parking_lot::MutexGuard;
 
-use super::age::AgeOrigin;
+use super::age::{AgeOrigin, CopyLifetime};
 use super::block_store::{BlockStore, State};
 use super::migration::MAX_LISTED_PER_LOCK;
 use super::partition::Partition;
@@ -25,16 +25,26 @@ pub struct AgeReport {
     pub measured_at: Timestamp,
 }
 
+impl AgeReport {
+    /// Converts the ages to the later time `now`.
+    pub(crate) fn advance_time(&mut self, now: Timestamp) {
+        let elapsed = now.duration_since(std::mem::replace(&mut self.measured_at, now));
+        self.blocks.iter_mut().for_each(|(_, age)| *age = age.saturating_add(elapsed));
+    }
+}
+
 impl BlockStore {
     /// Makes each block of `report` that is present, being written or about to move here at least as old as `report` says.
-    pub fn raise_ages(&self, report: &AgeReport) {
+    /// The reported copies existed `delay` before `measured_at`. A block that was written after a copy expired keeps its age.
+    pub fn raise_ages(&self, report: &AgeReport, delay: Duration) {
         let create_name = self.prepare_names(&report.namespace);
         let namespace_hash = self.context.compute_hash(&report.namespace);
         for (key, age) in &report.blocks {
             let (name, origin) = (create_name(key), AgeOrigin::new(*age, report.measured_at));
+            let lifetime = CopyLifetime::from_report(origin, name.max_age, delay, report.measured_at);
             let mut state = self.state.lock();
-            state.raise_age(&name, origin);
-            state.reported_ages.record_origin((name.id, namespace_hash), origin, report.measured_at);
+            state.inherit_age(&name, lifetime);
+            state.reported_ages.record_origin((name.id, namespace_hash), lifetime, report.measured_at);
         }
     }
 
@@ -63,7 +73,7 @@ impl BlockStore {
     /// Makes a block of [`Self::retain_offered_ages`] at least `age` old at `time`, before its reservation.
     pub fn raise_offered_age(&self, namespace: &Namespace, key: &BlockKey, age: Duration, time: Timestamp) {
         let id = self.create_name(namespace, key).id;
-        self.state.lock().reported_ages.own.raise_age(id, AgeOrigin::new(age, time));
+        self.state.lock().reported_ages.own.raise_age(id, CopyLifetime::new(AgeOrigin::new(age, time), time));
     }
 
     /// Returns, for each copy in `query`, the higher age that it inherits from a recent report, if there is one.
@@ -85,7 +95,7 @@ impl BlockStore {
             let State { index, reported_ages, .. } = &mut *state;
             for (origin, id) in index.list_by_age(partition.id, cursor).take(MAX_LISTED_PER_LOCK) {
                 blocks.extend(index.get(id).map(|block| (block.key, origin.compute_age(now))));
-                reported_ages.own.record_origin(id, origin, now, ());
+                reported_ages.own.record_origin(id, CopyLifetime::new(origin, now), now, ());
                 cursor = Some((origin, id));
             }
             MutexGuard::unlock_fair(state);

@@ -12,7 +12,7 @@ use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use parking_lot::{Mutex, RwLock};
 
-use super::age::AgeOrigin;
+use super::age::{AgeOrigin, CopyLifetime};
 use super::block::{BlockHandle, CommittedBlock};
 use super::claims::{ClaimTable, KeyState};
 use super::context::StoreContext;
@@ -58,6 +58,29 @@ impl State {
         if let Some(KeyState { inherited_origin, .. }) = self.claims.get_key_state(name.id) {
             *inherited_origin = Some(inherited_origin.map_or(age_origin, |origin| origin.min(age_origin)));
         }
+    }
+
+    /// Like [`Self::raise_age`], but skips a block whose age began after the end of `lifetime`.
+    pub(super) fn inherit_age(&mut self, name: &BlockName, lifetime: CopyLifetime) {
+        if self.index.get(name.id).is_some_and(|block| lifetime.applies_to(block.age_origin.load())) {
+            self.index.raise_age(name.id, lifetime.origin);
+        }
+        if let Some(claimed_at) = self.claims.find_first_claim_time(name.id)
+            && let Some(KeyState { inherited_origin, .. }) = self.claims.get_key_state(name.id)
+        {
+            let origin =
+                inherited_origin.iter().copied().fold(AgeOrigin::new(Duration::ZERO, claimed_at), Ord::min);
+            if lifetime.applies_to(origin) {
+                *inherited_origin = Some(inherited_origin.iter().copied().fold(lifetime.origin, Ord::min));
+            }
+        }
+    }
+
+    /// Applies the answer to a probe that was sent at `sent_at`. The peer's copy with `origin` may lack a recent report.
+    fn inherit_probed_age(&mut self, name: &BlockName, origin: AgeOrigin, sent_at: Timestamp) {
+        let mut lifetime = CopyLifetime::from_report(origin, name.max_age, Duration::ZERO, sent_at);
+        lifetime.origin = self.reported_ages.find_inherited_origin(name.id, origin);
+        self.inherit_age(name, lifetime);
     }
 }
 
@@ -169,10 +192,11 @@ impl BlockStore {
         self.state.lock().find_block(&name, now).map(|block| block.age_origin.load().compute_age(now))
     }
 
-    /// Makes the key's block, or the one that is being written, at least `age` old at `time`.
+    /// Makes the key's block, or the one that is being written, at least `age` old at `time`. A block that was
+    /// written after both `time` and the expiry of such a copy keeps its age.
     pub fn raise_age(&self, namespace: &Namespace, key: &BlockKey, age: Duration, time: Timestamp) {
         let name = self.create_name(namespace, key);
-        self.state.lock().raise_age(&name, AgeOrigin::new(age, time));
+        self.state.lock().inherit_probed_age(&name, AgeOrigin::new(age, time), time);
     }
 
     /// Makes the key's block, or the one that is being written, at least as old as a copy that has `remaining_age` of
@@ -187,7 +211,8 @@ impl BlockStore {
     ) {
         let name = self.create_name(namespace, key);
         if let Some(max_age) = peer_max_age.or(name.max_age) {
-            self.state.lock().raise_age(&name, AgeOrigin::from_remaining_age(max_age, remaining_age, time));
+            let origin = AgeOrigin::from_remaining_age(max_age, remaining_age, time);
+            self.state.lock().inherit_probed_age(&name, origin, time);
         }
     }
 

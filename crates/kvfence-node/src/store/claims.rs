@@ -92,6 +92,11 @@ impl ClaimTable {
         claims.any(|claim| !claim.is_stalled(now) && now < claim.created_at + EXCLUSIVE_PERIOD)
     }
 
+    /// Returns the creation time of the key's oldest claim.
+    pub(super) fn find_first_claim_time(&self, id: BlockId) -> Option<Timestamp> {
+        self.get_claims(id).iter().map(|claim| claim.created_at).min()
+    }
+
     /// Returns the state of a key that has a claim.
     pub(super) fn get_key_state(&mut self, id: BlockId) -> Option<&mut KeyState> {
         self.0.get_mut(&id).map(|entry| &mut entry.state)

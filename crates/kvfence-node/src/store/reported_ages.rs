@@ -10,7 +10,7 @@ use std::time::Duration;
 use kvfence_core::eviction::BlockId;
 use kvfence_core::time::Timestamp;
 
-use super::age::AgeOrigin;
+use super::age::{AgeOrigin, CopyLifetime};
 use super::age_table::AgeTable;
 
 /// By this time after a report, a reachable sender has it too, and its earlier offers have ended.
@@ -35,12 +35,12 @@ impl ReportedAges {
     pub(super) fn record_origin(
         &mut self,
         (id, namespace_hash): (BlockId, u64),
-        origin: AgeOrigin,
+        lifetime: CopyLifetime,
         reported_at: Timestamp,
     ) {
         // An open offer keeps the report even if it is dropped before the block's reservation.
-        self.own.raise_age(id, origin);
-        self.received.record_origin(id, origin, reported_at, namespace_hash % NAMESPACE_BUCKET_COUNT);
+        self.own.raise_age(id, lifetime);
+        self.received.record_origin(id, lifetime, reported_at, namespace_hash % NAMESPACE_BUCKET_COUNT);
         if self.received.len() > MAX_ENTRY_COUNT
             && let Some((reported_at, bucket)) = self.received.remove_oldest_if(|_| true)
         {
@@ -52,7 +52,8 @@ impl ReportedAges {
     /// Records an offered copy with the origin that it inherits, because a received report may be dropped before its
     /// reservation.
     pub(super) fn record_offer(&mut self, id: BlockId, origin: AgeOrigin, offered_at: Timestamp) {
-        self.own.record_origin(id, self.received.find_inherited_origin(id, origin), offered_at, ());
+        let lifetime = CopyLifetime::new(self.received.find_inherited_origin(id, origin), offered_at);
+        self.own.record_origin(id, lifetime, offered_at, ());
     }
 
     /// Whether a report for the namespace may have been dropped that would still be retained at `now`.
@@ -97,7 +98,7 @@ mod tests {
     fn create_overflowed_ages(overflow_count: usize) -> ReportedAges {
         let mut ages = ReportedAges::default();
         for (id, origin) in generate_reports().take(MAX_ENTRY_COUNT + overflow_count) {
-            ages.record_origin((id, NAMESPACE_HASH), origin, REPORTED_AT);
+            ages.record_origin((id, NAMESPACE_HASH), CopyLifetime::new(origin, REPORTED_AT), REPORTED_AT);
         }
         ages
     }
@@ -108,7 +109,7 @@ mod tests {
         for seconds in 0..=5 {
             ages.own.record_origin(
                 1,
-                create_origin(9),
+                CopyLifetime::new(create_origin(9), REPORTED_AT),
                 Timestamp::from_origin(Duration::from_secs(seconds)),
                 (),
             );
@@ -125,12 +126,16 @@ mod tests {
     #[test]
     fn overflow_drops_no_report_for_an_offered_block() {
         let (mut ages, offered_origin) = (ReportedAges::default(), create_origin(1));
-        ages.record_origin((1, NAMESPACE_HASH), create_origin(9), REPORTED_AT);
+        ages.record_origin(
+            (1, NAMESPACE_HASH),
+            CopyLifetime::new(create_origin(9), REPORTED_AT),
+            REPORTED_AT,
+        );
         (0..2).for_each(|id| ages.record_offer(id, offered_origin, REPORTED_AT));
         for (id, origin) in
             [(0, create_origin(9))].into_iter().chain(generate_reports().take(MAX_ENTRY_COUNT))
         {
-            ages.record_origin((id, NAMESPACE_HASH), origin, REPORTED_AT);
+            ages.record_origin((id, NAMESPACE_HASH), CopyLifetime::new(origin, REPORTED_AT), REPORTED_AT);
         }
         for id in 0..2 {
             assert_eq!(ages.received.find_inherited_origin(id, offered_origin), offered_origin);

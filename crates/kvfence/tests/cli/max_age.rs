@@ -1,7 +1,9 @@
 //! No copy of a block outlasts its maximum age, in a node's process or through a put to another node.
 
 use std::fs::{File, read_to_string};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use kvfence_client::{ClientConfig, Identity};
@@ -14,7 +16,7 @@ use kvfence_core::message::{
     Batch, Commit, CommitOutcome, Purpose, Reply, Request, ReserveOutcome, Response,
 };
 use kvfence_core::placement::Placement;
-use kvfence_local::LocalCluster;
+use kvfence_local::{LocalCluster, fetch_metric};
 use kvfence_net::{ClientSecurity, Connection, connect};
 use tokio::runtime::Runtime;
 
@@ -151,7 +153,8 @@ impl NodeConnection {
         let namespace = self.create_batch(keys[0]).namespace;
         for keys in keys.chunks(MAX_REQUEST_BLOCKS) {
             let blocks = keys.iter().map(|&key| (key, age)).collect();
-            let report = MoveRequest::ReportAges { namespace: namespace.clone(), blocks };
+            let report =
+                MoveRequest::ReportAges { namespace: namespace.clone(), blocks, delay: Duration::ZERO };
             assert!(matches!(self.call(Request::Move(report)), Reply::Pong { .. }));
         }
     }
@@ -316,4 +319,106 @@ fn moved_block_inherits_an_age_after_any_number_of_later_reports() {
     let deadline = Instant::now() + age;
     assert!(receiver.fetch_expiry_time(key) < deadline, "the block lacks the reported age");
     assert!(receiver.fetch_expiry_time(unreported_key) > deadline, "the block has the age of another key");
+}
+
+#[test]
+fn age_report_that_is_delayed_in_transit_does_not_apply_to_a_later_write() {
+    let mut cluster = start_cluster(0);
+    let mut node = add_node_with_flags(&mut cluster, "--tenant-max-age acme=1h");
+    let mut reporter = NodeConnection::open(&cluster.nodes[0].address);
+    let [earlier_key, later_key] = node.list_owned_keys();
+    node.put_block(earlier_key);
+    let namespace = node.create_batch(earlier_key).namespace;
+    let report = MoveRequest::ReportAges { namespace, blocks: Vec::new(), delay: Duration::ZERO };
+    reporter.call(Request::Move(report));
+    node.put_block(later_key);
+    reporter.report_age(&[earlier_key, later_key], Duration::from_secs(3600));
+    assert_eq!([earlier_key, later_key].map(|key| node.has_block(key)), [false, true]);
+}
+
+/// Returns the address of a proxy that forwards nothing until `target_address` is set.
+fn start_blocked_proxy(target_address: Arc<OnceLock<String>>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(target_address.wait()) else { return };
+            let [client, server] = [client, server].map(Arc::new);
+            for (source, target) in [(client.clone(), server.clone()), (server, client)] {
+                std::thread::spawn(move || {
+                    _ = std::io::copy(&mut &*source, &mut &*target);
+                    _ = target.shutdown(Shutdown::Both);
+                });
+            }
+        }
+    });
+    address
+}
+
+#[test]
+fn queued_age_report_reaches_a_member_that_has_started_to_drain() {
+    let (mut cluster, directory) = (start_cluster(0), tempfile::tempdir().unwrap());
+    let target_address = Arc::new(OnceLock::new());
+    let proxy_address = start_blocked_proxy(target_address.clone());
+    let listen_address = proxy_address.replace("127.0.0.1", "127.0.0.2");
+    let mut spec = cluster.create_node_spec(0).unwrap();
+    spec.listen.clone_from(&listen_address);
+    let flags = format!("--advertise={proxy_address} --drain-timeout=1h --member-timeout=600s");
+    spec.arguments.extend(flags.split_whitespace().map(str::to_owned));
+    cluster.add_nodes(vec![spec]).unwrap();
+    let mut receiver = NodeConnection::open(&listen_address);
+    let path = write_file(directory.path(), "node.toml", "# No limit.\n");
+    let mut reporter = add_node_with_flags(&mut cluster, &format!("--config {path}"));
+    add_node_with_flags(&mut cluster, "");
+    let [key] = reporter.list_owned_keys();
+    reporter.put_block(key);
+    reporter.report_age(&[key], Duration::from_secs(3600));
+    // The paused node takes none of these blocks, so the drain does not end.
+    receiver.list_owned_keys::<32>().into_iter().for_each(|key| receiver.put_block(key));
+    cluster.pause_node(2).unwrap();
+
+    std::fs::rename(write_file(directory.path(), "new.toml", "default_tenant_max_age = '1h'\n"), path)
+        .unwrap();
+    let namespace = reporter.create_batch(key).namespace;
+    wait_until("the first copy is released", || {
+        let series = r#"kvfence_evicted_blocks_total{reason="max_age"}"#;
+        fetch_metric(&cluster.nodes[1].admin_address, series).unwrap() > 0.0
+    });
+    cluster.nodes[0].process.request_termination().unwrap();
+    wait_until("the reporter knows of the drain", || {
+        let reply = reporter.call(Request::GetRing);
+        matches!(reply, Reply::Ring { ring, .. } if ring.members.iter().any(|member| member.weight == 0))
+    });
+    target_address.set(listen_address).unwrap();
+    wait_until("the receiver has the report", || {
+        let (namespace, blocks) = (namespace.clone(), vec![(key, Duration::from_secs(600))]);
+        let reply = receiver.call(Request::Move(MoveRequest::GetReportedAges { namespace, blocks }));
+        matches!(reply, Reply::Ages(ages) if ages[0].is_some())
+    });
+}
+
+/// A known issue: the paused member could have a report for the offered block.
+#[test]
+#[should_panic(expected = "the drain lost the block")]
+fn drain_moves_blocks_beside_a_paused_member_after_an_overflow_of_age_reports() {
+    let mut cluster = start_cluster(0);
+    let mut receiver = add_node_with_flags(&mut cluster, "--tenant-max-age acme=1h");
+    add_node_with_flags(&mut cluster, "--tenant-max-age acme=1h");
+    let receiver_keys = receiver.list_owned_keys::<64>();
+    let mut sender = add_node_with_flags(&mut cluster, "--tenant-max-age acme=1h --drain-timeout=3s");
+    let key = sender.list_owned_keys::<48>().into_iter().find(|key| receiver_keys.contains(key)).unwrap();
+    sender.put_block(key);
+    let other_keys = Vec::from_iter((0..=1u64 << 19).map(|number| {
+        let mut bytes = [u8::MAX; 32];
+        bytes[..8].copy_from_slice(&number.to_le_bytes());
+        BlockKey(bytes)
+    }));
+    receiver.report_age(&other_keys, Duration::from_secs(1));
+    cluster.pause_node(1).unwrap();
+    cluster.nodes[2].process.request_termination().unwrap();
+    let deadline = Instant::now() + Duration::from_secs(5);
+    while !receiver.has_block(key) {
+        assert!(Instant::now() < deadline, "the drain lost the block");
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }

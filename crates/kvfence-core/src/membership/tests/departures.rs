@@ -55,3 +55,25 @@ fn member_whose_key_an_operator_deletes_leaves_the_ring_with_one_new_version() {
     });
     assert_eq!(Vec::from_iter(member_counts), [1]);
 }
+
+/// A known issue: the restored store looks like one whose members are cut off and serve on promises.
+#[test]
+#[should_panic(expected = "the node has not joined")]
+fn node_at_a_new_address_joins_on_a_snapshot_that_lacks_the_departures() {
+    let timing = Timing { outage_limit: OUTAGE_LIMIT, ..Timing::default() };
+    let mut predecessor = Driver::with_timing("cache-0", MemoryStore::default(), 1, timing);
+    predecessor.run_until(10);
+    let mut record = predecessor.read_store().members["cache-0"].record.clone();
+    let mut peer_record = create_member(1, PurgePosition::default()).record;
+    (record.removers, peer_record.removers) = (vec![peer_record.incarnation], vec![record.incarnation]);
+    let writes = [("cache-0", record), ("peer", peer_record)]
+        .map(|(name, record)| put_value(&format_member_key(name), &record));
+    predecessor.store.execute(&Transaction { writes: writes.into(), ..Transaction::default() });
+
+    let mut driver = Driver::with_timing("cache-0", predecessor.store, 2, timing);
+    driver.run_until(OUTAGE_LIMIT.as_secs() - 2);
+    let early_epoch_count = driver.count_epochs();
+    driver.run_until(OUTAGE_LIMIT.as_secs() + 10);
+    assert_eq!(driver.count_epochs(), 1);
+    assert_eq!(early_epoch_count, 1, "the node has not joined before the outage limit");
+}

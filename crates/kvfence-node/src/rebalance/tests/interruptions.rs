@@ -226,7 +226,7 @@ fn age_report_between_an_offer_and_its_get_covers_the_moved_block() {
     cluster.run_request(RECEIVER, &mut pull);
     let (namespace, age) = (cluster.namespace.clone(), 1000 * SECOND);
     let report = AgeReport { namespace, blocks: vec![(create_key(0), age)], measured_at: cluster.now };
-    cluster.nodes.iter().for_each(|node| node.store.raise_ages(&report));
+    cluster.nodes.iter().for_each(|node| node.store.raise_ages(&report, std::time::Duration::ZERO));
     cluster.run_exchange(RECEIVER, pull);
     let store = &cluster.nodes[RECEIVER].store;
     let (_, metadata) = store.export_block(store.list_blocks(|_| true)[0], cluster.now).unwrap();

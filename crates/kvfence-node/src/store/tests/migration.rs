@@ -188,11 +188,69 @@ fn age_report_covers_a_later_move_only_if_that_copy_existed_at_the_report() {
         put_block_at(&source, &namespace, 1, put_seconds * 1000);
         let blocks = vec![(create_key(1), Duration::from_secs(50))];
         let report = AgeReport { namespace: namespace.clone(), blocks, measured_at: get_time(100_000) };
-        target.raise_ages(&report);
+        target.raise_ages(&report, Duration::ZERO);
         let now = get_time(130_000);
         target.run_maintenance(now);
         move_block((&source, &target), source.list_blocks(|_| true)[0], (now, now)).unwrap();
         let (_, metadata) = target.export_block(target.list_blocks(|_| true)[0], now).unwrap();
         assert_eq!(metadata.age, Duration::from_secs(expected_seconds));
     }
+}
+
+/// Returns a store whose blocks expire at an age of 11 s.
+fn create_store_with_max_age() -> Arc<BlockStore> {
+    let max_ages = TenantLimits { default: Some(Duration::from_secs(12)), ..TenantLimits::default() };
+    let store = create_store(2 * MIB);
+    store.context.set_policies(Policies { max_ages, ..Policies::default() });
+    store
+}
+
+/// Delivers at 20 s a report from `measured_milliseconds` on a copy of key 1 that was written at 0 s.
+fn deliver_late_report(store: &BlockStore, namespace: &Namespace, measured_milliseconds: u64) {
+    let blocks = vec![(create_key(1), Duration::from_secs(20))];
+    let report = AgeReport { namespace: namespace.clone(), blocks, measured_at: get_time(20_000) };
+    store.raise_ages(&report, Duration::from_millis(20_000 - measured_milliseconds));
+}
+
+#[test]
+fn late_age_report_applies_only_to_blocks_from_before_the_expiry_of_its_copy() {
+    let (namespace, now) = (create_namespace("acme", 100), get_time(20_000));
+    // A report from 15 s means that the maximum age was set then.
+    for (measured_milliseconds, put_milliseconds, is_hit) in
+        [(10_900, 11_100, true), (3000, 10_900, false), (15_000, 15_200, false), (15_000, 16_000, true)]
+    {
+        let [source, target, offer_target] = [(); 3].map(|()| create_store_with_max_age());
+        put_block_at(&source, &namespace, 1, put_milliseconds);
+        let blocks = vec![(create_key(1), Duration::from_millis(20_000 - put_milliseconds))];
+        assert!(offer_target.retain_offered_ages(&AgeReport {
+            namespace: namespace.clone(),
+            blocks,
+            measured_at: now
+        }));
+        for store in [&target, &offer_target] {
+            deliver_late_report(store, &namespace, measured_milliseconds);
+            move_block((&source, store), source.list_blocks(|_| true)[0], (now, now)).unwrap();
+        }
+        deliver_late_report(&source, &namespace, measured_milliseconds);
+        let hits = [source, target, offer_target]
+            .map(|store| store.find_age(&namespace, &create_key(1), now).is_some());
+        assert_eq!(hits, [is_hit; 3], "put_milliseconds: {put_milliseconds}");
+    }
+}
+
+#[test]
+fn late_probe_answer_does_not_apply_to_a_block_from_after_the_expiry_of_its_copy() {
+    let (store, namespace) = (create_store_with_max_age(), create_namespace("acme", 100));
+    put_block_at(&store, &namespace, 1, 11_500);
+    store.raise_age(&namespace, &create_key(1), Duration::from_secs(10), get_time(10_000));
+    assert_eq!(store.find_age(&namespace, &create_key(1), get_time(11_500)), Some(Duration::ZERO));
+}
+
+#[test]
+fn duplicate_of_a_copy_that_lacks_a_report_inherits_the_reported_age() {
+    let (store, namespace) = (create_store_with_max_age(), create_namespace("acme", 100));
+    put_block_at(&store, &namespace, 1, 19_000);
+    deliver_late_report(&store, &namespace, 15_000);
+    store.raise_age(&namespace, &create_key(1), Duration::from_secs(5), get_time(19_000));
+    assert_eq!(store.find_age(&namespace, &create_key(1), get_time(20_000)), None);
 }
