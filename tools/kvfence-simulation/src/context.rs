@@ -35,6 +35,8 @@ pub struct CpuCosts {
 pub struct Settings {
     /// The number of nodes at the start.
     pub node_count: usize,
+    /// The weights of the first nodes, in the order of their addition. All others have weight 1.
+    pub node_weights: &'static [u32],
     /// The number of clients at the start.
     pub client_count: usize,
     /// The requests of those clients.
@@ -76,6 +78,7 @@ impl Settings {
     pub fn new(node_count: usize) -> Self {
         Self {
             node_count,
+            node_weights: &[],
             client_count: 2,
             workload: Workload::FEW_BLOCKS,
             clients_per_host: 1,

@@ -14,10 +14,13 @@ use rand::{Rng, SeedableRng};
 use support::{Cluster, HOUR, SECOND};
 
 const SEED_COUNT: u64 = 6;
+const RESIZE_SEED_COUNT: u64 = 3;
 const CHANGE_COUNT: usize = 4;
 const STORES_PER_PHASE: usize = 150;
 /// Longer than the moves, a substitute's copies and the clients' fallback.
 const SETTLING_TIME: Duration = Duration::from_secs(80);
+/// The timeouts of a client beside a slow link, on which one probe takes longer than the default stall timeout.
+const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(30);
 /// A miss causes no store within a test.
 const WORKLOAD: Workload = Workload { compute_time_per_block: HOUR, ..Workload::FEW_BLOCKS };
 
@@ -40,7 +43,18 @@ fn add_idle_client(world: &mut World) -> usize {
 
 impl History {
     fn new(seed: u64) -> Self {
-        let settings = Settings { client_count: 0, memory: ByteSize::mib(256), ..Settings::new(4) };
+        Self::with_settings(seed, Settings::new(4))
+    }
+
+    fn with_weights(seed: u64, node_weights: &'static [u32]) -> Self {
+        Self::with_settings(
+            seed,
+            Settings { node_weights, stall_timeout: SLOW_LINK_TIMEOUT, ..Settings::new(4) },
+        )
+    }
+
+    fn with_settings(seed: u64, settings: Settings) -> Self {
+        let settings = Settings { client_count: 0, memory: ByteSize::mib(256), ..settings };
         let mut cluster = Cluster::start(seed, settings);
         let builder = Identity::builder("acme", "v1", "layout").block_tokens(1);
         Self {
@@ -98,6 +112,39 @@ impl History {
         self.cluster.world.run_for(duration);
     }
 
+    /// Stores a chain whose move takes seconds on a slow link. Returns its deepest blocks, which move last.
+    fn store_long_chain(&mut self) -> KeyChain {
+        let keys = self.identity.derive_keys(&[self.random.random(); 8000]).unwrap();
+        let record = self.cluster.world.run_call(self.writer_group, Operation::Store, keys.clone());
+        assert_eq!(record.successful_blocks, keys.len());
+        keys.slice(7600..)
+    }
+
+    fn limit_link(&mut self, host: HostId) {
+        self.cluster.world.inject_fault(Fault::SetLink(host, Link::from_gigabits(0.001)));
+    }
+
+    /// Starts `node_count` nodes at once, and returns their hosts.
+    fn add_nodes(&mut self, node_count: usize) -> Vec<HostId> {
+        let world = &mut self.cluster.world;
+        let first_index = world.list_node_hosts().len();
+        for index in first_index..first_index + node_count {
+            world.inject_fault(Fault::AddNode(format!("cache-{index}")));
+        }
+        world.list_node_hosts().split_off(first_index)
+    }
+
+    fn assert_found_by_new_client(&mut self, keys: &KeyChain) {
+        let world = &mut self.cluster.world;
+        world.run_for(SECOND);
+        world.run_until(10 * SECOND, World::has_converged).unwrap();
+        let group = world.add_clients(1, Workload { timeout: SLOW_LINK_TIMEOUT, ..WORKLOAD });
+        world.set_load_factor(group, 0.0);
+        world.run_for(SECOND);
+        let hit_count = world.run_call(group, Operation::Lookup, keys.clone()).successful_blocks;
+        assert_eq!(hit_count, keys.len(), "seed {}: the new client misses", self.seed);
+    }
+
     fn is_restored(&mut self, group: usize, keys: &KeyChain) -> bool {
         self.cluster.world.run_call(group, Operation::Restore, keys.clone()).successful_blocks == keys.len()
     }
@@ -136,6 +183,42 @@ fn blocks_confirmed_before_or_during_a_change_are_readable_after_it() {
         }
         let failure_count = history.stores.iter().filter(|(_, keys)| keys.is_empty()).count();
         assert!(failure_count < history.stores.len() / 20, "{failure_count} stores failed");
+    }
+}
+
+#[test]
+fn client_that_starts_during_the_drain_of_the_largest_node_finds_its_blocks() {
+    for seed in 0..RESIZE_SEED_COUNT {
+        let mut history = History::with_weights(seed, &[8, 1, 2, 1]);
+        let (keys, host) = (history.store_long_chain(), history.cluster.hosts[0]);
+        history.limit_link(host);
+        history.cluster.world.inject_fault(Fault::Drain(host));
+        history.assert_found_by_new_client(&keys);
+    }
+}
+
+#[test]
+fn client_that_starts_between_the_ends_of_two_fills_finds_all_blocks() {
+    for seed in 0..RESIZE_SEED_COUNT {
+        let mut history = History::with_weights(seed, &[1, 2, 1, 1, 4, 3, 2]);
+        let keys = history.store_long_chain();
+        let hosts = history.add_nodes(3);
+        history.limit_link(hosts[0]);
+        history.assert_found_by_new_client(&keys);
+    }
+}
+
+#[test]
+fn client_that_starts_during_a_large_scale_up_finds_all_blocks() {
+    for seed in 0..RESIZE_SEED_COUNT {
+        let mut history = History::with_weights(seed, &[3, 1, 2, 1]);
+        let keys = history.store_long_chain();
+        for host in history.cluster.hosts.clone() {
+            history.cluster.world.inject_fault(Fault::SetLink(host, Link::from_gigabits(0.002)));
+            history.cluster.world.inject_fault(Fault::Pause(host, SECOND));
+        }
+        history.add_nodes(44);
+        history.assert_found_by_new_client(&keys);
     }
 }
 

@@ -4,6 +4,9 @@
 //! closed. *Fallback:* a reader that misses there also asks the members that may have held the run before. These
 //! are the others in that order, up to the first that is *settled*: it is not draining, and has neither joined nor
 //! closed its breaker recently. In a stable ring, the owner is settled and no other member is asked.
+//!
+//! The first ring does not show which members are new, and only those that still wait for blocks send a fill notice.
+//! For [`FALLBACK_PERIOD`] after that ring, a route with such a member therefore has all previous owners.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -29,7 +32,7 @@ const FALLBACK_PERIOD: Duration = Duration::from_secs(60);
 /// A member is not settled this soon after another one's breaker opened, if it was unsettled then. That lasts until a
 /// lost node is removed, and the copies of its blocks that readers found by fallback have reached their next owner.
 const LOSS_PERIOD: Duration = Duration::from_secs(15);
-/// Beyond this many members for one placement hash, only its previous owners are asked: those that drain, those that
+/// Beyond this many members for one placement hash, not counting draining ones, only its previous owners are asked: those that
 /// joined before all members of a higher rank, and those that were usable while none of a higher rank was. The last
 /// two groups grow with the logarithm of the number of members.
 const MAX_CANDIDATE_COUNT: usize = 4;
@@ -75,6 +78,7 @@ struct Node {
     breaker: CircuitBreaker,
     /// Until then it is unsettled by a join to a ring that had other members before, or by [`LOSS_PERIOD`].
     unsettled_until: Timestamp,
+    has_sent_fill_notice: bool,
     /// Its last weight other than 0.
     weight: Option<u32>,
     /// The wait that it last announced, and the round trip of that reply.
@@ -120,6 +124,8 @@ pub(super) struct Router {
     view: Arc<View>,
     nodes: BTreeMap<NodeId, Node>,
     last_node_id: u64,
+    /// When the last ring without a known member was installed.
+    first_ring_at: Timestamp,
     /// The timeout of each breaker that has one.
     timers: BTreeSet<(Timestamp, NodeId)>,
     round_trip_seconds: Baseline,
@@ -139,6 +145,7 @@ impl Router {
             view: Arc::default(),
             nodes: BTreeMap::new(),
             last_node_id: 0,
+            first_ring_at: Timestamp::ZERO,
             timers: BTreeSet::new(),
             round_trip_seconds: Baseline::default(),
             seconds_per_byte: Baseline::default(),
@@ -158,6 +165,9 @@ impl Router {
         let mut old_ids: HashMap<_, _> =
             self.view.members.iter().map(|(id, member)| (get_identity(member), *id)).collect();
         let has_survivor = ring.members.iter().any(|member| old_ids.contains_key(&get_identity(member)));
+        if !has_survivor {
+            self.first_ring_at = now;
+        }
         let (mut members, mut added_indexes) = (Vec::new(), Vec::new());
         for (index, member) in ring.members.iter().enumerate() {
             let id = old_ids.remove(&get_identity(member)).unwrap_or_else(|| {
@@ -178,11 +188,9 @@ impl Router {
             self.round_trip_seconds.remove_node(id);
             self.seconds_per_byte.remove_node(id);
         }
-        // A member that was already draining in the first ring is taken to have been like the largest.
-        let max_weight = self.nodes.values().filter_map(|node| node.weight).max().unwrap_or(1);
-        let placement = Placement::with_weights(&ring, |index| {
-            self.nodes[&members[index].0].weight.unwrap_or(max_weight)
-        });
+        // A member that was already draining in the first ring may have had any weight.
+        let placement =
+            Placement::with_weights(&ring, |index| self.nodes[&members[index].0].weight.unwrap_or(u32::MAX));
         self.view = Arc::new(View { ring, members, placement });
         RingChange { added_indexes, removed_nodes }
     }
@@ -239,14 +247,14 @@ impl Router {
         let is_overloaded = LazyCell::new(|| self.overload.is_overloaded(now));
         // The interval in which all members so far were unusable.
         let mut shared_gap = Some(Timestamp::ZERO..now);
-        let mut follows_joins = true;
+        let (mut follows_joins, mut candidate_limit) = (true, MAX_CANDIDATE_COUNT);
         for index in view.placement.rank_members(hash) {
             let id = view.members[index].0;
             if let Some(cause) = self.find_cause(id) {
                 let failure = (index, cause.to_reason());
                 if owner_position.is_none() && !is_draining(index) {
                     skipped_owner.get_or_insert(failure);
-                } else if view.may_hold_blocks(failure) && !(is_draining(index) && self.has_exited(id)) {
+                } else if self.is_fallback_failure(view, failure) {
                     skipped_fallback.get_or_insert(failure);
                 }
                 last_resort = last_resort.or(matches!(cause, Cause::Degraded(_)).then_some(index));
@@ -254,6 +262,7 @@ impl Router {
             }
             if is_draining(index) {
                 candidates.push(index);
+                candidate_limit += 1;
                 continue;
             }
             owner_position.get_or_insert(candidates.len());
@@ -264,17 +273,30 @@ impl Router {
                 .map(|(previous, gap)| previous.start.max(gap.start)..previous.end.min(gap.end))
                 .filter(|gap| !gap.is_empty());
             let was_substitute = shared_gap != previous_gap;
-            if candidates.len() < MAX_CANDIDATE_COUNT || (follows_joins && oldest == index) || was_substitute
-            {
+            if candidates.len() < candidate_limit || (follows_joins && oldest == index) || was_substitute {
                 candidates.push(index);
             }
             let is_settled = !self.nodes[&id].is_unsettled(now);
             let are_all_new = now < self.nodes[&view.members[oldest].0].unsettled_until;
-            let is_full = candidates.len() >= MAX_CANDIDATE_COUNT;
+            let is_full = candidates.len() >= candidate_limit;
             shared_gap.take_if(|_| is_full && *is_overloaded);
             follows_joins &= !is_full || are_all_new;
             if is_settled || (!follows_joins && shared_gap.is_none()) {
                 break;
+            }
+        }
+        let has_sent_fill_notice = |&index: &usize| self.nodes[&view.members[index].0].has_sent_fill_notice;
+        if now < self.first_ring_at + FALLBACK_PERIOD && candidates.iter().any(has_sent_fill_notice) {
+            for index in self.list_previous_owners(view, hash) {
+                match self.find_cause(view.members[index].0).map(|cause| (index, cause.to_reason())) {
+                    None if !candidates.contains(&index) => candidates.push(index),
+                    Some(failure)
+                        if skipped_owner != Some(failure) && self.is_fallback_failure(view, failure) =>
+                    {
+                        skipped_fallback.get_or_insert(failure);
+                    }
+                    _ => {}
+                }
             }
         }
         match owner_position {
@@ -293,10 +315,31 @@ impl Router {
         Route { candidates, skipped_owner, skipped_fallback }
     }
 
+    /// Whether the member with this open breaker may still hold blocks, so that a miss on the others proves nothing.
+    fn is_fallback_failure(&self, view: &View, failure: (usize, Reason)) -> bool {
+        let (id, member) = &view.members[failure.0];
+        view.may_hold_blocks(failure) && !(member.weight == 0 && self.has_exited(*id))
+    }
+
+    /// Returns the indexes of the members that joined before all usable members of a higher rank for `hash`.
+    fn list_previous_owners(&self, view: &View, hash: u64) -> Vec<usize> {
+        let (mut indexes, mut oldest_revision) = (Vec::new(), u64::MAX);
+        for index in view.placement.rank_members(hash) {
+            let (id, member) = &view.members[index];
+            if member.epoch.revision < oldest_revision {
+                indexes.push(index);
+                if member.weight > 0 && self.find_cause(*id).is_none() {
+                    oldest_revision = member.epoch.revision;
+                }
+            }
+        }
+        indexes
+    }
+
     /// Records that the node says that it has just joined, which the first ring does not show.
     pub(super) fn record_join(&mut self, id: NodeId, now: Timestamp) {
-        self.nodes.get_mut(&id).expect("an open connection has a node").unsettled_until =
-            now + FALLBACK_PERIOD;
+        let node = self.nodes.get_mut(&id).expect("an open connection has a node");
+        (node.unsettled_until, node.has_sent_fill_notice) = (now + FALLBACK_PERIOD, true);
     }
 
     /// Call this when a breaker opens. See [`LOSS_PERIOD`].
@@ -489,6 +532,37 @@ mod tests {
                 let candidates = router.find_route(router.view(), hash, START).candidates;
                 assert!(candidates.contains(&placement.find_owner(hash).unwrap()), "{candidates:?}");
             }
+        }
+    }
+
+    #[test]
+    fn one_fill_notice_adds_all_previous_owners_until_the_first_ring_is_settled() {
+        let weights = [Some(1); 24];
+        let mut router = create_router(&weights);
+        let view = router.view().clone();
+        router.record_join(view.members[20].0, START + FALLBACK_PERIOD / 2);
+        for hash in 0..500 {
+            let candidates = router.find_route(&view, hash, START + FALLBACK_PERIOD / 2).candidates;
+            if candidates[0] != 20 {
+                assert_eq!(candidates.len(), 1);
+                continue;
+            }
+            for member_count in 1..weights.len() {
+                let owner = Placement::new(&create_ring(&weights[..member_count])).find_owner(hash).unwrap();
+                assert!(candidates.contains(&owner), "member {owner} is not in {candidates:?}");
+            }
+            assert_eq!(router.find_route(&view, hash, START + FALLBACK_PERIOD).candidates.len(), 2);
+        }
+    }
+
+    #[test]
+    fn members_that_drain_in_the_first_ring_are_asked_beside_the_other_candidates() {
+        let mut router = create_router(&[0, 0, 0, 0, 1, 1].map(Some));
+        let (view, now) = (router.view().clone(), START + FALLBACK_PERIOD);
+        view.members[4..].iter().for_each(|member| router.record_join(member.0, now));
+        for hash in 0..500 {
+            let candidates = router.find_route(&view, hash, now).candidates;
+            assert!(candidates[0] >= 4 && candidates.len() == 6, "{candidates:?}");
         }
     }
 

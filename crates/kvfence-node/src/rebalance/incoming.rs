@@ -21,6 +21,8 @@ pub(super) const FILL_TIMEOUT: Duration = Duration::from_secs(60);
 /// A new member asks this many members, and the others only once one has a block for it. A cold start would
 /// otherwise open a connection between every two nodes.
 pub(super) const SAMPLE_COUNT: usize = 8;
+/// The sample includes this many of the oldest members. In a large scale-up, all others in it may be new and empty.
+const OLDEST_SAMPLE_COUNT: usize = 2;
 /// The first pause after a failed pull, which keeps a silent member from occupying a pull all the time.
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
 /// After this many pulls without an answer, clients and a draining sender are told that the blocks may not arrive.
@@ -140,10 +142,17 @@ impl Incoming {
             self.reachability_deadline = Some(now + REACHABILITY_TIMEOUT);
             // Members that join together start with different sources.
             let others = ring.members[own_index + 1..].iter().chain(&ring.members[..own_index]);
-            // Members that join together often have adjacent names, so the sample spans the ring.
-            let step = (ring.members.len() - 1).div_ceil(SAMPLE_COUNT);
-            for (index, member) in others.enumerate() {
-                if index % step == 0 {
+            let mut oldest_epochs: Vec<_> = others.clone().map(|member| member.epoch).collect();
+            oldest_epochs.sort_unstable();
+            oldest_epochs.truncate(OLDEST_SAMPLE_COUNT);
+            // Members that join together often have adjacent names, so the rest of the sample spans the ring.
+            let step =
+                (ring.members.len() - 1 - oldest_epochs.len()).div_ceil(SAMPLE_COUNT - OLDEST_SAMPLE_COUNT);
+            let newer_epochs =
+                others.clone().map(|member| member.epoch).filter(|epoch| !oldest_epochs.contains(epoch));
+            let spanning_epochs: Vec<_> = newer_epochs.step_by(step.max(1)).collect();
+            for member in others {
+                if oldest_epochs.contains(&member.epoch) || spanning_epochs.contains(&member.epoch) {
                     self.sources.push_back(Source::new(member, true));
                 } else {
                     self.unsampled.push(member.clone());

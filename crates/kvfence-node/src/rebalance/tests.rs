@@ -17,6 +17,8 @@ use super::incoming::{FILL_TIMEOUT, MAX_RUNNING_PULLS, SAMPLE_COUNT};
 use super::outgoing::{GRACE_PERIOD, SUBSTITUTE_IDLE_TIME};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// A member that the joiner of a ring of `SAMPLE_COUNT + 2` members does not ask first.
+const UNSAMPLED_INDEX: usize = 3;
 
 #[test]
 fn join_moves_the_new_members_blocks_and_removes_them_after_the_grace_period() {
@@ -59,13 +61,44 @@ fn cold_start_takes_a_bounded_number_of_exchanges_for_each_node() {
 #[test]
 fn joiner_of_a_large_ring_waits_for_members_outside_its_sample() {
     let mut cluster = Cluster::with_blocks(SAMPLE_COUNT + 2);
-    cluster.nodes[1].is_silent = true;
+    cluster.nodes[UNSAMPLED_INDEX].is_silent = true;
     let joiner = cluster.add_node();
     cluster.run_for(5 * SECOND);
     assert!(cluster.get_progress(joiner).is_filling);
-    cluster.nodes[1].is_silent = false;
+    cluster.nodes[UNSAMPLED_INDEX].is_silent = false;
     cluster.run_for(5 * SECOND);
     assert!(!cluster.get_progress(joiner).is_filling && cluster.count_owned_blocks() == BLOCK_COUNT);
+}
+
+#[test]
+fn each_joiner_of_a_large_scale_up_waits_for_the_old_members() {
+    let mut cluster = Cluster::with_blocks(2);
+    cluster.nodes.iter_mut().for_each(|node| node.is_silent = true);
+    let joiners = Vec::from_iter((0..22).map(|_| cluster.add_node()));
+    cluster.run_for(5 * SECOND);
+    for &joiner in &joiners {
+        assert!(cluster.get_progress(joiner).is_filling, "joiner {joiner} is ready without its blocks");
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.is_silent = false);
+    cluster.run_for(10 * SECOND);
+    assert!(joiners.iter().all(|&joiner| !cluster.get_progress(joiner).is_filling));
+    assert_eq!(cluster.count_owned_blocks(), BLOCK_COUNT);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn joiner_waits_for_an_unsampled_member_that_has_all_its_blocks() {
+    let mut cluster = Cluster::new(SAMPLE_COUNT + 2);
+    let numbers = (0..BLOCK_COUNT as u64).filter(|&number| cluster.find_owner(number) == UNSAMPLED_INDEX);
+    numbers.for_each(|number| cluster.put_block(UNSAMPLED_INDEX, number));
+    cluster.nodes[UNSAMPLED_INDEX].is_silent = true;
+    let joiner = cluster.add_node();
+    cluster.run_for(5 * SECOND);
+    let was_filling = cluster.get_progress(joiner).is_filling;
+    cluster.nodes[UNSAMPLED_INDEX].is_silent = false;
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.count_blocks(joiner) > 0);
+    assert!(was_filling, "known issue: a sample without blocks ends the fill");
 }
 
 #[test]

@@ -68,8 +68,10 @@ impl Node {
     pub fn start(host: HostId, name: &str, context: &mut Context) -> Self {
         let timing = context.settings.mixed_timings.choose(&mut context.network.random);
         let (address, timing) = (host.to_string().into(), *timing.unwrap_or(&context.settings.timing));
+        let mut weights = context.node_hosts.iter().zip(context.settings.node_weights);
+        let weight = weights.find(|&(&node_host, _)| node_host == host).map_or(1, |(_, &weight)| weight);
         let config =
-            Config { name: name.into(), address, weight: 1, run_layout: context.settings.run_layout, timing };
+            Config { name: name.into(), address, weight, run_layout: context.settings.run_layout, timing };
         context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Wake));
         let mut policies = Policies::default();
         policies.max_ages.default = context.settings.max_age;
