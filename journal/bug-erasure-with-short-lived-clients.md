@@ -15,3 +15,9 @@ An independent tester (a model) then measured 76.7 s, although a client ran all 
 - **Fix.** A grace period starts only at the first sweep after 20 s without one. A running client rechecks a copy within 35 s, so a shorter interruption cannot let a valid copy reach its 60 s.
 - **Test.** `process_that_directly_follows_another_starts_no_grace_period`.
 - **Cost.** A client that starts beside one without its token gets no extra time for copies that are about to time out.
+
+## Open: clients that live for under 0.5 s ask no owner
+
+An independent tester (a model) measured 57 s from a purge to the erasure, instead of 38 s, with a new client every 0.3 s. The first round of rechecks starts after 0.5 to 1.5 s.
+Two more rounds, after about 20 and 100 ms, gave 17 s. They are not in yet: `test_no_descriptor_outlives_the_last_client` timed out in a debug build both with and without them, so their effect on closing is unchecked.
+`client_that_lives_for_200_ms_starts_a_round_of_rechecks` is the expected failure.

@@ -161,3 +161,44 @@ async fn send_rechecks(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use kvfence_core::ring::Ring;
+    use kvfence_host_cache::Settings;
+
+    use super::super::events::Event;
+    use super::*;
+
+    /// Each round of rechecks reads the ring once.
+    #[derive(Clone, Default)]
+    struct RoundCounter(Arc<AtomicUsize>);
+
+    impl EventSink for RoundCounter {
+        fn queue(&self, _: Event) {}
+
+        fn flush(&self) {}
+
+        fn get_ring(&self) -> Arc<Ring> {
+            self.0.fetch_add(1, Ordering::Relaxed);
+            Arc::default()
+        }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue")]
+    async fn client_that_lives_for_200_ms_starts_a_round_of_rechecks() {
+        let (directory, counter) = (tempfile::tempdir().unwrap(), RoundCounter::default());
+        let settings = Settings::resolve(Some(16 << 20), Some(directory.path().into())).unwrap().unwrap();
+        let cache = HostCache::open(settings, "test", None);
+        let rechecks = run_rechecks(counter.clone(), cache, Arc::default(), Arc::default());
+        tokio::select! {
+            biased;
+            () = tokio::time::sleep(Duration::from_millis(200)) => {}
+            () = rechecks => {}
+        }
+        assert_ne!(counter.0.load(Ordering::Relaxed), 0, "known issue: the first round waits for 0.5 s");
+    }
+}
