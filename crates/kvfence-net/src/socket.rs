@@ -71,11 +71,6 @@ pub fn bind_listener(address: &str, security: &ServerSecurity) -> io::Result<Tcp
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))
 }
 
-/// Makes `listener` accept a connection only once it has data, or has been silent for at least `timeout`.
-pub fn defer_accept(listener: &impl std::os::fd::AsRawFd, timeout: Duration) -> io::Result<()> {
-    set_option(listener, libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT, timeout.as_secs() as libc::c_int)
-}
-
 /// Returns a socket and the address to bind it to.
 fn create_listening_socket(address: SocketAddr) -> io::Result<(Socket, SocketAddr)> {
     let result = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None);

@@ -28,7 +28,6 @@ use crate::node::Node;
 use crate::rebalance::Drain;
 use crate::security::SecurityFiles;
 use crate::store::{Policies, StoreContext};
-use crate::task_window::TASK_TIMEOUT;
 
 /// Where a running node can be reached.
 #[derive(Clone, Debug, Serialize)]
@@ -69,12 +68,6 @@ pub async fn run_reloadable_node(
     let listener = open_listener(&config.listen, &security)?;
     let admin_listener =
         config.admin_listen.as_deref().map(|address| open_listener(address, &security)).transpose()?;
-    // An idle connection then takes no slot of the `TaskWindow` within its timeout.
-    if let Some(Err(error)) =
-        admin_listener.as_ref().map(|listener| kvfence_net::defer_accept(listener, TASK_TIMEOUT))
-    {
-        tracing::warn!(%error, "without TCP_DEFER_ACCEPT, idle admin connections can be closed early");
-    }
     let info = NodeInfo {
         name: config.name.clone(),
         address: choose_advertised_address(config.advertise, listener.local_addr()?)?,

@@ -7,7 +7,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// No exchange lasts longer.
-pub(crate) const TASK_TIMEOUT: Duration = Duration::from_secs(5);
+const TASK_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_TASK_COUNT: usize = 32;
 
 /// When full, it aborts its oldest task for a new one, so idle connections cannot keep others waiting.

@@ -39,52 +39,28 @@ fn excess_connection_is_refused_by_name_and_open_ones_keep_working() {
     });
 }
 
-/// Opens `socket_count` connections, each of which sends `request_prefix`.
-fn open_admin_sockets(address: &str, socket_count: usize, request_prefix: &[u8]) -> Vec<TcpStream> {
-    let open_socket = |_| {
-        let mut socket = TcpStream::connect(address).unwrap();
-        socket.write_all(request_prefix).unwrap();
-        socket
-    };
-    (0..socket_count).map(open_socket).collect()
-}
-
 #[test]
 fn health_probe_does_not_wait_for_the_timeout_of_idle_admin_connections() {
     let cluster = start_cluster(1);
     let address = &cluster.nodes[0].admin_address;
-    for request_prefix in ["", "GET"] {
-        let idle_sockets = open_admin_sockets(address, IDLE_SOCKET_COUNT, request_prefix.as_bytes());
-        let mut probe = TcpStream::connect(address).unwrap();
-        probe.write_all(b"GET /healthz HTTP/1.0\r\n\r\n").unwrap();
-        // Waiting for the timeouts of the idle connections, 32 at a time, would take 30 s.
-        probe.set_read_timeout(Some(TIMEOUT / 6)).unwrap();
-        assert!(std::io::read_to_string(probe).unwrap().starts_with("HTTP/1.0 200"));
-        assert!(is_open(&idle_sockets[IDLE_SOCKET_COUNT - 1]));
-        // Only a connection with data takes one of the node's limited descriptors.
-        assert!(request_prefix.is_empty() || !is_open(&idle_sockets[0]));
-    }
-}
-
-fn check_oldest_admin_connection(request_prefix: &[u8]) {
-    let cluster = start_cluster(1);
-    let started_at = Instant::now();
-    let mut sockets = open_admin_sockets(&cluster.nodes[0].admin_address, 33, request_prefix);
-    sockets[0].set_read_timeout(Some(TIMEOUT)).unwrap();
-    // The node resets a connection whose bytes it has not read.
-    let result = sockets[0].read(&mut [0]).map_err(|error| error.kind());
-    assert!(matches!(result, Ok(0) | Err(std::io::ErrorKind::ConnectionReset)), "{result:?}");
-    let elapsed = started_at.elapsed();
-    assert!(elapsed.as_secs() >= 5, "the oldest admin connection was closed before its timeout: {elapsed:?}");
-}
-
-#[test]
-fn excess_admin_connection_does_not_close_the_oldest_one() {
-    check_oldest_admin_connection(b"");
+    let idle_sockets = open_idle_sockets(address);
+    let mut probe = TcpStream::connect(address).unwrap();
+    probe.write_all(b"GET /healthz HTTP/1.0\r\n\r\n").unwrap();
+    // Waiting for the timeouts of the idle connections, 32 at a time, would take 30 s.
+    probe.set_read_timeout(Some(TIMEOUT / 6)).unwrap();
+    assert!(std::io::read_to_string(probe).unwrap().starts_with("HTTP/1.0 200"));
+    assert!(!is_open(&idle_sockets[0]) && is_open(&idle_sockets[IDLE_SOCKET_COUNT - 1]));
 }
 
 #[test]
 #[should_panic(expected = "the oldest admin connection was closed before its timeout")]
-fn excess_admin_request_does_not_close_the_oldest_incomplete_one() {
-    check_oldest_admin_connection(b"GET");
+fn excess_admin_connection_does_not_close_the_oldest_one() {
+    let cluster = start_cluster(1);
+    let started_at = Instant::now();
+    let mut sockets =
+        Vec::from_iter((0..33).map(|_| TcpStream::connect(&cluster.nodes[0].admin_address).unwrap()));
+    sockets[0].set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(sockets[0].read(&mut [0]).unwrap(), 0);
+    let elapsed = started_at.elapsed();
+    assert!(elapsed.as_secs() >= 5, "the oldest admin connection was closed before its timeout: {elapsed:?}");
 }
