@@ -16,10 +16,10 @@ The next tester lost 45 of 66 prompts to a burst under a new or idle version.
 
 **Cause.** Only idle periods beside another version were recorded, and a new version reset them.
 
-**Fix.** Each version also records the second-longest recent time between two of its uses, and must be idle for four times that. The longest would let one late request
-[keep a replaced version](bug-replaced-version-kept.md).
+**Reverted attempt.** Each version also recorded the second-longest recent time between two of its uses, and had to be idle for four times that. The longest would let one late request
+[keep a replaced version](bug-replaced-version-kept.md). An independent tester (a model) showed that two idle periods of 8 s do the same, even if continuous use follows:
+the second pass of the successor had a hit rate of 0.2 instead of 1.0. That history is also that of a version with regular bursts.
 
-**Tests.** `burst_of_a_new_version_does_not_abandon_one_in_regular_use`, and `store/tests/versions.rs`, which also fails if the store does not pass its time to the policy.
+**Tests.** `replaced_version_is_abandoned_despite_two_earlier_idle_periods` fails with the attempt. `store/tests/versions.rs` fails if the store does not pass its time to the policy.
 
-**Cost.** A replaced version goes first only after four of its regular intervals: 12 s if it was used every 3 s. On a real node with one pass each second,
-the second pass of its successor hit 46 of 200 prompts instead of 199, and the third hit all.
+**Open.** Expected failure: `burst_of_a_new_version_does_not_abandon_one_in_regular_use`.

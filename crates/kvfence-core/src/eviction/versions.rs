@@ -28,9 +28,6 @@ struct Activity {
     last_use_timestamp: Option<Timestamp>,
     /// Like `max_idle_time`, on the monotonic clock.
     max_idle_duration: Duration,
-    /// The two longest recent times between two uses, the longest first, whatever other versions did meanwhile.
-    /// The second is the interval of regular use, which a single idle period does not raise.
-    longest_intervals: [Duration; 2],
 }
 
 impl Activity {
@@ -104,21 +101,15 @@ impl Versions {
             return;
         }
         let idle_duration = activity.compute_idle_duration(self.timestamp);
-        let decay = |duration: Duration| duration.saturating_sub(idle_duration / DECAY_DIVISOR as u32);
-        let [longest, second_longest] = activity.longest_intervals.map(decay);
-        let longest_intervals = [longest.max(idle_duration), second_longest.max(longest.min(idle_duration))];
-        let mut max_idle_duration = decay(activity.max_idle_duration);
+        let mut max_idle_duration =
+            activity.max_idle_duration.saturating_sub(idle_duration / DECAY_DIVISOR as u32);
         let was_used_meanwhile =
             |other: usize| self.records[other].1.last_use_timestamp > activity.last_use_timestamp;
         if idle_duration > max_idle_duration && self.list_indexes(id.tenant).any(was_used_meanwhile) {
             max_idle_duration = idle_duration;
         }
-        self.records[index].1 = Activity {
-            last_use_timestamp: Some(self.timestamp),
-            max_idle_duration,
-            longest_intervals,
-            ..activity
-        };
+        self.records[index].1 =
+            Activity { last_use_timestamp: Some(self.timestamp), max_idle_duration, ..activity };
     }
 
     fn limit_tenant_idle_duration(&mut self, tenant: u64) {
@@ -152,7 +143,7 @@ impl Versions {
             let idle_time = activity.compute_idle_time(now);
             let is_abandoned = idle_time / IDLE_TIME_FACTOR > activity.max_idle_time
                 && activity.compute_idle_duration(self.timestamp) / IDLE_TIME_FACTOR as u32
-                    >= activity.max_idle_duration.max(activity.longest_intervals[1]);
+                    >= activity.max_idle_duration;
             is_abandoned.then_some((idle_time, index))
         });
         abandoned.max()
@@ -189,14 +180,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a version in regular use is abandoned")]
     fn burst_of_a_new_version_does_not_abandon_one_in_regular_use() {
         let uses = [(1, 0, 0), (1, 1, 3), (1, 2, 6), (2, 3, 7), (2, 10_000, 8)];
         assert_eq!(find_abandoned_version(&uses), None, "a version in regular use is abandoned");
     }
 
     #[test]
-    fn replaced_version_is_abandoned_after_four_regular_intervals_despite_one_long_idle_period() {
-        let uses = [(1, 0, 0), (1, 1, 50), (1, 2, 53), (1, 3, 56), (2, 4, 57), (2, 10_000, 68)];
+    fn replaced_version_is_abandoned_despite_two_earlier_idle_periods() {
+        let uses = [(1, 0, 0), (1, 1, 8), (1, 2, 16), (1, 3, 17), (1, 4, 18), (2, 5, 19), (2, 10_000, 23)];
         assert_eq!(find_abandoned_version(&uses), Some(1));
     }
 
