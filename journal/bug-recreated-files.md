@@ -19,14 +19,27 @@ and a failed writer leaves no other trace. Only an end marker tells them apart, 
 
 An independent tester (a model) showed that the argument above holds only once the writer has closed the file.
 
-**Fix.** A read lease (`F_SETLEASE`) fails while any process has the file open for writing. A renamed file with a writer counts as written in place. At the start, a server waits
+**Fix.** A read lease (`F_SETLEASE`) fails while any process has the file open for writing. At the start, a server waits
 for the writer and reads under the lease; only a secret file whose last line is complete needs no wait. The lease's signal is SIGURG, because SIGIO would end the process.
-NFS and SMB refuse a lease also without a writer, so only known local file systems are checked. inotify now also reports modifications, so a truncation just after a rename is a write in place.
+NFS and SMB refuse a lease also without a writer, so only known local file systems are checked.
 
-**Tests.** `renamed_file_counts_as_complete_only_if_it_is_closed_and_unmodified`, `test_start_waits_for_the_writer_of_the_configuration`,
+**Tests.** `test_start_waits_for_the_writer_of_the_configuration`,
 `test_first_read_waits_for_the_writer_of_an_incomplete_secret` and `lease_excludes_writers_and_its_signal_does_not_end_the_process`.
 
 **Cost.** A start fails after 10 s if a program keeps a complete configuration file, or a secret file without a final line end, open for writing.
 
 **Still open.** A lease needs the file's owner or `CAP_LEASE`, which a node has under neither the unit nor the chart. Kubernetes mounts only complete files.
 Expected failure: `test_start_waits_for_the_writer_of_another_users_configuration`.
+
+## A reverted check at each reload
+
+A reload also treated a renamed file as written in place if it had a writer, or if inotify had reported `IN_MODIFY` since the rename. An independent tester (a model) showed that
+complete files were then refused until the next rename: after `touch -m`, after a rename before the writer's flush, and when writes to other files of the directory overflowed
+the inotify queue. Blocks stayed hits after their new maximum age.
+
+**Fix.** Both checks are deleted, and only the start takes a lease. The lease alone would still refuse a file that its writer keeps open, or extends after a poll.
+
+**Tests.** `complete_file_takes_effect_if_it_is_renamed_before_it_is_closed` and `reload_of_a_renamed_file_does_not_wait_for_its_writer`.
+
+**Open.** A poll cannot tell a renamed file's own writer from a later write in place. A truncation before the next poll is accepted, and a completion after it can be refused.
+Expected failures: `file_that_is_truncated_just_after_its_rename_is_refused` and `renamed_file_takes_effect_if_its_writer_completes_it_after_a_poll`.

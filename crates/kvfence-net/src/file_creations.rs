@@ -1,4 +1,4 @@
-//! Tells a file that was created or modified under its name, and may still be incomplete, from one that was renamed to it.
+//! Tells a file that was created under its name, and may still be incomplete, from one that was renamed to it.
 
 use std::ffi::OsStr;
 use std::mem::MaybeUninit;
@@ -15,8 +15,6 @@ struct Target {
     watch: Option<i32>,
     /// Whether its name was last deleted or created, and not the destination of a rename.
     is_created: bool,
-    /// Whether it was written or truncated since it got its name.
-    is_modified: bool,
 }
 
 pub(crate) struct FileCreations {
@@ -27,12 +25,7 @@ pub(crate) struct FileCreations {
 impl FileCreations {
     pub(crate) fn start(paths: &[PathBuf]) -> std::io::Result<Self> {
         let inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
-        let targets = paths.iter().map(|path| Target {
-            path: path.clone(),
-            watch: None,
-            is_created: false,
-            is_modified: false,
-        });
+        let targets = paths.iter().map(|path| Target { path: path.clone(), watch: None, is_created: false });
         let mut creations = Self { inotify, targets: targets.collect() };
         creations.read_events(paths);
         Ok(creations)
@@ -47,29 +40,19 @@ impl FileCreations {
             for target in &mut self.targets {
                 let is_match = target.watch == Some(event.wd()) && target.path.file_name() == name;
                 if is_match || event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
-                    target.is_modified = event.events().contains(ReadFlags::MODIFY);
-                    if !target.is_modified {
-                        target.is_created = !event.events().contains(ReadFlags::MOVED_TO);
-                    }
+                    target.is_created = !event.events().contains(ReadFlags::MOVED_TO);
                 }
             }
         }
         for (path, target) in paths.iter().zip(&mut self.targets) {
             if let Some(path) = path.canonicalize().ok().filter(|path| *path != target.path) {
-                (target.path, target.is_created, target.is_modified) = (path, false, false);
+                (target.path, target.is_created) = (path, false);
             }
-            let flags = WatchFlags::CREATE
-                | WatchFlags::DELETE
-                | WatchFlags::MOVED_TO
-                | WatchFlags::MODIFY
-                | WatchFlags::EXCL_UNLINK;
-            let watch = target
+            let flags = WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::MOVED_TO;
+            target.watch = target
                 .path
                 .parent()
                 .and_then(|directory| inotify::add_watch(&self.inotify, directory, flags).ok());
-            // A directory that was renamed into place has another file.
-            target.is_modified &= watch == target.watch;
-            target.watch = watch;
         }
     }
 
@@ -78,13 +61,8 @@ impl FileCreations {
         self.targets.iter().any(|target| target.is_created)
     }
 
-    /// Whether a file was modified under its name since the last [`Self::clear`].
-    pub(crate) fn has_modified_file(&self) -> bool {
-        self.targets.iter().any(|target| target.is_modified)
-    }
-
     pub(crate) fn clear(&mut self) {
-        self.targets.iter_mut().for_each(|target| (target.is_created, target.is_modified) = (false, false));
+        self.targets.iter_mut().for_each(|target| target.is_created = false);
     }
 }
 

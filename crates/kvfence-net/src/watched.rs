@@ -18,7 +18,6 @@ use std::{fmt, thread};
 use arc_swap::ArcSwap;
 use tokio::sync::Notify;
 
-use crate::ReadLease;
 use crate::file_creations::FileCreations;
 
 /// Contents are used once two polls have seen them, so that a file in the middle of a write is not.
@@ -64,8 +63,8 @@ pub fn read_text_file(path: &Path) -> io::Result<String> {
 /// Returns the error for a file that was written in place and shows `evidence` of a missing end.
 pub fn describe_truncation(evidence: impl fmt::Display) -> io::Error {
     io::Error::other(format!(
-        "it was written in place or is open for writing, and may be incomplete, because {evidence}; if it is \
-         complete, write it under another name, close it and rename it"
+        "it was written in place and may be incomplete, because {evidence}; if it is complete, write it \
+         under another name and rename it"
     ))
 }
 
@@ -107,8 +106,7 @@ pub struct Watched<T>(Arc<Shared<T>>);
 
 impl<T: Send + Sync + 'static> Watched<T> {
     /// Calls `load` with the absolute `paths`, now and after each change of their contents. Its second
-    /// argument is the current value if a file may be incomplete, because no other file has replaced it or a writer
-    /// has it open.
+    /// argument is the current value if a file may be incomplete, because no other file has replaced it.
     pub fn load(
         paths: &[&Path],
         load: impl Fn(&[PathBuf], Option<&T>) -> io::Result<T> + Send + Sync + 'static,
@@ -242,10 +240,7 @@ impl Poller {
         }
         // A failure is retried at each poll, because its cause may lie outside the files.
         let may_be_incomplete = self.is_rewritten.contains(&true)
-            || self.creations.as_ref().is_some_and(FileCreations::has_created_file)
-            || self.creations.as_ref().is_some_and(FileCreations::has_modified_file)
-            || (shared.has_truncation_check
-                && shared.paths.iter().any(|path| ReadLease::try_acquire(path).is_none()));
+            || self.creations.as_ref().is_some_and(FileCreations::has_created_file);
         let result = (shared.load)(&shared.paths, may_be_incomplete.then_some(&current.value));
         if compute_fingerprint(&shared.paths) != fingerprint {
             return;
@@ -387,28 +382,42 @@ mod tests {
         }
     }
 
-    #[test]
-    fn renamed_file_counts_as_complete_only_if_it_is_closed_and_unmodified() {
+    /// Renames an open file with `text` over the value 1234, polls `poll_count` times, and calls `modify_file`.
+    /// Returns the value after two more polls.
+    fn poll_renamed_file<R>(text: &str, poll_count: usize, modify_file: impl FnOnce(File) -> R) -> u32 {
         let directory = tempfile::tempdir().unwrap();
         let [path, other_path] = ["value", "other"].map(|name| directory.path().join(name));
         fs::write(&path, "1234").unwrap();
         let shared = create_unpolled(&path);
         let mut poller = Poller::new(&shared);
-        let mut poll_value = || {
-            (0..2).for_each(|_| poller.poll_files(&shared));
-            *shared.current.load().value
-        };
-        fs::write(&other_path, "5678").unwrap();
-        fs::rename(&other_path, &path).unwrap();
-        fs::write(&path, "12").unwrap();
-        assert_eq!(poll_value(), 1234, "the file was truncated after its rename");
-
         let mut writer = File::create(&other_path).unwrap();
-        writer.write_all(b"123").unwrap();
+        writer.write_all(text.as_bytes()).unwrap();
         fs::rename(&other_path, &path).unwrap();
-        assert_eq!(poll_value(), 1234, "the file is open for writing");
-        drop(writer);
-        assert_eq!(poll_value(), 123);
+        (0..poll_count).for_each(|_| poller.poll_files(&shared));
+        let _result = modify_file(writer);
+        (0..2).for_each(|_| poller.poll_files(&shared));
+        *shared.current.load().value
+    }
+
+    #[test]
+    fn complete_file_takes_effect_if_it_is_renamed_before_it_is_closed() {
+        assert_eq!(poll_renamed_file("", 0, |mut writer| writer.write_all(b"123").unwrap()), 123);
+        assert_eq!(poll_renamed_file("123", 0, |writer| writer), 123, "the file is still open");
+        assert_eq!(poll_renamed_file("12", 2, |mut writer| writer.write_all(b"3").unwrap()), 123);
+    }
+
+    #[test]
+    #[should_panic(expected = "the complete file is refused")]
+    fn renamed_file_takes_effect_if_its_writer_completes_it_after_a_poll() {
+        let value = poll_renamed_file("", 1, |mut writer| writer.write_all(b"123").unwrap());
+        assert_eq!(value, 123, "the complete file is refused");
+    }
+
+    #[test]
+    #[should_panic(expected = "the truncated file is accepted")]
+    fn file_that_is_truncated_just_after_its_rename_is_refused() {
+        let value = poll_renamed_file("1235", 0, |writer| writer.set_len(2).unwrap());
+        assert_eq!(value, 1234, "the truncated file is accepted");
     }
 
     #[test]
