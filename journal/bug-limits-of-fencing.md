@@ -61,7 +61,7 @@ service has the same effect, and so do two stores that different nodes use at th
 
 The restored store, and each node that starts on it, has the state of a run in which the missing node never joined. There a new node must serve at
 once. The missing node, if it is cut off, has the inputs of an election, through which it must keep serving. It therefore serves for the rest of its
-lease, at most 5.5 s by default, and its epoch cannot resume. This entry once claimed that no purge returns in that time. That holds only if its lease is no longer
-than the member timeout of the nodes on the restored store: see [bug-restore-with-mixed-timeouts.md](bug-restore-with-mixed-timeouts.md).
+lease, at most 5.5 s by default, and its epoch cannot resume. This entry once claimed that no purge returns in that time. That holds only if a member of the
+restored ring has at least its member timeout: see [bug-restore-with-mixed-timeouts.md](bug-restore-with-mixed-timeouts.md).
 
 A wait of 6 s before each join would not end this. The restored ring lacks the node from the moment of the restore, before any node has taken a step.

@@ -10,5 +10,4 @@ Found by an independent tester (a model). Three nodes had a member timeout of 6 
 **Cost.** The stored delay never falls within a generation, so a purge during any later upgrade or change of the timeouts gets it too.
 
 **Open.** If only new nodes with a shorter timeout see the wipe, they have the inputs of a first start, and cannot wait for a lease that nothing tells them of.
-Leases are now [limited by the shortest timeout in the ring](bug-restore-with-mixed-timeouts.md), which covers a rolling change.
 Expected failure: `quarantine_of_new_nodes_lasts_for_the_member_timeout_of_the_old_ring`.

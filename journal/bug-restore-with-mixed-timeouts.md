@@ -1,26 +1,30 @@
 # Hits after a purge, from a node with a longer member timeout that joined after a snapshot
 
-Found by an independent tester (a model). A node with a member timeout of 60 s joined a ring with 6 s after a snapshot, and was cut off. etcd was
+**Open.** Found by an independent tester (a model). A node with a member timeout of 60 s joined a ring with 6 s after a snapshot, and was cut off. etcd was
 restored, and the other nodes restarted. After a purge had returned, a client with that node as its seed got 35 and 22 of 100 purged blocks.
 
 **Cause.** A purge waits for the longest timeout in the ring. Neither the snapshot nor a restarted node has a record of the longer one.
 
-**Fix.** A node's lease and heartbeat interval follow the shortest member timeout in its ring. Its record keeps the configured one, so removals and purges
-wait as before, also on earlier releases. A later member counts with at least 6 s, or one node with 300 ms could fence all others. The tester's script now has no hit.
+**Expected failures.** `purge_waits_for_a_longer_lease_of_a_node_that_joined_after_the_restored_snapshot` and, for a wipe,
+`purge_outlasts_the_lease_of_a_member_with_a_longer_timeout_that_the_store_has_lost`.
 
-A first prototype kept the request timeout of 10 s, so one lost heartbeat outlasted the lease. A fixed timeout of 1 s would fail if the operator raises the member timeout
-because etcd is slow: the node could never remove the old members. So the timeout is twice the last transaction's duration, between those two values.
+## Failed attempts
 
-**Tests.** `purge_waits_for_a_longer_lease_of_a_node_that_joined_after_the_restored_snapshot`, and `kvfence-simulation/tests/mixed_timeouts.rs`.
+A prototype limited each lease and heartbeat interval by the shortest member timeout in the ring. It kept the request timeout of 10 s, so one lost heartbeat outlasted the lease.
 
-**Cost.** A raised member timeout lengthens leases only after the last node has it.
+The second attempt also cancelled a transaction after a shortened timeout. The tester's script then had no hit. It was reverted after another independent tester (a model) found two defects:
 
-## Open
+- **A regression.** In a ring with 6 s, 6 s and 60 s, a firewall dropped the packets of established etcd connections. The node with 60 s lost its blocks and was unready for over 220 s; the earlier code passed.
+  The etcd client waits for a standby connection for half the configured request timeout, here 5 s of a lease of 5.5 s. Member selection, token checks and standby refreshes use that timeout too,
+  and the state machine's detection of gaps uses the configured heartbeat interval. A complete change must adjust all of them at run time.
+- **A lease that was already granted kept its length.** Nodes with 6 s joined one with 60 s. It was partitioned 3 s or 20 s later, etcd was wiped, and they restarted: 10 of 30 purged blocks hit, as with the earlier code.
+  The expected failure is `purge_after_a_wipe_outlasts_a_lease_from_before_the_member_timeout_was_lowered`.
 
-The old node's ring may have no member with the short timeout: all had 60 s, and the others restart with 6 s. Nodes with `--outage-limit` are not limited either,
-nor is a node below 6 s by a later member. Seven of 15,000 random schedules with mixed timeouts failed, each after a wipe that a new node with the short timeout saw.
+## A ring with only longer timeouts
 
-No rule fixes the first case. In run A, a ring with 6 s is saved, changes to 60 s, and is restored; one node is cut off, and the others restart with 6 s.
+The old node's ring may have no member with the short timeout: all had 60 s, and the others restart with 6 s.
+
+No rule fixes this case. In run A, a ring with 6 s is saved, changes to 60 s, and is restored; one node is cut off, and the others restart with 6 s.
 
 | Nodes of run A | Have the same inputs as in | Where they must |
 |---|---|---|

@@ -243,9 +243,7 @@ impl Driver {
             Output::SetLease(lease) => {
                 self.lease_end = lease.map_or(self.lease_end, |lease| lease.expires_at);
                 if let Some(lease) = lease {
-                    let duration = subtract_drift_margin(self.machine.get_lease_timing().member_timeout);
-                    self.hooks
-                        .set_wall_clock_limit(self.wall_clock.convert_lease_end(lease.expires_at, duration));
+                    self.hooks.set_wall_clock_limit(self.wall_clock.convert_lease_end(lease.expires_at));
                 }
                 self.hooks.set_lease(lease);
             }
@@ -273,14 +271,8 @@ impl Driver {
 
     fn start_transaction(&mut self, transaction: Transaction) {
         let mut store = self.store.take().expect("the machine has one transaction in flight at most");
-        let shortened_timeout = self.machine.get_shortened_timeout();
         self.tasks.spawn(async move {
-            let result = match shortened_timeout {
-                Some(duration) => timeout(duration, store.execute(&transaction))
-                    .await
-                    .unwrap_or_else(|_| bail!("the store did not answer within {duration:?}")),
-                None => store.execute(&transaction).await,
-            };
+            let result = store.execute(&transaction).await;
             Completion::Transaction(store, result)
         });
     }

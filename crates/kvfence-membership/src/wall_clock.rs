@@ -9,26 +9,26 @@ use kvfence_core::time::Timestamp;
 
 /// Readings of both clocks, back to the start of any lease that may still run.
 pub(crate) struct WallClockHistory {
-    max_lease_duration: Duration,
+    lease_duration: Duration,
     readings: VecDeque<(Timestamp, SystemTime)>,
 }
 
 impl WallClockHistory {
-    pub fn new(max_lease_duration: Duration) -> Self {
-        Self { max_lease_duration, readings: VecDeque::new() }
+    pub fn new(lease_duration: Duration) -> Self {
+        Self { lease_duration, readings: VecDeque::new() }
     }
 
     /// Call this before the requests with the send time `now` are sent.
     pub fn record_reading(&mut self, now: Timestamp, wall_time: SystemTime) {
         self.readings.push_back((now, wall_time));
-        while self.readings.get(1).is_some_and(|reading| reading.0 + self.max_lease_duration <= now) {
+        while self.readings.get(1).is_some_and(|reading| reading.0 + self.lease_duration <= now) {
             self.readings.pop_front();
         }
     }
 
     /// Converts `expires_at` with the reading at the lease's start, so that each later step counts toward the lease.
-    pub fn convert_lease_end(&self, expires_at: Timestamp, lease_duration: Duration) -> Option<SystemTime> {
-        let count = self.readings.partition_point(|reading| reading.0 + lease_duration <= expires_at);
+    pub fn convert_lease_end(&self, expires_at: Timestamp) -> Option<SystemTime> {
+        let count = self.readings.partition_point(|reading| reading.0 + self.lease_duration <= expires_at);
         let &(time, wall_time) = self.readings.get(count.saturating_sub(1))?;
         wall_time.checked_add(expires_at.duration_since(time))
     }
@@ -50,12 +50,8 @@ mod tests {
         assert_eq!(history.readings.len(), 4);
         for (seconds, wall_seconds) in readings {
             assert_eq!(
-                history.convert_lease_end(get_time(seconds + 5), Duration::from_secs(5)),
+                history.convert_lease_end(get_time(seconds + 5)),
                 Some(get_wall_time(wall_seconds + 5))
-            );
-            assert_eq!(
-                history.convert_lease_end(get_time(seconds + 1), Duration::from_secs(1)),
-                Some(get_wall_time(wall_seconds + 1))
             );
         }
     }

@@ -3,8 +3,10 @@
 mod support;
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kvfence_core::credential::{Claims, Secrets};
@@ -207,28 +209,66 @@ async fn grpc_proxy_is_refused() {
     assert!(error.to_string().contains("this is a gRPC proxy"), "{error}");
 }
 
-#[tokio::test]
-async fn learner_is_not_selected() {
-    let (etcd, directory) = (start_single_member(None), tempfile::tempdir().unwrap());
+/// Adds a learner to `etcd`, and returns its process and client address.
+async fn start_learner(etcd: &EtcdCluster, directory: &Path) -> (Process, SocketAddr) {
     let (address, peer_url) = (allocate_address(), format!("http://{}", allocate_address()));
     let settings =
         etcd.run_etcdctl(0, &["member", "add", "learner", "--learner", "--peer-urls", &peer_url]).unwrap();
     let variables = settings.lines().filter_map(|line| line.split_once('='));
     let mut command = Command::new("etcd");
     command.envs(variables.map(|(name, value)| (name, value.trim_matches('"'))));
-    command.args(["--unsafe-no-fsync", "--listen-peer-urls", &peer_url]).current_dir(&directory);
+    command.args(["--unsafe-no-fsync", "--listen-peer-urls", &peer_url]).current_dir(directory);
     command.args(["listen", "advertise"].map(|kind| format!("--{kind}-client-urls=http://{address}")));
     command.stderr(std::process::Stdio::null());
-    let _learner = Process::spawn(command).unwrap();
+    let learner = Process::spawn(command).unwrap();
     wait_until("the learner serves local reads", || {
         let arguments = ["--endpoints", &address.to_string(), "get", "--consistency=s", "key"];
         Command::new("etcdctl").args(arguments).output().unwrap().status.success()
     })
     .await;
+    (learner, address)
+}
+
+#[tokio::test]
+async fn learner_is_not_selected() {
+    let (etcd, directory) = (start_single_member(None), tempfile::tempdir().unwrap());
+    let (_learner, address) = start_learner(&etcd, directory.path()).await;
     let mut store =
         create_store_client(&format!("etcd://{address}"), &LONG_TIMEOUT_FLAGS, ClientSecurity::default());
     let error = store.execute(&build_put("key")).await.unwrap_err().to_string();
     assert!(error.contains("no etcd member is available") && error.contains("learner"), "{error}");
+}
+
+/// Forwards each connection to the backend with the fewest. `backends` has each address with its connection count from other clients.
+async fn run_least_connections_proxy(listener: TcpListener, backends: [(SocketAddr, usize); 2]) {
+    // Each open connection holds one reference to its backend's address.
+    let backends = backends.map(|(address, other_count)| (Arc::new(address), other_count));
+    while let Ok((mut client, _)) = listener.accept().await {
+        let backend =
+            backends.iter().min_by_key(|(address, other_count)| Arc::strong_count(address) + other_count);
+        let address = backend.unwrap().0.clone();
+        tokio::spawn(async move {
+            let mut server = TcpStream::connect(*address).await?;
+            tokio::io::copy_bidirectional(&mut client, &mut server).await
+        });
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "every selection reached only the learner")]
+async fn voting_member_is_selected_behind_a_least_connections_proxy_with_a_learner() {
+    let (etcd, directory) = (start_single_member(None), tempfile::tempdir().unwrap());
+    let (_learner, learner_address) = start_learner(&etcd, directory.path()).await;
+    let voter_address = etcd.get_membership_url().trim_start_matches("etcd://").parse().unwrap();
+    let listener = TcpListener::bind(allocate_address()).await.unwrap();
+    let url = format!("etcd://{}", listener.local_addr().unwrap());
+    tokio::spawn(run_least_connections_proxy(listener, [(voter_address, 12), (learner_address, 0)]));
+    let mut store = create_store_client(&url, &LONG_TIMEOUT_FLAGS, ClientSecurity::default());
+    for _ in 0..10 {
+        let Err(error) = store.execute(&build_put("key")).await else { return };
+        assert!(error.to_string().contains("learner"), "{error}");
+    }
+    panic!("every selection reached only the learner");
 }
 
 #[tokio::test]

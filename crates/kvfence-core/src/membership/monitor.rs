@@ -135,18 +135,6 @@ impl Monitor {
         find_longest_timing(self.peers.values().map(|peer| &peer.member.record))
     }
 
-    /// Returns the shortest member timeout for which another node might wait after the store has lost the member that
-    /// joined at `revision`. A later member counts with at least the default, so that one misconfigured node cannot give
-    /// all others a lease that is too short to renew.
-    pub fn find_lease_limit(&self, revision: u64) -> Option<Duration> {
-        let timeouts = self.peers.values().map(|Peer { member, .. }| {
-            let is_later = member.create_revision > revision;
-            let minimum = if is_later { Timing::default().member_timeout } else { Duration::ZERO };
-            member.record.member_timeout.max(minimum)
-        });
-        timeouts.min()
-    }
-
     pub fn find_removers(&self, name: &str) -> Option<&[u64]> {
         self.peers.get(name).map(|peer| peer.member.record.removers.as_slice())
     }

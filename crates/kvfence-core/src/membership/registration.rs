@@ -1,7 +1,6 @@
 //! This node's own registration, and the lease that heartbeats and promises give it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::promise::find_quorum_time;
 use super::purge_log::{PurgeCounts, PurgePosition};
@@ -22,8 +21,6 @@ pub(super) struct Registration {
     /// The send time of the last heartbeat that renewed the lease.
     pub renewed_at: Option<Timestamp>,
     pub lease_end: Timestamp,
-    /// The member timeout from which a heartbeat's lease derives. It is at most that of `record`.
-    pub lease_timeout: Duration,
     /// The value of `lease_end` when the node stopped serving. It publishes no later renewal.
     pub served_until: Option<Timestamp>,
     pub next_promise_round_at: Timestamp,
@@ -42,7 +39,6 @@ impl Registration {
             purge_counts: PurgeCounts::default(),
             renewed_at: None,
             lease_end: Timestamp::ZERO,
-            lease_timeout: record.member_timeout,
             served_until: None,
             next_promise_round_at: Timestamp::ZERO,
             last_sequence: record.sequence,
@@ -79,7 +75,7 @@ impl Registration {
     /// Extends the lease after the store applied a heartbeat that was sent at `sent_at`.
     pub fn renew_by_heartbeat(&mut self, sent_at: Timestamp) {
         self.renewed_at = Some(sent_at);
-        self.lease_end = self.lease_end.max(sent_at + subtract_drift_margin(self.lease_timeout));
+        self.lease_end = self.lease_end.max(sent_at + subtract_drift_margin(self.record.member_timeout));
     }
 
     /// Returns every remover list that the store may hold.

@@ -320,8 +320,7 @@ impl Node {
         match output {
             Output::Transact(transaction) => {
                 let transaction_id = context.network.allocate_id();
-                let timeout = self.machine.get_shortened_timeout().unwrap_or(self.timing.request_timeout());
-                self.transaction = Some((transaction_id, now + timeout));
+                self.transaction = Some((transaction_id, now + self.timing.request_timeout()));
                 let restart_count = *self.connection.get_or_insert(context.restart_count);
                 let message =
                     Message::Store { sender: self.host, restart_count, transaction_id, transaction };

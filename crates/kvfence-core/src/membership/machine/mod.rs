@@ -211,8 +211,6 @@ pub struct Machine {
     /// Whether the last transaction had a result.
     is_store_reachable: bool,
     last_result_at: Timestamp,
-    /// The time from the sending of the last transaction to its result or error.
-    last_transaction_duration: Duration,
     /// The id that accompanied the last result.
     history_id: HistoryId,
     /// Whether the last result was unproven. A promise then gives no lease, because a restored store can name removers
@@ -260,7 +258,6 @@ impl Machine {
             pending: None,
             is_store_reachable: false,
             last_result_at: Timestamp::ZERO,
-            last_transaction_duration: Duration::ZERO,
             history_id: HistoryId::default(),
             is_history_unproven: false,
             next_poll_at: Timestamp::ZERO,
@@ -319,21 +316,6 @@ impl Machine {
             .into_iter()
             .flatten()
             .min()
-    }
-
-    /// Returns the timing of the node's heartbeats and leases, which a member with a shorter timeout limits.
-    pub fn get_lease_timing(&self) -> Timing {
-        let timing = self.config.timing;
-        self.registration
-            .as_ref()
-            .map_or(timing, |own| Timing { member_timeout: own.lease_timeout, ..timing })
-    }
-
-    /// Returns the timeout of the next transaction, if a limited lease needs one below [`Timing::request_timeout`]. It
-    /// grows with the store's latency, so a store that is too slow for the other members still lets this node remove them.
-    pub fn get_shortened_timeout(&self) -> Option<Duration> {
-        let timeout = self.get_lease_timing().request_timeout().max(self.last_transaction_duration * 2);
-        (timeout < self.config.timing.request_timeout()).then_some(timeout)
     }
 
     /// Starts a cluster-wide purge. [`Output::FinishPurge`] reports its end under `id`. Purges with the same `call`

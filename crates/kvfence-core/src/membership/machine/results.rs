@@ -17,12 +17,12 @@ impl Machine {
     /// Reports that the transaction in flight failed or timed out. It may still take effect.
     pub fn handle_store_error(&mut self, now: Timestamp) {
         // The store may now have the fingerprints of this transaction, or still the earlier ones.
-        if self.take_pending(now).is_some_and(|pending| pending.fingerprints != self.stored_fingerprints) {
+        if self.pending.take().is_some_and(|pending| pending.fingerprints != self.stored_fingerprints) {
             self.stored_fingerprints.clear();
         }
         self.is_store_reachable = false;
         self.statistics.store_error_count += 1;
-        let retry_at = now + self.get_lease_timing().retry_interval();
+        let retry_at = now + self.config.timing.retry_interval();
         // A leave must not be brought forward.
         self.next_poll_at = if self.is_leaving { self.next_poll_at.max(retry_at) } else { retry_at };
     }
@@ -52,12 +52,6 @@ impl Machine {
         self.registration.as_ref().is_some_and(|own| !self.is_leaving && now >= own.lease_end)
     }
 
-    fn take_pending(&mut self, now: Timestamp) -> Option<Pending> {
-        self.pending
-            .take()
-            .inspect(|pending| self.last_transaction_duration = now.duration_since(pending.sent_at))
-    }
-
     fn apply_result(
         &mut self,
         result: &TransactionResult,
@@ -65,7 +59,7 @@ impl Machine {
         now: Timestamp,
     ) -> Result<(), FormatError> {
         let snapshot = Snapshot::decode(&result.entries).inspect_err(|_| self.handle_store_error(now))?;
-        let Some(pending) = self.take_pending(now) else { return Ok(()) };
+        let Some(pending) = self.pending.take() else { return Ok(()) };
         let has_gap =
             now.duration_since(self.last_result_at) > self.config.timing.heartbeat_interval() * 5 / 2;
         // While the store is slow, the other members' heartbeats may be timing out.
@@ -327,22 +321,12 @@ impl Machine {
         }
     }
 
-    /// After a wipe, or a restore from before this node's join, the other members wait only for their own timeouts. With an
-    /// outage limit, promises would extend the lease beyond any limit.
-    fn limit_lease(&mut self) {
-        if let Some(own) = self.registration.as_mut().filter(|own| own.record.outage_limit.is_zero()) {
-            let limit = self.view.monitor.find_lease_limit(own.epoch.revision);
-            own.lease_timeout = limit.into_iter().fold(own.record.member_timeout, Duration::min);
-        }
-    }
-
     fn complete_heartbeat(&mut self, sent_at: Timestamp, is_history_decided: bool, now: Timestamp) {
-        self.limit_lease();
-        let (removers, timing) = (self.list_removers(), self.get_lease_timing());
+        let removers = self.list_removers();
         let Some(registration) = self.registration.as_mut().filter(|_| !self.is_leaving) else { return };
         self.statistics.heartbeat_count += 1;
         let is_purge_reported = registration.record.last_purge == registration.last_purge;
-        self.poll_interval = self.poll_interval.min(timing.heartbeat_interval());
+        self.poll_interval = self.poll_interval.min(self.config.timing.heartbeat_interval());
         // An outage can be survived only with the removers that the store has, so a new list is sent at once.
         let is_settled = self.view.is_ring_current
             && is_purge_reported

@@ -204,6 +204,7 @@ fn first_quarantine_record_after_a_restore_has_the_longest_member_timeout() {
 }
 
 #[test]
+#[should_panic(expected = "the purge returned during the old lease")]
 fn purge_waits_for_a_longer_lease_of_a_node_that_joined_after_the_restored_snapshot() {
     check_purge_after_restore(false);
 }
