@@ -42,8 +42,9 @@ Keeping only those of an open offer was rejected, because the report can also pr
 
 The tests are `age_report_between_an_offer_and_its_get_covers_the_moved_block` and `age_report_covers_a_later_move_only_if_that_copy_existed_at_the_report`.
 
-The table has at most 524,288 ages, by calculation about 40 MiB. At first it dropped the oldest one beyond that, and its block kept its age. A sketch for the dropped entries then
-[made young blocks expire early](bug-age-sketch-expires-young-blocks.md), so the node now asks the other members for them. One bound for all dropped entries was rejected: it would expire nearly every block that moves within
+The table has at most 524,288 ages, by calculation about 40 MiB. At first it dropped the oldest one beyond that, and its block kept its age. That entry now moves to a sketch
+of at most 32 MiB (`store/age_sketch.rs`), which returns an upper bound of the age. One bound for all dropped entries was rejected: it would expire nearly every block that moves within
 2 minutes of a changed limit in a cluster of a million blocks.
 
-The test is `moved_block_inherits_an_age_after_any_number_of_later_reports` in `tests/cli/max_age.rs`.
+The tests are `moved_block_inherits_an_age_after_any_number_of_later_reports` in `tests/cli/max_age.rs` and `overflow_makes_no_block_younger_and_few_blocks_older`.
+The cost is that a moved block can get the age of another one, and expire early. After 1,048,576 reports, that test bounds the share at a sixteenth of the blocks in the sketch. It grows with further reports.

@@ -13,4 +13,4 @@ abandoned it, so the ages count from the arrival of an empty report, whose round
 `duplicate_of_a_copy_that_lacks_a_report_inherits_the_reported_age` and `age_report_that_is_delayed_in_transit_does_not_apply_to_a_later_write`.
 
 **Cost.** One more round trip for each report, and 8 bytes for each retained age. To allow for clock drift, the report of a changed limit also applies to writes in the
-first twelfth of its delay.
+first twelfth of its delay. A report that has overflowed into the [sketch](bug-age-sketch-expires-young-blocks.md) applies to each moved or probed copy from before its arrival.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kvfence_core::ring::Epoch;
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::broadcast;
 
 use crate::store::AgeReport;
 
@@ -15,8 +15,6 @@ pub(crate) struct ReportBatch {
     /// The member that sent the ages, and so needs no report.
     pub(crate) source: Option<Epoch>,
     pub(crate) reports: Vec<AgeReport>,
-    /// Set if the batch is a query. It is dropped once every peer has answered or left the ring.
-    pub(crate) query_waiter: Option<oneshot::Sender<()>>,
 }
 
 /// The reports that have yet to reach a peer.
@@ -35,14 +33,7 @@ impl ReportQueue {
     /// Queues `reports` for all peers but `source`.
     pub(crate) fn add_reports(&self, reports: Vec<AgeReport>, source: Option<Epoch>) {
         if !reports.is_empty() {
-            _ = self.0.send(Arc::new(ReportBatch { source, reports, query_waiter: None }));
+            _ = self.0.send(Arc::new(ReportBatch { source, reports }));
         }
-    }
-
-    /// Asks all peers for their reports on the offered blocks in `reports`, and returns once the store has the answers.
-    pub(crate) async fn query_peers(&self, reports: Vec<AgeReport>) {
-        let (sender, receiver) = oneshot::channel();
-        _ = self.0.send(Arc::new(ReportBatch { source: None, reports, query_waiter: Some(sender) }));
-        _ = receiver.await;
     }
 }

@@ -5,7 +5,7 @@
 
 mod age;
 mod age_report;
-mod age_table;
+mod age_sketch;
 mod block;
 mod block_store;
 mod claims;

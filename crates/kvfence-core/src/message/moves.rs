@@ -30,9 +30,6 @@ pub enum MoveRequest {
     ReportAges { namespace: Namespace, blocks: Vec<(BlockKey, Duration)>, delay: Duration },
     /// Asks for the ages of the receiver's copies of `keys`. Answered by `Reply::Ages`, also by a fenced node.
     GetAges { namespace: Namespace, keys: Vec<BlockKey> },
-    /// Asks for the higher ages that offered copies with the given ages inherit from the receiver's recent reports.
-    /// Answered by `Reply::Ages`, also by a fenced node.
-    GetReportedAges { namespace: Namespace, blocks: Vec<(BlockKey, Duration)> },
 }
 
 /// Blocks that the receiver may get.

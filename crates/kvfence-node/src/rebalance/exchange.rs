@@ -227,13 +227,6 @@ impl Exchange {
         (self.peer.epoch, std::mem::take(&mut self.age_reports))
     }
 
-    /// Takes no block of the current offer. The next pull repeats it.
-    pub(crate) fn postpone_pull(&mut self) {
-        if !self.is_finished() {
-            self.state = State::Finished(Outcome::Postponed);
-        }
-    }
-
     /// Ends the exchange, and aborts its reservations. Call [`Rebalancer::poll`] afterwards.
     pub fn finish(self, now: Timestamp) {
         let outcome = if let State::Finished(outcome) = self.state { outcome } else { Outcome::Failed };

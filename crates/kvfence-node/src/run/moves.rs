@@ -16,12 +16,10 @@ use kvfence_net::{Connection, HandshakeRefusal, NetError, WorkerPool, erase_scra
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::age_reporter::prepare_offered_ages;
 use crate::node::Node;
 use crate::node_state::NodeState;
 use crate::rebalance::{Drain, DrainEnd, Exchange, HandshakeFailure, MAX_RUNNING_PULLS, POLL_INTERVAL};
 use crate::status::NodeStatus;
-use crate::store::AgeReport;
 
 /// The timeout of a status request to another member, and the interval between two such requests.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -138,25 +136,18 @@ async fn fetch_status(membership: &Membership, address: &str) -> anyhow::Result<
 }
 
 async fn run_exchange(mut exchange: Exchange, node: Arc<Node>) {
-    let mut reports = Vec::new();
-    if let Err(error) = transfer_frames(&mut exchange, &node, &mut reports).await {
+    if let Err(error) = transfer_frames(&mut exchange, &node).await {
         tracing::debug!(address = %exchange.address(), error = format!("{error:#}"), "a move failed");
     }
     erase_scratch_buffer();
-    let (sender, last_reports) = exchange.take_age_reports();
-    reports.extend(last_reports);
+    let (sender, mut reports) = exchange.take_age_reports();
     reports.retain(|report| node.state.store_context.get_max_age(&report.namespace.tenant).is_some());
     node.age_reports.add_reports(reports, Some(sender));
     exchange.finish(read_clock());
     node.state.moves_changed.notify_one();
 }
 
-/// Appends the ages of each offer to `reports`.
-async fn transfer_frames(
-    exchange: &mut Exchange,
-    node: &Node,
-    reports: &mut Vec<AgeReport>,
-) -> anyhow::Result<()> {
+async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result<()> {
     let compute_timeout = |exchange: &Exchange| exchange.deadline().duration_since(read_clock());
     let membership = node.get_membership()?;
     let result = timeout(compute_timeout(exchange), membership.connect_peer(exchange.address())).await?;
@@ -185,11 +176,6 @@ async fn transfer_frames(
         })
         .await??;
         exchange.finish_frame(&node.state.get_ring(), node.state.get_lease(), read_clock());
-        let (_, offer_reports) = exchange.take_age_reports();
-        if !offer_reports.is_empty() && !prepare_offered_ages(node, &offer_reports).await {
-            exchange.postpone_pull();
-        }
-        reports.extend(offer_reports);
     }
 }
 

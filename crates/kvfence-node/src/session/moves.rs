@@ -51,11 +51,6 @@ impl NodeSession {
                 let store = node.get_store().ok_or(Rejection::NoLease)?;
                 Ok(Reply::Ages(keys.iter().map(|key| store.find_age(&namespace, key, now)).collect()))
             }
-            MoveRequest::GetReportedAges { namespace, blocks } => {
-                let query = AgeReport { namespace, blocks, measured_at: now };
-                let ages = node.get_store().map(|store| store.find_reported_ages(&query));
-                Ok(Reply::Ages(ages.unwrap_or_else(|| vec![None; query.blocks.len()])))
-            }
             MoveRequest::Get(mut batch) => {
                 let (block_bytes, max_wait) =
                     (self.check_batch(&mut batch, Rights::Member, queue_delay)?, Duration::MAX);

@@ -14,6 +14,9 @@ fn convert_to_nanoseconds(duration: Duration) -> i64 {
 }
 
 impl AgeOrigin {
+    /// Earlier than any result of [`Self::new`].
+    pub(super) const MIN: Self = Self(i64::MIN);
+
     /// Returns the origin of a block that has `age` at `time`.
     pub(super) fn new(age: Duration, time: Timestamp) -> Self {
         Self(convert_to_nanoseconds(time.duration_since(Timestamp::ZERO)) - convert_to_nanoseconds(age))
@@ -47,10 +50,6 @@ pub(super) struct CopyLifetime {
 }
 
 impl CopyLifetime {
-    pub(super) fn new(origin: AgeOrigin, end_time: Timestamp) -> Self {
-        Self { origin, end: AgeOrigin::new(Duration::ZERO, end_time) }
-    }
-
     /// Returns the lifetime of a copy that existed `delay` before `now`, on its node's clock. If the copy exceeded
     /// `max_age` already then, it was a hit until then under another maximum age.
     pub(super) fn from_report(

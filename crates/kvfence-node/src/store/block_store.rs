@@ -77,9 +77,15 @@ impl State {
     }
 
     /// Applies the answer to a probe that was sent at `sent_at`. The peer's copy with `origin` may lack a recent report.
-    fn inherit_probed_age(&mut self, name: &BlockName, origin: AgeOrigin, sent_at: Timestamp) {
+    fn inherit_probed_age(
+        &mut self,
+        name: &BlockName,
+        namespace_hash: u64,
+        origin: AgeOrigin,
+        sent_at: Timestamp,
+    ) {
         let mut lifetime = CopyLifetime::from_report(origin, name.max_age, Duration::ZERO, sent_at);
-        lifetime.origin = self.reported_ages.find_inherited_origin(name.id, origin);
+        lifetime.origin = self.reported_ages.find_inherited_origin((name.id, namespace_hash), origin);
         self.inherit_age(name, lifetime);
     }
 }
@@ -196,7 +202,8 @@ impl BlockStore {
     /// written after both `time` and the expiry of such a copy keeps its age.
     pub fn raise_age(&self, namespace: &Namespace, key: &BlockKey, age: Duration, time: Timestamp) {
         let name = self.create_name(namespace, key);
-        self.state.lock().inherit_probed_age(&name, AgeOrigin::new(age, time), time);
+        let namespace_hash = self.context.compute_hash(namespace);
+        self.state.lock().inherit_probed_age(&name, namespace_hash, AgeOrigin::new(age, time), time);
     }
 
     /// Makes the key's block, or the one that is being written, at least as old as a copy that has `remaining_age` of
@@ -212,7 +219,8 @@ impl BlockStore {
         let name = self.create_name(namespace, key);
         if let Some(max_age) = peer_max_age.or(name.max_age) {
             let origin = AgeOrigin::from_remaining_age(max_age, remaining_age, time);
-            self.state.lock().inherit_probed_age(&name, origin, time);
+            let namespace_hash = self.context.compute_hash(namespace);
+            self.state.lock().inherit_probed_age(&name, namespace_hash, origin, time);
         }
     }
 

@@ -133,9 +133,10 @@ impl BlockStore {
             return Err(NotReserved::Refused(Refusal::UnknownReservation));
         }
         let result = self.reserve_block(&name, BlockSource::Node { metadata, age_origin }, now);
+        let namespace_hash = self.context.compute_hash(namespace);
         let mut state = self.state.lock();
         // A later report finds the reservation's claim.
-        let age_origin = state.reported_ages.find_inherited_origin(name.id, age_origin);
+        let age_origin = state.reported_ages.find_inherited_origin((name.id, namespace_hash), age_origin);
         state.raise_age(&name, age_origin);
         drop(state);
         result

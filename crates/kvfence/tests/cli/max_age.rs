@@ -282,39 +282,27 @@ fn a_duplicate_inherits_the_true_age_from_a_node_with_a_lower_maximum_age() {
 
 #[test]
 fn moved_block_inherits_an_age_after_any_number_of_later_reports() {
-    let (mut cluster, directory) = (start_cluster(0), tempfile::tempdir().unwrap());
-    let path = write_file(directory.path(), "node.toml", "# No limit.\n");
-    let mut reporter = add_node_with_flags(&mut cluster, &format!("--config {path}"));
-    let mut receiver = add_node_with_flags(&mut cluster, "--tenant-max-age acme=1h");
-    let ([parent], receiver_keys) = (reporter.list_owned_keys(), receiver.list_owned_keys::<64>());
-    let (reported_keys, unreported_keys): (Vec<_>, Vec<_>) =
-        receiver_keys.into_iter().partition(|key| key.0[0] % 2 == 0);
-    let age = Duration::from_secs(1800);
-    reported_keys.iter().for_each(|&key| reporter.put_block_after(Some(parent), key));
-    reporter.report_age(&reported_keys, age);
-    std::fs::rename(write_file(directory.path(), "new.toml", "default_tenant_max_age = '20m'\n"), path)
-        .unwrap();
-    wait_until("the receiver has the report", || {
-        let (namespace, blocks) =
-            (receiver.create_batch(parent).namespace, vec![(reported_keys[0], age / 3)]);
-        let reply = receiver.call(Request::Move(MoveRequest::GetReportedAges { namespace, blocks }));
-        matches!(reply, Reply::Ages(ages) if ages[0].is_some())
-    });
-    let other_keys = Vec::from_iter((0..1u64 << 19).map(|number| {
+    let mut cluster = start_cluster(0);
+    let [mut sender, mut receiver] =
+        [(); 2].map(|()| add_node_with_flags(&mut cluster, "--tenant-max-age acme=1h"));
+    let ([key, unreported_key], age) = (sender.list_owned_keys(), Duration::from_secs(1800));
+    [key, unreported_key].into_iter().for_each(|key| sender.put_block(key));
+    let other_keys = (0..1u64 << 19).map(|number| {
         let mut bytes = [u8::MAX; 32];
         bytes[..8].copy_from_slice(&number.to_le_bytes());
         BlockKey(bytes)
-    }));
-    [&mut reporter, &mut receiver].into_iter().for_each(|node| node.report_age(&other_keys, age));
-
-    // The sender has missed the report, although its copies date from before it.
-    let mut sender = add_node_with_flags(&mut cluster, "--tenant-max-age acme=1h");
-    let sender_keys = sender.list_owned_keys::<48>();
-    let [key, unreported_key] = [reported_keys, unreported_keys]
-        .map(|keys| keys.into_iter().find(|key| sender_keys.contains(key)).unwrap());
-    [key, unreported_key].into_iter().for_each(|key| sender.put_block(key));
-    sender.report_age(&[key, unreported_key], age / 3);
-    cluster.nodes[2].process.request_termination().unwrap();
+    });
+    let blocks: Vec<_> = [key].into_iter().chain(other_keys).map(|key| (key, age)).collect();
+    let namespace = receiver.create_batch(key).namespace;
+    for blocks in blocks.chunks(MAX_REQUEST_BLOCKS) {
+        let report = MoveRequest::ReportAges {
+            namespace: namespace.clone(),
+            blocks: blocks.to_vec(),
+            delay: Duration::ZERO,
+        };
+        assert!(matches!(receiver.call(Request::Move(report)), Reply::Pong { .. }));
+    }
+    cluster.nodes[0].process.request_termination().unwrap();
     wait_until("both blocks have moved", || receiver.has_block(key) && receiver.has_block(unreported_key));
     let deadline = Instant::now() + age;
     assert!(receiver.fetch_expiry_time(key) < deadline, "the block lacks the reported age");
@@ -370,16 +358,17 @@ fn queued_age_report_reaches_a_member_that_has_started_to_drain() {
     let path = write_file(directory.path(), "node.toml", "# No limit.\n");
     let mut reporter = add_node_with_flags(&mut cluster, &format!("--config {path}"));
     add_node_with_flags(&mut cluster, "");
-    let [key] = reporter.list_owned_keys();
-    reporter.put_block(key);
-    reporter.report_age(&[key], Duration::from_secs(3600));
-    // The paused node takes none of these blocks, so the drain does not end.
-    receiver.list_owned_keys::<32>().into_iter().for_each(|key| receiver.put_block(key));
+    let ([parent], keys) = (reporter.list_owned_keys(), receiver.list_owned_keys::<32>());
+    keys.into_iter().for_each(|key| reporter.put_block_after(Some(parent), key));
+    let age = Duration::from_secs(3600);
+    reporter.report_age(&keys, age);
+    // The paused node takes none of these duplicates, so the drain does not end.
+    keys.into_iter().for_each(|key| receiver.put_block(key));
     cluster.pause_node(2).unwrap();
 
     std::fs::rename(write_file(directory.path(), "new.toml", "default_tenant_max_age = '1h'\n"), path)
         .unwrap();
-    let namespace = reporter.create_batch(key).namespace;
+    let namespace = reporter.create_batch(parent).namespace;
     wait_until("the first copy is released", || {
         let series = r#"kvfence_evicted_blocks_total{reason="max_age"}"#;
         fetch_metric(&cluster.nodes[1].admin_address, series).unwrap() > 0.0
@@ -391,34 +380,8 @@ fn queued_age_report_reaches_a_member_that_has_started_to_drain() {
     });
     target_address.set(listen_address).unwrap();
     wait_until("the receiver has the report", || {
-        let (namespace, blocks) = (namespace.clone(), vec![(key, Duration::from_secs(600))]);
-        let reply = receiver.call(Request::Move(MoveRequest::GetReportedAges { namespace, blocks }));
-        matches!(reply, Reply::Ages(ages) if ages[0].is_some())
+        let request = MoveRequest::GetAges { namespace: namespace.clone(), keys: keys.to_vec() };
+        let reply = receiver.call(Request::Move(request));
+        matches!(reply, Reply::Ages(ages) if ages.iter().flatten().any(|&copy_age| copy_age >= age))
     });
-}
-
-/// A known issue: the paused member could have a report for the offered block.
-#[test]
-#[should_panic(expected = "the drain lost the block")]
-fn drain_moves_blocks_beside_a_paused_member_after_an_overflow_of_age_reports() {
-    let mut cluster = start_cluster(0);
-    let mut receiver = add_node_with_flags(&mut cluster, "--tenant-max-age acme=1h");
-    add_node_with_flags(&mut cluster, "--tenant-max-age acme=1h");
-    let receiver_keys = receiver.list_owned_keys::<64>();
-    let mut sender = add_node_with_flags(&mut cluster, "--tenant-max-age acme=1h --drain-timeout=3s");
-    let key = sender.list_owned_keys::<48>().into_iter().find(|key| receiver_keys.contains(key)).unwrap();
-    sender.put_block(key);
-    let other_keys = Vec::from_iter((0..=1u64 << 19).map(|number| {
-        let mut bytes = [u8::MAX; 32];
-        bytes[..8].copy_from_slice(&number.to_le_bytes());
-        BlockKey(bytes)
-    }));
-    receiver.report_age(&other_keys, Duration::from_secs(1));
-    cluster.pause_node(1).unwrap();
-    cluster.nodes[2].process.request_termination().unwrap();
-    let deadline = Instant::now() + Duration::from_secs(5);
-    while !receiver.has_block(key) {
-        assert!(Instant::now() < deadline, "the drain lost the block");
-        std::thread::sleep(Duration::from_millis(50));
-    }
 }

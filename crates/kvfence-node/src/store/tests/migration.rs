@@ -219,22 +219,13 @@ fn late_age_report_applies_only_to_blocks_from_before_the_expiry_of_its_copy() {
     for (measured_milliseconds, put_milliseconds, is_hit) in
         [(10_900, 11_100, true), (3000, 10_900, false), (15_000, 15_200, false), (15_000, 16_000, true)]
     {
-        let [source, target, offer_target] = [(); 3].map(|()| create_store_with_max_age());
+        let [source, target] = [(); 2].map(|()| create_store_with_max_age());
         put_block_at(&source, &namespace, 1, put_milliseconds);
-        let blocks = vec![(create_key(1), Duration::from_millis(20_000 - put_milliseconds))];
-        assert!(offer_target.retain_offered_ages(&AgeReport {
-            namespace: namespace.clone(),
-            blocks,
-            measured_at: now
-        }));
-        for store in [&target, &offer_target] {
-            deliver_late_report(store, &namespace, measured_milliseconds);
-            move_block((&source, store), source.list_blocks(|_| true)[0], (now, now)).unwrap();
-        }
+        deliver_late_report(&target, &namespace, measured_milliseconds);
+        move_block((&source, &target), source.list_blocks(|_| true)[0], (now, now)).unwrap();
         deliver_late_report(&source, &namespace, measured_milliseconds);
-        let hits = [source, target, offer_target]
-            .map(|store| store.find_age(&namespace, &create_key(1), now).is_some());
-        assert_eq!(hits, [is_hit; 3], "put_milliseconds: {put_milliseconds}");
+        let hits = [source, target].map(|store| store.find_age(&namespace, &create_key(1), now).is_some());
+        assert_eq!(hits, [is_hit; 2], "put_milliseconds: {put_milliseconds}");
     }
 }
 

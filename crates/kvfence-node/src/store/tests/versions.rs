@@ -14,22 +14,23 @@ fn put_blocks(store: &Arc<BlockStore>, namespace: &Namespace, numbers: std::ops:
 
 /// Calls `use_blocks` every 3 s, and checks that a burst of a second version evicts those blocks only 12 s after its last call.
 fn check_bursts(use_blocks: impl Fn(&Arc<BlockStore>, &Batch, Timestamp)) {
-    for (idle_milliseconds, is_kept) in [(10_000, true), (20_000, false)] {
+    for (idle_milliseconds, expected_count) in [(10_000, 16), (20_000, 0)] {
         let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", BLOCK_BYTES));
         let second_namespace = Namespace { model_version: "second".into(), ..namespace.clone() };
-        let batch = create_batch(&namespace, 0..128, 0);
-        put_blocks(&store, &namespace, 0..128, START);
+        let batch = create_batch(&namespace, 0..16, 0);
+        put_blocks(&store, &namespace, 0..16, START);
         // These writes teach the policy that most blocks have no reuse.
         for round in 1..=20 {
             let now = get_time(round * 3000);
-            put_blocks(&store, &namespace, round * 128..(round + 1) * 128, START);
+            put_blocks(&store, &namespace, round * 64..(round + 1) * 64, START);
             put_blocks(&store, &second_namespace, 1000 + round..1001 + round, get_time(round * 3000 - 2999));
             use_blocks(&store, &batch, now);
         }
         let now = get_time(60_000 + idle_milliseconds);
-        put_blocks(&store, &second_namespace, 0..CAPACITY_BLOCKS * 5 / 6, now);
+        // The burst exceeds the capacity, so it evicts every block of an abandoned version.
+        put_blocks(&store, &second_namespace, 0..CAPACITY_BLOCKS * 4 / 3, now);
         let hit_count = store.probe_batch(&batch, Purpose::Recheck, now).flatten().count();
-        assert_eq!(hit_count == 128, is_kept, "{hit_count} hits after {idle_milliseconds} ms");
+        assert_eq!(hit_count, expected_count, "idle_milliseconds: {idle_milliseconds}");
     }
 }
 
