@@ -106,3 +106,26 @@ def test_locks_are_neither_used_nor_released_after_their_ttl(lookup):
     lookup.table.renew_leases(400, ["request"])
     assert lookup.list_released_keys(300) == lookup.table.take_locks("request", ["first"], 1) == []
     assert lookup.list_released_keys(400) == []
+
+
+@pytest.mark.parametrize(
+    "payload", ["x", '[0, ["request"]]', "[" * 100_000], ids=["text", "valid_renewal", "nested"]
+)
+def test_request_id_of_a_caller_is_not_a_lease_renewal(monkeypatch, payload):
+    table, module_class, client = mock.Mock(), mock.Mock(), mock.Mock()
+    query_status = module_class.query_prefetch_status
+    monkeypatch.setattr(lock_leases, "LookupModule", module_class)
+    monkeypatch.setattr(lock_leases, "StorageManager", mock.Mock())
+    lock_leases._wrap_lookups(table)
+    client.query_prefetch_status = lambda request_id: module_class.query_prefetch_status(None, request_id)
+    # vLLM appends 8 random hexadecimal digits to a caller's id.
+    request_id = f"kvfence: leases {payload}-0123abcd"
+
+    assert client.query_prefetch_status(request_id) is query_status.return_value
+    table.renew_leases.assert_not_called()
+
+    adapter = mock.Mock(req_clients={"server": client}, _heartbeat_interval=10, _lookups=[request_id])
+    lock_leases.LeaseHolder(adapter, set())
+    client.ping(None)
+    table.renew_leases.assert_called_once_with(30, [request_id])
+    query_status.assert_called_once_with(None, request_id)

@@ -24,6 +24,8 @@ LEASE_OPTION = "lmcache.kvfence.lease_seconds"
 
 # LMCache has no such message, so it is a request id. The duration and the request ids follow as JSON.
 _RENEWAL_PREFIX = "kvfence: leases "
+# A caller can choose the prefix of a request id, but vLLM appends random hexadecimal digits to it.
+_RENEWAL_SUFFIX = "]]"
 _LEASE_HEARTBEAT_COUNT = 3
 _SHUTDOWN_TIMEOUT_SECONDS = 1
 _SCAN_INTERVAL_SECONDS = 0.1
@@ -179,7 +181,7 @@ def _wrap_lookups(table: _LeaseTable) -> None:
 
     @functools.wraps(query_status)
     def answer_query(module: Any, request_id: str) -> Any:
-        if not request_id.startswith(_RENEWAL_PREFIX):
+        if not (request_id.startswith(_RENEWAL_PREFIX) and request_id.endswith(_RENEWAL_SUFFIX)):
             return query_status(module, request_id)
         table.renew_leases(*json.loads(request_id.removeprefix(_RENEWAL_PREFIX)))
         return 0
