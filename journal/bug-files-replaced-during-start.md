@@ -16,6 +16,14 @@ No observation of a path shows what the engine read through it. During the load,
 Native readers (`safe_open`, Run:ai's streamer and fastsafetensors) get `/proc/self/fd/N` of such a descriptor, or a link to it. The hash checks the inode of each descriptor that it reads, too.
 All must agree, for each rank. An engine that opened none of the weight files is refused, so a loader that bypasses the wrappers stops the start.
 
+An independent tester (a model) then got a wrong hit of 512 tokens by mounting another revision of an overlay volume during the load, and the first one again before the hash.
+The kernel reused the device number, and both images had the same inode numbers. A file's id now also has its ctime and size, at no further cost. A write-only `open` is not recorded, because a Hub download changes both values after it.
+The tests are `test_volume_that_reuses_the_device_and_inode_numbers_is_detected` and `test_hub_download_while_files_are_recorded_is_accepted`.
+The same tester found that the two tests with real mounts ran nothing, because their child process had lost its entry point. The parent now requires a line that the scenario's last statement prints.
+
+**Open.** Two images with fixed timestamps can agree in all four values (`test_volume_that_also_has_equal_ctimes_is_detected`, an expected failure with mocked metadata).
+A descriptor that stays open until the hash would reserve the device number. That has not been tried: SGLang can attach the back end at any later time, and the volume would be busy until then.
+
 | Rejected | Why |
 |---|---|
 | A thread that polls `/proc/self/mountinfo` | The first fix, now deleted. The kernel merges signals, so another mount hid an undone one, and [a remount stopped the start](bug-remount-stops-start.md). |

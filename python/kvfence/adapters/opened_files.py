@@ -18,17 +18,19 @@ from typing import Any, NamedTuple, Self
 # These functions of vLLM and SGLang pass a list of paths to native code.
 _NATIVE_ITERATOR_NAMES = ("fastsafetensors_weights_iterator", "runai_safetensors_weights_iterator")
 
+FileId = tuple[int, int, int, int]
+
 
 class OpenedFile(NamedTuple):
     """An absolute path, and the `get_file_id` of the file to which it led."""
 
     path: str
-    file_id: tuple[int, int]
+    file_id: FileId
 
 
-def get_file_id(status: os.stat_result) -> tuple[int, int]:
-    """Return the device and the inode number."""
-    return status.st_dev, status.st_ino
+def get_file_id(status: os.stat_result) -> FileId:
+    """Return the device, inode number, ctime and size. Another volume's file can reuse the first two."""
+    return status.st_dev, status.st_ino, status.st_ctime_ns, status.st_size
 
 
 @contextmanager
@@ -43,7 +45,8 @@ def record_opened_files() -> Iterator[set[OpenedFile]]:
     def open_and_record(file: Any, *arguments: Any, **keywords: Any) -> Any:
         stream = original_open(file, *arguments, **keywords)
         # A module that is imported during the load can keep a reference to this function.
-        if is_recording and isinstance(file, str | bytes | os.PathLike):
+        # A write-only stream, as in a Hub download, loads nothing and changes the file's id.
+        if is_recording and isinstance(file, str | bytes | os.PathLike) and stream.readable():
             file_id = get_file_id(os.fstat(stream.fileno()))
             opened_files.add(OpenedFile(os.path.abspath(os.fsdecode(file)), file_id))
         return stream

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from kvfence.adapters.common import compute_digest
-from kvfence.adapters.opened_files import OpenedFile, get_file_id
+from kvfence.adapters.opened_files import FileId, OpenedFile, get_file_id
 from kvfence.adapters.weights import CHUNK_BYTES, hash_chunks
 
 _WEIGHT_SUFFIXES = (".safetensors", ".bin", ".pt", ".pth", ".gguf")
@@ -38,7 +38,7 @@ def get_process_start_time_ns() -> int:
 class FileStates(NamedTuple):
     """The result of `read_file_states`. Both fields are empty if the model does not exist."""
 
-    # The device, inode and ctime of each file of a local model, or the path of a Hub snapshot.
+    # The `get_file_id` of each file of a local model, or the path of a Hub snapshot.
     files: object
     # The ctime of each directory and symbolic link on the path of a local model.
     path_ctimes_ns: dict[Path, int]
@@ -153,8 +153,8 @@ def _is_model_file_name(name: str) -> bool:
     return has_suffix and not _IGNORED_NAME_PATTERN.fullmatch(name)
 
 
-def _describe_statuses(statuses: dict[str, os.stat_result]) -> dict[str, tuple[int, int, int]]:
-    return {name: (*get_file_id(each), each.st_ctime_ns) for name, each in statuses.items()}
+def _describe_statuses(statuses: dict[str, os.stat_result]) -> dict[str, FileId]:
+    return {name: get_file_id(each) for name, each in statuses.items()}
 
 
 def _find_hub_snapshot(name: str, revision: str | None, hub_directory: str | None, start_ns: int) -> Path:

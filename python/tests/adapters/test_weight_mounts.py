@@ -4,11 +4,13 @@ import builtins
 import io
 import json
 import os
+import shutil
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
@@ -112,6 +114,7 @@ def check_mounts_on_the_path(directory: Path) -> None:
         check_replacement(directory / name, replace_by_mount, name)
     for index, relative_path in enumerate(("model", "model/model.safetensors")):
         check_replacement(directory / str(index), replace_by_mount, "safe_open", relative_path)
+    print("check_mounts_on_the_path completed")
 
 
 def check_mounts_without_effect(directory: Path) -> None:
@@ -126,6 +129,7 @@ def check_mounts_without_effect(directory: Path) -> None:
 
     expected_digest = load_and_hash(live / "model", load_with_safe_open)
     assert load_and_hash(live / "model", load_beside_mounts) == expected_digest
+    print("check_mounts_without_effect completed")
 
 
 def run_in_mount_namespace(scenario: Callable[[Path], None], directory: Path) -> None:
@@ -134,7 +138,9 @@ def run_in_mount_namespace(scenario: Callable[[Path], None], directory: Path) ->
         pytest.skip("this process cannot create a mount namespace")
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
     command += [sys.executable, __file__, scenario.__name__, str(directory.resolve())]
-    assert subprocess.run(command, env=environment, timeout=120).returncode == 0
+    output = subprocess.check_output(command, env=environment, timeout=120, text=True)
+    # The last statement of each scenario prints this, so exit status 0 alone does not pass.
+    assert f"{scenario.__name__} completed" in output.splitlines()
 
 
 def test_mount_that_is_undone_during_the_load_is_detected(tmp_path: Path) -> None:
@@ -148,6 +154,75 @@ def test_remount_and_mount_at_another_path_are_accepted(tmp_path: Path) -> None:
 @pytest.mark.parametrize("loader_name", LOADERS)
 def test_rename_that_is_undone_during_the_load_is_detected(tmp_path: Path, loader_name: str) -> None:
     check_replacement(tmp_path, replace_by_rename, loader_name)
+
+
+def set_stat_fields(monkeypatch: pytest.MonkeyPatch, **fields: int) -> None:
+    """Make `os.stat` and `os.fstat` return `fields` for every file."""
+
+    def wrap_stat(read_status: Callable[..., os.stat_result]) -> Callable[..., object]:
+        def read_modified_status(*arguments: Any, **keywords: Any) -> object:
+            status = read_status(*arguments, **keywords)
+            actual_fields = {name: getattr(status, name) for name in dir(status) if name.startswith("st_")}
+            return SimpleNamespace(**actual_fields | fields)
+
+        return read_modified_status
+
+    for name in ("stat", "fstat"):
+        monkeypatch.setattr(os, name, wrap_stat(getattr(os, name)))
+
+
+def hash_after_volume_replacement(directory: Path, monkeypatch: pytest.MonkeyPatch, **fields: int) -> None:
+    """Load from a second volume, whose files have the same sizes and `fields`, and hash the first."""
+    live, other = write_models(directory)
+    live_file, other_file = (each / "model/model.safetensors" for each in (live, other))
+    # Both files can have been written in one tick of the kernel's clock.
+    while other_file.stat().st_ctime_ns == live_file.stat().st_ctime_ns:
+        other_file.touch()
+
+    def load_other_model(model_directory: Path) -> None:
+        with replace_by_rename(live, other):
+            assert load_with_safe_open(model_directory) == 1
+
+    with monkeypatch.context() as patch:
+        set_stat_fields(patch, **fields)
+        load_and_hash(live / "model", load_other_model)
+
+
+def test_volume_that_reuses_the_device_and_inode_numbers_is_detected(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The numbers are mocked, because a real mount's device number depends on the host's other mounts."""
+    with pytest.raises(ValueError, match=CHANGED_MESSAGE):
+        hash_after_volume_replacement(tmp_path, monkeypatch, st_dev=1, st_ino=1)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a file's id has only its metadata")
+def test_volume_that_also_has_equal_ctimes_is_detected(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with pytest.raises(ValueError, match=CHANGED_MESSAGE):
+        hash_after_volume_replacement(tmp_path, monkeypatch, st_dev=1, st_ino=1, st_ctime_ns=0, st_mtime_ns=0)
+
+
+@pytest.mark.parametrize("install_blob", [os.rename, shutil.copy2])
+def test_hub_download_while_files_are_recorded_is_accepted(
+    tmp_path: Path, install_blob: Callable[[Path, Path], object]
+) -> None:
+    repository, commit = tmp_path / "models--acme--model", "a" * 40
+    snapshot, blob = repository / "snapshots" / commit, repository / "blobs/digest"
+    source = write_models(tmp_path)[0] / "model/model.safetensors"
+    location: dict[str, Any] = {"revision": commit, "hub_directory": str(tmp_path)}
+    states = read_file_states("acme/model", **location)
+    with record_opened_files() as opened_files:
+        snapshot.mkdir(parents=True)
+        blob.parent.mkdir()
+        install_blob(shutil.copyfile(source, blob.with_suffix(".incomplete")), blob)
+        (snapshot / "model.safetensors").symlink_to(blob)
+        load_with_safe_open(snapshot)
+    digest = compute_files_digest(
+        "acme/model", 0, initial_states=states, opened_files=[opened_files], **location
+    )
+    assert digest == compute_files_digest("acme/model", sys.maxsize, **location)
 
 
 def test_rename_that_is_undone_during_the_hash_is_detected(
@@ -200,3 +275,7 @@ def test_failed_load_restores_the_wrapped_functions(tmp_path: Path) -> None:
     with pytest.raises(FileNotFoundError, match=r"model\.safetensors"), record_opened_files():
         load_with_safe_open(tmp_path)
     assert list_functions() == expected
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]](Path(sys.argv[2]))
