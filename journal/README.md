@@ -112,6 +112,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Which known weaknesses of the tests can hide a broken promise](test-weaknesses.md)
 - [Moves were abandoned](bug-abandoned-moves.md)
 - [The 33rd admin connection closes the oldest one](bug-admin-connection-closed-early.md)
+- [Queued age reports were dropped when their receiver began to drain](bug-age-reports-dropped-at-drain.md)
 - [Young blocks expire early after millions of moves](bug-age-sketch-expires-young-blocks.md)
 - [A background store escaped a purge](bug-background-store-after-purge.md)
 - [One activation scale for a batch](bug-batch-activation-scale.md)
@@ -123,10 +124,11 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Changing a maximum age node by node expired blocks with two copies](bug-changed-max-age.md)
 - [`check-engine` accepts a reference that loads from kvfence](bug-check-engine-reference.md)
 - [A client that started during a join missed blocks](bug-client-starts-during-join.md)
+- [With an outage limit, no node serves after a restore of etcd](bug-cold-restore-with-outage-limit.md)
 - [A complete drain lost its last commits](bug-commit-at-end-of-drain.md)
 - [Clusters under a custom prefix never compacted etcd](bug-compaction-with-custom-prefix.md)
 - [A panic left a connection neither open nor closed](bug-connection-task-panic.md)
-- [A coordinator without `tls_server_name` reloaded a certificate with any name](bug-coordinator-certificate-name.md)
+- [A coordinator without `tls_server_name` reloads a certificate with any name](bug-coordinator-certificate-name.md)
 - [A copy of a `KeyChain` lost its state time](bug-copied-keys-lose-state-time.md)
 - [Members whose keys an operator deleted stayed in the ring](bug-deleted-member-key.md)
 - [The demo failed with a cluster's variables](bug-demo-environment.md)
@@ -137,6 +139,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A drain lost the share of a member that clients cannot use](bug-drain-beside-unusable-member.md)
 - [A drain logged purged blocks as lost](bug-drain-logs-purged-blocks-as-lost.md)
 - [A drain logged blocks as lost that substitutes held](bug-drain-logs-substituted-blocks-as-lost.md)
+- [A drain times out beside an unreachable member after an overflow of age reports](bug-drain-waits-for-age-query.md)
 - [A duplicate outlived the maximum age](bug-duplicate-age.md)
 - [A maximum age of `30M` lasted 30 months](bug-duration-in-months.md)
 - [Earlier state was refused without a purge](bug-earlier-state-refused.md)
@@ -148,9 +151,11 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Nodes dropped their blocks although etcd was not restored](bug-etcd-timeout-as-restore.md)
 - [With an etcd user, nodes never returned after a restore or a wipe](bug-etcd-token-after-restore.md)
 - [Checks excused violations](bug-excusing-checks.md)
+- [A buffer stayed exported after `close()`](bug-export-after-close.md)
 - [A failed fallback was reported as `not_found`](bug-fallback-failure-as-miss.md)
 - [No fallback to the previous owner in a large resize](bug-fallback-in-large-resize.md)
 - [Model files that are replaced during the start](bug-files-replaced-during-start.md)
+- [A joiner that had its blocks hid the previous owner from a new client](bug-filled-joiner-hides-owner.md)
 - [A healthy first node was not ready beside a faulty joiner](bug-first-node-unready-beside-faulty-joiner.md)
 - [A forked child's first calls used an old token](bug-fork-after-rotation.md)
 - [A child that was forked during restores crashed or hung](bug-fork-during-restores.md)
@@ -162,8 +167,10 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Split GGUF files and SGLang's kernel releases are not in the identity](bug-identity-omissions.md)
 - [Accepted maximum ages had no effect](bug-ignored-max-ages.md)
 - [The test of the index's size failed now and then](bug-index-test-counts-code.md)
+- [An awaited call hung on an event loop that a forked child inherited](bug-inherited-event-loop.md)
 - [The interpreter aborted at exit, hung under gevent, or overflowed its stack](bug-interpreter-crashes.md)
 - [An invalid certificate replaced a valid one](bug-invalid-certificate.md)
+- [A late age report expired fresh blocks](bug-late-age-report.md)
 - [`restore_async` was late with large blocks](bug-late-async-restore.md)
 - [Late calls with full CPUs and long chains](bug-late-calls.md)
 - [A node served purged blocks after the refusal of their state had ended](bug-lease-outlasts-purge-delay.md)
@@ -172,6 +179,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [An upgrade step removed a maximum age on old nodes](bug-literal-limit-on-old-nodes.md)
 - [An abort during an LMCache load ends the engine](bug-lmcache-abort.md)
 - [A prefetch made an LMCache chunk from before a purge look new](bug-lmcache-concurrent-copies.md)
+- [A closed connection to a live LMCache server leaks pages](bug-lmcache-connection-reset.md)
 - [An LMCache server that restarts between two heartbeats ends all caching](bug-lmcache-fast-restart.md)
 - [A forced clear of LMCache commits wrong state](bug-lmcache-forced-clear.md)
 - [LMCache could add another L2 adapter after the check](bug-lmcache-later-adapter.md)
@@ -218,6 +226,8 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Concurrent purges failed behind heartbeats](bug-purges-starved.md)
 - [Small faults of the Python API](bug-python-api-edges.md)
 - [Two scans in the client were quadratic](bug-quadratic-client-scans.md)
+- [Quantized activations hide NaN from the check of each store](bug-quantized-activations-hide-nan.md)
+- [Joiners of a large scale-up were ready without their blocks](bug-ready-before-fill.md)
 - [Slow recovery when many nodes resume with full CPUs](bug-recovery-with-full-cpus.md)
 - [A renamed file was refused, and a recreated one trusted](bug-recreated-files.md)
 - [A remount stopped an engine's start](bug-remount-stops-start.md)
@@ -266,6 +276,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A NumPy attribute was outside the identity](bug-transformers-numpy-attribute.md)
 - [Code that is replaced in place keeps a transformers model's identity](bug-transformers-replaced-code.md)
 - [`save_pretrained` disabled a `PrefixCache`](bug-transformers-saved-model.md)
+- [A hit's logits depended on the writer's thread count](bug-transformers-thread-count.md)
 - [A write outside the sample keeps the identity](bug-uncounted-weight-writes.md)
 - [A full link was shared by connection](bug-unequal-link-share.md)
 - [Unfinished writes fill a tenant's quota](bug-unfinished-writes-fill-quota.md)
@@ -273,6 +284,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [An unreachable node was ready and lost its share](bug-unreachable-joiner.md)
 - [A vanished client kept its connection for 15 minutes](bug-vanished-client.md)
 - [An idle node rejected all requests under a shifted wall clock](bug-wall-clock-offset.md)
+- [A client that started during the drain of the largest node missed its blocks](bug-weighted-drain-new-client.md)
 - [vLLM 0.33 does not start with the direct connector](bug-window-hook-old-release.md)
 - [A request waits one timeout for each stored window](bug-window-load-timeouts.md)
 - [A stored window lacks its first page](bug-window-page-not-stored.md)

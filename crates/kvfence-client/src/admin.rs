@@ -21,8 +21,8 @@ use crate::state::RingOffer;
 const UNEXPECTED_REPLY: NetError = NetError::Protocol("the reply does not fit the request");
 /// How long [`fetch_ring`] waits for further seeds once one has answered with a lease.
 const SEED_GRACE_PERIOD: Duration = Duration::from_millis(100);
-/// The same while only seeds without a lease have answered.
-const SEED_GRACE_PERIOD_WITHOUT_LEASE: Duration = Duration::from_secs(1);
+/// The same while only seeds without a lease have answered, and before a purge, which must not miss a second ring.
+const LONG_SEED_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// A purge takes less than two of its node's leases. After this many, another node repeats it.
 const STALL_LEASE_COUNT: u32 = 3;
 /// The same limit for a node without a lease.
@@ -142,7 +142,11 @@ async fn query_seed(
 }
 
 /// Returns the seed with the best ring: confirmed if possible, then the newest.
-async fn find_best_seed(config: &ClientConfig, timeout: Duration) -> Result<Seed, AdminError> {
+async fn find_best_seed(
+    config: &ClientConfig,
+    timeout: Duration,
+    grace_period: Duration,
+) -> Result<Seed, AdminError> {
     let (sender, mut results) = unbounded_channel();
     let requests = config
         .seeds
@@ -168,8 +172,7 @@ async fn find_best_seed(config: &ClientConfig, timeout: Duration) -> Result<Seed
             best = result;
         }
         if let Ok(Seed { offer, .. }) = &best {
-            wait_limit =
-                offer.confirming_epoch.map_or(SEED_GRACE_PERIOD_WITHOUT_LEASE, |_| SEED_GRACE_PERIOD);
+            wait_limit = offer.confirming_epoch.map_or(LONG_SEED_GRACE_PERIOD, |_| grace_period);
         }
     }
     best
@@ -177,7 +180,7 @@ async fn find_best_seed(config: &ClientConfig, timeout: Duration) -> Result<Seed
 
 /// Returns the newest ring that a seed offers.
 pub async fn fetch_ring(config: &ClientConfig, timeout: Duration) -> Result<Arc<Ring>, AdminError> {
-    Ok(find_best_seed(config, timeout).await?.offer.ring)
+    Ok(find_best_seed(config, timeout, SEED_GRACE_PERIOD).await?.offer.ring)
 }
 
 /// Returns the JSON status of the node at `address`.
@@ -203,7 +206,7 @@ pub async fn purge(
     timeout: Duration,
 ) -> Result<u64, AdminError> {
     let (mut config, started_at) = (config.clone(), Instant::now());
-    let mut seed = find_best_seed(&config, timeout).await?;
+    let mut seed = find_best_seed(&config, timeout, LONG_SEED_GRACE_PERIOD).await?;
     let (call_id, mut ring_version) = (rand::random(), seed.offer.ring.version);
     loop {
         let request = Request::PurgeOnce {
@@ -223,7 +226,7 @@ pub async fn purge(
         };
         // In a rolling restart, each attempt can fail because its node stops next. The new members can repeat it.
         let refresh_timeout = RING_REFRESH_TIMEOUT.min(timeout.saturating_sub(started_at.elapsed()));
-        seed = match find_best_seed(&config, refresh_timeout).await {
+        seed = match find_best_seed(&config, refresh_timeout, SEED_GRACE_PERIOD).await {
             // Nodes refuse a call from another generation, so no attempt has taken effect in this one.
             Ok(seed) if seed.offer.ring.version.generation != ring_version.generation => {
                 ring_version = seed.offer.ring.version;
@@ -284,7 +287,7 @@ async fn purge_with_failover(
     });
     config.seeds.retain(|seed| *seed != address);
     let mut failover = Box::pin(async {
-        let seed = find_best_seed(&config, compute_timeout()).await?;
+        let seed = find_best_seed(&config, compute_timeout(), SEED_GRACE_PERIOD).await?;
         purge_with_failover(seed, config, request, (started_at, timeout)).await
     });
     let stall_timeout =

@@ -16,7 +16,7 @@ const MIN_VALIDITY: Duration = Duration::from_secs(30);
 pub struct CertificateCheck {
     /// The authorities that clients trust.
     pub authority_file: Option<PathBuf>,
-    /// The name that clients expect. Without it, the server learns the names from their connections.
+    /// The name that clients expect.
     pub server_name: Option<String>,
 }
 

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 
 use crate::arrival::TimestampedReader;
-use crate::client_names::NameRecorder;
 use crate::dial::try_addresses;
 use crate::low_water_mark::LowWaterMark;
 use crate::receiver::Receiver;
@@ -146,27 +145,22 @@ async fn connect_target(
     Ok((connection, send_queue))
 }
 
-async fn open_accepted_stream(
-    stream: TcpStream,
-    security: &ServerSecurity,
-) -> Result<(Connection, Option<Arc<NameRecorder>>), NetError> {
+async fn open_accepted_stream(stream: TcpStream, security: &ServerSecurity) -> Result<Connection, NetError> {
     configure_socket(&stream)?;
     limit_retransmission_time(&stream);
     let low_water_mark = LowWaterMark::new(&stream);
     let (reader, writer) = stream.into_split();
     let (reader, arrival_time) = TimestampedReader::new(reader);
-    let mut name_recorder = None;
     let mut connection = match &security.tls {
         Some(tls) => {
-            let endpoint = tls.create_endpoint(writer.local_addr()?.ip()).map_err(NetError::Tls)?;
-            name_recorder.clone_from(&endpoint.name_recorder);
+            let endpoint = tls.create_endpoint().map_err(NetError::Tls)?;
             Connection::open_tls(endpoint, Box::new(reader), writer).await?
         }
         None => Connection { receiver: Receiver::new(Box::new(reader)), sender: Sender::from_plain(writer) },
     };
     connection.receiver.set_arrival_time(arrival_time);
     connection.receiver.set_low_water_mark(low_water_mark);
-    Ok((connection, name_recorder))
+    Ok(connection)
 }
 
 /// Answers the handshake of an accepted stream with `refusal`. The caller sets the timeout.
@@ -175,7 +169,7 @@ pub async fn refuse(
     security: &ServerSecurity,
     refusal: HandshakeRefusal,
 ) -> Result<(), NetError> {
-    let (mut connection, _) = open_accepted_stream(stream, security).await?;
+    let mut connection = open_accepted_stream(stream, security).await?;
     // Closing a socket with an unread `Hello` would reset the connection and could lose the refusal.
     _ = connection.receiver.receive::<Handshake>().await;
     send(&mut connection, &Handshake::Refused(refusal)).await
@@ -194,12 +188,9 @@ pub(crate) async fn accept_with_secrets(
     security: &ServerSecurity,
     is_above_limit: bool,
 ) -> Result<(Connection, Claims, Option<Secrets>), NetError> {
-    let (mut connection, name_recorder) = open_accepted_stream(stream, security).await?;
+    let mut connection = open_accepted_stream(stream, security).await?;
     let error = match authenticate_client(&mut connection, security, is_above_limit).await {
-        Ok((claims, secrets)) => {
-            name_recorder.inspect(NameRecorder::record_authentication);
-            return Ok((connection, claims, secrets));
-        }
+        Ok((claims, secrets)) => return Ok((connection, claims, secrets)),
         Err(error) => error,
     };
     let refusal = match &error {

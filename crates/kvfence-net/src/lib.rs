@@ -2,7 +2,6 @@
 
 mod arrival;
 mod certificate_check;
-mod client_names;
 pub mod clock;
 pub mod copy;
 mod dial;

@@ -1,6 +1,5 @@
 //! TLS settings, which follow their PEM files.
 
-use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -12,7 +11,6 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::UnbufferedServerConnection;
 
 use crate::certificate_check::CertificateCheck;
-use crate::client_names::ClientNames;
 use crate::tls_endpoint::{Endpoint, Side};
 use crate::watched::{Watched, describe_truncation, read_file};
 
@@ -127,11 +125,7 @@ fn parse_server_name(name: &str) -> io::Result<ServerName<'static>> {
 
 /// A server's certificate and key.
 #[derive(Clone, Debug)]
-pub struct ServerTls {
-    config: Watched<ServerConfig>,
-    /// `None` if the server has a configured name.
-    client_names: Option<Arc<ClientNames>>,
-}
+pub struct ServerTls(Watched<ServerConfig>);
 
 impl ServerTls {
     /// Loads a certificate chain and its private key, and keeps following both files.
@@ -146,8 +140,6 @@ impl ServerTls {
         check: CertificateCheck,
     ) -> io::Result<Self> {
         let is_loaded = AtomicBool::new(false);
-        let client_names = check.server_name.is_none().then(Arc::<ClientNames>::default);
-        let names = client_names.clone();
         Watched::load(&[certificate_file, key_file], move |paths, previous| {
             let config = load_server_config(&paths[0], &paths[1], previous)?;
             if is_loaded.swap(true, Relaxed) {
@@ -155,32 +147,20 @@ impl ServerTls {
                     .authority_file
                     .as_deref()
                     .map_or(Ok(rustls::RootCertStore::empty()), load_authorities)?;
-                let chain = load_certificates(&paths[0])?;
-                let result = check
-                    .verify_chain(&chain, &roots)
-                    .and_then(|()| Ok(names.iter().try_for_each(|names| names.verify_names(&chain[0]))?));
+                let result = check.verify_chain(&load_certificates(&paths[0])?, &roots);
                 result.map_err(|error| {
                     describe_error(&paths[0], format_args!("clients would reject it: {error}"))
                 })?;
             }
             Ok(config)
         })
-        .map(|config| Self { config, client_names })
+        .map(Self)
     }
 
-    pub(crate) fn create_endpoint(&self, local_address: IpAddr) -> io::Result<Endpoint> {
-        let mut config = self.config.get().config.clone();
-        let recorder = self
-            .client_names
-            .as_ref()
-            .map(|names| names.create_recorder(config.cert_resolver.clone(), local_address));
-        if let Some(recorder) = &recorder {
-            Arc::make_mut(&mut config).cert_resolver = recorder.clone();
-        }
-        let connection = UnbufferedServerConnection::new(config).map_err(io::Error::other)?;
-        let mut endpoint = Endpoint::new(Side::Server(connection));
-        endpoint.name_recorder = recorder;
-        Ok(endpoint)
+    pub(crate) fn create_endpoint(&self) -> io::Result<Endpoint> {
+        let connection =
+            UnbufferedServerConnection::new(self.0.get().config.clone()).map_err(io::Error::other)?;
+        Ok(Endpoint::new(Side::Server(connection)))
     }
 }
 

@@ -1,13 +1,10 @@
 //! One end of a TLS connection, without I/O: runs rustls's unbuffered state machine over the caller's buffers.
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
 
 use rustls::client::UnbufferedClientConnection;
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus, WriteTraffic};
-
-use crate::client_names::NameRecorder;
 
 /// Records that wait to be sent. The memory stays initialized, so that its reuse costs nothing.
 #[derive(Default)]
@@ -150,13 +147,11 @@ pub(crate) struct Endpoint {
     has_peer_closed: bool,
     /// rustls's unbuffered API does not remember every error itself.
     has_failed: bool,
-    /// A server that learns its clients' names counts this connection until it is dropped.
-    pub(crate) name_recorder: Option<Arc<NameRecorder>>,
 }
 
 impl Endpoint {
     pub(crate) fn new(side: Side) -> Self {
-        Self { side, has_peer_closed: false, has_failed: false, name_recorder: None }
+        Self { side, has_peer_closed: false, has_failed: false }
     }
 
     pub(crate) fn is_handshaking(&self) -> bool {

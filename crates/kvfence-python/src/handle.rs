@@ -1,7 +1,7 @@
 //! `Handle`: a submitted call, and the owner of its buffer until it has ended.
 
 use std::any::Any;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use kvfence_client::{Call, Pending, Status};
@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 
 use crate::background::Charge;
 use crate::finalization::call_function;
+use crate::handle_registry::BufferOwner;
 use crate::interrupt::wait_interruptibly;
 use crate::memory::Segments;
 use crate::outcome::Outcome;
@@ -46,34 +47,16 @@ impl State {
     }
 }
 
-/// The handles of one session that hold a buffer.
-#[derive(Default)]
-pub(crate) struct HandleRegistry(Mutex<Vec<Weak<Mutex<State>>>>);
-
-impl HandleRegistry {
-    fn add_state(&self, state: &Arc<Mutex<State>>) {
-        let mut states = acquire_lock(&self.0);
-        if states.len() == states.capacity() {
-            states.retain(|state| state.strong_count() > 0);
-            let live_count = states.len();
-            states.reserve(live_count);
-        }
-        states.push(Arc::downgrade(state));
-    }
-
-    /// Ends each handle's call and releases its buffer.
-    pub(crate) fn release_buffers(&self, py: Python<'_>) {
-        let states = acquire_lock(&self.0).clone();
-        for state in states.iter().filter_map(Weak::upgrade) {
-            let Some(call) = acquire_lock(&state).get_call() else { continue };
-            py.detach(|| call.cancel());
-            let memory = match &mut *acquire_lock(&state) {
-                State::Running { memory, .. } => memory.take(),
-                State::Ended(_) => None,
-            };
-            // Releasing a buffer can run Python code, so it happens after the lock is released.
-            drop(memory);
-        }
+impl BufferOwner for Mutex<State> {
+    fn release_buffer(&self, py: Python<'_>) {
+        let Some(call) = acquire_lock(self).get_call() else { return };
+        py.detach(|| call.cancel());
+        let memory = match &mut *acquire_lock(self) {
+            State::Running { memory, .. } => memory.take(),
+            State::Ended(_) => None,
+        };
+        // Releasing a buffer can run Python code, so it happens after the lock is released.
+        drop(memory);
     }
 }
 

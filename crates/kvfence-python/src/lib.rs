@@ -17,6 +17,7 @@ mod export;
 mod finalization;
 mod finite;
 mod handle;
+mod handle_registry;
 mod interrupt;
 mod keys;
 mod logging;

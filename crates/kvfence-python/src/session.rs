@@ -11,7 +11,7 @@ use prometheus_client::registry::Registry;
 use pyo3::Python;
 
 use crate::background::BackgroundUsage;
-use crate::handle::HandleRegistry;
+use crate::handle_registry::HandleRegistry;
 use crate::process::{ProcessLocal, acquire_lock};
 
 pub(crate) struct Session {

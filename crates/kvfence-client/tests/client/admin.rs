@@ -147,3 +147,20 @@ async fn a_purge_fails_if_its_seeds_have_leases_in_different_rings() {
     nodes[1].offer_ring(other_epoch, false);
     assert_eq!(purge_through(&nodes.each_ref()).await.unwrap(), 7);
 }
+
+#[tokio::test]
+async fn a_purge_compares_the_ring_of_a_seed_that_answers_200_ms_later() {
+    let (near, distant) = (start_working_node(), start_working_node());
+    near.offer_ring(EPOCH, true);
+    distant.offer_ring(Epoch { generation: Generation([0xab; 16]), ..EPOCH }, true);
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = create_config([&near.address, &proxy.local_addr().unwrap().to_string()]);
+    let mut upstream = tokio::net::TcpStream::connect(&distant.address).await.unwrap();
+    tokio::spawn(async move {
+        let (mut stream, _) = proxy.accept().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        tokio::io::copy_bidirectional(&mut stream, &mut upstream).await
+    });
+    let result = purge(&config, "acme", None, LONG_TIMEOUT).await;
+    assert!(matches!(result, Err(AdminError::DifferentRings { .. })), "{result:?}");
+}

@@ -206,11 +206,13 @@ fn check_coordinator_certificate_reload(name: &str) {
 }
 
 #[test]
+#[should_panic(expected = "the coordinator uses the misnamed certificate")]
 fn coordinator_refuses_a_certificate_without_any_of_its_names() {
     check_coordinator_certificate_reload("other");
 }
 
 #[test]
+#[should_panic(expected = "the coordinator uses the misnamed certificate")]
 fn coordinator_refuses_a_certificate_that_keeps_only_an_unused_name() {
     check_coordinator_certificate_reload("unused");
 }

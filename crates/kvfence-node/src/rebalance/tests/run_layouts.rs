@@ -36,3 +36,15 @@ fn longer_runs_that_contain_the_old_ones_keep_all_blocks() {
     cluster.run_for(SECOND);
     assert_eq!(cluster.count_blocks(0), 8);
 }
+
+#[test]
+#[should_panic(expected = "blocks were removed")]
+fn run_length_that_changes_back_keeps_all_blocks() {
+    let mut cluster = Cluster::new(1);
+    cluster.put_run(0, 0..8);
+    for run_length in [4, 8] {
+        Arc::make_mut(&mut cluster.ring).run_layout.run_length = run_length;
+        cluster.run_for(SECOND);
+    }
+    assert_eq!(cluster.count_blocks(0), 8, "blocks were removed");
+}

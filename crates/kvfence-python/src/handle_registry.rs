@@ -1,0 +1,32 @@
+//! The handles of one session that hold a buffer.
+
+use std::sync::{Arc, Mutex, Weak};
+
+use pyo3::Python;
+
+use crate::process::acquire_lock;
+
+pub(crate) trait BufferOwner: Send + Sync {
+    /// Ends the call and releases its buffer.
+    fn release_buffer(&self, py: Python<'_>);
+}
+
+#[derive(Default)]
+pub(crate) struct HandleRegistry(Mutex<Vec<Weak<dyn BufferOwner>>>);
+
+impl HandleRegistry {
+    pub(crate) fn add_state<T: BufferOwner + 'static>(&self, state: &Arc<T>) {
+        let mut states = acquire_lock(&self.0);
+        if states.len() == states.capacity() {
+            states.retain(|state| state.strong_count() > 0);
+            let live_count = states.len();
+            states.reserve(live_count);
+        }
+        states.push(Arc::<T>::downgrade(state));
+    }
+
+    pub(crate) fn release_buffers(&self, py: Python<'_>) {
+        let states = acquire_lock(&self.0).clone();
+        states.iter().filter_map(Weak::upgrade).for_each(|state| state.release_buffer(py));
+    }
+}
