@@ -113,7 +113,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Moves were abandoned](bug-abandoned-moves.md)
 - [The 33rd admin connection closes the oldest one](bug-admin-connection-closed-early.md)
 - [Queued age reports were dropped when their receiver began to drain](bug-age-reports-dropped-at-drain.md)
-- [Young blocks expire early after millions of moves](bug-age-sketch-expires-young-blocks.md)
+- [Young blocks expire early after millions of moves (open)](bug-age-sketch-expires-young-blocks.md)
 - [A background store escaped a purge](bug-background-store-after-purge.md)
 - [One activation scale for a batch](bug-batch-activation-scale.md)
 - [Clients never returned to a repaired link](bug-breaker-never-closes.md)
@@ -139,7 +139,6 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A drain lost the share of a member that clients cannot use](bug-drain-beside-unusable-member.md)
 - [A drain logged purged blocks as lost](bug-drain-logs-purged-blocks-as-lost.md)
 - [A drain logged blocks as lost that substitutes held](bug-drain-logs-substituted-blocks-as-lost.md)
-- [A drain times out beside an unreachable member after an overflow of age reports](bug-drain-waits-for-age-query.md)
 - [A duplicate outlived the maximum age](bug-duplicate-age.md)
 - [A maximum age of `30M` lasted 30 months](bug-duration-in-months.md)
 - [Earlier state was refused without a purge](bug-earlier-state-refused.md)
@@ -183,6 +182,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [An LMCache server that restarts between two heartbeats ends all caching](bug-lmcache-fast-restart.md)
 - [A forced clear of LMCache commits wrong state](bug-lmcache-forced-clear.md)
 - [LMCache could add another L2 adapter after the check](bug-lmcache-later-adapter.md)
+- [A request id is parsed as a lease renewal](bug-lmcache-lease-request-id.md)
 - [After an abort and a purge, LMCache stops storing](bug-lmcache-locked-chunks.md)
 - [An engine waits for answers that its LMCache server has lost](bug-lmcache-lost-answers.md)
 - [An engine loses pages when its LMCache server dies](bug-lmcache-lost-pages.md)
