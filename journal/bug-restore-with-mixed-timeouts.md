@@ -17,6 +17,7 @@ The second attempt also cancelled a transaction after a shortened timeout. The t
 - **A regression.** In a ring with 6 s, 6 s and 60 s, a firewall dropped the packets of established etcd connections. The node with 60 s lost its blocks and was unready for over 220 s; the earlier code passed.
   The etcd client waits for a standby connection for half the configured request timeout, here 5 s of a lease of 5.5 s. Member selection, token checks and standby refreshes use that timeout too,
   and the state machine's detection of gaps uses the configured heartbeat interval. A complete change must adjust all of them at run time.
+  The regression test is `silent_connections_do_not_fence_a_node_with_a_longer_member_timeout`.
 - **A lease that was already granted kept its length.** Nodes with 6 s joined one with 60 s. It was partitioned 3 s or 20 s later, etcd was wiped, and they restarted: 10 of 30 purged blocks hit, as with the earlier code.
   The expected failure is `purge_after_a_wipe_outlasts_a_lease_from_before_the_member_timeout_was_lowered`.
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use kvfence_core::membership::store::Transaction;
 use kvfence_local::{EtcdCluster, EtcdConfig};
 use kvfence_net::ClientSecurity;
-use support::{TestCluster, TestNode, create_store_client, wait_until};
+use support::{TestCluster, TestNode, create_store_client, parse_options, wait_until};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -292,4 +292,26 @@ async fn open_connection_to_a_removed_member_does_not_delay_the_search_for_its_r
         times.windows(12).any(|window| window[11] - window[0] < Duration::from_secs(19))
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn silent_connections_do_not_fence_a_node_with_a_longer_member_timeout() {
+    let etcd = EtcdCluster::start(EtcdConfig { member_count: 1, tls: None }).unwrap();
+    let proxy = Proxy::start(etcd.get_addresses()).await;
+    let mut cluster = TestCluster::start(&etcd.get_membership_url(), &FLAGS, 1).await;
+    cluster.options = parse_options(&proxy.url, &["--member-timeout", "18s"]);
+    cluster.add_node("long-timeout");
+    cluster.wait_until_converged().await;
+    cluster.wait_until_removers_are_stored().await;
+    let node = &cluster.nodes[1];
+    let get_statistics = || node.membership.get_statistics();
+    let error_count = get_statistics().store_error_count;
+    proxy.is_suspended.send_replace(true);
+    wait_until("a transaction times out", || get_statistics().store_error_count > error_count).await;
+    let heartbeat_count = get_statistics().heartbeat_count;
+    wait_until("a heartbeat succeeds or the lease ends", || {
+        get_statistics().heartbeat_count > heartbeat_count || !node.is_serving()
+    })
+    .await;
+    assert!(node.was_never_fenced(), "the lease ended although new connections work");
 }

@@ -216,7 +216,7 @@ pub struct TestCluster {
     pub nodes: Vec<TestNode>,
     /// The settings of the nodes that are added next.
     pub security: ClientSecurity,
-    options: MembershipOptions,
+    pub options: MembershipOptions,
     history: Arc<History>,
 }
 
