@@ -115,6 +115,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Queued age reports were dropped when their receiver began to drain](bug-age-reports-dropped-at-drain.md)
 - [Young blocks expire early after millions of moves (open)](bug-age-sketch-expires-young-blocks.md)
 - [A background store escaped a purge](bug-background-store-after-purge.md)
+- [Dropping a client cancels its background stores](bug-background-store-of-dropped-client.md)
 - [One activation scale for a batch](bug-batch-activation-scale.md)
 - [Clients never returned to a repaired link](bug-breaker-never-closes.md)
 - [A burst of writes evicted a model version in regular use](bug-burst-evicts-version.md)
@@ -140,6 +141,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A drain logged purged blocks as lost](bug-drain-logs-purged-blocks-as-lost.md)
 - [A drain logged blocks as lost that substitutes held](bug-drain-logs-substituted-blocks-as-lost.md)
 - [A duplicate outlived the maximum age](bug-duplicate-age.md)
+- [A moved duplicate outlives a new maximum age](bug-duplicate-moves-to-reporter.md)
 - [A maximum age of `30M` lasted 30 months](bug-duration-in-months.md)
 - [Earlier state was refused without a purge](bug-earlier-state-refused.md)
 - [Evicted bytes stayed in a reservation](bug-erasure-behind-reservation.md)
@@ -163,6 +165,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Confirmed blocks that no reader found](bug-hidden-continuations.md)
 - [A stopped process lets the host cache exceed its size](bug-host-cache-size.md)
 - [The host cache kept the state of its start](bug-host-cache-start-state.md)
+- [New metadata of a Hub blob stops an engine's start](bug-hub-blob-metadata.md)
 - [Split GGUF files and SGLang's kernel releases are not in the identity](bug-identity-omissions.md)
 - [Accepted maximum ages had no effect](bug-ignored-max-ages.md)
 - [The test of the index's size failed now and then](bug-index-test-counts-code.md)

@@ -14,3 +14,5 @@ abandoned it, so the ages count from the arrival of an empty report, whose round
 
 **Cost.** One more round trip for each report, and 8 bytes for each retained age. To allow for clock drift, the report of a changed limit also applies to writes in the
 first twelfth of its delay. A report that has overflowed into the [sketch](bug-age-sketch-expires-young-blocks.md) applies to each moved or probed copy from before its arrival.
+
+`ReportAges` has a new field. No release has that message, but nodes of 63b01cd and of this commit exchange no reports: beside each other, they behave as beside b38aafd.

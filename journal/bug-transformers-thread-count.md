@@ -7,3 +7,5 @@ Found by an independent tester (a model).
 - **Fix.** On the CPU, the identity has `torch.get_num_threads()`.
 - **Test.** `test_other_thread_count_misses`.
 - **Cost.** CPU processes with different thread counts share no blocks. After a change of the count, an existing `PrefixCache` raises `ValueError`.
+
+**Open.** With `OMP_DYNAMIC` or `OMP_THREAD_LIMIT`, fewer threads run than PyTorch reports. `test_writer_with_dynamic_threads_shares_no_block` is the expected failure.

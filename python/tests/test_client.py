@@ -17,7 +17,15 @@ from typing import Any
 
 import numpy as np
 import pytest
-from support import BLOCK_BYTES, DEADLINE_ALLOWANCE, create_prompt, is_restored, run_python, store_prompt
+from support import (
+    BLOCK_BYTES,
+    DEADLINE_ALLOWANCE,
+    LONG_TIMEOUT,
+    create_prompt,
+    is_restored,
+    run_python,
+    store_prompt,
+)
 
 import kvfence
 from kvfence.testing import LocalCluster, find_executable
@@ -178,6 +186,29 @@ def test_close_releases_the_buffers_of_live_handles(
     destination.clear()
     source.clear()
     assert [len(handle.result().statuses) for handle in handles] == [1, 1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=BufferError, reason="a ring keeps its export until it is dropped")
+def test_close_releases_the_buffer_of_a_live_ring(client: kvfence.Client) -> None:
+    buffer = bytearray(4096)
+    _ring = kvfence.SlotRing(client, "restore", buffer, len(buffer))
+    client.close()
+    buffer.clear()
+    assert not buffer
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dropped client cancels its stores")
+def test_background_store_outlives_its_dropped_client(identity: kvfence.Identity) -> None:
+    keys = identity.derive_keys(range(identity.block_tokens))
+    with LocalCluster(node_count=1, memory="16MiB") as cluster:
+        os.kill(cluster.nodes[0].pid, signal.SIGSTOP)
+        writer = kvfence.Client(cluster.seeds, stall_timeout=LONG_TIMEOUT)
+        writer.submit_background_store(keys, bytes(identity.block_bytes), LONG_TIMEOUT)
+        del writer
+        os.kill(cluster.nodes[0].pid, signal.SIGCONT)
+        time.sleep(1)
+        with kvfence.Client(cluster.seeds) as reader:
+            assert reader.lookup(keys, LONG_TIMEOUT) == 1
 
 
 def test_closed_client_raises(client: kvfence.Client, identity: kvfence.Identity) -> None:

@@ -204,6 +204,18 @@ def test_other_thread_count_misses(client: kvfence.Client, tenant: str) -> None:
         torch.set_num_threads(thread_count)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the identity omits OpenMP's variables")
+def test_writer_with_dynamic_threads_shares_no_block(
+    client: kvfence.Client, tenant: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    model = create_model()
+    monkeypatch.setenv("OMP_DYNAMIC", "true")
+    cache = create_cache(client, tenant, model)
+    cache.store(cache.prefill(TOKENS))
+    monkeypatch.delenv("OMP_DYNAMIC")
+    assert create_cache(client, tenant, model).prefill(TOKENS).restored_blocks == 0
+
+
 def test_generation_and_output_capture_are_no_changes(client: kvfence.Client, tenant: str) -> None:
     model = create_model()
     cache = create_cache(client, tenant, model)

@@ -225,6 +225,28 @@ def test_hub_download_while_files_are_recorded_is_accepted(
     assert digest == compute_files_digest("acme/model", sys.maxsize, **location)
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="the id of an opened file includes its ctime")
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_hub_blob_with_new_metadata_during_the_load_is_accepted(tmp_path: Path, is_replaced: bool) -> None:
+    commit, blob = "a" * 40, write_models(tmp_path)[0] / "model/model.safetensors"
+    snapshot = tmp_path / "models--acme--model/snapshots" / commit
+    snapshot.mkdir(parents=True)
+    (snapshot / "model.safetensors").symlink_to(blob)
+    location: dict[str, Any] = {"revision": commit, "hub_directory": str(tmp_path)}
+    states = read_file_states("acme/model", **location)
+    with record_opened_files() as opened_files:
+        load_with_safe_open(snapshot)
+    ctime_ns = blob.stat().st_ctime_ns
+    if is_replaced:
+        shutil.copyfile(blob, tmp_path / "copy").replace(blob)
+    while blob.stat().st_ctime_ns == ctime_ns:
+        blob.chmod(0o644)
+    digest = compute_files_digest(
+        "acme/model", 0, initial_states=states, opened_files=[opened_files], **location
+    )
+    assert digest == compute_files_digest("acme/model", sys.maxsize, **location)
+
+
 def test_rename_that_is_undone_during_the_hash_is_detected(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -245,3 +245,20 @@ fn duplicate_of_a_copy_that_lacks_a_report_inherits_the_reported_age() {
     store.raise_age(&namespace, &create_key(1), Duration::from_secs(5), get_time(19_000));
     assert_eq!(store.find_age(&namespace, &create_key(1), get_time(20_000)), None);
 }
+
+#[test]
+#[should_panic(expected = "the duplicate outlives the maximum age")]
+fn duplicate_that_moves_to_the_reporter_before_its_report_arrives_inherits_the_age() {
+    let (namespace, now) = (create_namespace("acme", 100), get_time(15_000));
+    let [source, reporter] = [(); 2].map(|()| create_store(2 * MIB));
+    put_block_at(&reporter, &namespace, 1, 0);
+    put_block_at(&source, &namespace, 1, 10_000);
+    for store in [&source, &reporter] {
+        let max_ages = TenantLimits { default: Some(Duration::from_secs(12)), ..TenantLimits::default() };
+        store.context.set_policies(Policies { max_ages, ..Policies::default() });
+        assert_eq!(store.run_maintenance(now).len(), 1);
+    }
+    _ = move_block((&source, &reporter), source.list_blocks(|_| true)[0], (now, now));
+    let age = reporter.find_age(&namespace, &create_key(1), now);
+    assert_eq!(age, None, "the duplicate outlives the maximum age");
+}

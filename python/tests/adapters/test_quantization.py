@@ -1,0 +1,17 @@
+"""Quantization settings that `refuse_hidden_overflow` does not recognize."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from kvfence.adapters.quantization import _may_quantize_activations
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the checkpoint's fields are read")
+@pytest.mark.parametrize(
+    ("method", "overlay"), [("compressed-tensors", {"linear": "fp8_per_channel"}), ("experts_int8", None)]
+)
+def test_online_quantization_of_activations_is_recognized(method, overlay):
+    hf_config = SimpleNamespace(to_dict=dict)
+    model_config = SimpleNamespace(hf_config=hf_config, quantization=method, quantization_config=overlay)
+    assert _may_quantize_activations(model_config)
