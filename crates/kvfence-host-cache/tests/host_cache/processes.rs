@@ -88,8 +88,13 @@ fn writer_that_resumes_after_its_claim_was_reclaimed_changes_nothing() {
     if let Some((directory, _)) = get_assignment() {
         let mut settings = create_settings(&directory, 4 * MIB);
         settings.timing.claim_timeout = Duration::from_secs(1);
+        settings.timing.sweep_interval = Duration::from_secs(600);
         let cache = open_cache(&settings);
         let (mut insertion, bytes) = (begin_insertion(&cache, &block), block.generate_bytes());
+        // A maintenance thread that is stopped between its check and its write of a record can cost a copy.
+        wait_until("all slots have memory", || {
+            cache.get_status().allocated_bytes >= (SLOT_COUNT * BLOCK_BYTES) as u64
+        });
         insertion.write(&bytes[..8192]);
         stop_process();
         insertion.write(&bytes[8192..]);
