@@ -22,5 +22,4 @@ The `bfloat16` case of the first test is an expected failure. Neither of these f
 - A refusal would exclude nearly all FP8, FP4 and INT8 deployments.
 - The infinity can be in a partial page, which no store reads. Finding it needs a check on the device after each step, for each KV layout.
 
-**Also open, with float16.** A second tester (a model) started vLLM with FP8 activations through `--quantization-config`. By reading, `experts_int8` and
-`int8_per_channel_weight_only` quantize activations too. No wrong hit was shown. `test_online_quantization_of_activations_is_recognized` is the expected failure.
+**Online quantization with float16** had [escaped the rule](bug-online-quantization-float16.md).

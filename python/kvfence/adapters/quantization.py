@@ -13,7 +13,7 @@ from kvfence.adapters.allowlist import Refusals
 # These methods quantize activations only if the configuration has one of `_ACTIVATION_FIELDS`.
 _WEIGHT_METHODS = (
     *(None, "awq", "auto_awq", "awq_marlin", "gptq", "auto_gptq", "gptq_marlin", "moe_wna16"),
-    *("experts_int8", "int8_per_channel_weight_only", "nvfp4_weight_only", "compressed-tensors", "quark"),
+    *("nvfp4_weight_only", "compressed-tensors", "quark"),
 )
 _ACTIVATION_FIELDS = ("input_activations", "output_activations", "input_tensors", "output_tensors")
 _ACTIVATION_VARIABLES = (
@@ -45,13 +45,27 @@ def refuse_hidden_overflow(refusals: Refusals, model_config: Any, has_mamba_with
 
 
 def _may_quantize_activations(model_config: Any) -> bool:
+    if _has_custom_overlay(model_config):
+        return True
     config = model_config.hf_config.to_dict()
     fields = config.get("quantization_config") or {}
     if model_config.quantization == "bitsandbytes":
         return bool(fields.get("load_in_8bit"))
     if model_config.quantization in ("auto-round", "inc"):
-        return bool(fields.get("data_type", "int") != "int" or (fields.get("act_bits") or 16) < 16)
+        # Without `fields`, the engine reads them from a separate file.
+        return not fields or fields.get("data_type", "int") != "int" or (fields.get("act_bits") or 16) < 16
     return model_config.quantization not in _WEIGHT_METHODS or _has_activation_field(config)
+
+
+def _has_custom_overlay(model_config: Any) -> bool:
+    """vLLM applies `--quantization-config` to any method, and most of its specs quantize activations."""
+    overlay = getattr(model_config, "quantization_config", None)
+    if model_config.quantization != "nvfp4_weight_only":
+        return overlay is not None
+    # vLLM expands this shorthand into an overlay.
+    from vllm.config.quantization import resolve_quantization_config
+
+    return bool(overlay != resolve_quantization_config(model_config.quantization, None))
 
 
 def _has_activation_field(value: object) -> bool:

@@ -1,4 +1,4 @@
-"""Quantization settings that `refuse_hidden_overflow` does not recognize."""
+"""The quantization settings that `refuse_hidden_overflow` recognizes outside a checkpoint's `config.json`."""
 
 from types import SimpleNamespace
 
@@ -7,9 +7,14 @@ import pytest
 from kvfence.adapters.quantization import _may_quantize_activations
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the checkpoint's fields are read")
 @pytest.mark.parametrize(
-    ("method", "overlay"), [("compressed-tensors", {"linear": "fp8_per_channel"}), ("experts_int8", None)]
+    ("method", "overlay"),
+    [
+        ("compressed-tensors", {"linear": "fp8_per_channel"}),
+        ("experts_int8", None),
+        ("int8_per_channel_weight_only", None),
+        ("inc", None),
+    ],
 )
 def test_online_quantization_of_activations_is_recognized(method, overlay):
     hf_config = SimpleNamespace(to_dict=dict)

@@ -266,6 +266,43 @@ def test_float16_with_quantized_weights_is_accepted_with_16_bit_activations(crea
         Engine(config)
 
 
+def test_float16_with_an_overlay_that_quantizes_activations_is_refused(create_config):
+    overlay = {"linear": "fp8_per_channel"}
+    config = create_config(
+        dtype="float16", hf_overrides=create_int8_overrides(False), quantization_config=overlay
+    )
+    with pytest.raises(ValueError, match="may quantize activations"), Engine(config):
+        pass
+
+
+@requires_offloading
+def test_float16_with_the_weight_only_shorthand_is_accepted_without_an_overlay(create_config):
+    arguments = {"dtype": "float16", "quantization": "nvfp4_weight_only"}
+    assert count_hit_tokens(create_config(**arguments)) == 0
+    assert count_hit_tokens(create_config(**arguments)) == ALL_TOKENS
+    config = create_config(**arguments, quantization_config={"moe": "fp8_per_block"})
+    with pytest.raises(ValueError, match="may quantize activations"), Engine(config):
+        pass
+
+
+@requires_offloading
+def test_explicit_null_activation_is_in_the_identity(create_config):
+    """vLLM quantizes activations if the key is absent, and keeps 16 bits if it is `None`."""
+    weight = {"weight": "fp8_per_channel_static"}
+    hit_counts = [
+        count_hit_tokens(create_config(quantization="online", quantization_config={"linear": spec}))
+        for spec in (weight, weight | {"activation": None}, weight)
+    ]
+    assert hit_counts == [0, 0, ALL_TOKENS]
+
+
+def test_duration_of_online_quantization_is_not_in_the_identity(create_config):
+    configs = [create_config(quantization="fp8_per_tensor") for _ in range(2)]
+    # vLLM adds to this field while it loads the model.
+    configs[1].quant_config.online_quantization_time += 0.25
+    assert [count_hit_tokens(config) for config in configs] == [0, ALL_TOKENS]
+
+
 def test_only_one_dynamic_activation_scale_for_a_batch_is_refused(create_config):
     from vllm.config import set_current_vllm_config
     from vllm.model_executor.layers.fused_moe.config import FusedMoEQuantConfig
@@ -340,6 +377,53 @@ def test_quantization_file_that_the_front_end_read_is_in_the_identity(cluster, t
         )
         digests.append(identity._hash_settings(config))
     assert digests[0] == digests[1] != digests[2]
+
+
+def create_mixed_precision_fields(algorithm):
+    fields = {"quant_algo": "MIXED_PRECISION", "quantized_layers": {"lm_head": {"quant_algo": algorithm}}}
+    return {"producer": {"name": "modelopt"}, "quantization": fields}
+
+
+@pytest.mark.parametrize(
+    ("method", "file_name", "contents"),
+    [
+        (
+            "awq",
+            "quant_config.json",
+            [
+                {"w_bit": 4, "q_group_size": 32, "zero_point": True, "modules_to_not_convert": [name]}
+                for name in ("up_proj", "down_proj")
+            ],
+        ),
+        (
+            "modelopt_mixed",
+            "hf_quant_config.json",
+            [create_mixed_precision_fields(name) for name in ("NVFP4", "W4A16_NVFP4")],
+        ),
+    ],
+)
+def test_strings_and_lists_of_a_quantization_file_are_in_the_identity(
+    create_config, tmp_path, method, file_name, contents
+):
+    directory, digests = setup.save_model(tmp_path), []
+    fields = {"quant_method": "modelopt", "quant_algo": "MIXED_PRECISION"}
+    overrides = {"quantization_config": fields} if method == "modelopt_mixed" else {}
+    for content in (contents[0], *contents):
+        (directory / file_name).write_text(json.dumps(content))
+        config = create_config(directory, quantization=method, hf_overrides=overrides)
+        digests.append(identity._hash_settings(config))
+    assert digests[0] == digests[1] != digests[2]
+
+
+def test_order_of_module_names_is_not_in_the_identity(create_config, tmp_path):
+    """vLLM builds this list from a set, whose order differs between processes."""
+    fields = {"w_bit": 4, "q_group_size": 32, "zero_point": True}
+    (setup.save_model(tmp_path) / "quant_config.json").write_text(json.dumps(fields))
+    config = create_config(tmp_path, quantization="awq")
+    assert len(config.quant_config.modules_to_not_convert) > 1
+    expected_digest = identity._hash_settings(config)
+    config.quant_config.modules_to_not_convert.reverse()
+    assert identity._hash_settings(config) == expected_digest
 
 
 def test_quantization_file_outside_the_model_is_refused(create_config):

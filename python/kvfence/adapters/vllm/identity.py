@@ -15,6 +15,7 @@ import torch
 from vllm import envs
 from vllm.distributed import get_dp_group, get_tp_group
 from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
+from vllm.model_executor.layers.quantization.base_config import QuantizationConfig
 from vllm.model_executor.model_loader.utils import get_model_cls
 
 from kvfence.adapters.allowlist import list_plugins
@@ -60,6 +61,10 @@ _INCLUDED_SETTINGS = (
     "num_hash_lookahead_tokens",
     "additional_config",
 )
+# These can read a separate file although `config.json` has a `quantization_config`.
+_SPLIT_QUANTIZATION_METHODS = ("modelopt_mixed", "inkling2")
+# The load fills these fields of a `QuantizationConfig`. The second includes the duration of the load.
+_LOAD_TIME_FIELDS = ("packed_modules_mapping", "online_quantization_config")
 # Variables that vLLM's own compilation key includes, but in which replicas differ.
 _DEPLOYMENT_VARIABLE_PATTERN = re.compile(
     r"(^|_)(PORT|HOST|RANK|DIR|PATH|HOME|TIMEOUT|LOG|THREADS|NIXL|MOONCAKE|RAY|DP|INSECURE|USAGE)(_|$)"
@@ -218,15 +223,42 @@ def _hash_settings(config: Any) -> str:
         [get_setting(config, path) for path in _INCLUDED_SETTINGS],
         # The replicas split the experts, and their number selects the kernels that combine the results.
         config.model_config.is_moe and config.parallel_config.data_parallel_size,
-        *_list_quantization_parameters(config),
+        _describe_quantization_file(config),
+        [_list_explicit_overlay_keys(each) for each in _list_model_configs(config)],
     )
 
 
-def _list_quantization_parameters(config: Any) -> list[tuple[str, float]]:
-    """The front end reads an AWQ or GPTQ model's separate file before kvfence can record its inode."""
-    if config.quant_config is None or getattr(config.model_config.hf_config, "quantization_config", None):
-        return []
-    return sorted(item for item in vars(config.quant_config).items() if isinstance(item[1], int | float))
+def _describe_quantization_file(config: Any) -> object:
+    """The front end reads a separate quantization file before kvfence can record its inode."""
+    model_config = config.model_config
+    if config.quant_config is None or not config.quant_config.get_config_filenames():
+        return None
+    has_embedded_fields = getattr(model_config.hf_config, "quantization_config", None)
+    if has_embedded_fields and model_config.quantization not in _SPLIT_QUANTIZATION_METHODS:
+        return None
+    return _describe_quantization_value(config.quant_config)
+
+
+def _describe_quantization_value(value: object) -> object:
+    """Return the JSON-like content of `value`. vLLM derives a configuration's other objects from that."""
+    if isinstance(value, QuantizationConfig):
+        value = {name: each for name, each in sorted(vars(value).items()) if name not in _LOAD_TIME_FIELDS}
+    if isinstance(value, Mapping):
+        return [(key, _describe_quantization_value(each)) for key, each in value.items()]
+    if isinstance(value, list | tuple | set):
+        # vLLM builds lists of module names from sets, whose order differs between processes.
+        if all(isinstance(each, str) for each in value):
+            return sorted(value)
+        return [_describe_quantization_value(each) for each in value]
+    return value if isinstance(value, str | int | float) else None
+
+
+def _list_explicit_overlay_keys(model_config: Any) -> list[list[str]]:
+    """`activation: null` and an absent `activation` select different kernels, but have the same `repr`."""
+    overlay = model_config.quantization_config
+    specs = [getattr(overlay, name, None) for name in ("linear", "moe")]
+    specs += (getattr(overlay, "targets", None) or {}).values()
+    return [sorted(getattr(spec, "fields_set", ())) for spec in specs]
 
 
 def _hash_environment() -> str:
