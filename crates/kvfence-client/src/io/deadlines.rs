@@ -25,15 +25,19 @@ pub(super) struct Deadlines {
 }
 
 impl Deadlines {
-    pub(super) fn insert(&self, expires_at: Instant, context: Arc<CallContext>) {
-        let mut table = self.table.lock();
-        let started_calls = &mut table.started_calls;
+    /// Adds `context` to [`Self::list_started_calls`].
+    pub(super) fn record_start(&self, context: &Arc<CallContext>) {
+        let started_calls = &mut self.table.lock().started_calls;
         if started_calls.len() == started_calls.capacity() {
             started_calls.retain(|call| call.strong_count() > 0);
             // At least half of the capacity is free, so the scans take amortized constant time.
             started_calls.reserve(started_calls.len());
         }
-        started_calls.push(Arc::downgrade(&context));
+        started_calls.push(Arc::downgrade(context));
+    }
+
+    pub(super) fn insert(&self, expires_at: Instant, context: Arc<CallContext>) {
+        let mut table = self.table.lock();
         table.calls.insert((expires_at, Arc::as_ptr(&context).addr()), context);
         if table.wakes_at.is_none_or(|time| expires_at < time) {
             table.wakes_at = Some(expires_at);

@@ -91,6 +91,9 @@ impl Dispatcher {
                     self.state.handle_credential_version(now, version);
                 }
                 let id = *context.id.get_or_init(|| self.state.handle_call(now, request));
+                // Under the lock, so that each call that precedes `Input::Close` is listed by then, and after the
+                // start, so that an `Input::EndCall` for a listed call takes effect.
+                self.resources.deadlines.record_start(&context);
                 self.calls.insert(id, context);
             }
             Input::EndCall(context, reason) => {

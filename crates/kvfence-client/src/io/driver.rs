@@ -125,6 +125,9 @@ impl Driver {
             let contexts = self.shared.resources.deadlines.list_started_calls();
             contexts.iter().for_each(|context| _ = self.end_call(context, reason));
         };
+        // A queued call is listed only once it has started.
+        self.run_queued_inputs(self.shared.dispatcher.lock(), None);
+        self.delegate_inputs();
         end_calls(Reason::Cancelled);
         self.close();
         // A stream or another thread may have started a call meanwhile.

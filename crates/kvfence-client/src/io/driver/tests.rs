@@ -117,6 +117,31 @@ fn cancellation_of_all_calls_waits_for_the_copy_of_a_running_or_ended_call() {
 }
 
 #[test]
+fn cancellation_of_all_calls_waits_for_a_call_whose_submitter_is_preempted() {
+    let fixture = Fixture::new();
+    let identity = crate::Identity::builder("acme", "v1", "fp8").block_tokens(1).build().unwrap();
+    let request = CallRequest {
+        operation: Operation::Restore,
+        keys: identity.derive_keys(&[1, 2]).unwrap(),
+        started_at: read_clock(),
+        timeout: LONG_TIMEOUT,
+        allow_holes: false,
+    };
+    let context = Arc::new(CallContext::new(&request, CallerMemory::create_empty(), Instant::now()));
+    let copy = context.memory.access.acquire().unwrap();
+    // The part of `Driver::start_call` before it inserts the deadline.
+    fixture.driver.submit_input(Input::StartCall(context.clone(), request));
+    std::thread::scope(|scope| {
+        let thread = scope.spawn(|| fixture.driver.cancel_calls_and_close());
+        std::thread::sleep(TIMEOUT);
+        let has_returned = thread.is_finished();
+        drop(copy);
+        assert!(!has_returned, "cancel_calls_and_close returned during a copy");
+    });
+    assert!(context.memory.access.is_released());
+}
+
+#[test]
 fn panic_ends_the_running_calls_and_later_calls_work() {
     let fixture = Fixture::new();
     let (context, end) = fixture.start_call(Operation::Store, 2 * LONG_TIMEOUT);
