@@ -16,8 +16,11 @@ An independent tester (a model) then measured 76.7 s, although a client ran all 
 - **Test.** `process_that_directly_follows_another_starts_no_grace_period`.
 - **Cost.** A client that starts beside one without its token gets no extra time for copies that are about to time out.
 
-## Open: clients that live for under 0.5 s ask no owner
+## Clients that lived for under 0.5 s asked no owner
 
-An independent tester (a model) measured 57 s from a purge to the erasure, instead of 38 s, with a new client every 0.3 s. The first round of rechecks starts after 0.5 to 1.5 s.
-Two more rounds, after about 20 and 100 ms, gave 17 s. They are not in yet: `test_no_descriptor_outlives_the_last_client` timed out in a debug build both with and without them, so their effect on closing is unchecked.
-`client_that_lives_for_200_ms_starts_a_round_of_rechecks` is the expected failure.
+An independent tester (a model) measured 57 s from a purge to the erasure, instead of 38 s, with a new client every 0.3 s.
+
+- **Cause.** The first round of rechecks started after 0.5 to 1.5 s.
+- **Fix.** A further round starts as soon as the client has a ring and its cache has attached, and after 0.5 s at the latest.
+- **Test.** `client_that_lives_for_200_ms_starts_a_round_of_rechecks`. It replaces an expected failure that counted reads of the ring, and counts the requests for a copy that is due.
+- **Cost.** One more scan of the cache's index for each client. A client that finds due copies connects to their nodes about 1 s earlier.

@@ -21,7 +21,11 @@ use crate::state::CallId;
 const TASK_BYTES: usize = 2 << 20;
 /// The mean time between two rounds of rechecks. A round costs a request to every node.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// The time before the first rounds, which keep a restarted engine's blocks.
+/// The first round starts once the client has a ring and its cache has attached, because the client may be short-lived.
+/// It polls for that at this interval, at most this many times.
+const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_STARTUP_POLL_COUNT: usize = 100;
+/// The time before the next rounds, which keep a restarted engine's blocks.
 const SHORT_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SHORT_ROUND_COUNT: usize = 3;
 /// A round groups this many blocks at a time by node, which bounds its memory.
@@ -116,12 +120,14 @@ pub(super) async fn run_rechecks(
     logger: Arc<Logger>,
 ) {
     let mut has_reported_problem = false;
-    let mut round_start = tokio::time::Instant::now();
+    for _ in 0..MAX_STARTUP_POLL_COUNT {
+        if cache.get_status().is_attached && !sink.get_ring().members.is_empty() {
+            break;
+        }
+        tokio::time::sleep(STARTUP_POLL_INTERVAL).await;
+    }
     for round_index in 0.. {
-        let is_short = round_index < SHORT_ROUND_COUNT;
-        let interval = if is_short { SHORT_RECHECK_INTERVAL } else { RECHECK_INTERVAL };
-        tokio::time::sleep_until(round_start + interval.mul_f64(rand::random_range(0.5..1.5))).await;
-        round_start = tokio::time::Instant::now();
+        let round_start = tokio::time::Instant::now();
         cache.start_maintenance();
         update_tenants(&cache, &security);
         if let Some(problem) = cache.get_status().problem.filter(|_| !has_reported_problem) {
@@ -132,6 +138,9 @@ pub(super) async fn run_rechecks(
         }
         let ring = sink.get_ring();
         send_rechecks(&sink, cache.list_rechecks(move |epoch| ring.contains_epoch(epoch))).await;
+        let is_short = round_index < SHORT_ROUND_COUNT;
+        let interval = if is_short { SHORT_RECHECK_INTERVAL } else { RECHECK_INTERVAL };
+        tokio::time::sleep_until(round_start + interval.mul_f64(rand::random_range(0.5..1.5))).await;
     }
 }
 
@@ -166,39 +175,78 @@ async fn send_rechecks(
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
-    use kvfence_core::ring::Ring;
+    use kvfence_core::checksum::BlockHasher;
+    use kvfence_core::message::CommitId;
+    use kvfence_core::ring::{Generation, Member, Ring};
     use kvfence_host_cache::Settings;
+    use kvfence_net::clock::read_clock;
+    use tokio::time::Instant;
 
     use super::super::events::Event;
     use super::*;
 
-    /// Each round of rechecks reads the ring once.
-    #[derive(Clone, Default)]
-    struct RoundCounter(Arc<AtomicUsize>);
+    const EPOCH: Epoch = Epoch { generation: Generation([0; 16]), revision: 1, incarnation: 1 };
+    const BLOCK_BYTES: usize = 4096;
 
-    impl EventSink for RoundCounter {
-        fn queue(&self, _: Event) {}
+    /// Counts the recheck requests. Its ring is empty until `ring_time`.
+    #[derive(Clone)]
+    struct RecheckCounter {
+        request_count: Arc<AtomicUsize>,
+        ring_time: Instant,
+    }
+
+    impl EventSink for RecheckCounter {
+        fn queue(&self, _: Event) {
+            self.request_count.fetch_add(1, Ordering::Relaxed);
+        }
 
         fn flush(&self) {}
 
         fn get_ring(&self) -> Arc<Ring> {
-            self.0.fetch_add(1, Ordering::Relaxed);
-            Arc::default()
+            let member =
+                Member { name: "node".into(), address: "127.0.0.1:1".into(), epoch: EPOCH, weight: 1 };
+            let members = (Instant::now() >= self.ring_time).then_some(member).into_iter().collect();
+            Arc::new(Ring { members, ..Ring::default() })
         }
     }
 
-    #[tokio::test]
-    #[should_panic(expected = "known issue")]
-    async fn client_that_lives_for_200_ms_starts_a_round_of_rechecks() {
-        let (directory, counter) = (tempfile::tempdir().unwrap(), RoundCounter::default());
-        let settings = Settings::resolve(Some(16 << 20), Some(directory.path().into())).unwrap().unwrap();
+    /// Returns an attached cache with one copy that is due for a recheck.
+    fn create_cache_with_due_copy(directory: &std::path::Path) -> Arc<HostCache> {
+        let mut settings = Settings::resolve(Some(16 << 20), Some(directory.into())).unwrap().unwrap();
+        settings.timing.recheck_interval = Duration::ZERO;
         let cache = HostCache::open(settings, "test", None);
-        let rechecks = run_rechecks(counter.clone(), cache, Arc::default(), Arc::default());
-        tokio::select! {
-            biased;
-            () = tokio::time::sleep(Duration::from_millis(200)) => {}
-            () = rechecks => {}
+        let identity = crate::Identity::builder("acme", "v1", "fp8").block_tokens(1).block_bytes(BLOCK_BYTES);
+        let keys = identity.build().unwrap().derive_keys(&[1]).unwrap();
+        let cache_key =
+            CacheKey { namespace: keys.identity().namespace(), key: &keys.keys()[0], epoch: EPOCH };
+        let checksum = BlockHasher::new(cache_key.key).finish();
+        let commit = Commit { id: CommitId(1), checksum, popularity: 1, remaining_age: None };
+        let started_at = std::time::Instant::now();
+        while !cache.get_status().is_attached || cache.list_rechecks(|_| true).next().is_none() {
+            assert!(
+                started_at.elapsed() < Duration::from_secs(30),
+                "no copy is due: {:?}",
+                cache.get_status()
+            );
+            if let Some(mut insertion) = cache.begin_insert(cache_key, &commit, read_clock()) {
+                insertion.write(&[1; BLOCK_BYTES]);
+                insertion.publish();
+            }
+            std::thread::sleep(Duration::from_millis(2));
         }
-        assert_ne!(counter.0.load(Ordering::Relaxed), 0, "known issue: the first round waits for 0.5 s");
+        cache
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn client_that_lives_for_200_ms_starts_a_round_of_rechecks() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = create_cache_with_due_copy(directory.path());
+        for ring_delay in [0, 30, 180].map(Duration::from_millis) {
+            let counter =
+                RecheckCounter { request_count: Arc::default(), ring_time: Instant::now() + ring_delay };
+            let rechecks = run_rechecks(counter.clone(), cache.clone(), Arc::default(), Arc::default());
+            _ = tokio::time::timeout(Duration::from_millis(200), rechecks).await;
+            assert_eq!(counter.request_count.load(Ordering::Relaxed), 1, "ring_delay is {ring_delay:?}");
+        }
     }
 }
