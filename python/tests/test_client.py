@@ -25,6 +25,7 @@ from support import (
     is_restored,
     run_python,
     store_prompt,
+    wait_until,
 )
 
 import kvfence
@@ -197,7 +198,6 @@ def test_close_releases_the_buffer_of_a_live_ring(client: kvfence.Client) -> Non
     assert not buffer
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dropped client cancels its stores")
 def test_background_store_outlives_its_dropped_client(identity: kvfence.Identity) -> None:
     keys = identity.derive_keys(range(identity.block_tokens))
     with LocalCluster(node_count=1, memory="16MiB") as cluster:
@@ -206,9 +206,8 @@ def test_background_store_outlives_its_dropped_client(identity: kvfence.Identity
         writer.submit_background_store(keys, bytes(identity.block_bytes), LONG_TIMEOUT)
         del writer
         os.kill(cluster.nodes[0].pid, signal.SIGCONT)
-        time.sleep(1)
         with kvfence.Client(cluster.seeds) as reader:
-            assert reader.lookup(keys, LONG_TIMEOUT) == 1
+            wait_until(lambda: reader.lookup(keys, LONG_TIMEOUT) == 1)
 
 
 def test_closed_client_raises(client: kvfence.Client, identity: kvfence.Identity) -> None:

@@ -43,6 +43,16 @@ while list_entries("fd") != descriptors or len(list_entries("task") - threads) >
 """)
 
 
+def test_no_descriptor_outlives_the_background_store_of_a_dropped_client(run_program):
+    run_program("""
+descriptors, threads = list_entries("fd"), list_entries("task")
+kvfence.Client([seed]).submit_background_store(keys, bytes(64), 20)
+while list_entries("fd") != descriptors or len(list_entries("task") - threads) > 1:
+    time.sleep(0.01)
+assert kvfence.Client([seed]).lookup(keys, 20) == 1
+""")
+
+
 def test_child_that_uses_no_client_gets_no_thread(run_program):
     run_program("""
 client = use_client()

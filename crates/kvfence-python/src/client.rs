@@ -170,9 +170,12 @@ impl Client {
             (submit_borrowed_store(session, keys, &memory, options, started_at)?, Some(memory), None)
         };
         submission.charge = Some(charge.clone());
+        // The store also outlives a dropped `Client`, so it owns the connections until it ends.
+        let session = submission.session.clone();
         submission.call.on_done(move || {
             detached.into_iter().for_each(|copy| release_copy(copy, expected_bytes));
             charge.release();
+            drop(session);
         });
         Ok(Handle::new(submission, memory, block_count, Status::Unknown))
     }
