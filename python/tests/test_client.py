@@ -189,13 +189,29 @@ def test_close_releases_the_buffers_of_live_handles(
     assert [len(handle.result().statuses) for handle in handles] == [1, 1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=BufferError, reason="a ring keeps its export until it is dropped")
 def test_close_releases_the_buffer_of_a_live_ring(client: kvfence.Client) -> None:
     buffer = bytearray(4096)
     _ring = kvfence.SlotRing(client, "restore", buffer, len(buffer))
     client.close()
     buffer.clear()
     assert not buffer
+
+
+@pytest.mark.parametrize("operation", ["restore", "store"])
+def test_streams_end_after_close_without_accessing_the_unmapped_buffer(
+    client: kvfence.Client, identity: kvfence.Identity, operation: Any
+) -> None:
+    keys, _ = store_prompt(client, identity, 8) if operation == "restore" else create_prompt(identity, 8)
+    buffer = mmap.mmap(-1, 2 * identity.block_bytes)
+    ring = kvfence.SlotRing(client, operation, buffer, identity.block_bytes)
+    ring.submit(keys, LONG_TIMEOUT)
+    batches, ends = ring.receive(LONG_TIMEOUT)
+    client.close()
+    buffer.close()
+    while not ends:
+        ring.release([slot_index for _, slot_index, _, _ in batches])
+        batches, ends = ring.receive(LONG_TIMEOUT)
+    assert ends[0][1].prefix_blocks <= (2 if operation == "restore" else 0)
 
 
 def test_background_store_outlives_its_dropped_client(identity: kvfence.Identity) -> None:

@@ -46,10 +46,10 @@ while list_entries("fd") != descriptors or len(list_entries("task") - threads) >
 def test_no_descriptor_outlives_the_background_store_of_a_dropped_client(run_program):
     run_program("""
 descriptors, threads = list_entries("fd"), list_entries("task")
-kvfence.Client([seed]).submit_background_store(keys, bytes(64), 20)
+kvfence.Client([seed], stall_timeout=20).submit_background_store(keys, bytes(64), 20)
 while list_entries("fd") != descriptors or len(list_entries("task") - threads) > 1:
     time.sleep(0.01)
-assert kvfence.Client([seed]).lookup(keys, 20) == 1
+assert kvfence.Client([seed], stall_timeout=20).lookup(keys, 20) == 1
 """)
 
 
@@ -59,6 +59,26 @@ client = use_client()
 if os.fork() == 0:
     os._exit(len(list_entries("task")) - 1)
 assert os.wait()[1] == 0
+""")
+
+
+@pytest.mark.parametrize("child_uses_client", [False, True])
+def test_close_in_a_child_releases_the_inherited_buffers(run_program, child_uses_client):
+    run_program(f"""
+use_client().close()
+client = kvfence.Client([seed], default_timeout=20, stall_timeout=20)
+buffer, slots = bytearray(64), bytearray(64)
+handle, ring = client.submit_restore(keys, buffer), kvfence.SlotRing(client, "restore", slots, 64)
+if os.fork() == 0:
+    assert not {child_uses_client} or client.lookup(keys) == 1
+    client.close()
+    # Resizing an exported buffer raises `BufferError`.
+    buffer.clear()
+    slots.clear()
+    assert handle.result().blocks[0].reason == "forked"
+    os._exit(0)
+assert os.wait()[1] == 0
+assert handle.result().prefix_blocks == 1
 """)
 
 

@@ -17,6 +17,7 @@ use crate::arguments::{convert_integer, convert_timeout, create_value_error};
 use crate::background::release_copy;
 use crate::completion::CompletionQueue;
 use crate::handle::{Handle, Submission};
+use crate::handle_registry::HandleRegistry;
 use crate::interrupt::run_interruptibly;
 use crate::keys::KeyChain;
 use crate::memory::Segments;
@@ -41,6 +42,7 @@ pub(crate) struct Client {
     max_background_bytes: usize,
     thread_count: Option<usize>,
     pub(crate) close_flag: CloseFlag,
+    handles: Arc<HandleRegistry>,
     /// `None` once a `close` has ended all calls.
     session: Mutex<Option<ProcessLocal<Arc<Session>>>>,
 }
@@ -65,7 +67,7 @@ impl Client {
         if let Some(session) = slot.get() {
             return Ok(session.clone());
         }
-        let session = Session::start(&self.config, self.thread_count)?;
+        let session = Session::start(&self.config, self.thread_count, self.handles.clone())?;
         *slot = ProcessLocal::new(session.clone());
         Ok(session)
     }
@@ -259,11 +261,17 @@ impl Client {
         config.host_cache_directory = host_cache_directory;
         config.resolve_host_cache().map_err(create_value_error)?;
         let thread_count = convert_count("thread_count", thread_count, MAX_THREAD_COUNT)?;
+        let handles = Arc::<HandleRegistry>::default();
         Ok(Self {
             default_timeout: convert_timeout("default_timeout", default_timeout)?,
             max_background_bytes: convert_integer("max_background_bytes", max_background_bytes)?,
             close_flag: CloseFlag::default(),
-            session: Mutex::new(Some(ProcessLocal::new(Session::start(&config, thread_count)?))),
+            session: Mutex::new(Some(ProcessLocal::new(Session::start(
+                &config,
+                thread_count,
+                handles.clone(),
+            )?))),
+            handles,
             config,
             token_file,
             tls_authority_file,
@@ -414,6 +422,7 @@ impl Client {
         // The session stays until its calls have ended, so that a concurrent `close` also waits for them.
         let session = acquire_lock(&self.session).as_ref().and_then(ProcessLocal::get).cloned();
         session.iter().for_each(|session| session.close(py));
+        self.handles.release_buffers(py);
         let slot = acquire_lock(&self.session).take();
         drop(slot);
     }

@@ -49,8 +49,9 @@ impl State {
 
 impl BufferOwner for Mutex<State> {
     fn release_buffer(&self, py: Python<'_>) {
-        let Some(call) = acquire_lock(self).get_call() else { return };
-        py.detach(|| call.cancel());
+        // An inherited handle has no call in this process, but it has an export.
+        let call = acquire_lock(self).get_call();
+        call.iter().for_each(|call| py.detach(|| call.cancel()));
         let memory = match &mut *acquire_lock(self) {
             State::Running { memory, .. } => memory.take(),
             State::Ended(_) => None,

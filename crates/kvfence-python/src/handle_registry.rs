@@ -1,4 +1,4 @@
-//! The handles of one session that hold a buffer.
+//! The handles and slot rings of one client that hold a buffer.
 
 use std::sync::{Arc, Mutex, Weak};
 
@@ -7,10 +7,11 @@ use pyo3::Python;
 use crate::process::acquire_lock;
 
 pub(crate) trait BufferOwner: Send + Sync {
-    /// Ends the call and releases its buffer.
+    /// Releases the buffer. The client's session in this process, if any, must be closed.
     fn release_buffer(&self, py: Python<'_>);
 }
 
+/// A forked child shares it with the inherited handles. Its lock is held only with the GIL, so no `fork` leaves it locked.
 #[derive(Default)]
 pub(crate) struct HandleRegistry(Mutex<Vec<Weak<dyn BufferOwner>>>);
 

@@ -248,8 +248,9 @@ impl Segments {
     }
 }
 
-// SAFETY: the range lies inside a buffer that stays exported until the ring has ended its calls. The Python
-// interface forbids using a slot that the caller has not received.
+// SAFETY: the range lies inside a buffer that stays exported until the ring has ended its calls, or the
+// client is closed and so accesses no memory. The Python interface forbids using a slot that the caller has not
+// received.
 unsafe impl Source for SlotAddresses {
     fn get_segments(&self) -> Vec<Segment> {
         let address = std::ptr::with_exposed_provenance_mut(self.slot.start);

@@ -17,7 +17,7 @@ use crate::process::{ProcessLocal, acquire_lock};
 pub(crate) struct Session {
     pub(crate) client: Arc<Client>,
     pub(crate) background: Arc<BackgroundUsage>,
-    pub(crate) handles: HandleRegistry,
+    pub(crate) handles: Arc<HandleRegistry>,
     _runtime: Arc<Runtime>,
 }
 
@@ -38,26 +38,24 @@ impl Session {
         registry
     }
 
-    pub(crate) fn start(config: &ClientConfig, thread_count: Option<usize>) -> io::Result<Arc<Self>> {
+    pub(crate) fn start(
+        config: &ClientConfig,
+        thread_count: Option<usize>,
+        handles: Arc<HandleRegistry>,
+    ) -> io::Result<Arc<Self>> {
         let runtime = if thread_count.is_some() {
             Arc::new(Runtime::new(thread_count)?)
         } else {
             get_shared_runtime()?
         };
         let client = Arc::new(Client::with_runtime(config.clone(), &runtime));
-        Ok(Arc::new(Self {
-            client,
-            background: Arc::default(),
-            handles: HandleRegistry::default(),
-            _runtime: runtime,
-        }))
+        Ok(Arc::new(Self { client, background: Arc::default(), handles, _runtime: runtime }))
     }
 
     /// Closes the client. Its I/O threads would end the calls only later, but a Python caller may reuse
     /// their buffers as soon as this returns.
     pub(crate) fn close(&self, py: Python<'_>) {
         py.detach(|| self.client.cancel_calls_and_close());
-        self.handles.release_buffers(py);
     }
 }
 

@@ -1,13 +1,14 @@
 //! `SlotRing`.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use kvfence_client::stream::{self, Batch, Direction, Event, StreamId};
 use pyo3::prelude::*;
 
 use crate::arguments::{convert_integer, convert_timeout, create_value_error, extract_integers};
 use crate::client::{Client, CloseFlag};
+use crate::handle_registry::BufferOwner;
 use crate::interrupt::run_interruptibly;
 use crate::keys::KeyChain;
 use crate::memory::{Segments, SlotAddresses};
@@ -26,7 +27,19 @@ pub(crate) struct SlotRing {
     /// By slot index: the batches that the caller holds.
     batches: Mutex<BTreeMap<usize, Batch<SlotAddresses>>>,
     close_flag: CloseFlag,
-    _buffer: Segments,
+    _buffer: Arc<RingBuffer>,
+}
+
+/// The export of a ring's slots, until the client is closed.
+struct RingBuffer(Mutex<Option<Segments>>);
+
+impl BufferOwner for RingBuffer {
+    /// The ring may still start calls, but a closed client ends each of them without accessing its memory.
+    fn release_buffer(&self, _: Python<'_>) {
+        let buffer = acquire_lock(&self.0).take();
+        // Releasing a buffer can run Python code, so it happens after the lock is released.
+        drop(buffer);
+    }
 }
 
 pub(crate) fn parse_direction(operation: &str) -> PyResult<Direction> {
@@ -51,7 +64,10 @@ impl SlotRing {
         let buffer = Segments::from_argument(buffer)?;
         let slot_bytes = convert_integer("slot_bytes", slot_bytes)?;
         let slots = buffer.split_slots(slot_bytes)?;
-        let ring = stream::SlotRing::new(client.get_session()?.client.clone(), direction, slots, slot_bytes);
+        let session = client.get_session()?;
+        let ring = stream::SlotRing::new(session.client.clone(), direction, slots, slot_bytes);
+        let buffer = Arc::new(RingBuffer(Mutex::new(Some(buffer))));
+        session.handles.add_state(&buffer);
         Ok(Self {
             ring: ProcessLocal::new(ring),
             batches: Mutex::default(),
