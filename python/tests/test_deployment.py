@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import threading
 import time
@@ -100,6 +101,27 @@ def test_start_waits_for_the_writer_of_another_users_configuration(tmp_path: Pat
     check_start_reads_last_key(
         tmp_path / "node.toml", 8, "setpriv", "--bounding-set=-lease", "--inh-caps=-lease"
     )
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize(
+    "arguments", ["coordinator", "node --name cache-0 --memory 4MiB --membership embedded://127.0.0.1:1"]
+)
+def test_stop_signal_ends_the_wait_for_the_writer_of_a_secret(
+    tmp_path: Path, arguments: str, stop_signal: signal.Signals
+) -> None:
+    path = tmp_path / "secret"
+    command = [find_executable(), *arguments.split(), "--secret-file", str(path)]
+    with path.open("w"), subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        wait_until(lambda: process.poll() is not None or is_waiting_for_writer(process.pid))
+        process.send_signal(stop_signal)
+        assert "ended the wait for its writer" in process.communicate(timeout=LONG_TIMEOUT)[1]
+
+
+def is_waiting_for_writer(pid: int) -> bool:
+    """The wait blocks SIGTERM. So does the start of a thread, which also blocks SIGUSR2."""
+    mask = int(Path(f"/proc/{pid}/status").read_text().split("SigBlk:")[1].split()[0], 16)
+    return [mask >> (number - 1) & 1 for number in (signal.SIGTERM, signal.SIGUSR2)] == [1, 0]
 
 
 def test_first_read_waits_for_the_writer_of_an_incomplete_secret(tmp_path: Path) -> None:

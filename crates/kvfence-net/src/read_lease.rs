@@ -9,6 +9,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use crate::threads::BlockedStopSignals;
+
 /// The time that a writer gets to close a file.
 const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -25,15 +27,22 @@ const LOCAL_FILE_SYSTEM_TYPES: [u32; 8] =
 pub struct ReadLease(Option<File>);
 
 impl ReadLease {
-    /// Waits until no process has `path` open for writing, and fails after 10 s.
+    /// Waits until no process has `path` open for writing, and fails after 10 s, or on SIGINT or SIGTERM.
     pub fn acquire(path: &Path) -> io::Result<Self> {
         Self::acquire_with_timeout(path, WRITER_TIMEOUT)
     }
 
     fn acquire_with_timeout(path: &Path, timeout: Duration) -> io::Result<Self> {
-        let deadline = Instant::now() + timeout;
+        if let Some(lease) = Self::try_acquire(path) {
+            return Ok(lease);
+        }
+        // This thread may be the one that would act on the signal, and process 1 of a container has no default action.
+        let (signals, deadline) = (BlockedStopSignals::block_signals(), Instant::now() + timeout);
         loop {
             match Self::try_acquire(path) {
+                _ if signals.has_pending_signal() => {
+                    return Err(io::Error::other("SIGINT or SIGTERM ended the wait for its writer"));
+                }
                 Some(lease) => return Ok(lease),
                 None if Instant::now() < deadline => thread::sleep(RETRY_INTERVAL),
                 None => {

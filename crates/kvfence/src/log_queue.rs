@@ -31,7 +31,8 @@ impl LogQueue {
         let (events, receiver) = mpsc::sync_channel::<Event>(MAX_QUEUED_EVENT_COUNT);
         let queue = Self { events, dropped_count: Arc::default() };
         let dropped_count = queue.dropped_count.clone();
-        std::thread::Builder::new().name("log".into()).spawn(move || {
+        // It must not take a stop signal for which the main thread's `ReadLease::acquire` checks.
+        kvfence_net::spawn_thread("log", move || {
             for event in receiver {
                 // One write for each event, so that the lines of processes that share `output` do not interleave.
                 _ = output.write_all(&event.line);
