@@ -10,12 +10,18 @@ Found by an independent tester (a model). During a member replacement behind a T
 
 **Cost.** A selection during a change of the leader can fail, and is then repeated.
 
-## Open
+## A proxy that balances by least connections
 
-Another independent tester (a model) added a learner behind HAProxy with `balance leastconn`, and restarted the followers. Only 122 and 56 of 300 blocks remained, and 117 without the fix.
+Another independent tester (a model) added a learner behind HAProxy with `balance leastconn`, and restarted the followers. Only 122 and 56 of 300 blocks remained.
 With a voting member instead of the learner, or with `roundrobin`, none was lost.
 
-**Cause.** A selection opens at most one connection for each member, and closes those that the learner refuses. The learner therefore keeps the fewest connections, and the proxy sends it every attempt.
-A mock proxy shows this; HAProxy's routing was not traced. No fix was attempted. One would have to keep refused connections open, in a number that depends on the proxy's other clients.
+**Cause.** A selection closed the connections that the learner refused. The learner therefore kept the fewest, and the proxy sent it every attempt.
 
-**Expected failure.** `voting_member_is_selected_behind_a_least_connections_proxy_with_a_learner`.
+**Fix.** If an address may be a proxy, a node holds a connection that a learner refused for three request timeouts, and opens another at once.
+With HAProxy 2.6 and six nodes, each voting member was killed in turn. 198 of 300 blocks remained before the fix, and none with 30 more connections through the proxy.
+With the fix all remained and no lease ended, also with 12 nodes and 400 more connections.
+
+**Test.** `voting_member_is_selected_behind_a_least_connections_proxy_with_a_learner`.
+
+**Cost.** Up to 256 more connections for each node, for 3 s each. A node whose only address is a learner opens that many every 3 s.
+The limit is too low if each voting member has more connections through the proxy than the selecting nodes can hold together.

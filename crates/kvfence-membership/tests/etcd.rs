@@ -255,7 +255,6 @@ async fn run_least_connections_proxy(listener: TcpListener, backends: [(SocketAd
 }
 
 #[tokio::test]
-#[should_panic(expected = "every selection reached only the learner")]
 async fn voting_member_is_selected_behind_a_least_connections_proxy_with_a_learner() {
     let (etcd, directory) = (start_single_member(None), tempfile::tempdir().unwrap());
     let (_learner, learner_address) = start_learner(&etcd, directory.path()).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use prost::Message;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tonic::transport::Endpoint;
@@ -17,6 +17,10 @@ use super::wire::{KeyRange, RANGE_METHOD};
 
 /// etcd checks passwords with bcrypt, which is slow when many nodes start together.
 pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The connections to a learner that a node holds at once. In a ring of 48 nodes, a voting member has about 120.
+pub const MAX_LEARNER_CONNECTION_COUNT: usize = 256;
+/// A connection to a learner is held for this many request timeouts, which outlasts its selection.
+const LEARNER_HOLD_FACTOR: u32 = 3;
 
 pub struct Connector {
     /// The entries of `--membership`. Each may lead to several members, as a DNS name or a TCP proxy does.
@@ -25,6 +29,8 @@ pub struct Connector {
     /// A linearizable read that returns no data.
     pub probe: KeyRange,
     pub request_timeout: Duration,
+    /// One permit for each further connection to a learner that may be held.
+    pub learner_permits: Arc<Semaphore>,
 }
 
 impl Connector {
@@ -68,23 +74,38 @@ impl Connector {
     ) -> Result<MemberConnection> {
         let (endpoint, mut targets) = self.resolve_targets(address).await?;
         let has_alternative = self.addresses.len() > 1 || targets.len() > 1;
-        if self.may_be_proxy(targets.len(), member_count) {
+        let may_be_proxy = self.may_be_proxy(targets.len(), member_count);
+        if may_be_proxy {
             targets = targets.repeat(member_count);
         }
         let attempts = targets.into_iter().map(|target| {
             let (endpoint, probe, request_timeout) =
                 (endpoint.clone(), self.probe.clone(), self.request_timeout);
+            // Before the first result, the member count is unknown.
+            let learner_permits = (may_be_proxy || !has_alternative).then(|| self.learner_permits.clone());
             async move {
                 if has_alternative && failed_target == Some(target) {
                     sleep(request_timeout / 8).await;
                 }
-                let connection = MemberConnection::open(endpoint, target, probe.clone()).await?;
-                // A member with a stalled disk answers local reads only, so this lets the other members win.
-                let session = Session { channel: connection.channel.clone(), token: None };
-                match timeout(request_timeout / 4, session.call::<()>(RANGE_METHOD, probe)).await {
-                    // A learner refuses this read sooner than a voting member can answer it.
-                    Ok(Err(status)) if !is_request_error(&status) => Err(describe_status(status)),
-                    _ => Ok(connection),
+                loop {
+                    let connection = MemberConnection::open(endpoint.clone(), target, probe.clone()).await?;
+                    // A member with a stalled disk answers local reads only, so this lets the other members win.
+                    let session = Session { channel: connection.channel.clone(), token: None };
+                    let read = session.call::<()>(RANGE_METHOD, probe.clone());
+                    let status = match timeout(request_timeout / 4, read).await {
+                        // A learner refuses this read sooner than a voting member can answer it.
+                        Ok(Err(status)) if !is_request_error(&status) => status,
+                        _ => return Ok(connection),
+                    };
+                    // A proxy that balances by least connections selects a learner until it has as many as a voting member.
+                    let permits = learner_permits.clone().filter(|_| status.message().contains("learner"));
+                    let Some(permit) = permits.and_then(|permits| permits.try_acquire_owned().ok()) else {
+                        return Err(describe_status(status));
+                    };
+                    tokio::spawn(async move {
+                        sleep(request_timeout * LEARNER_HOLD_FACTOR).await;
+                        drop((connection, permit));
+                    });
                 }
             }
         });

@@ -19,12 +19,13 @@ use anyhow::{Context, Result};
 use kvfence_core::membership::Timing;
 use kvfence_core::membership::records::GENERATION_KEY;
 use kvfence_core::membership::store::{HistoryId, Selector, Transaction, TransactionResult};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::Channel;
 
 use self::compaction::{COMPACTION_INTERVAL_REVISIONS, compact_history};
-use self::connector::Connector;
+use self::connector::{Connector, MAX_LEARNER_CONNECTION_COUNT};
 use self::continuity::Continuity;
 use self::key_space::KeySpace;
 use self::latency::AdaptiveTimeout;
@@ -68,7 +69,8 @@ impl EtcdClient {
         options.read_credentials()?;
         let key_space = KeySpace::for_cluster(&options.etcd_prefix, cluster_name);
         let (addresses, options, probe) = (addresses.to_vec(), options.clone(), build_probe(&key_space));
-        let connector = Arc::new(Connector { addresses, options, probe, request_timeout });
+        let learner_permits = Arc::new(Semaphore::new(MAX_LEARNER_CONNECTION_COUNT));
+        let connector = Arc::new(Connector { addresses, options, probe, request_timeout, learner_permits });
         Ok(Self {
             continuity: Continuity::new(connector.clone(), timing),
             connector,
