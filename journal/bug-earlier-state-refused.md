@@ -14,7 +14,7 @@ earlier member confirms. Passing purge times between nodes was rejected, because
 **Purges of other tenants** before a node's start still counted for every tenant. While the log has all purges, the node now gives their revision only to their scopes.
 
 **Remaining refusals.** State that is older than a node is still refused if it is older than the client too, or if no node survived. Neither case can exclude a lost purge.
-Once the log has dropped an entry, after 32 purges, a purge of any tenant between the state time and the node's start also counts. That would need a stored revision for each entry.
+Once the store [no longer lists all purged scopes](bug-dropped-purge-scopes.md), a purge of any tenant between the state time and the node's start also counts.
 
 No rule accepts the first two. Save etcd, complete a purge, kill all nodes, restore the snapshot and start the nodes. They have the inputs of a run without the purge, and
 so has a client that started later or was cut off meanwhile. Its state must be refused in the first run. If nodes survive, they could pass on how long they have known

@@ -268,17 +268,39 @@ fn store_after_purges_and_restarts(scope: PurgeScope, later_purge_count: usize) 
 
 #[test]
 fn new_node_refuses_state_from_before_a_purge_of_its_version_whether_or_not_the_log_has_it() {
-    for (version, later_purge_count, expected) in [("v1", 31, 0), ("v1", 32, 0), ("v2", 31, BLOCK_COUNT)] {
+    for (version, later_purge_count, expected) in
+        [("v1", 31, 0), ("v1", 32, 0), ("v1", 70, 0), ("v2", 31, BLOCK_COUNT), ("v2", 70, BLOCK_COUNT)]
+    {
         let scope = PurgeScope { tenant: "acme".into(), model_version: Some(version.into()) };
         assert_eq!(store_after_purges_and_restarts(scope, later_purge_count), expected);
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn new_node_accepts_state_from_before_33_purges_of_another_tenant() {
     let scope = PurgeScope { tenant: "other".into(), model_version: None };
-    assert_eq!(store_after_purges_and_restarts(scope, 32), BLOCK_COUNT, "known issue: the state is refused");
+    assert_eq!(store_after_purges_and_restarts(scope, 32), BLOCK_COUNT);
+}
+
+/// Returns the confirmed blocks of state from before purges of `tenant` and 50 others, whose names exceed 4 KiB.
+fn store_after_purges_of_many_tenants(tenant: &str) -> usize {
+    let mut writer = Writer::start(0);
+    let state_time = writer.read_clock();
+    writer.purge_tenant(tenant);
+    (0..50).for_each(|index| writer.purge_tenant(&format!("{index:0200}")));
+    writer.restart_nodes_in_turn();
+    writer.store_prompt(state_time)
+}
+
+#[test]
+fn new_node_refuses_state_from_before_a_purge_whose_scope_the_store_has_dropped() {
+    assert_eq!(store_after_purges_of_many_tenants("acme"), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn new_node_accepts_state_from_before_purges_of_many_other_tenants() {
+    assert_eq!(store_after_purges_of_many_tenants("other"), BLOCK_COUNT, "known issue: the state is refused");
 }
 
 #[test]

@@ -73,7 +73,7 @@ pub struct PurgeHistory {
     pub mixed_ring_delay: PurgeDelay,
     /// A time after the records of those purges at which no member had a longer delay than this node.
     pub mixed_ring_end: Option<Timestamp>,
-    /// The scopes of all purges, unless the log has dropped one.
+    /// The scopes of all purges, unless the store has dropped one.
     pub scopes: Option<Vec<PurgeScope>>,
 }
 
@@ -126,9 +126,31 @@ impl PurgeLog {
         Some(indexes.map(|index| (self.get_position(index + 1), self.entries[index].1.clone())).collect())
     }
 
-    /// Returns the scopes of all purges, unless the log has dropped one.
-    pub fn list_all_scopes(&self) -> Option<Vec<PurgeScope>> {
-        (self.base.sequence == 0).then(|| self.entries.iter().map(|(_, scope)| scope.clone()).collect())
+    /// Returns the distinct scopes of all purges, unless `earlier` lacks a purge that the log has dropped.
+    pub fn list_all_scopes(&self, earlier: &PurgedScopes) -> Option<Vec<PurgeScope>> {
+        let mut scopes = match self.base.sequence {
+            0 => Vec::new(),
+            _ => self.count_entries_through(earlier.position).map(|_| earlier.scopes.clone())?,
+        };
+        for (_, scope) in &self.entries {
+            if !scopes.contains(scope) {
+                scopes.push(scope.clone());
+            }
+        }
+        Some(scopes)
+    }
+
+    /// Returns the value to store with `extended`, which is this log after appends. Returns `None` if `extended` has
+    /// dropped no entry, or if the scopes are unknown or too large.
+    pub fn extend_scopes(&self, earlier: &PurgedScopes, extended: &Self) -> Option<PurgedScopes> {
+        let current =
+            PurgedScopes { position: self.get_last_position(), scopes: self.list_all_scopes(earlier)? };
+        let next = PurgedScopes {
+            position: extended.get_last_position(),
+            scopes: extended.list_all_scopes(&current)?,
+        };
+        let byte_count = postcard::to_stdvec(&next).expect("scopes are serializable").len();
+        (extended.base.sequence > 0 && byte_count <= PurgedScopes::MAX_BYTES).then_some(next)
     }
 
     pub fn count_entries_through(&self, position: PurgePosition) -> Option<usize> {
@@ -144,6 +166,19 @@ impl PurgeLog {
             nonce: self.entries[index].0,
         })
     }
+}
+
+/// The distinct scopes of all purges through `position`. Earlier releases do not update the value, so it counts only
+/// beside a log that has `position`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct PurgedScopes {
+    position: PurgePosition,
+    scopes: Vec<PurgeScope>,
+}
+
+impl PurgedScopes {
+    /// This many bytes, the calls and two full logs fit into one request to the coordinator.
+    pub const MAX_BYTES: usize = 4096;
 }
 
 /// A call can be appended in two histories of the store. Its position must then differ if the earlier purges do.

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::admission::{Admission, MemberSecrets};
-use super::purge_log::{PurgeCalls, PurgeCounts, PurgeDelay, PurgeLog, PurgePosition};
+use super::purge_log::{PurgeCalls, PurgeCounts, PurgeDelay, PurgeLog, PurgePosition, PurgedScopes};
 use super::reachability::AddressReport;
 use super::store::{Condition, Entry, Selector, Transaction, Write};
 use super::timing::Timing;
@@ -28,6 +28,8 @@ pub const VERSION_KEY: &str = "version";
 pub const PURGES_KEY: &str = "purges";
 /// Holds the calls of more purges than [`PURGES_KEY`] has. It is written only together with that key.
 pub const PURGE_CALLS_KEY: &str = "purge-calls";
+/// Holds the scopes of all purges once [`PURGES_KEY`] has dropped one. It is written only together with that key.
+pub const PURGED_SCOPES_KEY: &str = "purged-scopes";
 /// Holds [`PurgeHistory::mixed_ring_delay`](super::PurgeHistory), for the nodes that join after an upgrade.
 pub const PURGE_DELAY_KEY: &str = "purge-delay";
 /// Holds the generation and the position of a purge that is complete. Earlier releases neither write nor delete it.
@@ -131,6 +133,8 @@ pub struct Snapshot {
     pub(super) completion_revision: u64,
     /// The value of [`PURGE_CALLS_KEY`].
     pub(super) purge_calls: PurgeCalls,
+    /// The value of [`PURGED_SCOPES_KEY`].
+    pub(super) purged_scopes: PurgedScopes,
     /// The values under [`PURGE_COUNTS_PREFIX`], by name.
     pub(super) purge_counts: BTreeMap<Arc<str>, PurgeCounts>,
     /// The value under [`ADDRESS_REPORT_PREFIX`] that was read.
@@ -163,6 +167,7 @@ impl Snapshot {
                     snapshot.completion_revision = entry.modify_revision;
                 }
                 PURGE_CALLS_KEY => snapshot.purge_calls = decode_value(entry)?,
+                PURGED_SCOPES_KEY => snapshot.purged_scopes = decode_value(entry)?,
                 key if key.starts_with(PURGE_COUNTS_PREFIX) => {
                     snapshot
                         .purge_counts

@@ -16,7 +16,7 @@ use super::handover::Handover;
 use super::monitor::Monitor;
 use super::promise::{Neighbors, PeerCall};
 use super::purge::{PurgeCall, PurgeError, RunningPurges};
-use super::purge_log::{PurgeDelay, PurgeHistory, PurgeLog, PurgePosition, PurgeScope};
+use super::purge_log::{PurgeDelay, PurgeHistory, PurgeLog, PurgePosition, PurgeScope, PurgedScopes};
 use super::reachability::{AddressChecks, AddressReport, OwnAddress};
 use super::records::Quarantine;
 use super::registration::Registration;
@@ -164,6 +164,7 @@ struct View {
     is_ring_current: bool,
     neighbors: Neighbors,
     purges: PurgeLog,
+    purged_scopes: PurgedScopes,
     /// The longest purge delay of a member of `ring`.
     ring_purge_delay: Duration,
     /// See [`PurgeHistory::mixed_ring_delay`]. Heartbeats write it while the store has a lower value.

@@ -10,8 +10,9 @@ use crate::membership::reachability::AddressReport;
 use crate::membership::records::{
     ADDRESS_REPORT_PREFIX, COMPLETED_PURGE_KEY, DEPARTURE_PREFIX, FIRST_SEQUENCE, FOUNDER_KEY,
     GENERATION_KEY, MEMBER_KEY_PREFIXES, MEMBER_PREFIX, MemberRecord, PURGE_CALLS_KEY, PURGE_COUNTS_PREFIX,
-    PURGE_DELAY_KEY, PURGES_KEY, QUARANTINE_KEY, Quarantine, SECRETS_PREFIX, VERSION_KEY, bump_version,
-    delete_key, delete_member, format_departure_key, format_member_key, put_value, require_value,
+    PURGE_DELAY_KEY, PURGED_SCOPES_KEY, PURGES_KEY, QUARANTINE_KEY, Quarantine, SECRETS_PREFIX, VERSION_KEY,
+    bump_version, delete_key, delete_member, format_departure_key, format_member_key, put_value,
+    require_value,
 };
 use crate::membership::store::{Condition, Selector, Transaction, Write};
 use crate::ring::Generation;
@@ -91,6 +92,7 @@ impl Machine {
             Some(names) => reads.extend(names.iter().map(|name| Selector::Key(format_member_key(name)))),
             None => reads.extend([
                 Selector::Key(PURGE_CALLS_KEY.into()),
+                Selector::Key(PURGED_SCOPES_KEY.into()),
                 Selector::Key(COMPLETED_PURGE_KEY.into()),
                 Selector::Prefix(MEMBER_PREFIX.into()),
                 Selector::Prefix(DEPARTURE_PREFIX.into()),
@@ -167,6 +169,7 @@ impl Machine {
             put_value(QUARANTINE_KEY, &Quarantine { nonce, duration }),
             delete_key(PURGES_KEY),
             delete_key(PURGE_CALLS_KEY),
+            delete_key(PURGED_SCOPES_KEY),
             bump_version(),
         ];
         writes.extend(MEMBER_KEY_PREFIXES.map(|prefix| Write::Delete(Selector::Prefix(prefix.into()))));
@@ -294,7 +297,10 @@ impl Machine {
         let (log, calls) = self.purges.extend_log(current)?;
         let stored = Some(current).filter(|log| log.get_last_position().sequence > 0);
         let conditions = vec![require_value(PURGES_KEY, stored)];
-        let writes = vec![put_value(PURGES_KEY, &log), put_value(PURGE_CALLS_KEY, &calls), bump_version()];
+        let mut writes =
+            vec![put_value(PURGES_KEY, &log), put_value(PURGE_CALLS_KEY, &calls), bump_version()];
+        let scopes = current.extend_scopes(&self.view.purged_scopes, &log);
+        writes.extend(scopes.map(|scopes| put_value(PURGED_SCOPES_KEY, &scopes)));
         Some(Plan(Purpose::RecordPurges, conditions, writes))
     }
 

@@ -250,6 +250,7 @@ impl Machine {
         }
         // An append is conditional on this log, so it must come from the same read as the members' positions.
         self.view.purges = snapshot.purges.clone();
+        self.view.purged_scopes = snapshot.purged_scopes.clone();
         self.purges.observe_members(snapshot, now);
         // A ring without the old generation's members must not be published while their leases may run.
         let is_open = snapshot.quarantine.is_none() || !snapshot.members.is_empty();
@@ -288,7 +289,7 @@ impl Machine {
             }),
             mixed_ring_delay: self.view.mixed_ring_delay,
             mixed_ring_end: self.view.mixed_ring_end.map(|(time, _)| time),
-            scopes: snapshot.purges.list_all_scopes(),
+            scopes: snapshot.purges.list_all_scopes(&snapshot.purged_scopes),
         };
         self.outputs.extend([Output::SetPurgeHistory(history), Output::SetRing(ring)]);
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use super::monitor::Monitor;
 use super::purge::RunningPurges;
-use super::purge_log::{PurgeLog, PurgePosition, PurgeScope};
+use super::purge_log::{PurgeLog, PurgePosition, PurgeScope, PurgedScopes};
 use super::records::{MemberRecord, Snapshot, StoredMember};
 use crate::placement::RunLayout;
 use crate::time::Timestamp;
@@ -60,6 +60,50 @@ fn purge_log_continues_only_from_its_own_positions() {
     assert_eq!(count_after(create_log(1..=7)), None);
     assert_eq!(count_after(create_log(1..=41)), None);
     assert_eq!(count_after(create_log(101..=140)), None);
+}
+
+/// Appends one purge of each of `tenants` in one transaction, which also writes `stored` unless that is `None`.
+fn append_purges(log: &mut PurgeLog, stored: Option<&mut PurgedScopes>, tenants: &[&str]) {
+    let previous = log.clone();
+    for tenant in tenants {
+        log.append_call(tenant.len() as u64, PurgeScope { tenant: (*tenant).into(), model_version: None });
+    }
+    if let Some(stored) = stored
+        && let Some(scopes) = previous.extend_scopes(stored, log)
+    {
+        *stored = scopes;
+    }
+}
+
+fn list_purged_tenants(log: &PurgeLog, stored: &PurgedScopes) -> Option<String> {
+    let scopes = log.list_all_scopes(stored)?;
+    Some(Vec::from_iter(scopes.iter().map(|scope| &*scope.tenant)).join(","))
+}
+
+#[test]
+fn scopes_of_dropped_purges_are_listed_completely_or_not_at_all() {
+    let (mut log, mut stored) = (PurgeLog::default(), PurgedScopes::default());
+    append_purges(&mut log, Some(&mut stored), &["a"]);
+    assert_eq!(stored, PurgedScopes::default());
+    append_purges(&mut log, Some(&mut stored), &["b"; 32]);
+    assert_eq!(list_purged_tenants(&log, &stored).as_deref(), Some("a,b"));
+
+    // An earlier release does not write the scopes.
+    append_purges(&mut log, None, &["c"]);
+    append_purges(&mut log, None, &["b"; 31]);
+    let (mut gap_log, mut gap_stored) = (log.clone(), stored.clone());
+    append_purges(&mut log, Some(&mut stored), &["d"; 32]);
+    assert_eq!(list_purged_tenants(&log, &stored).as_deref(), Some("a,b,c,d"));
+    append_purges(&mut gap_log, None, &["b"]);
+    for _ in 0..3 {
+        assert_eq!(list_purged_tenants(&gap_log, &gap_stored), None);
+        append_purges(&mut gap_log, Some(&mut gap_stored), &["d"; 32]);
+    }
+
+    // An earlier release begins a generation without deleting the scopes.
+    let mut other_log = PurgeLog::default();
+    (0..=log.get_last_position().sequence).for_each(|_| append_purges(&mut other_log, None, &["other"]));
+    assert_eq!(list_purged_tenants(&other_log, &stored), None);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::create_scope;
 use super::driver::Driver;
 use crate::limits::{MAX_NAME_BYTES, MAX_REQUEST_BYTES};
-use crate::membership::purge_log::{MAX_PURGE_COUNT, PurgeCalls};
+use crate::membership::purge_log::{MAX_PURGE_COUNT, PurgeCalls, PurgedScopes};
 use crate::membership::records::{GENERATION_KEY, delete_key};
 use crate::membership::store::{MemoryStore, Transaction};
 use crate::membership::{Output, PurgeCall, PurgeError, PurgeScope};
@@ -105,8 +105,8 @@ fn largest_purge_transaction_fits_into_a_request() {
     run_purges(&mut driver, 0..MAX_CALL_COUNT, &scope);
     driver.machine.start_purge(0, MAX_CALL_COUNT, scope, driver.now);
     let byte_count = postcard::to_stdvec(&driver.take_transaction()).unwrap().len();
-    // Sequence numbers below 2^42 take at most 4 more bytes each.
-    let max_byte_count = MAX_REQUEST_BYTES - 4 * PurgeCalls::MAX_CALL_COUNT;
+    // Sequence numbers below 2^42 take at most 4 more bytes each, and the purges can have more scopes.
+    let max_byte_count = MAX_REQUEST_BYTES - 4 * PurgeCalls::MAX_CALL_COUNT - PurgedScopes::MAX_BYTES;
     assert!((MAX_REQUEST_BYTES / 2..max_byte_count).contains(&byte_count), "{byte_count}");
 }
 
