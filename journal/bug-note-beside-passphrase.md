@@ -14,3 +14,4 @@ Found by reading. In a secret file with a passphrase, an unmarked note was a sec
 The test's file is therefore, byte for byte, the second step of a rotation away from the secret `rotated-in-January`, whose tokens must stay valid. A parser sees only those bytes,
 so it accepts the token in both cases or in neither. A rule against hyphenated words would also refuse random passphrases, and would still accept `RotatedInJanuary27`.
 Requiring `literal:` on every line of a two-line file is exact, but stops each node that is upgraded during a rotation.
+A node of b38aafd confirmed this: with exactly the test's file, it accepted a token that had been issued from `rotated-in-January` alone.

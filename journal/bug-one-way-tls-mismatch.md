@@ -28,7 +28,8 @@ so that a cluster whose nodes all reject each other could be upgraded. A rolling
 no drain can move a block, and the node cannot tell that cluster from a healthy one that it has joined with wrong settings.
 
 **Two nodes.** If one of two nodes has no outbound connections, no node reaches the other, which therefore [leaves the ring](unreachable-addresses.md) and drops its blocks.
-Both nodes see the same packets as with a firewall in front of that other node, so no rule can separate the two faults.
+Both nodes see the same packets as with a firewall in front of that other node, so no rule between nodes can separate the two faults.
+See [bug-ring-of-two-without-outbound-connections.md](bug-ring-of-two-without-outbound-connections.md).
 
 **Test.** `reachable_joiner_that_rejects_every_members_certificate_is_not_ready`, `reachable_joiner_without_outbound_connections_is_not_ready`,
 `fill_times_out_only_if_half_of_the_members_answer_or_have_expired_certificates` and

@@ -2,7 +2,9 @@
 
 use bytesize::ByteSize;
 use clap::{Args, Command, FromArgMatches};
-use kvfence_node::{NodeConfig, apply_config_file, run_node};
+use kvfence_node::{NodeConfig, apply_config_file, run_node, watch_config_file};
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 
 const REQUIRED_KEYS: &str =
     "name = 'cache-0'\r\nmemory = '4 mib'\r\nmembership = 'embedded://127.0.0.1:1'\r\n";
@@ -28,6 +30,21 @@ fn the_file_supplies_values_and_flags_override_it() {
         config.policies.tenant_quota,
         [("a=b".into(), ByteSize(4096)), ("acme".into(), ByteSize::gib(1))]
     );
+}
+
+#[test]
+#[should_panic(expected = "the start refuses a writer")]
+fn start_does_not_refuse_a_nonblocking_writer_of_the_file() {
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    let config = NodeConfig { config: Some(path.to_path_buf()), ..parse_config(REQUIRED_KEYS, &[]).unwrap() };
+    let (parsed_config, writer_path) = (config.clone(), path.to_path_buf());
+    // The callback runs while the start reads the file.
+    let open_writer = move || {
+        let result = rustix::fs::open(&writer_path, OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty());
+        assert_ne!(result.err(), Some(Errno::AGAIN), "the start refuses a writer");
+        Ok(parsed_config.clone())
+    };
+    watch_config_file(&config, open_writer).unwrap();
 }
 
 #[test]

@@ -49,6 +49,15 @@ fn node_stays_while_one_peer_reaches_it() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn healthy_node_of_two_stays_beside_a_node_without_outbound_connections() {
+    let mut cluster = Cluster::start(0, Settings::new(2));
+    // The requests of the only peer fail. Those of clients arrive.
+    cluster.apply_fault(Fault::BlockAddress(cluster.hosts[0], HOUR), SECOND * 30);
+    assert_eq!(cluster.count_members(), 2, "known issue: the healthy node has left");
+}
+
+#[test]
 fn nodes_that_all_block_each_other_stay() {
     for mut cluster in start_clusters(&[2, 4, 12]) {
         let fault = Fault::Cut(cluster.hosts.clone(), cluster.hosts.clone(), HOUR);

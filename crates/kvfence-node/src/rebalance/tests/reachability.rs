@@ -114,6 +114,21 @@ fn fill_times_out_only_if_half_of_the_members_answer_or_have_expired_certificate
 }
 
 #[test]
+#[should_panic(expected = "the drain loses blocks")]
+fn rolling_restart_beside_expired_certificates_stops_or_keeps_all_blocks() {
+    let mut cluster = Cluster::with_blocks(2);
+    let joiner = add_joiner_with_failing_connections(&mut cluster, 2, Some(ExpiredCertificate));
+    cluster.nodes[..2].iter_mut().for_each(|node| node.is_unreachable = true);
+    cluster.run_for(FILL_TIMEOUT + SECOND);
+    if !cluster.get_progress(joiner).is_filling {
+        cluster.start_drain(0);
+        cluster.run_for(45 * SECOND);
+        let kept_count = cluster.count_blocks(1) + cluster.count_blocks(joiner);
+        assert_eq!(kept_count, BLOCK_COUNT, "the drain loses blocks");
+    }
+}
+
+#[test]
 fn member_of_a_release_without_moves_counts_as_an_answer_at_the_fill_timeout() {
     let mut cluster = Cluster::with_blocks(3);
     cluster.nodes[1..].iter_mut().for_each(|node| node.is_earlier_release = true);
