@@ -3,6 +3,8 @@
 import contextlib
 import json
 import math
+import os
+import signal
 import socket
 import subprocess
 import sys
@@ -10,6 +12,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 import kvfence
@@ -48,6 +51,19 @@ def wait_until(condition: Callable[[], object]) -> None:
     while not condition():
         assert time.monotonic() < deadline, f"condition still false after {LONG_TIMEOUT} s"
         time.sleep(0.002)
+
+
+def pause_process(pid: int) -> None:
+    """Send SIGSTOP to `pid` and wait until all its threads have stopped. Until then, they answer requests."""
+
+    def is_stopped(task_directory: Path) -> bool:
+        try:
+            return (task_directory / "stat").read_text().rpartition(") ")[2].startswith("T")
+        except (FileNotFoundError, ProcessLookupError):
+            return True
+
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all(map(is_stopped, Path(f"/proc/{pid}/task").iterdir())))
 
 
 def run_python(source: str, *arguments: str, **environment: str) -> subprocess.CompletedProcess[str]:

@@ -23,6 +23,7 @@ from support import (
     LONG_TIMEOUT,
     create_prompt,
     is_restored,
+    pause_process,
     run_python,
     store_prompt,
     wait_until,
@@ -217,7 +218,7 @@ def test_streams_end_after_close_without_accessing_the_unmapped_buffer(
 def test_background_store_outlives_its_dropped_client(identity: kvfence.Identity) -> None:
     keys = identity.derive_keys(range(identity.block_tokens))
     with LocalCluster(node_count=1, memory="16MiB") as cluster:
-        os.kill(cluster.nodes[0].pid, signal.SIGSTOP)
+        pause_process(cluster.nodes[0].pid)
         writer = kvfence.Client(cluster.seeds, stall_timeout=LONG_TIMEOUT)
         writer.submit_background_store(keys, bytes(identity.block_bytes), LONG_TIMEOUT)
         del writer
@@ -272,9 +273,8 @@ def test_cluster_that_is_down_gives_statuses(identity: kvfence.Identity) -> None
 def test_calls_to_a_paused_node_end_at_the_default_timeout(identity: kvfence.Identity) -> None:
     with LocalCluster(1, "64MiB") as cluster, kvfence.Client(cluster.seeds, default_timeout=0.1) as client:
         keys, state = store_prompt(client, identity, 4)
-        os.kill(cluster.nodes[0].pid, signal.SIGSTOP)
+        pause_process(cluster.nodes[0].pid)
         try:
-            time.sleep(0.05)
             start_time = time.monotonic()
             outcome = client.restore(keys, bytearray(len(state)))
             assert time.monotonic() - start_time < 0.1 + DEADLINE_ALLOWANCE

@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from support import BLOCK_BYTES, LONG_TIMEOUT, create_prompt, is_restored, store_prompt
+from support import BLOCK_BYTES, LONG_TIMEOUT, create_prompt, is_restored, pause_process, store_prompt
 
 import kvfence
 from kvfence.testing import LocalCluster
@@ -106,7 +106,7 @@ def test_all_calls_of_a_stream_share_one_timeout(identity):
     with LocalCluster(node_count=1) as cluster, kvfence.Client(cluster.seeds, stall_timeout=60) as client:
         assert client.store(keys[:1], state[:BLOCK_BYTES], LONG_TIMEOUT).prefix_blocks == 1
         writer = Consumer(client, "store", 1)
-        os.kill(cluster.nodes[0].pid, signal.SIGSTOP)
+        pause_process(cluster.nodes[0].pid)
         try:
             start_time = time.monotonic()
             writer.run_until_ended(stream := writer.submit(keys, state, timeout=0.5))

@@ -12,7 +12,7 @@ from unittest import mock
 
 import pytest
 from engine_releases import get_metric, replace_version
-from support import LONG_TIMEOUT, wait_until
+from support import LONG_TIMEOUT, pause_process, wait_until
 
 from kvfence.adapters.lmcache import KvfenceConnector
 from kvfence.adapters.lmcache.plugin import create_key_model_name
@@ -187,7 +187,7 @@ def test_paused_node_is_a_miss(settings: dict[str, Any]) -> None:
         settings["seeds"] = cluster.seeds
         write_chunks(settings, create_keys())
         with start_manager(settings | {"timeout": 0.2}) as manager:
-            os.kill(cluster.nodes[0].pid, signal.SIGSTOP)
+            pause_process(cluster.nodes[0].pid)
             try:
                 assert read_chunks(manager, create_keys()) == 0
             finally:

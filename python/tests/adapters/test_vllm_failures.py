@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 import vllm_setup as setup
+from support import pause_process
 from test_vllm_scheduler import PERIODIC, create_config, model_directory  # noqa: F401
 from vllm_simulation import Engine, create_prompt
 
@@ -71,7 +72,7 @@ def test_request_waits_for_only_one_window_that_times_out(model_directory, monke
             writer.run_prompt(PROMPT)
         with create_engine(timeout=0.001) as reader:
             run = reader.add_request(PROMPT)
-            os.kill(cluster.nodes[0].pid, signal.SIGSTOP)
+            pause_process(cluster.nodes[0].pid)
             try:
                 reader.run_until_idle()
             finally:

@@ -9,6 +9,7 @@ from unittest import mock
 
 import pytest
 import vllm_setup as setup
+from support import pause_process
 from vllm_setup import BLOCK_TOKENS, OFFLOADING, ROUTES, requires_offloading
 from vllm_simulation import Engine, create_prompt
 
@@ -336,7 +337,7 @@ def test_paused_cluster_causes_only_recomputation(model_directory, route):
             writer.run_prompt(PROMPT)
             loading = engine.add_request(PROMPT)
             engine.waits_for_lookups = False
-            os.kill(cluster.nodes[0].pid, signal.SIGSTOP)
+            pause_process(cluster.nodes[0].pid)
             try:
                 assert engine.run_prompt(OTHER_PROMPT) == loading.hit_tokens == 0
             finally:

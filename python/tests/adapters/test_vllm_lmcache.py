@@ -364,6 +364,7 @@ def test_paused_server_does_not_access_reused_pages(cluster, model_directory, te
             plan = schedule_first_chunk(engine)
             assert [each.direction for each in plan.kv_connector_metadata.requests] == [direction]
             server.send_signal(signal.SIGSTOP)
+            os.waitpid(server.pid, os.WUNTRACED)
             engine.scheduler.update_from_output(plan, engine._execute_plan(plan))
             engine.run_until_idle()
             adapters = engine.scheduler.connector.scheduler_adapter, engine.workers[0].worker_adapter

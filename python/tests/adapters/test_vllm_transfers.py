@@ -5,7 +5,6 @@ import itertools
 import os
 import pickle
 import signal
-import time
 import uuid
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -14,7 +13,7 @@ from typing import Any
 
 import numpy as np
 import pytest
-from support import wait_until
+from support import pause_process, wait_until
 
 import kvfence
 from kvfence.adapters.vllm.messages import StepPlan, StepReport, WorkerStatus
@@ -484,9 +483,8 @@ def test_paused_cluster_blocks_no_hook(staged: bool) -> None:
         loading = engine.add_request(4 * BLOCK_TOKENS)
         engine.planner.plan_load(loading, engine.wait_for_lookup(loading))
         (worker,), (node,) = engine.workers, cluster.nodes
-        os.kill(node.pid, signal.SIGSTOP)
+        pause_process(node.pid)
         try:
-            time.sleep(0.05)
             waiting = engine.add_request(4 * BLOCK_TOKENS)
             assert engine.planner.count_loadable_tokens(waiting, 0) is None
             worker.start_plan(engine.planner.take_plan([]))
