@@ -1,11 +1,13 @@
 """Prompts, child processes and a proxy that holds a transfer at a chosen byte."""
 
 import contextlib
+import functools
 import json
 import math
 import os
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import threading
@@ -23,6 +25,8 @@ BLOCK_BYTES = 64 << 10
 # For calls that are expected to succeed or to be cancelled first.
 LONG_TIMEOUT = 30.0
 DEADLINE_ALLOWANCE = 0.05
+# The request id, message length and payload length of a frame.
+FRAME_HEADER = struct.Struct("<8xQII8x")
 
 
 def create_prompt(
@@ -106,6 +110,29 @@ class ByteLimiter:
             target.shutdown(socket.SHUT_WR)
 
 
+def _forward_frames(source: socket.socket, target: socket.socket, before_send: Callable[[int], None]) -> None:
+    """Forward whole frames, and call `before_send` with the request id of each."""
+    with contextlib.suppress(OSError), source.makefile("rb") as stream:
+        while len(header := stream.read(FRAME_HEADER.size)) == FRAME_HEADER.size:
+            request_id, message_length, payload_length = FRAME_HEADER.unpack(header)
+            frame = header + stream.read(message_length + payload_length)
+            before_send(request_id)
+            target.sendall(frame)
+
+
+def _create_serial_forwarders() -> list[Callable[[socket.socket, socket.socket], None]]:
+    """Return the functions for the two directions of a connection that has at most one pending request."""
+    has_response = threading.Event()
+
+    def wait_for_response(request_id: int) -> None:
+        if request_id != 0:
+            has_response.wait(LONG_TIMEOUT)
+            has_response.clear()
+
+    callbacks = wait_for_response, lambda _: has_response.set()
+    return [functools.partial(_forward_frames, before_send=callback) for callback in callbacks]
+
+
 @dataclass(frozen=True)
 class ProxiedNode:
     """A one-node cluster that clients reach only through a proxy."""
@@ -139,7 +166,8 @@ def _start_process(*arguments: str) -> Iterator[str]:
 
 
 @contextlib.contextmanager
-def start_proxied_node() -> Iterator[ProxiedNode]:
+def start_proxied_node(is_serial: bool = False) -> Iterator[ProxiedNode]:
+    """With `is_serial`, the proxy limits each connection to one pending request instead of limiting bytes."""
     with contextlib.ExitStack() as stack:
         listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
         node = ProxiedNode([f"127.0.0.1:{listener.getsockname()[1]}"], ByteLimiter(), ByteLimiter())
@@ -156,6 +184,8 @@ def start_proxied_node() -> Iterator[ProxiedNode]:
                 *("node", "--name", "proxied", "--memory", "256MiB", "--advertise", node.seeds[0]),
                 *("--membership", f"embedded://{coordinator_address}"),
                 *("--listen", f"127.0.0.1:{node_port}", "--admin-listen", "127.0.0.1:0"),
+                # A request's wait in the proxy counts against the lease.
+                *(["--member-timeout", "120s"] if is_serial else []),
             )
         )
 
@@ -164,9 +194,12 @@ def start_proxied_node() -> Iterator[ProxiedNode]:
                 while True:
                     near = stack.enter_context(listener.accept()[0])
                     far = stack.enter_context(socket.create_connection(("127.0.0.1", node_port)))
-                    for limiter, source, target in ((node.requests, near, far), (node.responses, far, near)):
+                    forwarders = [node.requests.forward, node.responses.forward]
+                    if is_serial:
+                        forwarders = _create_serial_forwarders()
+                    for forward, source, target in zip(forwarders, (near, far), (far, near), strict=True):
                         target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                        threading.Thread(target=limiter.forward, args=(source, target), daemon=True).start()
+                        threading.Thread(target=forward, args=(source, target), daemon=True).start()
 
         threading.Thread(target=accept_connections, daemon=True).start()
         stack.callback(listener.shutdown, socket.SHUT_RDWR)

@@ -25,6 +25,7 @@ from support import (
     is_restored,
     pause_process,
     run_python,
+    start_proxied_node,
     store_prompt,
     wait_until,
 )
@@ -356,9 +357,12 @@ def test_lookup_of_many_long_shards_meets_its_deadline(client: kvfence.Client) -
     assert read_scheduled_time() - start_time < 0.001 + DEADLINE_ALLOWANCE
 
 
-def test_lookup_in_several_batches_returns_the_shortest_prefix(client: kvfence.Client) -> None:
+def test_lookup_in_several_batches_returns_the_shortest_prefix() -> None:
     keys = kvfence.Identity("acme", "lookup-batches", "layout", 1, 16).derive_keys(list(range(4300)))
-    assert client.store(keys[:4200], bytes(16 * 4200), 30).prefix_blocks == 4200
-    # With 64 shards, a batch has 4,096 blocks of each.
-    for block_count, expected_prefix in [(4096, 4096), (4097, 4097), (4300, 4200)]:
-        assert client.lookup([keys] * 63 + [keys[:block_count]], 30) == expected_prefix
+    # A batch has 512 requests. A node on a busy core would shed them if they arrived at once.
+    with start_proxied_node(is_serial=True) as node, node.create_client() as client:
+        for start in range(0, 4200, 40):
+            assert client.store(keys[start : start + 40], bytes(16 * 40), 30).prefix_blocks == 40
+        # With 64 shards, a batch has 4,096 blocks of each.
+        for block_count, expected_prefix in [(4096, 4096), (4097, 4097), (4300, 4200)]:
+            assert client.lookup([keys] * 63 + [keys[:block_count]], 30) == expected_prefix
