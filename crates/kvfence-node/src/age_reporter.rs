@@ -31,9 +31,9 @@ const MIN_TRANSIT_MARGIN: Duration = Duration::from_millis(4);
 /// The connection to a peer is closed after this time without a report.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Sends `peer` all reports that are queued after this call, until the future is dropped.
+/// Sends `peer` the reports of [`ReportQueue::subscribe`](crate::age_report_queue::ReportQueue::subscribe), until the future is dropped.
 pub(crate) fn report_ages(node: Arc<Node>, peer: Member) -> impl Future<Output = Infallible> {
-    let mut batches = node.age_reports.subscribe();
+    let (retained_batches, mut batches) = node.age_reports.subscribe();
     let mut reporter = Reporter {
         node,
         peer,
@@ -42,6 +42,9 @@ pub(crate) fn report_ages(node: Arc<Node>, peer: Member) -> impl Future<Output =
         transit_margin: MIN_TRANSIT_MARGIN,
     };
     async move {
+        for batch in retained_batches {
+            reporter.send_batch(&batch).await;
+        }
         loop {
             match timeout(IDLE_TIMEOUT, batches.recv()).await {
                 Ok(Ok(batch)) if batch.source == Some(reporter.peer.epoch) => {}
@@ -122,8 +125,10 @@ impl Reporter {
         connection.sender.flush().await?;
         // `Connection::call` would skip the rejection of an unknown request, which has request id 0.
         loop {
-            match connection.receiver.receive::<Response>().await?.message.reply {
-                Reply::Pong { .. } => return Ok(()),
+            let frame = connection.receiver.receive::<Response>().await?;
+            match frame.message.reply {
+                // A fill notice is a `Pong` too.
+                Reply::Pong { .. } if frame.request_id == request_id => return Ok(()),
                 Reply::Rejected(rejection) => {
                     self.is_earlier_release = is_unknown_request(&rejection);
                     bail!(rejection)

@@ -74,7 +74,7 @@ impl Node {
                         let mut reports = store.run_maintenance(read_clock());
                         // A maximum age can change during the maintenance, and the blocks are hits until it does.
                         reports.iter_mut().for_each(|report| report.advance_time(read_clock()));
-                        age_reports.add_reports(reports, None);
+                        age_reports.add_policy_reports(reports, read_clock());
                     }
                     None => arena.erase_free_memory(),
                 }

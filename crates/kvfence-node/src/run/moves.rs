@@ -142,7 +142,7 @@ async fn run_exchange(mut exchange: Exchange, node: Arc<Node>) {
     erase_scratch_buffer();
     let (sender, mut reports) = exchange.take_age_reports();
     reports.retain(|report| node.state.store_context.get_max_age(&report.namespace.tenant).is_some());
-    node.age_reports.add_reports(reports, Some(sender));
+    node.age_reports.add_pull_reports(reports, sender);
     exchange.finish(read_clock());
     node.state.moves_changed.notify_one();
 }

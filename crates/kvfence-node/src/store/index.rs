@@ -288,10 +288,16 @@ impl Index {
             .copied()
     }
 
-    /// Records the maximum age of a partition's tenant, and returns whether it has changed.
-    pub(super) fn update_max_age(&mut self, partition_id: PartitionId, max_age: Option<Duration>) -> bool {
-        let blocks = self.partitions.get_mut(&partition_id);
-        blocks.is_some_and(|blocks| std::mem::replace(&mut blocks.max_age, max_age) != max_age)
+    /// Whether `max_age` differs from the last value of [`Self::set_max_age`] for the partition.
+    pub(super) fn has_other_max_age(&self, partition_id: PartitionId, max_age: Option<Duration>) -> bool {
+        self.partitions.get(&partition_id).is_some_and(|blocks| blocks.max_age != max_age)
+    }
+
+    /// Records that the maintenance has applied `max_age` to the partition.
+    pub(super) fn set_max_age(&mut self, partition_id: PartitionId, max_age: Option<Duration>) {
+        if let Some(blocks) = self.partitions.get_mut(&partition_id) {
+            blocks.max_age = max_age;
+        }
     }
 
     /// Returns the partition with the lowest id above `partition_id`.

@@ -24,12 +24,18 @@ impl BlockStore {
         while let Some(partition) = { self.state.lock().index.find_next_partition(last_id) } {
             last_id = partition.id;
             let max_age = self.context.get_max_age(&partition.namespace.tenant);
-            let has_changed = self.state.lock().index.update_max_age(partition.id, max_age);
+            let has_changed = self.state.lock().index.has_other_max_age(partition.id, max_age);
             if let Some(max_age) = max_age.filter(|_| !partition.is_purged()) {
                 // The report precedes the release, because an expired block may have a younger copy.
-                reports.extend(has_changed.then(|| self.list_ages(&partition, now)));
+                if has_changed {
+                    let report = self.list_ages(&partition, now);
+                    // That copy can move here before its node has the report.
+                    self.raise_ages(&report, Duration::ZERO);
+                    reports.push(report);
+                }
                 self.release_expired(&partition, max_age, now);
             }
+            self.state.lock().index.set_max_age(partition.id, max_age);
             self.apply_quota(&partition);
         }
         self.release_reported_ages(now);

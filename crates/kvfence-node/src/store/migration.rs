@@ -14,7 +14,7 @@ use parking_lot::MutexGuard;
 
 use super::age::AgeOrigin;
 use super::block::{BlockHandle, CommittedBlock};
-use super::block_store::{BlockStore, State};
+use super::block_store::{BlockName, BlockStore, State};
 use super::claims::abort_put;
 use super::put::NotReserved;
 use super::reservation::{BlockSource, Reservation};
@@ -24,6 +24,17 @@ pub(super) const MAX_LISTED_PER_LOCK: usize = 512;
 const MAX_RECENT_COMMIT_COUNT: usize = 1 << 14;
 
 impl State {
+    /// Returns the origin of the key's copy, even an expired one, if the maintenance has yet to report its age after a
+    /// change of the maximum age.
+    fn find_unreported_origin(&self, name: &BlockName) -> Option<AgeOrigin> {
+        let block = self.index.get(name.id).filter(|block| {
+            block.key == *name.key
+                && !block.partition.is_purged()
+                && self.index.has_other_max_age(block.partition.id, name.max_age)
+        });
+        block.map(|block| block.age_origin.load())
+    }
+
     pub(super) fn record_commit(&mut self, id: BlockId, block: &CommittedBlock) {
         if self.recent_commits.len() < MAX_RECENT_COMMIT_COUNT {
             let CommittedBlock { placement_hash, commit_id, .. } = *block;
@@ -132,12 +143,13 @@ impl BlockStore {
         if age_origin.is_expired(name.max_age, now) {
             return Err(NotReserved::Refused(Refusal::UnknownReservation));
         }
+        let unreported_origin = self.state.lock().find_unreported_origin(&name);
         let result = self.reserve_block(&name, BlockSource::Node { metadata, age_origin }, now);
         let namespace_hash = self.context.compute_hash(namespace);
         let mut state = self.state.lock();
         // A later report finds the reservation's claim.
         let age_origin = state.reported_ages.find_inherited_origin((name.id, namespace_hash), age_origin);
-        state.raise_age(&name, age_origin);
+        state.raise_age(&name, unreported_origin.into_iter().fold(age_origin, Ord::min));
         drop(state);
         result
     }

@@ -1,4 +1,4 @@
-//! The recent age reports of other nodes, for the blocks that move here afterwards.
+//! The recent age reports of this node and of others, for the blocks that move here afterwards.
 //!
 //! A report can reach the receiver of a move before the block does, and the sender after the block was offered.
 

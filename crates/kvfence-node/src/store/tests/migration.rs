@@ -246,19 +246,45 @@ fn duplicate_of_a_copy_that_lacks_a_report_inherits_the_reported_age() {
     assert_eq!(store.find_age(&namespace, &create_key(1), get_time(20_000)), None);
 }
 
-#[test]
-#[should_panic(expected = "the duplicate outlives the maximum age")]
-fn duplicate_that_moves_to_the_reporter_before_its_report_arrives_inherits_the_age() {
+/// Returns the age at 15 s of a duplicate from 10 s, after its move to a store with a copy from `copy_seconds`. Both
+/// stores get a maximum age of 12 s at 15 s.
+fn find_age_of_moved_duplicate(copy_seconds: u64, has_reported: bool) -> Option<Duration> {
     let (namespace, now) = (create_namespace("acme", 100), get_time(15_000));
     let [source, reporter] = [(); 2].map(|()| create_store(2 * MIB));
-    put_block_at(&reporter, &namespace, 1, 0);
+    put_block_at(&reporter, &namespace, 1, 1000 * copy_seconds);
     put_block_at(&source, &namespace, 1, 10_000);
     for store in [&source, &reporter] {
         let max_ages = TenantLimits { default: Some(Duration::from_secs(12)), ..TenantLimits::default() };
         store.context.set_policies(Policies { max_ages, ..Policies::default() });
-        assert_eq!(store.run_maintenance(now).len(), 1);
+        if has_reported {
+            assert_eq!(store.run_maintenance(now).len(), 1);
+        }
     }
     _ = move_block((&source, &reporter), source.list_blocks(|_| true)[0], (now, now));
-    let age = reporter.find_age(&namespace, &create_key(1), now);
-    assert_eq!(age, None, "the duplicate outlives the maximum age");
+    reporter.find_age(&namespace, &create_key(1), now)
+}
+
+#[test]
+fn duplicate_that_moves_to_the_reporter_before_its_report_arrives_inherits_the_age() {
+    assert_eq!(find_age_of_moved_duplicate(0, true), None, "the duplicate outlives the maximum age");
+    assert_eq!(find_age_of_moved_duplicate(8, true), Some(Duration::from_secs(7)));
+}
+
+#[test]
+fn duplicate_that_replaces_an_expired_copy_before_its_report_inherits_the_age() {
+    assert_eq!(find_age_of_moved_duplicate(0, false), None, "the duplicate outlives the maximum age");
+    assert_eq!(find_age_of_moved_duplicate(8, false), Some(Duration::from_secs(7)));
+}
+
+#[test]
+fn moved_block_from_after_the_report_of_an_expired_copy_keeps_its_age() {
+    let (namespace, now) = (create_namespace("acme", 100), get_time(17_000));
+    let (source, reporter) = (create_store_with_max_age(), create_store(2 * MIB));
+    put_block_at(&reporter, &namespace, 1, 0);
+    let max_ages = TenantLimits { default: Some(Duration::from_secs(12)), ..TenantLimits::default() };
+    reporter.context.set_policies(Policies { max_ages, ..Policies::default() });
+    assert_eq!(reporter.run_maintenance(get_time(15_000)).len(), 1);
+    put_block_at(&source, &namespace, 1, 16_000);
+    move_block((&source, &reporter), source.list_blocks(|_| true)[0], (now, now)).unwrap();
+    assert_eq!(reporter.find_age(&namespace, &create_key(1), now), Some(Duration::from_secs(1)));
 }
