@@ -11,3 +11,6 @@ behind logs their number, and does not call itself complete.
 `receipt_of_a_lost_joiner_removes_no_block_that_its_next_owner_lacks` in `rebalance/tests/interruptions.rs`.
 
 **Cost.** A copy that is kept stays until its eviction.
+
+**Beside the previous release.** The fix is in the previous owner, so a member of that release still removes the copy that it has confirmed, also to an upgraded joiner.
+Beside three such members, a stop 1.5 to 1.9 s after `/readyz` lost the joiner's 784 blocks, and one after 4 s lost none. The upgrade guide has that wait.

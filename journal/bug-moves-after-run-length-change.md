@@ -12,4 +12,5 @@ Replacing the hash at the next store would not suffice: where a move meets a cop
 **Cost.** Those of the removed blocks that kept their owner now miss once too, as do those that a client stores before its node has seen the change. Undoing the change revives none.
 
 **Open.** A second tester (a model) restarted a ring whose newest node had another run length. The layout changed and changed back, and 1,560 of 12,000 blocks remained; before the fix, all did.
-The fix stays, because the old bug needed only documented steps. Keeping both needs a layout in each block's metadata. `run_length_that_changes_back_keeps_all_blocks` is the expected failure.
+The fix stays, because the old bug needed only documented steps. Deferring the removal until the next move would not help, because a rolling restart moves blocks under the other layout.
+Keeping both needs a layout in each block's metadata. `run_length_that_changes_back_keeps_all_blocks` is the expected failure.
