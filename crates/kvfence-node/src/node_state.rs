@@ -47,6 +47,8 @@ impl Registration {
 /// Outlasts the time between the last announcement of a draining member and the failed pulls from its substitutes,
 /// which announce their copies only after 20 s.
 const STALLED_MOVE_PERIOD: Duration = Duration::from_secs(40);
+/// How often a prolonged [`STALLED_MOVE_PERIOD`] wakes all sessions.
+const WAKE_INTERVAL_SECONDS: u64 = 10;
 
 /// A node's lease, ring, blocks, scheduler and metrics.
 pub struct NodeState {
@@ -132,10 +134,14 @@ impl NodeState {
         Progress { is_filling: progress.is_filling && self.get_ring().members.len() > 1, ..progress }
     }
 
-    /// Records that this node cannot pull blocks that a member has announced.
+    /// Records that blocks which this node owns wait on other members: it cannot pull them, or has no lease.
     pub(crate) fn record_stalled_move(&self, now: Timestamp) {
-        let end = now.duration_since(Timestamp::ZERO) + STALLED_MOVE_PERIOD;
-        self.stalled_move_end_seconds.store(end.as_secs(), Ordering::Relaxed);
+        let end_seconds = (now.duration_since(Timestamp::ZERO) + STALLED_MOVE_PERIOD).as_secs();
+        let previous_seconds = self.stalled_move_end_seconds.fetch_max(end_seconds, Ordering::Relaxed);
+        // An idle connection would send the fill notice only behind its next reply, too late for that request.
+        if previous_seconds / WAKE_INTERVAL_SECONDS < end_seconds / WAKE_INTERVAL_SECONDS {
+            self.scheduler.wake_connections();
+        }
     }
 
     /// Whether [`Self::record_stalled_move`] was called within [`STALLED_MOVE_PERIOD`] before `now`.

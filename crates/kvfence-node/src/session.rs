@@ -106,7 +106,7 @@ impl NodeSession {
     ) -> Result<Action, ProtocolViolation> {
         let Frame { request_id, message, payload_bytes } = frame;
         self.record_client_contact(&message);
-        let node = &*self.node;
+        let (node, is_move) = (&*self.node, matches!(message, Request::Move(_)));
         node.load_shedders[self.thread_index].record_delay(queue_delay, now);
         let reply = match message {
             Request::Data { reservation } => return Ok(Action::ReceiveData(reservation)),
@@ -201,6 +201,13 @@ impl NodeSession {
             }
         };
         let reply = reply.unwrap_or_else(|rejection| Some(Reply::Rejected(rejection)));
+        // After either reply a client stores on substitutes, which the other clients ask only after a fill notice.
+        if matches!(reply, Some(Reply::Rejected(Rejection::NoLease) | Reply::Pong { grant: None }))
+            && !is_move
+            && self.node.get_store().is_some()
+        {
+            self.node.record_stalled_move(now);
+        }
         Ok(reply.map_or(Action::None, |reply| Action::Respond(self.node.create_response(reply))))
     }
 
@@ -302,7 +309,7 @@ impl NodeSession {
         is_filling.then(|| self.node.create_response(Reply::Pong { grant: self.node.get_grant(now) }))
     }
 
-    /// Repeats [`Self::create_fill_notice`] for as long as the node cannot pull blocks that members announce.
+    /// Repeats [`Self::create_fill_notice`] while the node cannot pull announced blocks or lacks a lease, and for 40 s longer.
     pub fn take_repeated_fill_notice(&mut self, now: Timestamp) -> Option<Response> {
         if now < self.next_fill_notice_at || !self.node.has_stalled_move(now) {
             return None;

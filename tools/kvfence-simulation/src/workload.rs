@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfence_client::{Identity, KeyChain};
+use kvfence_client::{Identity, KeyChain, Reason};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -74,6 +74,8 @@ pub struct CallRecord {
     pub requested_blocks: usize,
     /// The leading hits of a read, or the blocks of a store that are committed or have another writer.
     pub successful_blocks: usize,
+    /// The reason of the first block of a read that was no hit.
+    pub miss_reason: Option<Reason>,
 }
 
 /// The clients that share a workload.

@@ -6,8 +6,8 @@ mod support;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use kvfence_client::{Identity, KeyChain, Operation};
-use kvfence_simulation::{Fault, HostId, Link, Settings, Workload, World};
+use kvfence_client::{Identity, KeyChain, Operation, Reason};
+use kvfence_simulation::{Fault, HostId, Link, STORE_HOST, Settings, Workload, World};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -239,4 +239,77 @@ fn client_that_starts_during_a_join_asks_the_previous_owner() {
         groups.map(|group| world.run_call(group, Operation::Lookup, keys.clone()).successful_blocks);
     assert_eq!(old_count, keys.len(), "the old client misses");
     assert_eq!(new_count, keys.len(), "the new client misses");
+}
+
+/// Stores blocks while `create_fault` makes the first node unusable, and restores them after its recovery on a client
+/// that was idle meanwhile.
+fn assert_idle_client_finds_substitute_blocks(create_fault: fn(HostId) -> Fault, is_lease_lost: bool) {
+    let mut history = History::new(0);
+    let (host, world) = (history.cluster.hosts[0], &mut history.cluster.world);
+    let (reader_group, epoch) = (add_idle_client(world), world.get_serving_epoch(host));
+    let absent_keys = history.identity.derive_keys(&[0; 256]).unwrap();
+    world.inject_fault(create_fault(host));
+    world.run_until(10 * SECOND, |world| world.get_serving_epoch(host).is_none() == is_lease_lost).unwrap();
+    (0..256).for_each(|index| {
+        _ = world.run_call(history.writer_group, Operation::Lookup, absent_keys.slice(index..=index))
+    });
+    (0..STORES_PER_PHASE).for_each(|_| _ = history.store_random_slice());
+    history.cluster.world.run_for(5 * SECOND);
+    assert_eq!(history.cluster.world.get_serving_epoch(host), epoch, "the node has lost its blocks");
+    for (_, keys) in history.stores.clone() {
+        assert!(history.is_restored(reader_group, &keys), "the idle client does not ask the substitute");
+    }
+}
+
+#[test]
+fn client_that_was_idle_during_a_lease_gap_asks_the_substitute() {
+    assert_idle_client_finds_substitute_blocks(
+        |host| Fault::Cut(vec![host], vec![STORE_HOST], 21 * SECOND / 4),
+        true,
+    );
+}
+
+/// A known issue: a node cannot tell that a client has avoided it during a pause.
+#[test]
+#[should_panic(expected = "the idle client does not ask the substitute")]
+fn client_that_was_idle_during_a_pause_asks_the_substitute() {
+    assert_idle_client_finds_substitute_blocks(|host| Fault::Pause(host, 2 * SECOND), false);
+}
+
+#[test]
+fn confirmed_blocks_are_never_not_found_while_leases_end_and_return() {
+    for seed in 0..2 * SEED_COUNT {
+        let mut history = History::with_settings(seed, Settings::new(10));
+        let groups = [(); 5].map(|()| add_idle_client(&mut history.cluster.world));
+        history.cluster.apply_fault(Fault::Pause(STORE_HOST, 7 * SECOND), 4 * SECOND);
+        for _ in 0..500 {
+            history.writer_group = *groups.choose(&mut history.random).unwrap();
+            history.store_random_slice();
+            let confirmed_slices = history.stores.iter().rev().filter(|(_, keys)| !keys.is_empty());
+            for (_, keys) in confirmed_slices.step_by(20).take(3) {
+                let group = *groups.choose(&mut history.random).unwrap();
+                let record = history.cluster.world.run_call(group, Operation::Lookup, keys.clone());
+                assert_ne!(record.miss_reason, Some(Reason::NotFound), "seed {seed}: {record:?}");
+            }
+            history.cluster.world.run_for(Duration::from_millis(10));
+        }
+    }
+}
+
+/// A known issue: a call keeps the ring of its start.
+#[test]
+#[should_panic(expected = "a moved block is not_found")]
+fn restore_that_is_delayed_during_a_join_is_no_miss() {
+    let mut history = History::with_weights(0, &[1; 5]);
+    let keys = history.store_long_chain();
+    let world = &mut history.cluster.world;
+    let group = world.add_clients(1, Workload { timeout: SLOW_LINK_TIMEOUT, ..WORKLOAD });
+    world.set_load_factor(group, 0.0);
+    assert_eq!(world.run_call(group, Operation::Restore, keys.clone()).successful_blocks, keys.len());
+    // Host ids are consecutive, and the writer's follows those of the nodes.
+    let client_host = history.cluster.hosts.last().unwrap() + 2;
+    world.inject_fault(Fault::CutOneWay(vec![client_host], history.cluster.hosts.clone(), 5 * SECOND));
+    world.inject_fault(Fault::AddNode("cache-4".into()));
+    let record = world.run_call(group, Operation::Restore, keys);
+    assert_ne!(record.miss_reason, Some(Reason::NotFound), "a moved block is not_found");
 }

@@ -63,10 +63,11 @@ pub(super) struct View {
 impl View {
     /// Whether the member at `index` may still have its blocks although it failed with `reason`. If not, its failure as
     /// a fallback member is a miss. A draining member gives up its lease when it leaves. A refused connection proves
-    /// nothing, because a firewall or a proxy can cause it.
+    /// nothing, because a firewall or a proxy can cause it. A member with another epoch has rejoined, and takes the stores
+    /// of the clients that have the newer ring.
     pub(super) fn may_hold_blocks(&self, (index, reason): (usize, Reason)) -> bool {
         match reason {
-            Reason::EpochRemoved | Reason::EpochMismatch => false,
+            Reason::EpochRemoved => false,
             Reason::NoLease => self.members[index].1.weight > 0,
             _ => true,
         }
@@ -102,6 +103,9 @@ pub(super) struct Route {
     pub(super) skipped_owner: Option<(usize, Reason)>,
     /// The first other member that may hold the run and is no candidate because its breaker is open, and why it is.
     pub(super) skipped_fallback: Option<(usize, Reason)>,
+    /// Whether the first candidate takes no stores, because other clients would not ask it: [`MAX_CANDIDATE_COUNT`]
+    /// members precede it, and one of those lacks a lease. Each client sees leases end and return in another order.
+    pub(super) is_beyond_fallback: bool,
 }
 
 impl Route {
@@ -248,12 +252,16 @@ impl Router {
         // The interval in which all members so far were unusable.
         let mut shared_gap = Some(Timestamp::ZERO..now);
         let (mut follows_joins, mut candidate_limit) = (true, MAX_CANDIDATE_COUNT);
+        let (mut skipped_count, mut has_lease_gap) = (0, false);
         for index in view.placement.rank_members(hash) {
             let id = view.members[index].0;
             if let Some(cause) = self.find_cause(id) {
                 let failure = (index, cause.to_reason());
-                if owner_position.is_none() && !is_draining(index) {
-                    skipped_owner.get_or_insert(failure);
+                let precedes_owner = owner_position.is_none() && !is_draining(index);
+                skipped_count += usize::from(precedes_owner);
+                has_lease_gap |= precedes_owner && failure.1 == Reason::NoLease;
+                if precedes_owner && skipped_owner.is_none() {
+                    skipped_owner = Some(failure);
                 } else if self.is_fallback_failure(view, failure) {
                     skipped_fallback.get_or_insert(failure);
                 }
@@ -312,7 +320,9 @@ impl Router {
         // It rejects a request at once, and has its blocks as soon as it has a lease again.
         candidates
             .extend(skipped_owner.filter(|&(_, reason)| reason == Reason::NoLease).map(|(index, _)| index));
-        Route { candidates, skipped_owner, skipped_fallback }
+        let is_beyond_fallback =
+            owner_position.is_some() && has_lease_gap && skipped_count >= MAX_CANDIDATE_COUNT;
+        Route { candidates, skipped_owner, skipped_fallback, is_beyond_fallback }
     }
 
     /// Whether the member with this open breaker may still hold blocks, so that a miss on the others proves nothing.
@@ -592,6 +602,30 @@ mod tests {
             assert!(candidates[MAX_CANDIDATE_COUNT..].iter().all(|&index| holders.contains(&(hash, index))));
             assert_eq!(router.find_route(router.view(), hash, now + FALLBACK_PERIOD).candidates.len(), 1);
         }
+    }
+
+    /// Returns the ranking of 8 members, and the route after the first `fenced_count` of them have lost their leases.
+    fn find_route_without_leases(fenced_count: usize) -> (Vec<usize>, Route) {
+        let mut router = create_router(&[Some(1); 8]);
+        let view = router.view().clone();
+        let ranking = Vec::from_iter(view.placement.rank_members(1));
+        for &index in &ranking[..fenced_count] {
+            router.update_breaker(view.members[index].0, |breaker| breaker.handle_no_lease(START));
+        }
+        (ranking, router.find_route(&view, 1, START))
+    }
+
+    #[test]
+    fn substitute_is_reported_as_skipped_while_all_members_lack_a_lease() {
+        let (ranking, route) = find_route_without_leases(8);
+        assert_eq!(route.candidates, [ranking[0]]);
+        assert_eq!(route.skipped_fallback, Some((ranking[1], Reason::NoLease)));
+    }
+
+    #[test]
+    fn only_the_first_four_members_take_stores_while_leases_are_missing() {
+        let fenced_counts = (0..=8).filter(|&count| find_route_without_leases(count).1.is_beyond_fallback);
+        assert_eq!(Vec::from_iter(fenced_counts), [4, 5, 6, 7]);
     }
 
     #[test]

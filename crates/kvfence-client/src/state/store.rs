@@ -122,6 +122,13 @@ impl Store {
             let destination = &mut self.destinations[run_index];
             let hash = self.blocks.get_placement_hash(destination.anchor);
             let route = context.router.find_route(self.blocks.view(), hash, context.now);
+            if let Some((owner, reason)) = route.skipped_owner.filter(|_| route.is_beyond_fallback) {
+                for index in indexes {
+                    self.blocks.set_member(index, owner);
+                    self.blocks.fail(index, reason);
+                }
+                continue;
+            }
             let member = route.get_first_member();
             destination.member = Some(member);
             indexes.iter().for_each(|&index| self.blocks.set_member(index, member));

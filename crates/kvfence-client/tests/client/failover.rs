@@ -136,7 +136,12 @@ fn search_continues_after_a_fallback_member_that_keeps_closing_its_connection() 
 
 #[test]
 fn fallback_member_that_rejects_its_probe_is_no_miss() {
-    for rejection in [Rejection::Expired, Rejection::Overloaded, Rejection::Failed("injected".into())] {
+    for rejection in [
+        Rejection::Expired,
+        Rejection::Overloaded,
+        Rejection::EpochMismatch,
+        Rejection::Failed("injected".into()),
+    ] {
         let (owner, expected_reason) = (MockNode::start(serve_misses), Reason::from(&rejection));
         let fallback = MockNode::start(move |_| vec![Reply::Rejected(rejection.clone())]);
         let nodes = [(&fallback, 0), (&owner, 1)];

@@ -179,6 +179,11 @@ impl Client {
             latency: network.now - call.started_at,
             requested_blocks: keys.len(),
             successful_blocks: if is_store { stored_blocks } else { outcome.prefix_blocks },
+            miss_reason: outcome
+                .blocks
+                .get(outcome.prefix_blocks)
+                .filter(|_| !is_store)
+                .map(|block| block.reason),
         });
         if !is_store && outcome.prefix_blocks < keys.len() {
             let keys = keys.slice(outcome.prefix_blocks..);

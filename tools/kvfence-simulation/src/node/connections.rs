@@ -172,6 +172,9 @@ impl Connection {
             context.count_event("ring notices");
             context.network.write_frame(self.socket, Frame::Response(0, response, None));
         }
+        if let Some(response) = self.session.take_repeated_fill_notice(now) {
+            context.network.write_frame(self.socket, Frame::Response(0, response, None));
+        }
         while self.try_write(now, context) {}
         self.schedule_timer(context);
     }
