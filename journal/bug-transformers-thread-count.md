@@ -8,4 +8,7 @@ Found by an independent tester (a model).
 - **Test.** `test_other_thread_count_misses`.
 - **Cost.** CPU processes with different thread counts share no blocks. After a change of the count, an existing `PrefixCache` raises `ValueError`.
 
-**Open.** With `OMP_DYNAMIC` or `OMP_THREAD_LIMIT`, fewer threads run than PyTorch reports. `test_writer_with_dynamic_threads_shares_no_block` is the expected failure.
+OpenMP can run [fewer threads than PyTorch reports](bug-openmp-team-size.md).
+
+**Thread pools.** `torch.set_num_threads` does not reach a thread that has already used PyTorch, so a call on that thread raises `ValueError`. That is the documented behavior:
+the thread would compute other bytes. `test_pool_thread_hits_once_it_has_the_thread_count_of_the_identity` shows the error and the remedy.

@@ -1,5 +1,8 @@
 """Describes what selects PyTorch's kernels. Other kernels round differently and may pack state otherwise."""
 
+import ctypes
+import functools
+import os
 import platform
 from typing import Any
 
@@ -7,6 +10,11 @@ import torch
 
 # oneDNN selects bfloat16 and float16 kernels by these, which `get_cpu_capability` does not distinguish.
 _KERNEL_CPU_FLAGS = frozenset({"amx_bf16", "amx_fp16", "avx512_bf16", "avx512_fp16", "bf16", "i8mm"})
+# These make MKL, oneDNN or OpenBLAS select the kernels of another instruction set or precision.
+_KERNEL_VARIABLES = (
+    *("MKL_CBWR", "MKL_ENABLE_INSTRUCTIONS", "OPENBLAS_CORETYPE", "ONEDNN_MAX_CPU_ISA", "DNNL_MAX_CPU_ISA"),
+    *("ONEDNN_DEFAULT_FPMATH_MODE", "DNNL_DEFAULT_FPMATH_MODE"),
+)
 
 
 def describe_processor(device: Any) -> str:
@@ -17,4 +25,26 @@ def describe_processor(device: Any) -> str:
     with open("/proc/cpuinfo") as lines:
         flags = next((line.split() for line in lines if line.startswith(("flags", "Features"))), [])
     features = [torch.backends.cpu.get_cpu_capability(), *sorted(_KERNEL_CPU_FLAGS.intersection(flags))]
+    features += [f"{name}={os.environ[name]}" for name in _KERNEL_VARIABLES if os.environ.get(name)]
     return f"cpu {platform.machine()} {' '.join(features)}"
+
+
+def find_team_size() -> int | None:
+    """Return the size of this thread's OpenMP teams, or `None` if it varies with the machine's load.
+
+    The runtime is queried, because it reads its environment variables only once.
+    """
+    thread_count: int = torch.get_num_threads()
+    if not torch.backends.openmp.is_available():
+        return thread_count
+    runtime = _load_openmp_runtime()
+    team_size: int = min(thread_count, runtime.omp_get_thread_limit())
+    if team_size == 1 or runtime.omp_get_max_active_levels() == 0:
+        return 1
+    return None if runtime.omp_get_dynamic() else team_size
+
+
+@functools.cache
+def _load_openmp_runtime() -> ctypes.CDLL:
+    # A symbol lookup also searches the dependencies of this library.
+    return ctypes.CDLL(torch._C.__file__)

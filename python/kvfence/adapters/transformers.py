@@ -30,7 +30,7 @@ from kvfence.adapters.forward_methods import (
     is_stateless_function,
     iterate_function_names,
 )
-from kvfence.adapters.processor import describe_processor
+from kvfence.adapters.processor import describe_processor, find_team_size
 from kvfence.adapters.releases import FATAL_SETTING, VERIFIED_SETTING, Releases, find_untested_release
 from kvfence.adapters.state_layout import StateLayout
 from kvfence.adapters.status import UNTESTED_RELEASE, WEIGHTS_CHANGED, ExportedStatus
@@ -413,10 +413,11 @@ def _describe_precision(device: torch.device) -> str:
     flag_bits = "".join(str(int(flag() if callable(flag) else flag)) for flag in flags)
     order = torch._C._get_sdp_priority_order()
     # A CPU kernel partitions its sums by the thread count, which changes the rounding.
-    thread_count = torch.get_num_threads() if device.type == "cpu" else None
+    # OpenMP can run fewer threads than PyTorch requests.
+    thread_counts = (torch.get_num_threads(), find_team_size()) if device.type == "cpu" else None
     return (
         f"autocast {autocast_dtype}, float32 {matmul.fp32_precision}, flags {flag_bits}, sdpa {order}, "
-        f"threads {thread_count}"
+        f"threads {thread_counts}"
     )
 
 
@@ -438,6 +439,11 @@ def _check_model(model: Any, verified_model_type: str | None) -> None:
         getattr(model.config, "quantization_config", None),
         "the model is quantized, so its parameters may not hold all weights",
         "load it without quantization",
+    )
+    refusals.refuse_if(
+        model.device.type == "cpu" and find_team_size() is None,
+        "OpenMP adjusts the thread count to the machine's load, which changes the rounding",
+        "unset OMP_DYNAMIC",
     )
     modules = _list_modules(model)
     refusals.refuse_if(

@@ -1,9 +1,14 @@
+import ctypes
 import dataclasses
 import functools
+import os
 import subprocess
 import sys
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 from engine_releases import get_metric, replace_version
@@ -16,6 +21,7 @@ pytest.importorskip("transformers")
 import torch
 from models import FIELDS_BY_MODEL_TYPE, create_model
 
+from kvfence.adapters import processor
 from kvfence.adapters.allowlist import MODEL_TYPES
 from kvfence.adapters.transformers import PrefixCache
 
@@ -191,6 +197,16 @@ def test_other_processor_or_precision_misses(
     assert create_cache(client, tenant, model).prefill(TOKENS).restored_blocks == 0
 
 
+@pytest.mark.parametrize(("name", "value"), [("MKL_CBWR", "COMPATIBLE"), ("ONEDNN_MAX_CPU_ISA", "SSE41")])
+def test_variable_that_selects_other_cpu_kernels_is_in_the_identity(
+    client: kvfence.Client, tenant: str, monkeypatch: pytest.MonkeyPatch, name: str, value: str
+) -> None:
+    expected = create_cache(client, tenant, create_model()).identity
+    # Unlike `setenv`, this does not reach the libraries, which would keep the value for later tests.
+    monkeypatch.setattr(os, "environ", os.environ | {name: value})
+    assert create_cache(client, tenant, create_model()).identity != expected
+
+
 def test_other_thread_count_misses(client: kvfence.Client, tenant: str) -> None:
     model, thread_count = create_model(), torch.get_num_threads()
     cache = create_cache(client, tenant, model)
@@ -204,16 +220,66 @@ def test_other_thread_count_misses(client: kvfence.Client, tenant: str) -> None:
         torch.set_num_threads(thread_count)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the identity omits OpenMP's variables")
+@pytest.fixture
+def openmp_runtime() -> Iterator[ctypes.CDLL]:
+    """PyTorch's OpenMP runtime, with two threads. It has already read its environment variables."""
+    runtime, thread_count = ctypes.CDLL(torch._C.__file__), torch.get_num_threads()
+    is_dynamic, level_count = runtime.omp_get_dynamic(), runtime.omp_get_max_active_levels()
+    torch.set_num_threads(2)
+    yield runtime
+    runtime.omp_set_dynamic(is_dynamic)
+    runtime.omp_set_max_active_levels(level_count)
+    torch.set_num_threads(thread_count)
+
+
 def test_writer_with_dynamic_threads_shares_no_block(
-    client: kvfence.Client, tenant: str, monkeypatch: pytest.MonkeyPatch
+    client: kvfence.Client, tenant: str, openmp_runtime: ctypes.CDLL
 ) -> None:
     model = create_model()
-    monkeypatch.setenv("OMP_DYNAMIC", "true")
     cache = create_cache(client, tenant, model)
-    cache.store(cache.prefill(TOKENS))
-    monkeypatch.delenv("OMP_DYNAMIC")
+    openmp_runtime.omp_set_dynamic(1)
+    with pytest.raises(ValueError, match="unset OMP_DYNAMIC"):
+        create_cache(client, tenant, model)
+    with pytest.raises(ValueError, match="thread count"):
+        cache.prefill(TOKENS)
+    torch.set_num_threads(1)
+    cache = create_cache(client, tenant, model)
+    assert cache.store(cache.prefill(TOKENS)) == 4
+
+
+def test_writer_with_a_smaller_openmp_team_shares_no_block(
+    client: kvfence.Client, tenant: str, openmp_runtime: ctypes.CDLL, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    assert cache.store(cache.prefill(TOKENS)) == 4
+    # OpenMP has no setter for OMP_THREAD_LIMIT.
+    for thread_limit, expected_blocks in ((2, 4), (1, 0)):
+        with monkeypatch.context() as patch:
+            patch.setattr(
+                processor._load_openmp_runtime(), "omp_get_thread_limit", Mock(return_value=thread_limit)
+            )
+            assert create_cache(client, tenant, model).prefill(TOKENS).restored_blocks == expected_blocks
+    openmp_runtime.omp_set_max_active_levels(0)
     assert create_cache(client, tenant, model).prefill(TOKENS).restored_blocks == 0
+
+
+def test_pool_thread_hits_once_it_has_the_thread_count_of_the_identity(
+    client: kvfence.Client, tenant: str
+) -> None:
+    """`torch.set_num_threads` does not reach a thread that has already used PyTorch."""
+    with ThreadPoolExecutor(1) as executor:
+        thread_count = executor.submit(torch.get_num_threads).result()
+        torch.set_num_threads(thread_count + 1)
+        try:
+            cache = create_cache(client, tenant, create_model())
+            with pytest.raises(ValueError, match="thread count"):
+                executor.submit(cache.prefill, TOKENS).result()
+            assert cache.store(cache.prefill(TOKENS)) == 4
+            executor.submit(torch.set_num_threads, thread_count + 1).result()
+            assert executor.submit(cache.prefill, TOKENS).result().restored_blocks == 4
+        finally:
+            torch.set_num_threads(thread_count)
 
 
 def test_generation_and_output_capture_are_no_changes(client: kvfence.Client, tenant: str) -> None:
