@@ -114,6 +114,7 @@ class PrefixCache:
         self._replaced_methods = _list_replaced_methods(self._modules)
         self._forward_descriptions = list(map(describe_forward, self._modules))
         self._attributes = _list_attributes(self._modules)
+        self._shadowed_names = _list_shadowed_names(self._modules)
         self._forward_methods = _list_class_methods(self._modules) + _list_registered_functions(model)
         self._code_descriptions = self._describe_functions()
         self._child_configs = copy.deepcopy(_list_child_configs(model, self._modules))
@@ -238,6 +239,7 @@ class PrefixCache:
         if (
             self._guard.has_changed()
             or any(_copy_attribute(fields.get(name)) != value for fields, name, value in self._attributes)
+            or _list_shadowed_names(self._modules) != self._shadowed_names
             or _list_class_methods(self._modules) + _list_registered_functions(self._model)
             != self._forward_methods
             or _list_child_configs(self._model, self._modules) != self._child_configs
@@ -349,6 +351,16 @@ def _list_attributes(modules: Sequence[torch.nn.Module]) -> list[tuple[dict[str,
         (vars(module), name, _copy_attribute(value))
         for module, name, value in _list_public_fields(modules)
         if _is_plain_value(value) or callable(value)
+    ]
+
+
+def _list_shadowed_names(modules: Sequence[torch.nn.Module]) -> list[tuple[int, str]]:
+    """An entry in `vars(module)` takes precedence over the parameter, buffer or child of the same name."""
+    return [
+        (index, name)
+        for index, module in enumerate(modules)
+        for name in (*module._parameters, *module._buffers, *module._modules)
+        if name in vars(module)
     ]
 
 

@@ -282,6 +282,20 @@ def test_pool_thread_hits_once_it_has_the_thread_count_of_the_identity(
             torch.set_num_threads(thread_count)
 
 
+@pytest.mark.parametrize(("path", "name"), [("mlp.up_proj", "weight"), ("mlp", "up_proj")])
+def test_attribute_that_shadows_a_parameter_or_module_is_a_change(
+    client: kvfence.Client, tenant: str, path: str, name: str
+) -> None:
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    module, other_module = (
+        each.model.layers[0].get_submodule(path) for each in (model, create_model(seed=2))
+    )
+    vars(module)[name] = getattr(other_module, name)
+    with pytest.raises(ValueError, match="the model changed"):
+        cache.prefill(TOKENS)
+
+
 def test_generation_and_output_capture_are_no_changes(client: kvfence.Client, tenant: str) -> None:
     model = create_model()
     cache = create_cache(client, tenant, model)
