@@ -1,6 +1,6 @@
 # Quantized activations hide NaN from the check of each store
 
-Found by an independent tester (a model) on real vLLM servers. Fixed for float16; open for bfloat16.
+Found by an independent tester (a model) on real vLLM servers. Fixed for float16, and [in part for bfloat16](bug-bfloat16-overflow.md).
 
 **Symptom.** In a W8A8 INT8 checkpoint with 16-bit projections in its first layer, a token after a shared prefix overflowed float16. Another engine loaded
 the prefix and answered 5 of 5 prompts wrongly, with each connector. Checkpoints with all layers in INT8 then failed as well: 5 of 5 with static and with per-token scales.
@@ -15,11 +15,5 @@ beside Mamba layers, for which no run has shown a wrong hit. The transformers ad
 **Test.** `test_activation_quantization_that_hides_nan_is_refused`, `test_uncovered_layers_are_refused`, `test_quantization_that_hides_a_float16_overflow_is_refused` and `test_activation_quantizer_is_refused`.
 
 **Cost.** Such an engine needs `dtype` bfloat16. The rule reads the configuration, so it also refuses FP8 with float16 on a device whose kernel keeps 16-bit activations.
-
-**Still open.** bfloat16 overflows at 3e38, as float32 does. A checkpoint with weights of 1e38 gave 5 of 5 wrong answers. NaN from media could take the same path (not run).
-The `bfloat16` case of the first test is an expected failure. Neither of these fixes was implemented:
-
-- A refusal would exclude nearly all FP8, FP4 and INT8 deployments.
-- The infinity can be in a partial page, which no store reads. Finding it needs a check on the device after each step, for each KV layout.
 
 **Online quantization with float16** had [escaped the rule](bug-online-quantization-float16.md).

@@ -21,6 +21,7 @@ _ACTIVATION_VARIABLES = (
     "VLLM_ROCM_QUICK_REDUCE_QUANTIZATION",
     "ROCM_QUICK_REDUCE_QUANTIZATION",
 )
+_UNQUANTIZED_VALUES = (None, "", "NONE", "FP")
 _REMEDY = "set dtype to bfloat16"
 
 
@@ -36,12 +37,18 @@ def refuse_hidden_overflow(refusals: Refusals, model_config: Any, has_mamba_with
     )
     for name in _ACTIVATION_VARIABLES:
         value = os.environ.get(name)
-        refusals.require_one_of(f"with dtype float16, {name}", value, (None, "", "NONE", "FP"), _REMEDY)
+        refusals.require_one_of(f"with dtype float16, {name}", value, _UNQUANTIZED_VALUES, _REMEDY)
     refusals.refuse_if(
         has_mamba_with_fp8_kv,
         "dtype is float16, and an FP8 KV cache stores the NaN of a Mamba layer as a finite value",
         _REMEDY,
     )
+
+
+def may_hide_nan(model_config: Any) -> bool:
+    """Return whether a quantizer may make NaN finite, whatever the dtype of `model_config` is."""
+    has_variable = any(os.environ.get(name) not in _UNQUANTIZED_VALUES for name in _ACTIVATION_VARIABLES)
+    return has_variable or _may_quantize_activations(model_config)
 
 
 def _may_quantize_activations(model_config: Any) -> bool:

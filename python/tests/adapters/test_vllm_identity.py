@@ -240,21 +240,21 @@ def create_int8_overrides(has_int8_activations):
     return {"quantization_config": quantization | {"config_groups": {"group_0": group}}}
 
 
-@pytest.mark.parametrize(
-    "dtype",
-    [
-        "float16",
-        pytest.param(
-            "bfloat16",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="known issue: a quantizer hides NaN"
-            ),
-        ),
-    ],
-)
-def test_activation_quantization_that_hides_nan_is_refused(create_config, dtype):
-    config = create_config(dtype=dtype, hf_overrides=create_int8_overrides(True))
+def test_activation_quantization_that_hides_nan_is_refused(create_config):
+    config = create_config(dtype="float16", hf_overrides=create_int8_overrides(True))
     with pytest.raises(ValueError, match="may quantize activations"), Engine(config):
+        pass
+
+
+@requires_offloading
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: a quantizer hides NaN")
+@pytest.mark.parametrize("kinds", [["mla"], ["full", "mamba"]], ids=str)
+def test_quantizer_beside_layers_whose_pages_show_no_overflow_is_refused(
+    cluster, tenant, model_directory, kinds
+):
+    transfer = setup.create_transfer(cluster, tenant, OFFLOADING, block_tokens=None)
+    config = setup.create_config(model_directory, transfer, hf_overrides=create_int8_overrides(True))
+    with pytest.raises(ValueError, match="may quantize activations"), Engine(config, [kinds]):
         pass
 
 

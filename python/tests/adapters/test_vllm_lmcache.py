@@ -10,6 +10,7 @@ import sys
 import time
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from lossy_proxy import LossyProxy
@@ -19,6 +20,7 @@ os.environ["LMCACHE_TRACK_USAGE"] = "false"
 pytest.importorskip("lmcache")
 
 import vllm_setup as setup
+from test_vllm_finite import FP8_ACTIVATIONS, run_overflowing_prompt
 from vllm_simulation import Engine, create_prompt, generate_tokens, run_random_workload
 
 # isort: split
@@ -145,6 +147,30 @@ def test_producer_stores_but_does_not_load(model_directory, port, tenant):
         assert producer.run_prompt(PROMPT, cache_salt=tenant) == 96
     wait_until(lambda: count_hit_tokens(config, cache_salt=tenant) == HIT_TOKENS)
     assert count_hit_tokens(producer_config, cache_salt=tenant) == 0
+
+
+@pytest.mark.parametrize(
+    "rank_count",
+    [
+        1,
+        pytest.param(
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a rank stores before it gets another's status"
+            ),
+        ),
+    ],
+)
+def test_no_rank_stores_the_prefix_of_an_overflow(model_directory, port, tenant, rank_count):
+    config = create_config(model_directory, port, tensor_parallel_size=rank_count, **FP8_ACTIVATIONS)
+    with LMCacheEngine(config, [["full"]] * rank_count) as writer:
+        adapter = writer.workers[-1].worker_adapter
+        submit = mock.Mock(wraps=adapter.batched_submit_store_requests)
+        adapter.batched_submit_store_requests = submit
+        run_overflowing_prompt(writer, cache_salt=tenant)
+        assert tenant not in [salt for call in submit.call_args_list for salt in call.kwargs["cache_salts"]]
+        writer.run_prompt(PROMPT, cache_salt=tenant)
+    wait_until(lambda: count_hit_tokens(config, cache_salt=tenant) == HIT_TOKENS)
 
 
 def test_other_settings_miss(model_directory, port, tenant):

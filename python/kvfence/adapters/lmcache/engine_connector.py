@@ -7,9 +7,11 @@ would be stale after an engine restarts with other weights.
 # LMCache's and vLLM's classes are untyped where they are not installed.
 # mypy: allow-subclassing-any
 
+import math
 import os
 import re
 import sys
+import time
 import uuid
 from dataclasses import dataclass, field
 from typing import Any
@@ -42,6 +44,7 @@ from kvfence.adapters.vllm.options import Options
 from kvfence.adapters.vllm.scheduler_guard import create_scheduler_guard
 from kvfence.adapters.vllm.state_dtypes import get_attention_dtype
 from kvfence.adapters.vllm.worker_guard import WorkerGuard
+from kvfence.adapters.vllm.written_pages import are_pages_finite
 from kvfence.adapters.vllm.zeroing import request_page_zeroing
 
 _USE_VLLM_ADAPTER = "use kvfence's vLLM connectors instead of LMCache"
@@ -119,6 +122,8 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         if role == KVConnectorRole.WORKER:
             # By request id: the pages of a local hit that a running load lists, but does not write.
             self._skipped_page_ids: dict[str, list[int]] = {}
+            # The scheduler's time of the last plan whose forward pass wrote NaN or infinity.
+            self._non_finite_time = -math.inf
             self._worker_guard = WorkerGuard(vllm_config, constant_weights=self._options.constant_weights)
         else:
             install_restart_hook(vllm_config, lambda: self._scheduler_guard)
@@ -171,12 +176,14 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         super().update_state_after_alloc(request, blocks, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:
+        page_ids = self._scheduler_guard.list_written_pages(scheduler_output.num_scheduled_tokens)
         self._scheduler_guard.finish_schedule(scheduler_output.num_scheduled_tokens)
         self._aborted_lookups.release_locks()
         metadata = super().build_connector_meta(scheduler_output)
         metadata.requests = [each for each in metadata.requests if self._prepare_transfer(each)]
         if self._is_disabled():
             _invalidate_keys(metadata.requests)
+        metadata.written_page_ids, metadata.plan_time = page_ids, time.monotonic()
         metadata.previous_forward_count = self._forward_count
         self._forward_count += bool(scheduler_output.num_scheduled_tokens)
         metadata.forward_count = self._forward_count
@@ -246,8 +253,8 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
                 options[LEASE_OPTION] = self._leases.lease_seconds
             return True
         page_times = self._scheduler_guard.page_times
-        state_time = page_times.get_request_time(transfer.request_id)
-        if self._cutoff.is_outdated(state_time):
+        state_time = transfer.state_time = page_times.get_request_time(transfer.request_id)
+        if self._cutoff.is_outdated(state_time) or self._scheduler_guard.may_depend_on_nan(state_time):
             page_times.evict_pages(state_time)
             return False
         options[STATE_TIME_OPTION] = list(PortableTime.from_state_time(state_time))
@@ -258,7 +265,7 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
     # The workers' hooks.
 
     def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
-        config = self._vllm_config
+        config, self._layer_tensors = self._vllm_config, kv_caches
         # The fields include the parallel sizes, so LMCache's worker index identifies the shard.
         fields = describe_worker(config, self._kv_cache_config, kv_caches)
         transfer_mode = config.kv_transfer_config.get_from_extra_config(
@@ -291,8 +298,18 @@ class KvfenceLMCacheConnector(LMCacheMPConnector):
         metadata = self._get_connector_metadata()
         if sys.exception() is None and metadata.previous_forward_count == self._forward_count:
             self._forward_count = metadata.forward_count
+            self._check_written_pages(metadata)
             if self._worker_guard.may_store(None):
                 super().wait_for_save()
+
+    def _check_written_pages(self, metadata: Any) -> None:
+        """The scheduler plans the stores of this step, and of the queued ones, before it gets the status."""
+        page_ids = metadata.written_page_ids
+        if not are_pages_finite(self._vllm_config, self._kv_cache_config, self._layer_tensors, page_ids):
+            self._non_finite_time = metadata.plan_time
+            self._worker_guard.record_non_finite_state()
+        stores = [each for each in metadata.requests if each.direction == "STORE"]
+        _invalidate_keys([each for each in stores if each.state_time <= self._non_finite_time])
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> Any:
         transfers = self._get_connector_metadata().requests

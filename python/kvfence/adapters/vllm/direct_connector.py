@@ -38,6 +38,7 @@ from kvfence.adapters.vllm.staging import StagedPages, view_layer_span
 from kvfence.adapters.vllm.state_dtypes import get_attention_dtype
 from kvfence.adapters.vllm.worker import StepResult, Worker
 from kvfence.adapters.vllm.worker_guard import WorkerGuard
+from kvfence.adapters.vllm.written_pages import are_pages_finite
 from kvfence.adapters.vllm.zeroing import request_page_zeroing
 
 _logger = logging.getLogger("vllm.kvfence")
@@ -54,6 +55,7 @@ class _Handshake(KVConnectorHandshakeMetadata):
 @dataclass
 class _PlanMetadata(KVConnectorMetadata):
     plan: StepPlan
+    written_page_ids: list[list[int]]
 
 
 @dataclass
@@ -153,8 +155,9 @@ class KvfenceConnector(KVConnectorBase_V1):
             self._planner.plan_load(request, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: Any) -> _PlanMetadata:
+        page_ids = self._scheduler_guard.list_written_pages(scheduler_output.num_scheduled_tokens)
         self._scheduler_guard.finish_schedule(scheduler_output.num_scheduled_tokens)
-        return _PlanMetadata(self._planner.take_plan(scheduler_output.num_scheduled_tokens))
+        return _PlanMetadata(self._planner.take_plan(scheduler_output.num_scheduled_tokens), page_ids)
 
     def update_connector_output(self, connector_output: Any) -> None:
         if metadata := connector_output.kv_connector_worker_meta:
@@ -237,7 +240,10 @@ class KvfenceConnector(KVConnectorBase_V1):
         """Do nothing: a block holds all layers."""
 
     def wait_for_save(self) -> None:
-        """Do nothing. vLLM also calls this after a forward pass that raised, when pages are incomplete."""
+        """Start no store: vLLM also calls this after a forward pass that raised."""
+        page_ids = self._get_connector_metadata().written_page_ids
+        if not are_pages_finite(self._vllm_config, self._kv_cache_config, self._kv_caches, page_ids):
+            self._worker_guard.record_non_finite_state()
 
     def get_finished(self, finished_req_ids: set[str]) -> tuple[None, set[str]]:
         """End the step. vLLM calls the hooks that read its result after this one."""

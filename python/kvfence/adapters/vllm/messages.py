@@ -57,13 +57,17 @@ class StepPlan:
 
     loads: dict[str, Transfer] = field(default_factory=dict)
     stores: dict[int, Transfer] = field(default_factory=dict)
+    # The keys of `stores` that must fail, because a quantizer may have hidden NaN in their state.
+    non_finite_store_ids: set[int] = field(default_factory=set)
 
 
 @dataclass
 class WorkerStatus:
-    """What has happened to the weights of one or more workers since they derived their identity."""
+    """What has happened to the weights and pages of one or more workers since they derived their identity."""
 
     has_changed_weights: bool = False
+    # A forward pass since the previous status wrote NaN or infinity.
+    has_non_finite_state: bool = False
     loaded_adapters: set[Adapter] = field(default_factory=set)
     # The ids whose weights may differ from those of their previous load.
     replaced_adapter_ids: set[int] = field(default_factory=set)
@@ -71,6 +75,7 @@ class WorkerStatus:
     def aggregate(self, other: "WorkerStatus") -> Self:
         """Add another worker's status."""
         self.has_changed_weights |= other.has_changed_weights
+        self.has_non_finite_state |= other.has_non_finite_state
         self.loaded_adapters |= other.loaded_adapters
         self.replaced_adapter_ids |= other.replaced_adapter_ids
         return self

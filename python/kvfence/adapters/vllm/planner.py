@@ -161,6 +161,12 @@ class Planner:
                     admission.initial_tokens = admission.request.num_computed_tokens
                 self._plan_store(admission)
         plan, self._plan = self._plan, StepPlan()
+        # Checked here, because vLLM calls `finish_request` before it delivers the report of that step.
+        for store_id in plan.stores:
+            state_time = self._pending_stores[store_id].state_time
+            if self._guard.may_depend_on_nan(state_time):
+                plan.non_finite_store_ids.add(store_id)
+                self._guard.page_times.evict_pages(state_time)
         return plan
 
     def finish_request(self, request: Any) -> None:

@@ -4,11 +4,14 @@
 """
 
 import logging
+import math
+import time
 import uuid
 from collections import Counter
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from typing import Any
 
+from kvfence.adapters.quantization import may_hide_nan
 from kvfence.adapters.status import WEIGHTS_CHANGED, AdapterStatus
 from kvfence.adapters.vllm.content import escape_media_names, name_media_by_content
 from kvfence.adapters.vllm.messages import Adapter, WorkerStatus
@@ -31,7 +34,7 @@ class SchedulerGuard:
     """Both connectors consult one.
 
     `can_hash_media` states that requests carry their processed media, and `is_decode_engine` that another
-    connector loads a prefill engine's state.
+    connector loads a prefill engine's state. With `has_quantizer`, the workers check the written pages.
     """
 
     def __init__(
@@ -43,6 +46,7 @@ class SchedulerGuard:
         may_store: bool = True,
         can_hash_media: bool = True,
         is_decode_engine: bool = False,
+        has_quantizer: bool = False,
         adapter_name: str = "vllm",
     ) -> None:
         self.status = AdapterStatus(adapter_name)
@@ -53,6 +57,9 @@ class SchedulerGuard:
         self._may_store = may_store
         self._can_hash_media = can_hash_media
         self._is_decode_engine = is_decode_engine
+        self._has_quantizer = has_quantizer
+        # When a worker last reported NaN or infinity.
+        self._non_finite_time = -math.inf
         self._adapters = _AdapterTable()
         self._bypassing_request_ids: set[str] = set()
         # By LoRA id: the number of replacements. By request id: that number when it got its hashes.
@@ -60,6 +67,8 @@ class SchedulerGuard:
         self._request_adapter_versions: dict[str, int] = {}
         # By request id: the first token that this step's forward pass is to write, and the request's pages.
         self._allocations: dict[str, tuple[int, list[list[Any]]]] = {}
+        # By request id: the tokens of a local hit, which the first token in `_allocations` omits.
+        self._hit_token_counts: dict[str, int] = {}
         # By request id: the tokens for which vLLM expects a load from some connector.
         self._external_token_counts: dict[str, int] = {}
         self._allocate_slots = cache_manager.allocate_slots
@@ -75,6 +84,10 @@ class SchedulerGuard:
     def may_store(self) -> bool:
         """Return whether each page that a finished step has read or written is valid under the identity."""
         return self._may_store
+
+    def may_depend_on_nan(self, state_time: float) -> bool:
+        """Return whether state of `state_time` may be finite but wrong. A local hit inherits the time."""
+        return state_time <= self._non_finite_time
 
     def add_request(self, request: Any, bypass_reason: str | None = None) -> None:
         """Call it before any other use of `request.block_hashes`. A connector can add its own reason."""
@@ -179,6 +192,24 @@ class SchedulerGuard:
                 "foreign_state", "kvfence stores nothing: another connector has loaded unverified state"
             )
 
+    def list_written_pages(self, scheduled_token_counts: Mapping[str, int]) -> list[list[int]]:
+        """Return, by KV cache group, the pages that the workers must check. Call it before `finish_schedule`.
+
+        A pass with one token of a request has no earlier token to which it could spread NaN.
+        """
+        if not (self._has_quantizer and self._may_store):
+            return []
+        managers = self._cache_manager.coordinator.single_type_managers
+        page_ids: list[list[int]] = [[] for _ in managers]
+        for request_id, (first_token, page_tables) in self._allocations.items():
+            if scheduled_token_counts.get(request_id, 0) > 1:
+                first_token += self._hit_token_counts[request_id]
+                for ids, manager, pages in zip(page_ids, managers, page_tables, strict=True):
+                    # `first_token` can count draft tokens that a step in flight will reject.
+                    first_page = max(0, first_token // manager.block_size - 1)
+                    ids += [page.block_id for page in pages[first_page:] if not page.is_null]
+        return page_ids if any(page_ids) else []
+
     def finish_schedule(self, scheduled_request_ids: Container[str]) -> None:
         """Remove the pages that no forward pass will write from vLLM's local prefix index.
 
@@ -197,9 +228,15 @@ class SchedulerGuard:
                     }
                 )
         self._allocations.clear()
+        self._hit_token_counts.clear()
 
     def apply_status(self, status: WorkerStatus) -> None:
-        """Take note of the workers' weights."""
+        """Take note of the workers' weights and pages."""
+        if status.has_non_finite_state:
+            self._non_finite_time = time.monotonic()
+            _logger.warning(
+                "a forward pass wrote NaN or infinity, so kvfence stores none of the earlier state"
+            )
         if status.has_changed_weights:
             self._disable_cache(WEIGHTS_CHANGED, "a worker's weights have changed")
         for adapter in status.loaded_adapters:
@@ -235,6 +272,7 @@ class SchedulerGuard:
                 # vLLM drops these lists on preemption and does not empty them, so they need no copy.
                 page_tables = self._cache_manager.coordinator.get_blocks(request.request_id)
                 self._allocations[request.request_id] = request.num_computed_tokens, page_tables
+                self._hit_token_counts[request.request_id] = keywords.get("num_new_computed_tokens", 0)
         return new_pages
 
     def _record_reset(self) -> bool:
@@ -260,6 +298,7 @@ def create_scheduler_guard(
 ) -> SchedulerGuard:
     """Return the guard of the engine with the `VllmConfig` `config`."""
     media_config = config.model_config.multimodal_config
+    draft_config = getattr(config.speculative_config, "draft_model_config", None)
     return SchedulerGuard(
         cache_manager,
         options,
@@ -268,6 +307,7 @@ def create_scheduler_guard(
         # With the shared-memory cache, a request carries only the addresses of its media.
         can_hash_media=media_config is not None and media_config.mm_processor_cache_type == "lru",
         is_decode_engine=is_decode_engine,
+        has_quantizer=any(map(may_hide_nan, filter(None, [config.model_config, draft_config]))),
         adapter_name=adapter_name,
     )
 

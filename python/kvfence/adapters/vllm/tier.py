@@ -268,6 +268,10 @@ class KvfenceTier(SecondaryTierManager):
             self._row_times.record_promotion(list(row_ids.values()))
         else:
             job.state_time = self._row_times.get_time([row_ids[name] for name in names])
+            if self._guard.may_depend_on_nan(job.state_time):
+                job.statuses.update(dict.fromkeys(names, NON_FINITE_STATUS))
+                self._outdated_times.add(job.state_time)
+                return
         try:
             for chain, first_index, run in self._split_runs(state, names):
                 run_row_ids = [row_ids[name] for name in run]

@@ -44,6 +44,7 @@ from kvfence.adapters.vllm.siblings import has_consumer_sibling
 from kvfence.adapters.vllm.state_dtypes import RowChecker, RowRange, list_row_ranges
 from kvfence.adapters.vllm.window_chunks import install_chunk_filter
 from kvfence.adapters.vllm.worker_guard import WorkerGuard
+from kvfence.adapters.vllm.written_pages import are_pages_finite
 from kvfence.adapters.vllm.zeroing import flush_stores_before_zeroing, request_page_zeroing
 
 _logger = logging.getLogger("vllm.kvfence")
@@ -62,6 +63,7 @@ class _Handshake(KVConnectorHandshakeMetadata):
 class _Plan(OffloadingConnectorMetadata):
     # By request id: the adapter of each load that has one.
     adapters: dict[str, Adapter] = field(default_factory=dict)
+    written_page_ids: list[list[int]] = field(default_factory=list)
 
 
 @dataclass
@@ -212,10 +214,12 @@ class KvfenceOffloadingConnector(OffloadingConnector):
         super().update_state_after_alloc(request, blocks, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: Any) -> _Plan:
+        page_ids = self._scheduler_guard.list_written_pages(scheduler_output.num_scheduled_tokens)
         self._scheduler_guard.finish_schedule(scheduler_output.num_scheduled_tokens)
         self._failed_request_ids -= scheduler_output.finished_req_ids
         adapters, self._load_adapters = self._load_adapters, {}
-        return _Plan(**vars(super().build_connector_meta(scheduler_output)), adapters=adapters)
+        fields = vars(super().build_connector_meta(scheduler_output))
+        return _Plan(**fields, adapters=adapters, written_page_ids=page_ids)
 
     def update_connector_output(self, connector_output: Any) -> None:
         self._failed_request_ids.update(
@@ -254,6 +258,13 @@ class KvfenceOffloadingConnector(OffloadingConnector):
             self._worker_guard.sample_weights()
         self._load_adapters.update(plan.adapters)
         super().start_load_kv(forward_context, **keywords)
+
+    def wait_for_save(self) -> None:
+        """The copies of this step's pages start later, so the status precedes their completion."""
+        page_ids = self._get_connector_metadata().written_page_ids
+        if not are_pages_finite(self._vllm_config, self._kv_cache_config, self._kv_caches, page_ids):
+            self._worker_guard.record_non_finite_state()
+        super().wait_for_save()
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> Any:
         """Fail the loads that the scheduler planned before it learned of changed weights."""

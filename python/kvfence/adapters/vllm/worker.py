@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 import kvfence
+from kvfence.adapters.common import NON_FINITE_STATUS
 from kvfence.adapters.state_time import OUTDATED_STATUS
 from kvfence.adapters.vllm.messages import Adapter, StepPlan, StepReport, Transfer, WorkerStatus
 from kvfence.adapters.vllm.options import Options
@@ -62,7 +63,12 @@ class Worker:
         for request_id, transfer in plan.loads.items():
             pending = self._start_transfer(self._pages.start_load, transfer, self._guard.may_load)
             self._loads[request_id] = transfer, pending
-        self._queued_stores.update(plan.stores)
+        for store_id, transfer in plan.stores.items():
+            if store_id in plan.non_finite_store_ids:
+                block_count = len(transfer.hashes) - transfer.first_block
+                self._stores[store_id] = FailedTransfer(block_count, NON_FINITE_STATUS)
+            else:
+                self._queued_stores[store_id] = transfer
 
     def finish_step(self) -> StepResult:
         """Collect the ended transfers and start the queued stores, without waiting."""

@@ -68,6 +68,10 @@ class WorkerGuard:
             return False
         return self.may_store(adapter)
 
+    def record_non_finite_state(self) -> None:
+        """Report with the next status that a forward pass wrote NaN or infinity."""
+        self._unreported_status.has_non_finite_state = True
+
     def take_status(self) -> WorkerStatus:
         """Return the status, with the adapters that were loaded since the last call."""
         status, self._unreported_status = self._unreported_status, WorkerStatus()
