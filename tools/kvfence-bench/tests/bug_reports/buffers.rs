@@ -6,6 +6,7 @@ use std::time::Duration;
 use kvfence_bench::faults::content::{SENTINEL, is_sentinel};
 use kvfence_bench::faults::history::{HistoryReader, Record};
 use kvfence_bench::faults::proxy::{Event, Faults, Flow, PutTrap, TrapPoint};
+use kvfence_bench::faults::testbed::wait_until;
 use kvfence_client::{Client, KeyChain, Outcome, Status};
 
 use crate::fixture::{Blocks, Fixture, LONG_TIMEOUT, assert_deadline};
@@ -46,9 +47,11 @@ fn get_that_ends_mid_payload_writes_nothing_afterwards() {
     blocks.store(&client);
     for interrupt in interruptions {
         let mut buffer = vec![0; blocks.bytes.len()];
+        let count_held_writes = || fixture.proxy().get_event_count(Event::HeldWrite);
+        let initial_count = count_held_writes();
         fixture.proxy().set_flows(Flow::Pass, Flow::HoldAfter { byte_count: 1 << 19 });
         let outcome = interrupt(&client, &blocks.prompt.keys, &mut buffer, &|| {
-            fixture.wait_for_event(Event::HeldWrite, || ());
+            wait_until("the proxy holds the response", || Ok(count_held_writes() > initial_count)).unwrap();
             std::thread::sleep(TIMEOUT);
         });
         assert_eq!(outcome.blocks[0].status, Status::Timeout);
