@@ -333,7 +333,8 @@ fn state_from_after_a_purge_is_accepted_with_an_outage_limit() {
     for seed in 0..5 {
         let mut writer = Writer::start_with(seed, create_outage_settings(3));
         writer.complete_purge();
-        writer.cluster.world.run_for(3 * SECOND);
+        // Each node reads the purge's completion with its next heartbeat.
+        writer.cluster.world.run_for(SECOND);
         let state_time = writer.read_clock();
         assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
         writer.purge_tenant("other");
