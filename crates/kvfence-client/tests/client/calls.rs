@@ -10,13 +10,17 @@ use crate::mock::*;
 
 /// Starts a node that answers a lookup only after the test has passed the returned barrier.
 fn start_node_with_barrier() -> (MockNode, Arc<Barrier>) {
+    start_scripted_node_with_barrier(serve_hits)
+}
+
+fn start_scripted_node_with_barrier(script: fn(&Request) -> Vec<Reply>) -> (MockNode, Arc<Barrier>) {
     let barrier = Arc::new(Barrier::new(2));
     let node_barrier = barrier.clone();
     let node = MockNode::start(move |request| {
         if matches!(request, Request::Probe { .. }) {
             node_barrier.wait();
         }
-        serve_hits(request)
+        script(request)
     });
     (node, barrier)
 }
@@ -37,7 +41,11 @@ fn panic_in_a_callback_affects_neither_other_callbacks_nor_the_connection() {
 
 #[test]
 fn callback_may_submit_a_call_and_close_the_client() {
-    let (node, barrier) = start_node_with_barrier();
+    // The restore gets no reply, so it is still running at the close.
+    let (node, barrier) = start_scripted_node_with_barrier(|request| match request {
+        Request::Get { .. } => Vec::new(),
+        request => serve_hits(request),
+    });
     let client = Arc::new(node.connect());
     let (pending, (sender, receiver)) =
         (client.submit_lookup(&create_keys(1), LONG_TIMEOUT), mpsc::channel());
