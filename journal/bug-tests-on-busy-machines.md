@@ -28,3 +28,8 @@ Each expectation now reports its number of calls and their wait for a core, whic
 
 `rolling_restart_under_load_causes_only_misses` passed beside 24 loops on 2 cores, and failed beside 48 on one. The median restore then took 578 ms of its timeout of 1 s,
 the hit rate was 77% for a floor of 80%, and 4 calls were late while their threads had no core. That is the known issue of [late calls](bug-late-calls.md), so the test is unchanged.
+
+## A sixth test counted the start of an LMCache server
+
+`test_abort_releases_the_locks_of_its_lookup` failed once on 5 oversubscribed cores. The server needed 30 s for its imports, which used up the 30 s that the test waits for its first store.
+It and three similar tests now run one engine first, which waits for the server, as the other LMCache tests do. The timeouts and assertions are unchanged.

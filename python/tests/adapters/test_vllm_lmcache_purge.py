@@ -27,6 +27,12 @@ PREFIX = create_prompt(1, 2 * CHUNK_TOKENS)
 PROMPT = PREFIX + create_prompt(2, 2 * CHUNK_TOKENS + 5)
 
 
+def store_whole_prompt(config):
+    # This engine waits for the server's start, which must not count against the timeout of the store.
+    count_hit_tokens(config, PROMPT)
+    wait_until(lambda: count_hit_tokens(config, PROMPT) == 4 * CHUNK_TOKENS)
+
+
 def test_only_state_from_after_a_purge_is_stored(cluster, tenant, model_directory):  # noqa: F811
     with (
         start_server(cluster, tenant, model_directory, "default") as (port, _),
@@ -67,7 +73,7 @@ def test_abort_releases_the_locks_of_its_lookup(cluster, tenant, model_directory
     """With `skip_l1`, L1 keeps a chunk only while it is locked."""
     with start_server(cluster, tenant, model_directory) as (port, _):
         config = create_config(model_directory, port)
-        wait_until(lambda: count_hit_tokens(config, PROMPT) == 4 * CHUNK_TOKENS)
+        store_whole_prompt(config)
         with LMCacheEngine(config) as engine:
             request, connector = engine.add_request(PROMPT).request, engine.scheduler.connector
             wait_until(lambda: connector.get_num_new_matched_tokens(request, 0)[0] is not None)
@@ -81,7 +87,7 @@ def test_abort_releases_the_locks_of_its_lookup(cluster, tenant, model_directory
 def test_abort_before_the_lookup_result_releases_only_its_own_locks(cluster, tenant, model_directory):  # noqa: F811
     with start_server(cluster, tenant, model_directory) as (port, _):
         config = create_config(model_directory, port)
-        wait_until(lambda: count_hit_tokens(config, PROMPT) == 4 * CHUNK_TOKENS)
+        store_whole_prompt(config)
         with LMCacheEngine(config) as reader, LMCacheEngine(config) as engine:
             run, connector = reader.add_request(PROMPT), reader.scheduler.connector
             wait_until(lambda: connector.get_num_new_matched_tokens(run.request, 0)[0] is not None)
@@ -103,7 +109,7 @@ def test_abort_before_the_lookup_result_releases_only_its_own_locks(cluster, ten
 def test_locks_of_a_stopped_engine_are_released(cluster, tenant, model_directory):  # noqa: F811
     with start_server(cluster, tenant, model_directory) as (port, _):
         config = create_config(model_directory, port)
-        wait_until(lambda: count_hit_tokens(config, PROMPT) == 4 * CHUNK_TOKENS)
+        store_whole_prompt(config)
         with LMCacheEngine(config) as engine:
             request, connector = engine.add_request(PROMPT).request, engine.scheduler.connector
             wait_until(lambda: connector.get_num_new_matched_tokens(request, 0)[0])
@@ -119,7 +125,7 @@ def test_locks_expire_without_a_heartbeat(cluster, tenant, model_directory, mode
     ):
         settings = {"lmcache.mp.mp_transfer_mode": mode, "lmcache.mp.heartbeat_interval": 120}
         config = create_config(model_directory, port, settings)
-        wait_until(lambda: count_hit_tokens(config, PROMPT) == 4 * CHUNK_TOKENS)
+        store_whole_prompt(config)
         with LMCacheEngine(config) as reader, LMCacheEngine(config) as engine:
             # The engines must not share a request id.
             reader._request_ids, engine._request_ids = itertools.count(100), itertools.count(200)
