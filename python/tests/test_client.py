@@ -332,7 +332,8 @@ def test_longest_chain_meets_a_short_deadline(client: kvfence.Client, identity: 
     keys = identity.derive_keys_from_hashes(hashes, from_first_block=False)
     assert client.wait_until_ready()
     start_time = read_scheduled_time()
-    client.lookup_blocks(keys, 0.001)
+    # The deallocation of the outcome is no part of the call.
+    _outcome = client.lookup_blocks(keys, 0.001)
     assert read_scheduled_time() - start_time < 0.001 + DEADLINE_ALLOWANCE
 
 
