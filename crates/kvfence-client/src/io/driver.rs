@@ -96,8 +96,13 @@ impl Driver {
 
     /// Ends the call if it is running, and waits until no thread accesses its memory.
     pub(crate) fn end_call<'a>(&self, context: &'a Arc<CallContext>, reason: Reason) -> &'a Arc<Outcome> {
-        if !self.request_end(context, reason) && context.wait_for_outcome(END_TIMEOUT).is_none() {
-            self.force_end(context, reason);
+        if !self.request_end(context, reason) {
+            // The fallback outcome of a long chain takes as long as END_TIMEOUT, so the two must overlap.
+            let (requested_at, fallback) = (Instant::now(), context.create_fallback_outcome(reason));
+            if context.wait_for_outcome(END_TIMEOUT.saturating_sub(requested_at.elapsed())).is_none() {
+                self.shared.resources.set_outcome(context, fallback);
+                self.force_end(context, reason);
+            }
         }
         context.wait_for_outcome(Duration::MAX).expect("a call has an outcome after its release")
     }
