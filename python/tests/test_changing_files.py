@@ -86,6 +86,41 @@ assert client.wait_until_ready(20)
     assert result.returncode == 0, result.stderr
 
 
+def test_idle_client_replaces_its_connections_after_a_new_token(tmp_path: Path) -> None:
+    source = """
+import contextlib, glob, os, sys, time, kvfence
+seed, token_file, new_token_file = sys.argv[1:]
+
+def list_sockets():
+    targets = set()
+    for path in glob.glob("/proc/self/fd/*"):
+        with contextlib.suppress(OSError):
+            targets.add(os.readlink(path))
+    return {target for target in targets if target.startswith("socket:")}
+
+def store_block(tenant):
+    keys = kvfence.Identity(tenant, "v1", "layout", block_tokens=1, block_bytes=64).derive_keys([1])
+    return client.store(keys, bytes(64), 20).statuses
+
+inherited_sockets = list_sockets()
+client = kvfence.Client([seed], token_file=token_file, stall_timeout=20, connections_per_node=1)
+assert store_block("acme") == ["committed"]
+old_sockets = list_sockets() - inherited_sockets
+os.rename(new_token_file, token_file)
+while list_sockets() & old_sockets:
+    time.sleep(0.01)
+assert store_block("globex") == ["committed"]
+"""
+    secret_file = tmp_path / "secret"
+    secret_file.write_text("the-secret-of-this-cluster\n")
+    for tenant in ("acme", "globex"):
+        command = [find_executable(), "token", "--secret-file", str(secret_file), "--tenant", tenant]
+        (tmp_path / tenant).write_bytes(subprocess.check_output(command))
+    with LocalCluster(1, "64MiB", ["--secret-file", str(secret_file)]) as cluster:
+        result = run_python(source, cluster.seeds[0], str(tmp_path / "acme"), str(tmp_path / "globex"))
+    assert result.returncode == 0, result.stderr
+
+
 def test_unusable_token_file_arguments_raise(token_file: Path) -> None:
     with pytest.raises(ValueError, match="both"):
         kvfence.Client(["127.0.0.1:1"], token_file.read_text(), token_file=token_file)

@@ -84,12 +84,7 @@ impl Dispatcher {
         let now = read_clock();
         match input {
             Input::StartCall(context, request) => {
-                let Resources { security, cache, .. } = &*self.resources;
-                let version = security.get_token_version();
-                if std::mem::replace(&mut self.settings.credential_version, version) != version {
-                    cache.iter().for_each(|cache| update_tenants(cache, security));
-                    self.state.handle_credential_version(now, version);
-                }
+                self.update_credential(now);
                 let id = *context.id.get_or_init(|| self.state.handle_call(now, request));
                 // Under the lock, so that each call that precedes `Input::Close` is listed by then, and after the
                 // start, so that an `Input::EndCall` for a listed call takes effect.
@@ -111,6 +106,7 @@ impl Dispatcher {
                 }
             }
             Input::Timeout => {
+                self.update_credential(now);
                 self.state.handle_timeout(now);
                 self.wakes_at = self.state.poll_timeout();
             }
@@ -123,6 +119,16 @@ impl Dispatcher {
             if let Some(effect) = self.prepare_effect(action) {
                 self.add_effect(effect);
             }
+        }
+    }
+
+    /// Applies a change of the token file, if there was one.
+    fn update_credential(&mut self, now: Timestamp) {
+        let Resources { security, cache, .. } = &*self.resources;
+        let version = security.get_token_version();
+        if std::mem::replace(&mut self.settings.credential_version, version) != version {
+            cache.iter().for_each(|cache| update_tenants(cache, security));
+            self.state.handle_credential_version(now, version);
         }
     }
 

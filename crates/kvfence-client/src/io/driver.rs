@@ -27,6 +27,8 @@ const MAX_FLUSH_ROUNDS: usize = 4;
 /// How long the state machine has to end a call. After that the call gets its fallback outcome, which forfeits its
 /// hits. The rest of the 50 ms after a deadline is for scheduling the caller's thread.
 const END_TIMEOUT: Duration = Duration::from_millis(20);
+/// How often a client with a token file compares the token's version. That reads no file.
+const TOKEN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Shared {
     dispatcher: Mutex<Dispatcher>,
@@ -63,7 +65,13 @@ impl Driver {
                 runtime.logger.clone(),
             ))
         });
-        let tasks = [timer, deadlines].into_iter().chain(rechecks).map(|task| task.abort_handle());
+        let token_poller =
+            config.token_file.is_some().then(|| runtime.control().spawn(driver.clone().poll_token_version()));
+        let tasks = [timer, deadlines]
+            .into_iter()
+            .chain(rechecks)
+            .chain(token_poller)
+            .map(|task| task.abort_handle());
         driver.shared.background_tasks.lock().extend(tasks);
         driver
     }
@@ -181,6 +189,18 @@ impl Driver {
             self.flush();
             let timeout = wakes_at.map_or(MAX_TIMEOUT, |time| time.duration_since(read_clock()));
             _ = tokio::time::timeout(timeout, self.shared.resources.timer_changed.notified()).await;
+        }
+    }
+
+    /// Wakes the timer after each change of the token, so that an idle client also replaces its connections.
+    async fn poll_token_version(self) {
+        let (resources, mut known_version) = (&self.shared.resources, None);
+        loop {
+            let version = resources.security.get_token_version();
+            if known_version.replace(version) != Some(version) {
+                resources.timer_changed.notify_one();
+            }
+            tokio::time::sleep(TOKEN_POLL_INTERVAL).await;
         }
     }
 
