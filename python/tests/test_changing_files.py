@@ -2,6 +2,7 @@
 
 import logging
 import os
+import pickle
 import subprocess
 import threading
 import time
@@ -119,6 +120,14 @@ assert store_block("globex") == ["committed"]
     with LocalCluster(1, "64MiB", ["--secret-file", str(secret_file)]) as cluster:
         result = run_python(source, cluster.seeds[0], str(tmp_path / "acme"), str(tmp_path / "globex"))
     assert result.returncode == 0, result.stderr
+
+
+def test_pickle_keeps_a_relative_token_file(token_file: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(token_file.parent)
+    with kvfence.Client(["127.0.0.1:1"], token_file=token_file.name) as client:
+        (token_file.parent / "other").mkdir()
+        monkeypatch.chdir("other")
+        pickle.loads(pickle.dumps(client)).close()
 
 
 def test_unusable_token_file_arguments_raise(token_file: Path) -> None:

@@ -82,6 +82,25 @@ assert handle.result().prefix_blocks == 1
 """)
 
 
+@pytest.mark.parametrize("argument", ["'relative'", "None"])
+def test_child_keeps_a_relative_host_cache_directory(run_program, tmp_path, argument):
+    (tmp_path / "other").mkdir()
+    run_program(f"""
+os.chdir({str(tmp_path)!r})
+os.environ["KVFENCE_HOST_CACHE_DIRECTORY"] = "relative"
+client = kvfence.Client([seed], host_cache_directory={argument})
+client.store(keys, bytes(64), 20)
+os.chdir("other")
+if os.fork() == 0:
+    while not os.listdir() and client.restore(keys, bytearray(64)).blocks[0].source != "host_cache":
+        client.store(keys, bytes(64))
+        time.sleep(0.01)
+    os._exit(0)
+assert os.wait()[1] == 0
+assert os.listdir() == []
+""")
+
+
 def test_threads_take_no_signal_that_the_program_waits_for(run_program):
     run_program("""
 client = use_client()

@@ -201,6 +201,11 @@ fn publish_handle(py: Python<'_>, handle: Handle, queue: Option<&CompletionQueue
     Ok(handle)
 }
 
+/// A forked child and a pickle use `path` again, possibly in another working directory. Its first use reports any error.
+fn make_absolute(path: PathBuf) -> PathBuf {
+    std::path::absolute(&path).unwrap_or(path)
+}
+
 fn convert_count(name: &'static str, value: Option<i128>, maximum: usize) -> PyResult<Option<usize>> {
     let count = value.map(|value| convert_integer(name, value)).transpose()?;
     count.map(|count| check_range(name, count, 1, maximum)).transpose().map_err(create_value_error)?;
@@ -242,6 +247,8 @@ impl Client {
         crate::logging::start_forwarding(py)?;
         let default_token_file = std::env::var_os("KVFENCE_TOKEN_FILE").filter(|path| !path.is_empty());
         let token_file = token_file.or(default_token_file.filter(|_| token.is_none()).map(PathBuf::from));
+        let (token_file, tls_authority_file) =
+            (token_file.map(make_absolute), tls_authority_file.map(make_absolute));
         let mut config = ClientConfig::new(seeds);
         config.token_file = token_file.as_deref().map(TokenFile::load).transpose()?;
         config.token = token.map(|text| text.parse::<Token>()).transpose().map_err(create_value_error)?;
@@ -258,7 +265,11 @@ impl Client {
         let host_cache_bytes =
             host_cache_bytes.map(|value| convert_integer::<usize>("host_cache_bytes", value));
         config.host_cache_bytes = host_cache_bytes.transpose()?.map(|byte_count| byte_count as u64);
-        config.host_cache_directory = host_cache_directory;
+        // Any other default is resolved again in each process, which may have another user.
+        let default_directory =
+            std::env::var_os("KVFENCE_HOST_CACHE_DIRECTORY").filter(|path| !path.is_empty());
+        let relative_default = default_directory.map(PathBuf::from).filter(|path| path.is_relative());
+        config.host_cache_directory = host_cache_directory.or(relative_default).map(make_absolute);
         config.resolve_host_cache().map_err(create_value_error)?;
         let thread_count = convert_count("thread_count", thread_count, MAX_THREAD_COUNT)?;
         let handles = Arc::<HandleRegistry>::default();
