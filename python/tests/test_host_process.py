@@ -43,6 +43,32 @@ while list_entries("fd") != descriptors or len(list_entries("task") - threads) >
 """)
 
 
+def test_unpolled_handles_keep_no_descriptor_of_a_closed_client(run_program):
+    run_program("""
+descriptors, threads = list_entries("fd"), list_entries("task")
+client = use_client()
+handles = [client.submit_restore(keys, bytearray(64)), client.submit_lookup(keys)]
+handles.append(client.submit_background_store(keys, bytes(64)))
+client.close()
+while list_entries("fd") != descriptors or len(list_entries("task") - threads) > 1:
+    time.sleep(0.01)
+assert [len(handle.result().statuses) for handle in handles] == [1, 1, 1]
+""")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a ring owns the threads of its client")
+def test_live_ring_keeps_no_descriptor_of_a_closed_client(run_program):
+    run_program("""
+descriptors, client = list_entries("fd"), use_client()
+ring = kvfence.SlotRing(client, "restore", bytearray(64), 64)
+client.close()
+deadline = time.monotonic() + 2
+while list_entries("fd") != descriptors:
+    assert time.monotonic() < deadline, "descriptors are still open 2 s after close()"
+    time.sleep(0.01)
+""")
+
+
 def test_no_descriptor_outlives_the_background_store_of_a_dropped_client(run_program):
     run_program("""
 descriptors, threads = list_entries("fd"), list_entries("task")

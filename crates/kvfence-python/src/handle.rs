@@ -51,7 +51,18 @@ impl BufferOwner for Mutex<State> {
     fn release_buffer(&self, py: Python<'_>) {
         // An inherited handle has no call in this process, but it has an export.
         let call = acquire_lock(self).get_call();
-        call.iter().for_each(|call| py.detach(|| call.cancel()));
+        if let Some(call) = call {
+            py.detach(|| call.cancel());
+            // The submission keeps the client's threads alive. After a `MemoryError`, it stays until the next poll.
+            let outcome = Outcome::from(call.wait_shared(Duration::MAX).expect("the call is done"));
+            if let Ok(outcome) = Py::new(py, outcome) {
+                let mut state = acquire_lock(self);
+                let previous = matches!(*state, State::Running { .. })
+                    .then(|| std::mem::replace(&mut *state, State::Ended(outcome.clone_ref(py))));
+                drop(state);
+                drop(previous);
+            }
+        }
         let memory = match &mut *acquire_lock(self) {
             State::Running { memory, .. } => memory.take(),
             State::Ended(_) => None,
@@ -77,10 +88,10 @@ impl Handle {
         block_count: usize,
         status_after_fork: Status,
     ) -> Self {
-        let session = memory.is_some().then(|| submission.session.clone());
+        let handles = submission.session.handles.clone();
         let state =
             Arc::new(Mutex::new(State::Running { submission: ProcessLocal::new(submission), memory }));
-        session.iter().for_each(|session| session.handles.add_state(&state));
+        handles.add_state(&state);
         Self { state, block_count, status_after_fork }
     }
 

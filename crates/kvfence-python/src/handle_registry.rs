@@ -1,4 +1,4 @@
-//! The handles and slot rings of one client that hold a buffer.
+//! The handles and slot rings of one client, whose resources `close` releases.
 
 use std::sync::{Arc, Mutex, Weak};
 
