@@ -252,6 +252,20 @@ def test_second_of_two_concurrent_closes_also_waits_for_the_calls(identity: kvfe
         first_close.join()
 
 
+@pytest.mark.parametrize("item_type", [ctypes.c_uint16, ctypes.c_int64, ctypes.c_uint32.__ctype_be__])
+def test_memoryview_of_a_ctypes_array_gives_the_keys_of_its_tokens(item_type: Any) -> None:
+    identity, tokens = kvfence.Identity("acme", "v1", "layout", block_tokens=2), [1, 2, 3, 300]
+    assert identity.derive_keys(memoryview((item_type * 4)(*tokens))) == identity.derive_keys(tokens)
+    with pytest.raises(TypeError):
+        identity.derive_keys(memoryview((ctypes.c_float * 4)(*tokens)))
+
+
+@pytest.mark.xfail(strict=True, raises=OverflowError, reason="arguments are converted to 128 bits first")
+def test_integer_argument_beyond_128_bits_raises_value_error() -> None:
+    with pytest.raises(ValueError, match="block_tokens"):
+        kvfence.Identity("acme", "v1", "layout", block_tokens=1 << 200)
+
+
 def test_negative_ring_arguments_raise_value_error(client: kvfence.Client) -> None:
     ring = kvfence.SlotRing(client, "restore", bytearray(8), 8)
     with pytest.raises(ValueError, match="slot_indices"):

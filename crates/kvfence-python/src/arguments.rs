@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use pyo3::buffer::{Element, PyUntypedBuffer};
-use pyo3::exceptions::{PyOverflowError, PyTypeError, PyValueError};
+use pyo3::exceptions::{PyNotImplementedError, PyOverflowError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyByteArray, PyBytes, PyList, PyMemoryView, PySequence, PyString};
 
@@ -69,7 +69,16 @@ pub(crate) fn extract_integers<T: TryFrom<i128>>(name: &str, object: &Bound<'_, 
     if object.hasattr("tolist")? {
         let caller =
             call_function(&py.import("operator")?.getattr("methodcaller")?, &PyString::new(py, "tolist"))?;
-        return convert_list(name, call_function(&caller, object)?.cast().map_err(|_| create_type_error())?);
+        let items = match call_function(&caller, object) {
+            Err(error)
+                if error.is_instance_of::<PyNotImplementedError>(py)
+                    && object.is_instance_of::<PyMemoryView>() =>
+            {
+                unpack_items(object).map_err(|_| create_type_error())?.into_any()
+            }
+            items => items?,
+        };
+        return convert_list(name, items.cast().map_err(|_| create_type_error())?);
     }
     // A ctypes array is not registered as a sequence.
     if !is_array
@@ -78,6 +87,14 @@ pub(crate) fn extract_integers<T: TryFrom<i128>>(name: &str, object: &Bound<'_, 
         return Err(create_type_error());
     }
     convert_list(name, call_function(&py.get_type::<PyList>(), object)?.cast()?)
+}
+
+/// Replaces the `tolist` of a memoryview, which refuses a format with a byte order, such as that of a ctypes array.
+fn unpack_items<'py>(view: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyList>> {
+    let arguments = (view.getattr("format")?, view.call_method0("tobytes")?);
+    let tuples = view.py().import("struct")?.call_method1("iter_unpack", arguments)?;
+    let items = tuples.try_iter()?.map(|tuple| Ok(tuple?.extract::<(Bound<'py, PyAny>,)>()?.0));
+    PyList::new(view.py(), items.collect::<PyResult<Vec<_>>>()?)
 }
 
 fn convert_list<T: TryFrom<i128>>(name: &str, list: &Bound<'_, PyList>) -> PyResult<Vec<T>> {
