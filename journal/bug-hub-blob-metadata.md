@@ -1,7 +1,16 @@
 # New metadata of a Hub blob stops an engine's start
 
-Found by an independent tester (a model). **Open;** no fix was tried. `chmod -R` on the cache, or another process's `force_download`, stopped SGLang.
+Found by an independent tester (a model). **Open.** `chmod -R` on the cache, or another process's `force_download`, stopped SGLang.
 
 **Cause.** The [check of the opened files](bug-files-replaced-during-start.md) compares inodes and ctimes, also of immutable blobs. It stays, because it prevents a wrong hit.
+
+| Rejected fix | Why |
+|---|---|
+| Compare only the path and the size of a Hub blob | Tried. It accepts an engine that loaded a damaged blob before `force_download` repaired it, under the digest of the intact model. `test_hub_blob_that_is_repaired_during_the_load_is_refused` fails with it. |
+| Also verify the blob against the digest in its name | That describes the bytes after the repair, not the loaded ones |
+| Compare the mtime instead of the ctime | A program can write and then restore the mtime, as `rsync --inplace --times` does |
+| Hash each blob when the engine opens it | Each rank would read and hash the whole model once more |
+
+The next start succeeds.
 
 **Test.** `test_hub_blob_with_new_metadata_during_the_load_is_accepted` is the expected failure.

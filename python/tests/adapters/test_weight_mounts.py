@@ -247,6 +247,21 @@ def test_hub_blob_with_new_metadata_during_the_load_is_accepted(tmp_path: Path, 
     assert digest == compute_files_digest("acme/model", sys.maxsize, **location)
 
 
+def test_hub_blob_that_is_repaired_during_the_load_is_refused(tmp_path: Path) -> None:
+    """`force_download` replaces a damaged blob, so equal names and sizes do not imply equal bytes."""
+    intact_file, blob = (each / "model/model.safetensors" for each in write_models(tmp_path))
+    snapshot = tmp_path / "models--acme--model/snapshots" / ("a" * 40)
+    snapshot.mkdir(parents=True)
+    (snapshot / "model.safetensors").symlink_to(blob)
+    with record_opened_files() as opened_files:
+        load_with_safe_open(snapshot)
+    intact_file.replace(blob)
+    with pytest.raises(ValueError, match=CHANGED_MESSAGE):
+        compute_files_digest(
+            "acme/model", 0, revision=snapshot.name, hub_directory=str(tmp_path), opened_files=[opened_files]
+        )
+
+
 def test_rename_that_is_undone_during_the_hash_is_detected(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
