@@ -18,7 +18,7 @@ The shards now share one deadline, and `lookup` submits 2^18 blocks at a time un
 The test is `test_lookup_of_many_long_shards_meets_its_deadline`. The cost is a round trip for each further batch, and each batch of a shard counts as a call in the metrics.
 
 **A busy lock.** An independent tester (a model) then saw `test_longest_chain_meets_a_short_deadline` fail now and then. A caller that found the state machine's lock busy waited for 20 ms, and only then built its fallback outcome,
-which takes as long again. The two now overlap. On busy cores, 6 of 100 such calls had been late, and none was afterwards. The cost is an unused outcome if the state machine ends the call first.
+which takes as long again. The two now overlap. On busy cores, 6 of 100 such calls had been late, and none was afterwards. A second run on two shared cores had 19 and 1. The cost is an unused outcome if the state machine ends the call first.
 
 **Open.** A call must not return while the client can still write to its buffer, so an I/O thread that is preempted or takes a slow page fault inside a copy delays it.
 `restore_meets_its_deadline_while_another_thread_is_stopped_in_a_copy` stops that thread with a page protection, and is expected to fail. It would pass if only
