@@ -79,6 +79,27 @@ assert kvfence.Client([seed], stall_timeout=20).lookup(keys, 20) == 1
 """)
 
 
+def test_copies_of_background_stores_do_not_stay_resident(run_program):
+    run_program("""
+def read_resident_bytes():
+    with open("/proc/self/statm") as file:
+        return int(file.read().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+
+client, state = kvfence.Client(["127.0.0.1:1"], thread_count=1), b"x" * (24 << 20)
+keys = kvfence.Identity("acme", "v1", "layout", block_tokens=1).derive_keys(range(12))
+client.lookup(keys)
+limit_bytes = read_resident_bytes() + len(state) * 3 // 4
+
+def wait_for_release():
+    while read_resident_bytes() > limit_bytes:
+        time.sleep(0.01)
+
+for _ in range(3):
+    client.submit_background_store(keys, state, 20).cancel()
+    wait_for_release()
+""")
+
+
 def test_child_that_uses_no_client_gets_no_thread(run_program):
     run_program("""
 client = use_client()

@@ -20,7 +20,7 @@ use crate::handle::{Handle, Submission};
 use crate::handle_registry::HandleRegistry;
 use crate::interrupt::run_interruptibly;
 use crate::keys::KeyChain;
-use crate::memory::Segments;
+use crate::memory::{Segments, StoreCopy};
 use crate::outcome::Outcome;
 use crate::process::{ProcessLocal, acquire_lock};
 use crate::session::Session;
@@ -163,7 +163,7 @@ impl Client {
         let (mut submission, memory, detached) = if let Some(bytes) = bytes {
             let pending = session
                 .client
-                .submit_store_since(&keys.0, bytes, options, started_at)
+                .submit_store_since(&keys.0, StoreCopy(bytes), options, started_at)
                 .map_err(create_value_error)?;
             let mut submission = Submission::new(session, pending);
             let detached = submission._pending.take();

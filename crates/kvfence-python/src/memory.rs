@@ -9,6 +9,7 @@ use kvfence_client::stream::Slot;
 use kvfence_client::{Destination, Segment, Source};
 use pyo3::prelude::*;
 use pyo3::types::{PyList, PyMemoryView, PyTuple};
+use rustix::mm::{Advice, madvise};
 
 use crate::arguments::create_value_error;
 use crate::export::Export;
@@ -175,6 +176,32 @@ impl Segments {
             }
         }
         true
+    }
+}
+
+/// The copy that a background store owns.
+pub(crate) struct StoreCopy(pub(crate) Vec<u8>);
+
+// SAFETY: as for the vector, which only `drop` changes after the submission.
+unsafe impl Source for StoreCopy {
+    fn get_segments(&self) -> Vec<Segment> {
+        Source::get_segments(&self.0)
+    }
+}
+
+impl Drop for StoreCopy {
+    /// Returns the pages of a large copy to the kernel. glibc would keep up to 64 MiB of them resident.
+    fn drop(&mut self) {
+        const MIN_RETURNED_BYTES: usize = 1 << 20;
+        if self.0.len() < MIN_RETURNED_BYTES {
+            return;
+        }
+        let page_bytes = rustix::param::page_size();
+        let address = self.0.as_ptr().addr();
+        let bytes = &mut self.0[address.next_multiple_of(page_bytes) - address..];
+        let byte_count = bytes.len() - bytes.len() % page_bytes;
+        // SAFETY: these whole pages lie inside the vector, whose bytes are not read again.
+        _ = unsafe { madvise(bytes.as_mut_ptr().cast(), byte_count, Advice::LinuxDontNeed) };
     }
 }
 
