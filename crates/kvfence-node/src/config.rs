@@ -1,5 +1,6 @@
 //! The node's flags. Each also has an environment variable and a key in the configuration file.
 
+use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -80,6 +81,17 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
+    /// Replaces a host name in `listen` by the IP address that the node will advertise, and that its certificate must
+    /// therefore have. The listener reports a name without an address.
+    pub(crate) fn resolve_listen_address(&mut self) {
+        if self.advertise.is_none()
+            && self.security.tls_certificate_file.is_some()
+            && let Some(address) = self.listen.to_socket_addrs().ok().and_then(|mut list| list.next())
+        {
+            self.listen = address.to_string();
+        }
+    }
+
     /// Returns the security flags, with the name that peers expect in this node's certificate.
     pub(crate) fn resolve_server_name(&self) -> SecurityOptions {
         let host = kvfence_net::extract_host(self.advertise.as_ref().unwrap_or(&self.listen));

@@ -54,7 +54,7 @@ pub async fn run_node(
 
 /// Like [`run_node`], with the policies of [`watch_config_file`](crate::watch_config_file).
 pub async fn run_reloadable_node(
-    config: NodeConfig,
+    mut config: NodeConfig,
     watched_policies: Option<Watched<Policies>>,
     on_ready: impl FnOnce(&NodeInfo),
     shutdown: impl Future<Output = ()>,
@@ -62,6 +62,7 @@ pub async fn run_reloadable_node(
     // Log rotation and reload commands send SIGHUP, which would otherwise end the process.
     let _hangups = signal(SignalKind::hangup())?;
     let policies = config.policies.collect_policies()?;
+    config.resolve_listen_address();
     let security_files = SecurityFiles::load(&config.resolve_server_name())?;
     let security = security_files.get_security();
     let client_security = config.security.load_client_security(&security)?;

@@ -146,6 +146,30 @@ fn certificate_that_clients_would_reject_does_not_replace_a_valid_one() {
 }
 
 #[test]
+fn node_that_listens_on_a_host_name_checks_a_certificate_against_its_advertised_address() {
+    let directory = tempfile::tempdir().unwrap();
+    let write_pem = |name, content: &str| write_file(directory.path(), name, content);
+    let key = rcgen::KeyPair::generate().unwrap();
+    let [valid, renewed, misnamed] = ["127.0.0.1 ::1", "::1 127.0.0.1", "localhost"].map(|names| {
+        let names = Vec::from_iter(names.split(' ').map(str::to_owned));
+        rcgen::CertificateParams::new(names).unwrap().self_signed(&key).unwrap().pem()
+    });
+    write_pem("node.key", &key.serialize_pem());
+    write_pem("node.pem", &valid);
+    write_pem("authority.pem", &valid);
+    let mut up = create_command(&format!(
+        "{UP} --log info --tls-certificate-file node.pem --tls-key-file node.key --tls-authority-file authority.pem \
+         -- --listen localhost:0"
+    ));
+    up.current_dir(&directory);
+    let _cluster = spawn_server(up);
+    write_pem("node.pem", &renewed);
+    wait_for_log(directory.path(), "reloaded changed files");
+    write_pem("node.pem", &misnamed);
+    wait_for_log(directory.path(), "not valid for name");
+}
+
+#[test]
 fn quotas_and_maximum_ages_follow_the_configuration_file() {
     let directory = tempfile::tempdir().unwrap();
     let write_config = |content| write_file(directory.path(), "node.toml", content);
