@@ -33,3 +33,8 @@ the hit rate was 77% for a floor of 80%, and 4 calls were late while their threa
 
 `test_abort_releases_the_locks_of_its_lookup` failed once on 5 oversubscribed cores. The server needed 30 s for its imports, which used up the 30 s that the test waits for its first store.
 It and three similar tests now run one engine first, which waits for the server, as the other LMCache tests do. The timeouts and assertions are unchanged.
+
+## The alert tests released a port and bound it again
+
+Found by reading, and never seen to fail. They chose a node's admin port by binding port 0 and closing the listener, which [has failed elsewhere](fault-testing.md#two-etcd-tests-that-lost-their-leases).
+They now use `allocate_address`.

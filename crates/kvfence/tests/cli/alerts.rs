@@ -12,7 +12,7 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::membership::store::{Transaction, Write};
 use kvfence_core::message::{Batch, Purpose, Reply, Request, ReserveOutcome, Response};
-use kvfence_local::{EtcdCluster, EtcdConfig, LocalCluster, Process};
+use kvfence_local::{EtcdCluster, EtcdConfig, LocalCluster, Process, allocate_address};
 use kvfence_membership::{MembershipOptions, StoreClient};
 use kvfence_net::{ClientSecurity, Connection, connect};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
@@ -72,7 +72,7 @@ impl Scenario {
 
     /// Starts a further node with `flags`, and returns once its admin address answers.
     fn add_node(&mut self, flags: &str, configure: impl FnOnce(&mut std::process::Command)) -> Process {
-        let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let address = allocate_address().to_string();
         let mut command = create_command(&format!(
             "node --name new --listen 127.0.0.1:0 --admin-listen {address} --memory 2MiB --threads 1 \
              --membership {} {SHORT_MEMBER_TIMEOUT} {flags}",
