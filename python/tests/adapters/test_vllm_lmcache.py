@@ -24,6 +24,7 @@ from test_vllm_finite import FP8_ACTIVATIONS, run_overflowing_prompt
 from vllm_simulation import Engine, create_prompt, generate_tokens, run_random_workload
 
 # isort: split
+from lmcache.v1.multiprocess.transport.zmq_impl.mq import MessageQueueClient
 from vllm.lora.request import LoRARequest
 from vllm.v1.request import RequestStatus
 from vllm.v1.worker.gpu_worker import Worker
@@ -35,6 +36,16 @@ pytestmark = pytest.mark.skipif(setup.HAS_OFFLOADING, reason="the connector acce
 CHUNK_TOKENS = 64
 PROMPT = list(range(3, 100)) * 3
 HIT_TOKENS = len(PROMPT) // CHUNK_TOKENS * CHUNK_TOKENS
+
+
+def close_queue_client(client, close=MessageQueueClient.close):
+    """LMCache closes the monitor's reader first. A disconnect then blocks ZeroMQ's I/O thread forever."""
+    client.socket.disable_monitor()
+    close(client)
+
+
+# All engines of this process share that thread.
+MessageQueueClient.close = close_queue_client
 
 
 class LMCacheEngine(Engine):
