@@ -190,6 +190,8 @@ impl Restore {
                 run_index,
                 Err(reason),
             );
+        } else if reason == Reason::NotFound {
+            self.relocate_block(index);
         } else if !may_retry
             || !self.blocks.has_retry_left(index)
             || reason == Reason::NoLease
@@ -209,6 +211,18 @@ impl Restore {
             self.blocks.set_step(index, Step::Unlocated);
         } else {
             self.blocks.fail(index, reason);
+        }
+    }
+
+    /// Searches again for block `index`, which its member no longer has. It may have moved to another one.
+    fn relocate_block(&mut self, index: usize) {
+        if self.blocks.view().members.len() == 1 {
+            return self.blocks.fail(index, Reason::NotFound);
+        }
+        self.blocks.retry(index, Reason::NotFound);
+        if self.blocks.get_step(index) == Step::Located {
+            self.blocks.set_step(index, Step::Unlocated);
+            self.restart_search(index);
         }
     }
 
@@ -541,7 +555,7 @@ impl Restore {
             Admission::Absent if self.blocks.get_step(index) == Step::Asked => {
                 self.blocks.set_step(index, Step::Unlocated)
             }
-            Admission::Absent => self.blocks.fail(index, Reason::NotFound),
+            Admission::Absent => self.relocate_block(index),
             Admission::Refused => self.blocks.fail(index, Reason::Overloaded),
         }
     }

@@ -79,6 +79,8 @@ struct Node {
     breaker: CircuitBreaker,
     /// Until then it is unsettled by a join to a ring that had other members before, or by [`LOSS_PERIOD`].
     unsettled_until: Timestamp,
+    /// When it joined a ring that had other members before.
+    joined_at: Option<Timestamp>,
     has_sent_fill_notice: bool,
     /// Its last weight other than 0.
     weight: Option<u32>,
@@ -180,7 +182,8 @@ impl Router {
                 NodeId(self.last_node_id)
             });
             let unsettled_until = if has_survivor { now + FALLBACK_PERIOD } else { Timestamp::ZERO };
-            let create_node = || Node { unsettled_until, ..Node::default() };
+            let create_node =
+                || Node { unsettled_until, joined_at: has_survivor.then_some(now), ..Node::default() };
             let node = self.nodes.entry(id).or_insert_with(create_node);
             node.weight = Some(member.weight).filter(|&weight| weight > 0).or(node.weight);
             members.push((id, Arc::new(member.clone())));
@@ -233,13 +236,14 @@ impl Router {
     }
 
     /// Returns the last interval in which stores went to the node's substitutes. In an overload none do, and further
-    /// candidates would prolong it.
-    fn find_outage(&self, id: NodeId) -> Option<Range<Timestamp>> {
-        let breaker = &self.nodes[&id].breaker;
+    /// candidates would prolong it. For a recent joiner without one, it is the time before its join.
+    fn find_outage(&self, id: NodeId, now: Timestamp) -> Option<Range<Timestamp>> {
+        let Node { breaker, joined_at, .. } = &self.nodes[&id];
         let interval = breaker.get_open_interval();
         interval
             .filter(|interval| !self.overload.was_overloaded_since(interval.start))
             .or(breaker.get_lease_gap())
+            .or(joined_at.filter(|&time| now < time + FALLBACK_PERIOD).map(|time| Timestamp::ZERO..time))
     }
 
     /// Returns the route of `hash` in `view`, which has members.
@@ -277,7 +281,7 @@ impl Router {
             oldest_index.take_if(|oldest| get_join_revision(index) < get_join_revision(*oldest));
             let oldest = *oldest_index.get_or_insert(index);
             let previous_gap = shared_gap;
-            shared_gap = (previous_gap.as_ref().zip(self.find_outage(id)))
+            shared_gap = (previous_gap.as_ref().zip(self.find_outage(id, now)))
                 .map(|(previous, gap)| previous.start.max(gap.start)..previous.end.min(gap.end))
                 .filter(|gap| !gap.is_empty());
             let was_substitute = shared_gap != previous_gap;
@@ -659,6 +663,27 @@ mod tests {
     fn substitute_is_asked_after_four_members_stalled() {
         assert_eq!(list_ranks_after_stalls(4), [0, 1, 2, 3, 4]);
         assert_eq!(list_ranks_after_stalls(7), [0, 1, 2, 3, 7]);
+    }
+
+    #[test]
+    fn substitute_is_asked_after_joiners_were_ranked_before_it() {
+        let (weights, second) = ([Some(1); 8], Duration::from_secs(1));
+        let placement = Placement::new(&create_ring(&weights));
+        // The owner is the oldest member, and all joiners precede its substitute.
+        let is_selected = |&hash: &u64| {
+            let ranking = Vec::from_iter(placement.rank_members(hash));
+            (ranking[0], ranking[7]) == (0, 1)
+        };
+        let hash = (0..).find(is_selected).unwrap();
+        let mut router = create_router(&weights[..2]);
+        router.update_breaker(router.view().members[0].0, |breaker| {
+            breaker.handle_unreachable(Reason::NodeStalled, START, START);
+            breaker.handle_pong(Verdict::Passed, true, Duration::ZERO, START);
+            breaker.handle_pong(Verdict::Passed, true, Duration::ZERO, START + second);
+        });
+        router.install_ring(create_ring(&weights), START + 2 * second);
+        let candidates = router.find_route(router.view(), hash, START + 3 * second).candidates;
+        assert_eq!(candidates[MAX_CANDIDATE_COUNT..], [1]);
     }
 
     #[test]

@@ -165,6 +165,30 @@ fn silent_fallback_member_is_no_miss_before_or_after_its_breaker_opens() {
 }
 
 #[test]
+fn block_that_moves_between_its_probe_and_its_get_is_found_on_its_owner() {
+    for is_admitted in [false, true] {
+        let has_moved = Arc::new(AtomicBool::new(false));
+        let owner_has_block = has_moved.clone();
+        let owner = MockNode::start(move |request| {
+            if owner_has_block.load(Ordering::SeqCst) { serve_hits(request) } else { serve_misses(request) }
+        });
+        let previous_owner = MockNode::start(move |request| match request {
+            Request::Get { .. } => {
+                has_moved.store(true, Ordering::SeqCst);
+                if is_admitted {
+                    vec![serve_hits(request).remove(0), Reply::Missing { index: 0 }]
+                } else {
+                    serve_misses(request)
+                }
+            }
+            _ => serve_hits(request),
+        });
+        let outcome = restore_blocks(&connect_to_ring(&[(&previous_owner, 0), (&owner, 1)]), 1);
+        assert_eq!((outcome.prefix_blocks, count_blocks_of(&outcome, &owner)), (1, 1));
+    }
+}
+
+#[test]
 fn miss_in_a_stable_ring_asks_only_the_owner() {
     let nodes = [MockNode::start(serve_misses), MockNode::start(serve_misses)];
     let outcome = restore_blocks(&connect_to_ring(&[(&nodes[0], 1), (&nodes[1], 1)]), 1);
