@@ -30,6 +30,7 @@ from kvfence.adapters.forward_methods import (
     is_stateless_function,
     iterate_function_names,
 )
+from kvfence.adapters.module_copy import copy_modules
 from kvfence.adapters.processor import describe_processor, find_team_size
 from kvfence.adapters.releases import FATAL_SETTING, VERIFIED_SETTING, Releases, find_untested_release
 from kvfence.adapters.state_layout import StateLayout
@@ -109,21 +110,18 @@ class PrefixCache:
         self._one_token_cache = cache
         samples = _list_tensors(cache)
         self._layout = StateLayout(samples, block_tokens)
-        self._guard = WeightsGuard(model)
-        self._modules = _list_modules(model)
-        self._replaced_methods = _list_replaced_methods(self._modules)
-        self._forward_descriptions = list(map(describe_forward, self._modules))
-        self._attributes = _list_attributes(self._modules)
-        self._shadowed_names = _list_shadowed_names(self._modules)
-        self._forward_methods = _list_class_methods(self._modules) + _list_registered_functions(model)
-        self._code_descriptions = self._describe_functions()
-        self._child_configs = copy.deepcopy(_list_child_configs(model, self._modules))
-        self._config_fields = copy.deepcopy(_get_config_fields(model))
-        # `save_pretrained` sets the field to the name of the parameters' dtype.
-        self._config_dtypes = (model.config.dtype, str(model.dtype).removeprefix("torch."))
-        self._precision = _describe_precision(model.device)
+        self._guards = [_ModelGuard(model)]
+        # All later forward passes run on the copy.
+        self._model = copy_modules(model)
+        description = self._guards[0].describe_model()
+        if self._model is not model:
+            # The copy would retain a temporary change by another thread.
+            _check_model(self._model, verified_model_type)
+            # A forward pass of custom code can change the copy. The first guard reads all shared weights.
+            self._guards.append(_ModelGuard(self._model, is_sampled=True))
+            if self._guards[1].describe_model() != description:
+                raise ValueError("the model changed during the creation of the PrefixCache; create a new one")
         devices = {sample.device for sample in samples}
-        configuration = model.config.to_dict() | {"_name_or_path": None}
         self.identity = kvfence.Identity(
             tenant=tenant,
             model_version=model_version,
@@ -131,26 +129,9 @@ class PrefixCache:
             block_tokens=block_tokens,
             block_bytes=self._layout.block_bytes,
             extras={
-                "model": compute_digest(
-                    type(model).__name__, configuration, model.dtype, self._child_configs
-                ),
-                "attention": str(model.config._attn_implementation),
-                "experts": str(getattr(model.config, "_experts_implementation", None)),
-                "kernels": hub_kernels.describe_kernels(self._modules),
-                "weights": compute_weights_digest(model),
-                "modules": compute_digest(
-                    [type(module) for module in self._modules], _list_module_aliases(model)
-                ),
-                "forward": compute_digest(
-                    self._forward_descriptions,
-                    self._code_descriptions,
-                    [list(iterate_function_names(each)) for each in self._forward_methods],
-                ),
-                "attributes": compute_digest(
-                    [(name, _describe_attribute(value)) for _, name, value in self._attributes]
-                ),
+                **description,
+                "weights": compute_weights_digest(self._model),
                 "processor": ", ".join(sorted({describe_processor(device) for device in devices})),
-                "precision": self._precision,
                 "torch_version": torch.__version__,
                 "transformers_version": transformers.__version__,
             },
@@ -236,7 +217,70 @@ class PrefixCache:
         return sum(status in STORED_STATUSES for status in outcome.statuses)
 
     def _check_unchanged(self) -> None:
-        if (
+        # Each guard must run, because it releases replaced weights only when it detects the change.
+        results = [guard.has_changed() for guard in self._guards]
+        if any(results):
+            self._status.record_disabled(WEIGHTS_CHANGED)
+            raise ValueError(
+                f"the model changed under model_version {self.identity.model_version!r}: its weights, "
+                "modules, hooks, configuration, precision, thread count or training mode differ; "
+                "create a new PrefixCache"
+            )
+
+    def _create_cache(self) -> transformers.DynamicCache:
+        return transformers.DynamicCache(config=self._model.config)
+
+    def _run_model(self, tokens: Sequence[int], cache: transformers.DynamicCache) -> torch.Tensor:
+        input_ids = torch.as_tensor(tokens, device=self._model.device).long().unsqueeze(0)
+        with torch.no_grad():
+            output = self._model(input_ids=input_ids, past_key_values=cache, use_cache=True, logits_to_keep=1)
+        return output.logits[0, -1]
+
+
+class _ModelGuard:
+    """Records the weights, modules and settings of `model`, and detects a difference from them."""
+
+    def __init__(self, model: Any, *, is_sampled: bool = False) -> None:
+        self._model = model
+        self._guard = WeightsGuard(model, is_sampled=is_sampled)
+        self._modules = _list_modules(model)
+        self._replaced_methods = _list_replaced_methods(self._modules)
+        self._forward_descriptions = list(map(describe_forward, self._modules))
+        self._attributes = _list_attributes(self._modules)
+        self._shadowed_names = _list_shadowed_names(self._modules)
+        self._forward_methods = _list_class_methods(self._modules) + _list_registered_functions(model)
+        self._code_descriptions = self._describe_functions()
+        self._child_configs = copy.deepcopy(_list_child_configs(model, self._modules))
+        self._config_fields = copy.deepcopy(_get_config_fields(model))
+        # `save_pretrained` sets the field to the name of the parameters' dtype.
+        self._config_dtypes = (model.config.dtype, str(model.dtype).removeprefix("torch."))
+        self._precision = _describe_precision(model.device)
+
+    def describe_model(self) -> dict[str, str]:
+        """Return the model's identity fields, apart from the digest of the weights."""
+        model = self._model
+        configuration = model.config.to_dict() | {"_name_or_path": None}
+        return {
+            "model": compute_digest(type(model).__name__, configuration, model.dtype, self._child_configs),
+            "attention": str(model.config._attn_implementation),
+            "experts": str(getattr(model.config, "_experts_implementation", None)),
+            "kernels": hub_kernels.describe_kernels(self._modules),
+            "modules": compute_digest(
+                [type(module) for module in self._modules], _list_module_aliases(model)
+            ),
+            "forward": compute_digest(
+                self._forward_descriptions,
+                self._code_descriptions,
+                [list(iterate_function_names(each)) for each in self._forward_methods],
+            ),
+            "attributes": compute_digest(
+                [(name, _describe_attribute(value)) for _, name, value in self._attributes]
+            ),
+            "precision": self._precision,
+        }
+
+    def has_changed(self) -> bool:
+        return (
             self._guard.has_changed()
             or any(_copy_attribute(fields.get(name)) != value for fields, name, value in self._attributes)
             or _list_shadowed_names(self._modules) != self._shadowed_names
@@ -251,26 +295,11 @@ class PrefixCache:
             or _describe_precision(self._model.device) != self._precision
             or any(module.training for module in self._modules)
             or list(map(describe_forward, self._modules)) != self._forward_descriptions
-        ):
-            self._status.record_disabled(WEIGHTS_CHANGED)
-            raise ValueError(
-                f"the model changed under model_version {self.identity.model_version!r}: its weights, "
-                "modules, hooks, configuration, precision, thread count or training mode differ; "
-                "create a new PrefixCache"
-            )
+        )
 
     def _describe_functions(self) -> list[object]:
         values = [*self._forward_methods, *self._replaced_methods, *(each[2] for each in self._attributes)]
         return [describe_code(value) for value in values if callable(value)]
-
-    def _create_cache(self) -> transformers.DynamicCache:
-        return transformers.DynamicCache(config=self._model.config)
-
-    def _run_model(self, tokens: Sequence[int], cache: transformers.DynamicCache) -> torch.Tensor:
-        input_ids = torch.as_tensor(tokens, device=self._model.device).long().unsqueeze(0)
-        with torch.no_grad():
-            output = self._model(input_ids=input_ids, past_key_values=cache, use_cache=True, logits_to_keep=1)
-        return output.logits[0, -1]
 
 
 def _copy_tokens(tokens: Sequence[int]) -> list[int]:

@@ -1,0 +1,222 @@
+"""A second thread uses or changes the model between the two checks of a prefill."""
+
+import contextlib
+import copy
+import gc
+import pickle
+import threading
+import weakref
+from concurrent.futures import ThreadPoolExecutor
+from types import MethodType
+from unittest import mock
+
+import pytest
+from test_transformers import FIELDS_BY_MODEL_TYPE, TOKENS, create_cache, create_model, torch
+
+# isort: split
+from kvfence.adapters import transformers as adapter
+
+TIMEOUT_SECONDS = 120
+
+
+class WrongHitError(AssertionError):
+    """The restored state differs from the state that the unchanged model computes."""
+
+
+def create_dropout_model():
+    return create_model(attention_dropout=0.5)
+
+
+@contextlib.contextmanager
+def enter_in_thread(context):
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(context.__enter__).result()
+        try:
+            yield
+        finally:
+            executor.submit(context.__exit__, None, None, None).result()
+
+
+def check_concurrent_change(client, tenant, create_context, create_subject=create_dropout_model):
+    """Keep a second thread in `create_context(model)` during each forward pass of the writer's prefill."""
+    model = create_subject()
+    writer, reader = create_cache(client, tenant, model), create_cache(client, tenant, create_subject())
+    expected = reader.prefill(TOKENS).logits
+    run_model = writer._run_model
+
+    def run_model_during_change(tokens, cache):
+        with enter_in_thread(create_context(model)):
+            return run_model(tokens, cache)
+
+    with mock.patch.object(writer, "_run_model", run_model_during_change):
+        prefill = writer.prefill(TOKENS)
+    assert writer.store(prefill) == 4
+    restored = reader.prefill(TOKENS)
+    assert restored.restored_blocks == 4
+    if not torch.equal(restored.logits, expected):
+        raise WrongHitError("the logits of the hit differ from those of the unchanged model")
+    assert torch.equal(prefill.logits, expected)
+
+
+def register_hook(model):
+    return model.model.layers[0].mlp.register_forward_hook(lambda _, inputs, output: output + 1)
+
+
+def register_global_hook(model):
+    mlp_class = type(model.model.layers[0].mlp)
+    return torch.nn.modules.module.register_module_forward_hook(
+        lambda module, inputs, output: output + 1 if isinstance(module, mlp_class) else None
+    )
+
+
+@contextlib.contextmanager
+def enable_training(model):
+    model.train()
+    yield
+    model.eval()
+
+
+@contextlib.contextmanager
+def pause_bidirectional_forward(model):
+    """transformers sets `config.is_causal` until the call returns."""
+    has_paused, may_resume = threading.Event(), threading.Event()
+
+    class PausingTensor(torch.Tensor):
+        @classmethod
+        def __torch_function__(cls, function, types, args=(), kwargs=None):
+            if function is torch.nn.functional.embedding:
+                has_paused.set()
+                assert may_resume.wait(TIMEOUT_SECONDS)
+            with torch._C.DisableTorchFunctionSubclass():
+                return function(*args, **(kwargs or {}))
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(model, torch.tensor([TOKENS]).as_subclass(PausingTensor), is_causal=False)
+        try:
+            assert has_paused.wait(TIMEOUT_SECONDS)
+            assert model.config.is_causal is False
+            yield
+        finally:
+            may_resume.set()
+        future.result()
+
+
+def replace_attribute(model):
+    return mock.patch.object(model.model.layers[0].self_attn, "scaling", 100.0)
+
+
+def replace_parameter(model):
+    """`torch.func.functional_call` makes the same change."""
+    module = model.model.layers[0].mlp.up_proj
+    return mock.patch.dict(module._parameters, weight=2 * module.weight)
+
+
+@contextlib.contextmanager
+def generate_and_capture_outputs(model):
+    model.generate(torch.tensor([TOKENS]), max_new_tokens=2)
+    model(torch.tensor([TOKENS]), output_hidden_states=True)
+    yield
+
+
+@pytest.mark.parametrize(
+    "create_context",
+    [
+        register_hook,
+        register_global_hook,
+        enable_training,
+        pause_bidirectional_forward,
+        replace_attribute,
+        replace_parameter,
+        generate_and_capture_outputs,
+    ],
+)
+def test_reverted_change_does_not_affect_the_state(client, tenant, create_context):
+    check_concurrent_change(client, tenant, create_context)
+
+
+def test_bound_forward_method_runs_on_the_copy(client, tenant):
+    def create_bound_model():
+        model = create_model()
+        model.model.forward = MethodType(type(model.model).forward, model.model)
+        return model
+
+    check_concurrent_change(client, tenant, register_hook, create_bound_model)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongHitError, reason="compiled code is bound to the original modules")
+def test_reverted_change_of_a_compiled_model_does_not_affect_the_state(client, tenant):
+    def create_compiled_model():
+        model = create_model()
+        model.model.norm.compile(backend="eager")
+        return model
+
+    check_concurrent_change(client, tenant, register_hook, create_compiled_model)
+
+
+@contextlib.contextmanager
+def write_weight_data(model):
+    data = model.model.layers[0].mlp.up_proj.weight.data
+    data.mul_(2)
+    yield
+    data.div_(2)
+
+
+def patch_class(model):
+    return mock.patch.object(type(model.model.layers[0].mlp), "forward", lambda _, state: state)
+
+
+def select_math_attention(_model):
+    return torch.nn.attention.sdpa_kernel(torch.nn.attention.SDPBackend.MATH)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongHitError, reason="the copy shares tensors, classes and flags")
+@pytest.mark.parametrize("create_context", [write_weight_data, patch_class, select_math_attention])
+def test_reverted_change_of_shared_state_does_not_affect_the_state(client, tenant, create_context):
+    check_concurrent_change(client, tenant, create_context)
+
+
+@pytest.mark.parametrize(
+    "create_context", [register_hook, enable_training, pause_bidirectional_forward, replace_attribute]
+)
+def test_change_during_the_copy_is_refused(client, tenant, monkeypatch, create_context):
+    copy_modules = adapter.copy_modules
+
+    def copy_during_change(model):
+        with enter_in_thread(create_context(model)):
+            return copy_modules(model)
+
+    monkeypatch.setattr(adapter, "copy_modules", copy_during_change)
+    with pytest.raises(ValueError, match=r"refuses|changed during the creation"):
+        create_cache(client, tenant, create_model())
+
+
+@pytest.mark.parametrize("name", ["inv_freq", "attention_scaling"])
+def test_change_of_the_copy_by_a_forward_pass_is_refused(client, tenant, name):
+    cache = create_cache(client, tenant, create_model())
+    module = cache._model.model.rotary_emb
+    setattr(module, name, 2 * getattr(module, name))
+    with pytest.raises(ValueError, match="the model changed"):
+        cache.prefill(TOKENS)
+
+
+def test_copy_collects_the_outputs_that_the_configuration_requests(client, tenant):
+    model = create_model("qwen3_moe", **FIELDS_BY_MODEL_TYPE.get("qwen3_moe", {}))
+    model.config.output_router_logits = True
+    cache = create_cache(client, tenant, model)
+    assert cache.store(cache.prefill(TOKENS)) == 4
+
+
+def test_original_model_stays_copyable_and_is_freed(client, tenant):
+    model = create_model()
+    model._lock = threading.Lock()
+    cache = create_cache(client, tenant, model)
+    del model._lock
+    cache.prefill(TOKENS)
+    for duplicate in (copy.deepcopy(model), pickle.loads(pickle.dumps(model))):
+        assert create_cache(client, tenant, duplicate).identity == cache.identity
+    gc.disable()
+    try:
+        reference = weakref.ref(adapter.copy_modules(model).lm_head)
+        assert reference() is None
+    finally:
+        gc.enable()
