@@ -110,21 +110,26 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [What the fixes cost on the data path](cost-of-the-fixes.md)
 - [What became of the review's rows](remaining-leads.md)
 - [Which known weaknesses of the tests can hide a broken promise](test-weaknesses.md)
+- [Can a descriptor outlive the last client?](descriptors-of-a-joint-build.md)
 - [Moves were abandoned](bug-abandoned-moves.md)
 - [The 33rd admin connection closes the oldest one](bug-admin-connection-closed-early.md)
 - [Queued age reports were dropped when their receiver began to drain](bug-age-reports-dropped-at-drain.md)
 - [Young blocks expire early after millions of moves (open)](bug-age-sketch-expires-young-blocks.md)
+- [Two Python arguments raised undocumented exceptions](bug-argument-exception-types.md)
 - [A background store escaped a purge](bug-background-store-after-purge.md)
-- [Dropping a client cancels its background stores](bug-background-store-of-dropped-client.md)
+- [Dropping a client cancelled its background stores](bug-background-store-of-dropped-client.md)
 - [One activation scale for a batch](bug-batch-activation-scale.md)
+- [A quantizer hides a bfloat16 overflow](bug-bfloat16-overflow.md)
 - [Clients never returned to a repaired link](bug-breaker-never-closes.md)
 - [A burst of writes evicted a model version in regular use](bug-burst-evicts-version.md)
+- [A test's close raced with the node's reply](bug-callback-test-raced-with-a-reply.md)
 - [Awaited calls hung after the thread limit](bug-callbacks-at-thread-limit.md)
 - [Two secrets with CR line ends were read as one](bug-carriage-return-in-secret.md)
 - [A node started in a cgroup without room for it](bug-cgroup-available-memory.md)
 - [Changing a maximum age node by node expired blocks with two copies](bug-changed-max-age.md)
 - [`check-engine` accepts a reference that loads from kvfence](bug-check-engine-reference.md)
 - [A client that started during a join missed blocks](bug-client-starts-during-join.md)
+- [`close()` missed a call that was just starting](bug-close-missed-a-starting-call.md)
 - [With an outage limit, no node serves after a restore of etcd](bug-cold-restore-with-outage-limit.md)
 - [A complete drain lost its last commits](bug-commit-at-end-of-drain.md)
 - [Clusters under a custom prefix never compacted etcd](bug-compaction-with-custom-prefix.md)
@@ -140,8 +145,9 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A drain lost the share of a member that clients cannot use](bug-drain-beside-unusable-member.md)
 - [A drain logged purged blocks as lost](bug-drain-logs-purged-blocks-as-lost.md)
 - [A drain logged blocks as lost that substitutes held](bug-drain-logs-substituted-blocks-as-lost.md)
+- [After 32 purges, a new node refused earlier state of every tenant](bug-dropped-purge-scopes.md)
 - [A duplicate outlived the maximum age](bug-duplicate-age.md)
-- [A moved duplicate outlives a new maximum age](bug-duplicate-moves-to-reporter.md)
+- [A moved duplicate outlived a new maximum age](bug-duplicate-moves-to-reporter.md)
 - [A maximum age of `30M` lasted 30 months](bug-duration-in-months.md)
 - [Earlier state was refused without a purge](bug-earlier-state-refused.md)
 - [Evicted bytes stayed in a reservation](bug-erasure-behind-reservation.md)
@@ -152,6 +158,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Nodes dropped their blocks although etcd was not restored](bug-etcd-timeout-as-restore.md)
 - [With an etcd user, nodes never returned after a restore or a wipe](bug-etcd-token-after-restore.md)
 - [Checks excused violations](bug-excusing-checks.md)
+- [Engines with and without quantized activations shared blocks](bug-explicit-null-activation.md)
 - [A buffer stayed exported after `close()`](bug-export-after-close.md)
 - [A failed fallback was reported as `not_found`](bug-fallback-failure-as-miss.md)
 - [No fallback to the previous owner in a large resize](bug-fallback-in-large-resize.md)
@@ -167,17 +174,20 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [The host cache kept the state of its start](bug-host-cache-start-state.md)
 - [New metadata of a Hub blob stops an engine's start](bug-hub-blob-metadata.md)
 - [Split GGUF files and SGLang's kernel releases are not in the identity](bug-identity-omissions.md)
+- [An idle client kept using its old token](bug-idle-client-kept-its-token.md)
 - [Accepted maximum ages had no effect](bug-ignored-max-ages.md)
 - [The test of the index's size failed now and then](bug-index-test-counts-code.md)
 - [An awaited call hung on an event loop that a forked child inherited](bug-inherited-event-loop.md)
 - [The interpreter aborted at exit, hung under gevent, or overflowed its stack](bug-interpreter-crashes.md)
 - [An invalid certificate replaced a valid one](bug-invalid-certificate.md)
+- [Joiners hid a substitute from its own writer](bug-joiners-hide-substitute.md)
 - [A late age report expired fresh blocks](bug-late-age-report.md)
 - [`restore_async` was late with large blocks](bug-late-async-restore.md)
 - [Late calls with full CPUs and long chains](bug-late-calls.md)
 - [A node served purged blocks after the refusal of their state had ended](bug-lease-outlasts-purge-delay.md)
 - [Faults that the client misjudges](bug-limits-of-failover.md)
 - [Hits after a removal or a purge, outside the assumptions of fencing](bug-limits-of-fencing.md)
+- [A node that listened on a host name checked new certificates against that name](bug-listen-name-certificate.md)
 - [An upgrade step removed a maximum age on old nodes](bug-literal-limit-on-old-nodes.md)
 - [An abort during an LMCache load ends the engine](bug-lmcache-abort.md)
 - [A prefetch made an LMCache chunk from before a purge look new](bug-lmcache-concurrent-copies.md)
@@ -191,16 +201,20 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [An engine loses pages when its LMCache server dies](bug-lmcache-lost-pages.md)
 - [An LMCache engine with `kv_producer` loads](bug-lmcache-producer-loads.md)
 - [Equal request ids store state under another prompt's keys](bug-lmcache-request-ids.md)
+- [One LMCache test could make all later ones time out](bug-lmcache-tests-deadlock-zeromq.md)
 - [LMCache publishes the chunks of a failed inline store](bug-lmcache-unwritten-chunks.md)
 - [An engine's death left a wrong chunk in LMCache's shared memory](bug-lmcache-writer-death.md)
 - [A failed LMCache load zeroes another request's pages](bug-lmcache-zeroed-shared-pages.md)
+- [The test of batched lookups overloaded its nodes](bug-lookup-test-overloads-nodes.md)
 - [The manual overstated the refusal of state from a running purge](bug-manual-on-running-purges.md)
 - [A restore into 2 million segments was late](bug-many-segments-late-restore.md)
+- [A call on a stale ring reports moved blocks as `not_found`](bug-miss-on-stale-ring.md)
 - [Readers do not ask a node that drains over a slow link](bug-misses-during-slow-drain.md)
 - [FP8 layers beside 16-bit layers stored wrong state](bug-mixed-kv-dtypes.md)
 - [Hits after a purge while the member timeout changes](bug-mixed-member-timeouts.md)
 - [A node committed moved blocks after its wall clock had ended its lease](bug-move-after-wall-clock-limit.md)
 - [A block moved after the end of its sender's lease](bug-move-checker-ignores-drift.md)
+- [A block that moved between its probe and its get was `not_found`](bug-moved-between-probe-and-get.md)
 - [Resizes lost blocks after a change of the run length](bug-moves-after-run-length-change.md)
 - [A drain lost its blocks beside stalled writes](bug-moves-beside-unfinished-writes.md)
 - [Moves made blocks expire early](bug-moves-inflate-ages.md)
@@ -209,9 +223,12 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [`test_node_failure_during_load_is_recomputed` fails on a real engine](bug-node-failure-test.md)
 - [A node without a ring kept other nodes' breakers open](bug-node-without-ring.md)
 - [One request's overflow stores NaN under a shared prefix](bug-non-finite-state.md)
+- [Blocks on substitutes were `not_found` after an outage of the store](bug-not-found-after-lease-gap.md)
 - [A note beside a passphrase was a secret](bug-note-beside-passphrase.md)
 - [`max_offload_tokens` ends an engine with Mamba layers](bug-offload-limit.md)
 - [A node that could not connect to the members reported ready](bug-one-way-tls-mismatch.md)
+- [Online quantization escaped the float16 rule](bug-online-quantization-float16.md)
+- [OpenMP ran fewer threads than the identity named](bug-openmp-team-size.md)
 - [An overload of 5 s stopped all hits](bug-overload-collapse.md)
 - [A proxy that checks `/health` closed the standby connections](bug-proxy-health-check.md)
 - [A purge counted moved blocks twice](bug-purge-counts-copies.md)
@@ -230,17 +247,23 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Small faults of the Python API](bug-python-api-edges.md)
 - [Two scans in the client were quadratic](bug-quadratic-client-scans.md)
 - [Quantized activations hide NaN from the check of each store](bug-quantized-activations-hide-nan.md)
+- [A start's read lease refuses a nonblocking writer](bug-read-lease-refuses-writer.md)
 - [Joiners of a large scale-up were ready without their blocks](bug-ready-before-fill.md)
 - [Slow recovery when many nodes resume with full CPUs](bug-recovery-with-full-cpus.md)
 - [A renamed file was refused, and a recreated one trusted](bug-recreated-files.md)
+- [A forked child and a pickle resolved relative paths again](bug-relative-paths.md)
 - [A remount stopped an engine's start](bug-remount-stops-start.md)
 - [A replaced etcd member had no standby connection](bug-replaced-etcd-member.md)
 - [A request reads the state of a replaced LoRA adapter](bug-replaced-lora-adapter.md)
 - [A replaced model version kept its successor out](bug-replaced-version-kept.md)
+- [Copies of background stores stayed resident](bug-resident-background-copies.md)
+- [A rolling restart beside expired certificates loses blocks](bug-restart-beside-expired-certificates.md)
 - [No node served after a restore from before a rotation](bug-restore-before-rotation.md)
 - [Hits after a purge, from a node with a longer member timeout that joined after a snapshot](bug-restore-with-mixed-timeouts.md)
+- [The host cache's test of a resumed writer failed now and then](bug-resumed-writer-test.md)
 - [NaN in a reused page enters another request's state](bug-reused-page-nan.md)
 - [A rolling restart fired the ring alert](bug-ring-alert.md)
+- [In a ring of two, a node without outbound connections makes the other leave](bug-ring-of-two-without-outbound-connections.md)
 - [Clusters with different secrets formed one ring](bug-ring-with-two-secrets.md)
 - [A ring's buffer was written after `close()`](bug-ring-write-after-close.md)
 - [A reader on the node's host waited for its tenant's share of the link](bug-same-host-reader.md)
@@ -252,7 +275,9 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [SGLang exports no client metrics](bug-sglang-client-metrics.md)
 - [An empty `lora_id` gets the page keys of a LoRA adapter](bug-sglang-empty-lora-id.md)
 - [A streaming session ends an SGLang server](bug-sglang-streaming-session.md)
+- [An added attribute shadowed a parameter unnoticed](bug-shadowed-parameter.md)
 - [The unit kept a removed secret, and the samples showed tenant names](bug-shipped-deployment.md)
+- [A start that waited for a file's writer ignored SIGTERM](bug-signal-during-wait-for-writer.md)
 - [A silent connection was never replaced](bug-silent-connection.md)
 - [A queue on a client's link looked like an overload](bug-slow-client-link-as-overload.md)
 - [A slow disk on etcd's leader fenced every node](bug-slow-etcd-leader.md)
@@ -270,9 +295,13 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [No fallback to a distant substitute after an outage of the store](bug-substitute-beyond-fallback.md)
 - [One tenant took all reservations](bug-tenant-reservations.md)
 - [A tenant's sent bytes stayed zero](bug-tenant-sent-bytes.md)
+- [A test missed its proxy's event](bug-test-missed-a-proxy-event.md)
 - [Five tests failed on a busy machine](bug-tests-on-busy-machines.md)
+- [Python tests raced with SIGSTOP](bug-tests-race-with-sigstop.md)
+- [Handles and rings kept a closed client's threads](bug-threads-after-close.md)
 - [A node with other TLS settings was ready](bug-tls-mismatch-reports-ready.md)
 - [A function attribute carried state outside the identity](bug-transformers-callable-state.md)
+- [A change that another thread reverted during a prefill caused wrong hits](bug-transformers-concurrent-change.md)
 - [A decorated patch keeps a transformers model's identity](bug-transformers-decorated-patch.md)
 - [transformers models that compute differently share an identity](bug-transformers-hidden-weights.md)
 - [A changed transformers model keeps its identity](bug-transformers-identity.md)
