@@ -158,6 +158,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Nodes dropped their blocks although etcd was not restored](bug-etcd-timeout-as-restore.md)
 - [With an etcd user, nodes never returned after a restore or a wipe](bug-etcd-token-after-restore.md)
 - [Checks excused violations](bug-excusing-checks.md)
+- [An exit aborted while a daemon thread created the first client](bug-exit-during-first-import.md)
 - [Engines with and without quantized activations shared blocks](bug-explicit-null-activation.md)
 - [A buffer stayed exported after `close()`](bug-export-after-close.md)
 - [A failed fallback was reported as `not_found`](bug-fallback-failure-as-miss.md)

@@ -4,6 +4,7 @@ import random
 import socket
 import time
 
+import pytest
 from support import DEADLINE_ALLOWANCE, run_python
 
 import kvfence
@@ -55,6 +56,34 @@ async def await_lookup():
 
 threading.Thread(target=SlowLoop().run_until_complete, args=[await_lookup()], daemon=True).start()
 is_suspending.wait()
+sys.modules["slow_finalizer"] = SlowFinalizer()
+""")
+
+
+@pytest.mark.parametrize("module_name", ["kvfence._logging", "kvfence._asyncio"])
+def test_interpreter_exits_while_a_daemon_thread_imports_a_module(module_name):
+    check_program(f"""
+import asyncio, sys, threading, time
+import kvfence
+is_importing = threading.Event()
+
+def delay_import(event, arguments):
+    while event == "import" and arguments[0] == {module_name!r}:
+        is_importing.set()
+        time.sleep(0.001)
+
+class SlowFinalizer:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.3)
+
+async def await_lookup():
+    exec({SILENT_SEED!r}, variables := {{}})
+    await variables["client"].submit_lookup(variables["keys"], 60)
+
+sys.addaudithook(delay_import)
+loop = asyncio.SelectorEventLoop()
+threading.Thread(target=loop.run_until_complete, args=[await_lookup()], daemon=True).start()
+assert is_importing.wait(60)
 sys.modules["slow_finalizer"] = SlowFinalizer()
 """)
 

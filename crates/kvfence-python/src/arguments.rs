@@ -9,7 +9,7 @@ use pyo3::exceptions::{PyNotImplementedError, PyOverflowError, PyTypeError, PyVa
 use pyo3::prelude::*;
 use pyo3::types::{PyByteArray, PyBytes, PyList, PyMemoryView, PySequence, PyString};
 
-use crate::finalization::call_function;
+use crate::finalization::{call_function, import_module};
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -67,8 +67,10 @@ pub(crate) fn extract_integers<T: TryFrom<i128>>(name: &str, object: &Bound<'_, 
     // Tensors, and arrays of other item types. From here on, the object's methods may be Python code.
     let py = object.py();
     if object.hasattr("tolist")? {
-        let caller =
-            call_function(&py.import("operator")?.getattr("methodcaller")?, &PyString::new(py, "tolist"))?;
+        let caller = call_function(
+            &import_module(py, "operator")?.getattr("methodcaller")?,
+            &PyString::new(py, "tolist"),
+        )?;
         let items = match call_function(&caller, object) {
             Err(error)
                 if error.is_instance_of::<PyNotImplementedError>(py)
@@ -92,7 +94,7 @@ pub(crate) fn extract_integers<T: TryFrom<i128>>(name: &str, object: &Bound<'_, 
 /// Replaces the `tolist` of a memoryview, which refuses a format with a byte order, such as that of a ctypes array.
 fn unpack_items<'py>(view: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyList>> {
     let arguments = (view.getattr("format")?, view.call_method0("tobytes")?);
-    let tuples = view.py().import("struct")?.call_method1("iter_unpack", arguments)?;
+    let tuples = import_module(view.py(), "struct")?.call_method1("iter_unpack", arguments)?;
     let items = tuples.try_iter()?.map(|tuple| Ok(tuple?.extract::<(Bound<'py, PyAny>,)>()?.0));
     PyList::new(view.py(), items.collect::<PyResult<Vec<_>>>()?)
 }

@@ -3,7 +3,7 @@
 
 use pyo3::ffi;
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
+use pyo3::types::{PyString, PyTuple};
 
 type CallObject = unsafe extern "C-unwind" fn(*mut ffi::PyObject, *mut ffi::PyObject) -> *mut ffi::PyObject;
 
@@ -34,4 +34,10 @@ pub(crate) fn call_function<'py>(
     std::mem::forget(guard);
     // SAFETY: the function returns a new reference, or null with an exception set.
     unsafe { Bound::from_owned_ptr_or_err(function.py(), result) }
+}
+
+/// Imports the module `name` through [`call_function`], because a first import runs Python code.
+pub(crate) fn import_module<'py>(py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyModule>> {
+    call_function(&py.import("builtins")?.getattr("__import__")?, &PyString::new(py, name))?;
+    py.import(name)
 }

@@ -9,7 +9,7 @@ use pyo3::exceptions::PyStopIteration;
 use pyo3::prelude::*;
 
 use crate::background::Charge;
-use crate::finalization::call_function;
+use crate::finalization::{call_function, import_module};
 use crate::handle_registry::BufferOwner;
 use crate::interrupt::wait_interruptibly;
 use crate::memory::Segments;
@@ -52,7 +52,10 @@ impl BufferOwner for Mutex<State> {
         // An inherited handle has no call in this process, but it has an export.
         let call = acquire_lock(self).get_call();
         if let Some(call) = call {
-            py.detach(|| call.cancel());
+            // Reacquiring a contended GIL takes milliseconds, and `close` has usually ended the call.
+            if !call.is_done() {
+                py.detach(|| call.cancel());
+            }
             // The submission keeps the client's threads alive. After a `MemoryError`, it stays until the next poll.
             let outcome = Outcome::from(call.wait_shared(Duration::MAX).expect("the call is done"));
             if let Ok(outcome) = Py::new(py, outcome) {
@@ -199,8 +202,7 @@ impl Handle {
         if let Some(outcome) = this.get().poll_outcome(py)? {
             return Err(PyStopIteration::new_err((outcome,)));
         }
-        let suspension = py
-            .import("kvfence._asyncio")
+        let suspension = import_module(py, "kvfence._asyncio")
             .and_then(|module| call_function(&module.getattr("suspend_task")?, this));
         suspension.or_else(|error| this.get().cancel(py).and(Err(error)))
     }

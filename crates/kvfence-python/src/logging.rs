@@ -13,7 +13,7 @@ use tracing::{Event, Metadata, Subscriber};
 use tracing_subscriber::fmt::FormatFields;
 use tracing_subscriber::fmt::format::{DefaultFields, Writer};
 
-use crate::finalization::call_function;
+use crate::finalization::{call_function, import_module};
 use crate::process::{ProcessLocal, acquire_lock};
 
 /// Events beyond this many are dropped while a handler blocks.
@@ -39,7 +39,7 @@ pub(crate) fn start_forwarding(py: Python<'_>) -> PyResult<()> {
 
 /// The thread is native: gevent and eventlet turn a `threading.Thread` into a coroutine, which would block its caller.
 fn start_thread(py: Python<'_>, events: LogEvents) -> PyResult<()> {
-    let function = py.import("kvfence._logging")?.getattr("_forward_events")?.unbind();
+    let function = import_module(py, "kvfence._logging")?.getattr("_forward_events")?.unbind();
     let events = Py::new(py, events)?;
     let (attached_sender, attached) = sync_channel::<()>(0);
     kvfence_net::spawn_thread("kvfence-log", move || {

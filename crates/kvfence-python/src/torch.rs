@@ -11,6 +11,7 @@ use libloading::Library;
 use pyo3::prelude::*;
 
 use crate::arguments::create_value_error;
+use crate::finalization::import_module;
 
 /// An integer, a boolean or an owned tensor handle on the dispatcher's stack.
 type StackValue = u64;
@@ -104,7 +105,7 @@ fn find_constant(library: &Library, name: &str) -> PyResult<i32> {
 
 impl Torch {
     pub(crate) fn load(py: Python<'_>) -> PyResult<Self> {
-        py.import("torch")?;
+        import_module(py, "torch")?;
         // SAFETY: the library is already initialized, and the types are those of its header `shim.h`.
         unsafe {
             let library = Library::new("libtorch_cpu.so").map_err(create_value_error)?;
