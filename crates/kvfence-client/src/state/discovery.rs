@@ -3,6 +3,8 @@
 //! A newer revision of the current generation is always taken. A ring of another history (a wiped or restored
 //! membership store) is taken only if a node with a lease offers it and none confirms the current one. Another
 //! generation may also be another cluster that has inherited a member's address, so only a seed can introduce it.
+//!
+//! A seed without a lease may have a stale ring. A new client takes that only if no other seed has a lease.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -32,6 +34,8 @@ const HEDGE_DELAY: Duration = Duration::from_millis(30);
 const MEMBER_SAMPLE_SIZE: usize = 3;
 /// How long a ring from another history waits for a member to confirm the current one.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long a first ring from a seed without a lease waits for the other seeds.
+const FIRST_RING_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A failure, with the error's text if it has one.
 pub(super) type Failure = (Reason, Option<String>);
@@ -74,6 +78,8 @@ pub(super) struct Discovery {
     seed_count: usize,
     random: SmallRng,
     ring: Arc<Ring>,
+    /// While `ring` is empty, the newest ring from a seed without a lease, and when the client takes it at the latest.
+    deferred_ring: Option<(Timestamp, Arc<Ring>)>,
     attempt: Option<Attempt>,
     attempt_id: u64,
     wakes_at: Timestamp,
@@ -92,6 +98,7 @@ impl Discovery {
             seed_count,
             random: SmallRng::seed_from_u64(random_seed),
             ring: Arc::default(),
+            deferred_ring: None,
             attempt: None,
             attempt_id: 0,
             wakes_at: now,
@@ -108,7 +115,7 @@ impl Discovery {
     }
 
     pub(super) fn poll_timeout(&self) -> Timestamp {
-        self.wakes_at
+        self.deferred_ring.as_ref().map_or(self.wakes_at, |(deadline, _)| self.wakes_at.min(*deadline))
     }
 
     /// Whether a node has announced a ring that the client has not asked for or received yet.
@@ -137,6 +144,9 @@ impl Discovery {
 
     /// Starts an attempt, asks its next source or ends it, whichever is due.
     pub(super) fn handle_timeout(&mut self, now: Timestamp) {
+        if let Some((_, ring)) = self.deferred_ring.take_if(|(deadline, _)| now >= *deadline) {
+            self.take_ring(ring);
+        }
         if now < self.wakes_at {
             return;
         }
@@ -161,6 +171,9 @@ impl Discovery {
                 if attempt.sources.is_empty() { attempt.ends_at } else { attempt.next_request_at };
             self.attempt = Some(attempt);
             return;
+        }
+        if let Some((_, ring)) = self.deferred_ring.take() {
+            self.take_ring(ring);
         }
         // While the old generation still answers, only a ring with one of its members continues this cluster.
         let is_known = |new: &Member| {
@@ -206,10 +219,17 @@ impl Discovery {
         now: Timestamp,
     ) {
         let offer = answer.as_ref().ok().filter(|offer| !offer.ring.members.is_empty());
-        if let Some(RingOffer { ring, .. }) = offer {
-            let (offered, current) = (ring.version, self.ring.version);
-            let is_newer = offered.generation == current.generation && offered.revision > current.revision;
-            if is_newer || self.ring.members.is_empty() {
+        if let Some(RingOffer { ring, confirming_epoch }) = offer {
+            let is_newer = |Ring { version, .. }: &Ring| {
+                ring.version.generation == version.generation && ring.version.revision > version.revision
+            };
+            if self.ring.members.is_empty() && confirming_epoch.is_none() {
+                let (_, deferred) =
+                    self.deferred_ring.get_or_insert((now + FIRST_RING_TIMEOUT, ring.clone()));
+                if is_newer(deferred) {
+                    *deferred = ring.clone();
+                }
+            } else if is_newer(&self.ring) || self.ring.members.is_empty() {
                 self.take_ring(ring.clone());
             }
         }
@@ -236,7 +256,7 @@ impl Discovery {
     }
 
     fn take_ring(&mut self, ring: Arc<Ring>) {
-        self.ring = ring.clone();
+        (self.ring, self.deferred_ring) = (ring.clone(), None);
         self.events.push_back(DiscoveryEvent::RingChanged(ring));
     }
 
