@@ -269,6 +269,12 @@ impl From<&NetError> for Reason {
             NetError::Refused(HandshakeRefusal::VersionMismatch) => Self::VersionMismatch,
             NetError::Refused(HandshakeRefusal::ClusterMismatch { .. }) => Self::ClusterMismatch,
             NetError::Refused(_) => Self::BadCredential,
+            // A listener resets its unaccepted connections when its process exits. A node without TLS sends a FIN.
+            NetError::Tls(error)
+                if matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe) =>
+            {
+                Self::ConnectionFailed
+            }
             NetError::Tls(_) => Self::TlsFailed,
         }
     }
@@ -301,5 +307,22 @@ impl Outcome {
     pub(crate) fn from_blocks(blocks: Vec<BlockOutcome>) -> Self {
         let is_usable = |block: &&BlockOutcome| matches!(block.reason, Reason::Ok | Reason::AlreadyPresent);
         Self { prefix_blocks: blocks.iter().take_while(is_usable).count(), blocks }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reset_in_the_tls_handshake_is_a_connection_failure() {
+        for (kind, expected) in [
+            (ErrorKind::ConnectionReset, Reason::ConnectionFailed),
+            (ErrorKind::BrokenPipe, Reason::ConnectionFailed),
+            (ErrorKind::UnexpectedEof, Reason::TlsFailed),
+            (ErrorKind::InvalidData, Reason::TlsFailed),
+        ] {
+            assert_eq!(Reason::from(&NetError::Tls(kind.into())), expected, "error kind {kind:?}");
+        }
     }
 }
