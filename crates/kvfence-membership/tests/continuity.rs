@@ -315,3 +315,22 @@ async fn silent_connections_do_not_fence_a_node_with_a_longer_member_timeout() {
     .await;
     assert!(node.was_never_fenced(), "the lease ended although new connections work");
 }
+
+/// A node joins with its second transaction at the earliest.
+#[tokio::test]
+async fn pause_directly_after_the_second_transaction_keeps_the_history_id() {
+    let mut etcd = EtcdCluster::start(EtcdConfig { member_count: 1, tls: None }).unwrap();
+    // The request timeout is 5 s, of which the client waits half for its standby connections.
+    let flags = ["--member-timeout", "30s"];
+    let mut store = create_store_client(&etcd.get_membership_url(), &flags, ClientSecurity::default());
+    let transaction = Transaction::default();
+    for _ in 0..2 {
+        store.execute(&transaction).await.unwrap();
+    }
+    let expected_id = store.get_history_id();
+    etcd.pause_all().unwrap();
+    while store.execute(&transaction).await.is_ok() {}
+    etcd.resume_all().unwrap();
+    while store.execute(&transaction).await.is_err() || store.is_history_unproven() {}
+    assert_eq!(store.get_history_id(), expected_id, "no standby connection is older than the pause");
+}

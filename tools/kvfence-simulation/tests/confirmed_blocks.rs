@@ -313,3 +313,32 @@ fn restore_that_is_delayed_during_a_join_is_no_miss() {
     let record = world.run_call(group, Operation::Restore, keys);
     assert_ne!(record.miss_reason, Some(Reason::NotFound), "a moved block is not_found");
 }
+
+/// Pauses the store `pause_delay` after a join. Returns how many chains of new clients an older client does not find.
+fn count_misses_in_outage_after_join(seed: u64, pause_delay: Duration) -> usize {
+    let mut history = History::with_settings(seed, support::create_outage_settings(4));
+    let joiner = history.add_nodes(1)[0];
+    let world = &mut history.cluster.world;
+    world.run_until(10 * SECOND, |world| world.get_serving_epoch(joiner).is_some()).unwrap();
+    world.run_for(pause_delay);
+    world.inject_fault(Fault::Pause(STORE_HOST, HOUR));
+    let mut miss_count = 0;
+    for token in 0..20 {
+        let (group, keys) = (add_idle_client(world), history.identity.derive_keys(&[token; 256]).unwrap());
+        let stored_count = world.run_call(group, Operation::Store, keys.clone()).successful_blocks;
+        let record = world.run_call(history.writer_group, Operation::Lookup, keys.slice(..stored_count));
+        miss_count += usize::from(record.miss_reason == Some(Reason::NotFound));
+    }
+    miss_count
+}
+
+/// A known issue: nodes that serve on promises do not exchange their rings.
+#[test]
+#[should_panic(expected = "clients have different rings")]
+fn join_directly_before_an_outage_of_the_store_causes_no_miss() {
+    let count_misses = |pause_delay| -> usize {
+        (0..SEED_COUNT).map(|seed| count_misses_in_outage_after_join(seed, pause_delay)).sum()
+    };
+    assert_eq!(count_misses(2 * SECOND), 0);
+    assert_eq!(count_misses(Duration::ZERO), 0, "clients have different rings");
+}

@@ -42,6 +42,7 @@ pub struct Continuity {
     /// The time of the last result whose history was decided.
     decided_at: Instant,
     pending_proof: Option<PendingProof>,
+    has_awaited_connections: bool,
     pub standby_connections: [StandbyConnections; 2],
 }
 
@@ -56,6 +57,7 @@ impl Continuity {
             timing,
             decided_at: Instant::now(),
             pending_proof: None,
+            has_awaited_connections: false,
             standby_connections,
         }
     }
@@ -73,6 +75,22 @@ impl Continuity {
     pub fn commit_history_id(&mut self) {
         (self.history_id, self.decided_at) = (self.get_history_id(), Instant::now());
         self.pending_proof = None;
+    }
+
+    /// Collects the standby connections that have been opened. Call it before sending a transaction.
+    ///
+    /// The first call after a result waits for them, for up to half of `request_timeout`. A node would otherwise join
+    /// before they are open, and have no proof for an outage that begins before its next transaction.
+    pub async fn collect_connections(&mut self) {
+        if self.cluster_id.is_some() && !std::mem::replace(&mut self.has_awaited_connections, true) {
+            let [first, second] = &mut self.standby_connections;
+            let wait = async {
+                first.wait_for_connection().await;
+                second.wait_for_connection().await;
+            };
+            _ = timeout(self.connector.request_timeout / 2, wait).await;
+        }
+        self.standby_connections.iter_mut().for_each(StandbyConnections::collect_channels);
     }
 
     /// Records a result on `session`, which is connected to `target`. `is_reconnected` says that the previous result, if

@@ -107,14 +107,27 @@ impl StandbyConnections {
     pub fn collect_channels(&mut self) {
         while self.refreshes.try_join_next().is_some() {}
         while let Ok(update) = self.receiver.try_recv() {
-            match update {
-                Update::Connection(member_id, connection) => {
-                    self.silent_member_ids.remove(&member_id);
-                    self.opened_connections.insert(member_id, connection);
-                }
-                Update::Members(member_ids) => self.member_ids = member_ids,
-                Update::SilentMember(member_id) => _ = self.silent_member_ids.insert(member_id),
+            self.apply_update(update);
+        }
+    }
+
+    /// Returns once a connection has been collected. The caller sets the timeout.
+    pub async fn wait_for_connection(&mut self) {
+        while self.opened_connections.is_empty()
+            && let Some(update) = self.receiver.recv().await
+        {
+            self.apply_update(update);
+        }
+    }
+
+    fn apply_update(&mut self, update: Update) {
+        match update {
+            Update::Connection(member_id, connection) => {
+                self.silent_member_ids.remove(&member_id);
+                self.opened_connections.insert(member_id, connection);
             }
+            Update::Members(member_ids) => self.member_ids = member_ids,
+            Update::SilentMember(member_id) => _ = self.silent_member_ids.insert(member_id),
         }
     }
 
