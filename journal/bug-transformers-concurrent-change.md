@@ -19,8 +19,16 @@ A count of hook registrations was rejected: it misses modes and the configuratio
 **Cost.** One check of a model with 135 million parameters takes 74 ms instead of 68 ms on one core. A `PrefixCache` keeps replaced
 parameters allocated until it is deleted. The identity is unchanged.
 
+**Two regressions of the fix,** found by another independent tester (a model), and repaired:
+
+- A custom layer that reached its parent through a weak reference or a closure read the original's stale state, and stored wrong blocks.
+  A model whose class is outside transformers is no longer copied. `test_custom_layer_reads_the_current_tokens_through_a_weak_reference`.
+- Beside `functional_call` on another thread, 24 of 700 copies retained its temporary weights. The constructor now compares the tensors of both
+  models, and none of 846 did. `test_change_during_the_copy_is_refused`.
+
 **Still open**, each with an expected failure:
 
+- A model with custom code is not copied. `test_reverted_change_of_a_custom_model_does_not_affect_the_state`.
 - A model with compiled code is not copied. `torch.compile` returns a closure over the original module, and `Module.compile` does not
   record its options, so the copy could not be compiled in the same way. `test_reverted_change_of_a_compiled_model_does_not_affect_the_state`.
 - The copy shares the tensors' memory, the classes and PyTorch's process-wide flags. A write through `.data`, a patch of a class or an

@@ -18,8 +18,12 @@ from kvfence.adapters.forward_methods import describe_forward, is_compiled_wrapp
 
 
 def copy_modules(model: Any) -> Any:
-    """Return the copy, or `model` itself if it has compiled code, which is bound to the original modules."""
-    return model if any(map(_is_compiled, model.modules())) else _copy_value(model, {})
+    """Return the copy, or `model` itself if its code may be bound to the original modules.
+
+    Compiled code always is. Custom code can be, through a closure, a weak reference or a dictionary key.
+    """
+    is_custom = type(model).__module__.partition(".")[0] != "transformers"
+    return model if is_custom or any(map(_is_compiled, model.modules())) else _copy_value(model, {})
 
 
 def _is_compiled(module: torch.nn.Module) -> bool:

@@ -4,6 +4,7 @@ import ctypes
 import functools
 import os
 import platform
+import re
 from typing import Any
 
 import torch
@@ -14,6 +15,8 @@ _KERNEL_CPU_FLAGS = frozenset({"amx_bf16", "amx_fp16", "avx512_bf16", "avx512_fp
 _KERNEL_VARIABLES = (
     *("MKL_CBWR", "MKL_ENABLE_INSTRUCTIONS", "OPENBLAS_CORETYPE", "ONEDNN_MAX_CPU_ISA", "DNNL_MAX_CPU_ISA"),
     *("ONEDNN_DEFAULT_FPMATH_MODE", "DNNL_DEFAULT_FPMATH_MODE"),
+    # These change how MKL partitions a sum.
+    *("MKL_DOMAIN_NUM_THREADS", "MKL_NUM_STRIPES", "KMP_LIBRARY"),
 )
 
 
@@ -42,6 +45,11 @@ def find_team_size() -> int | None:
     if team_size == 1 or runtime.omp_get_max_active_levels() == 0:
         return 1
     return None if runtime.omp_get_dynamic() else team_size
+
+
+def get_mkl_thread_counts() -> list[str]:
+    """Return MKL's own thread count, which threadpoolctl can lower, or an empty list without MKL."""
+    return re.findall(r"mkl_get_max_threads\(\) : (\d+)", torch.__config__.parallel_info())
 
 
 @functools.cache

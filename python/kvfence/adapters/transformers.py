@@ -31,7 +31,7 @@ from kvfence.adapters.forward_methods import (
     iterate_function_names,
 )
 from kvfence.adapters.module_copy import copy_modules
-from kvfence.adapters.processor import describe_processor, find_team_size
+from kvfence.adapters.processor import describe_processor, find_team_size, get_mkl_thread_counts
 from kvfence.adapters.releases import FATAL_SETTING, VERIFIED_SETTING, Releases, find_untested_release
 from kvfence.adapters.state_layout import StateLayout
 from kvfence.adapters.status import UNTESTED_RELEASE, WEIGHTS_CHANGED, ExportedStatus
@@ -119,7 +119,8 @@ class PrefixCache:
             _check_model(self._model, verified_model_type)
             # A forward pass of custom code can change the copy. The first guard reads all shared weights.
             self._guards.append(_ModelGuard(self._model, is_sampled=True))
-            if self._guards[1].describe_model() != description:
+            original_versions, copy_versions = (guard.tensor_versions for guard in self._guards)
+            if self._guards[1].describe_model() != description or copy_versions != original_versions:
                 raise ValueError("the model changed during the creation of the PrefixCache; create a new one")
         devices = {sample.device for sample in samples}
         self.identity = kvfence.Identity(
@@ -243,6 +244,7 @@ class _ModelGuard:
     def __init__(self, model: Any, *, is_sampled: bool = False) -> None:
         self._model = model
         self._guard = WeightsGuard(model, is_sampled=is_sampled)
+        self.tensor_versions = self._guard.list_tensor_versions()
         self._modules = _list_modules(model)
         self._replaced_methods = _list_replaced_methods(self._modules)
         self._forward_descriptions = list(map(describe_forward, self._modules))
@@ -455,7 +457,9 @@ def _describe_precision(device: torch.device) -> str:
     order = torch._C._get_sdp_priority_order()
     # A CPU kernel partitions its sums by the thread count, which changes the rounding.
     # OpenMP can run fewer threads than PyTorch requests.
-    thread_counts = (torch.get_num_threads(), find_team_size()) if device.type == "cpu" else None
+    thread_counts = None
+    if device.type == "cpu":
+        thread_counts = (torch.get_num_threads(), find_team_size(), get_mkl_thread_counts())
     return (
         f"autocast {autocast_dtype}, float32 {matmul.fp32_precision}, flags {flag_bits}, sdpa {order}, "
         f"threads {thread_counts}"

@@ -102,6 +102,10 @@ class WeightsGuard:
             self._has_changed, self._view_groups = True, []
         return self._has_changed
 
+    def list_tensor_versions(self) -> list[object]:
+        """Return the address, layout and write counter that each tensor had at the guard's creation."""
+        return [each for each in self._structure if isinstance(each, tuple)]
+
     def _read_samples(self) -> list[bytes]:
         # `torch.equal` would wake PyTorch's thread pool and compare one byte at a time.
         return [self._reduce_views(views).numpy(force=True).tobytes() for views in self._view_groups]

@@ -44,8 +44,12 @@ WINDOW_OR_RECURRENT_TYPES = {
 }
 
 
-def create_cache(client: kvfence.Client, tenant: str, model: Any, model_version: str = "v1") -> PrefixCache:
-    return PrefixCache(client, model, tenant=tenant, model_version=model_version, block_tokens=BLOCK_TOKENS)
+def create_cache(
+    client: kvfence.Client, tenant: str, model: Any, model_version: str = "v1", **options: Any
+) -> PrefixCache:
+    return PrefixCache(
+        client, model, tenant=tenant, model_version=model_version, block_tokens=BLOCK_TOKENS, **options
+    )
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
@@ -197,7 +201,9 @@ def test_other_processor_or_precision_misses(
     assert create_cache(client, tenant, model).prefill(TOKENS).restored_blocks == 0
 
 
-@pytest.mark.parametrize(("name", "value"), [("MKL_CBWR", "COMPATIBLE"), ("ONEDNN_MAX_CPU_ISA", "SSE41")])
+@pytest.mark.parametrize(
+    ("name", "value"), [("MKL_CBWR", "COMPATIBLE"), ("ONEDNN_MAX_CPU_ISA", "SSE41"), ("MKL_NUM_STRIPES", "1")]
+)
 def test_variable_that_selects_other_cpu_kernels_is_in_the_identity(
     client: kvfence.Client, tenant: str, monkeypatch: pytest.MonkeyPatch, name: str, value: str
 ) -> None:
@@ -245,6 +251,17 @@ def test_writer_with_dynamic_threads_shares_no_block(
     torch.set_num_threads(1)
     cache = create_cache(client, tenant, model)
     assert cache.store(cache.prefill(TOKENS)) == 4
+
+
+def test_writer_with_fewer_mkl_threads_shares_no_block(client, tenant, openmp_runtime):
+    if not torch.backends.mkl.is_available():
+        pytest.skip("this build of PyTorch has no MKL")
+    model = create_model()
+    cache = create_cache(client, tenant, model)
+    assert cache.store(cache.prefill(TOKENS)) == 4
+    # threadpoolctl makes the same call. The fixture's `set_num_threads` reverts it.
+    openmp_runtime.MKL_Set_Num_Threads_Local(1)
+    assert create_cache(client, tenant, model).prefill(TOKENS).restored_blocks == 0
 
 
 def test_writer_with_a_smaller_openmp_team_shares_no_block(

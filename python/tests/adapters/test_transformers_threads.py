@@ -37,10 +37,10 @@ def enter_in_thread(context):
             executor.submit(context.__exit__, None, None, None).result()
 
 
-def check_concurrent_change(client, tenant, create_context, create_subject=create_dropout_model):
+def check_concurrent_change(client, tenant, create_context, create_subject=create_dropout_model, **options):
     """Keep a second thread in `create_context(model)` during each forward pass of the writer's prefill."""
     model = create_subject()
-    writer, reader = create_cache(client, tenant, model), create_cache(client, tenant, create_subject())
+    writer, reader = (create_cache(client, tenant, each, **options) for each in (model, create_subject()))
     expected = reader.prefill(TOKENS).logits
     run_model = writer._run_model
 
@@ -153,6 +153,21 @@ def test_reverted_change_of_a_compiled_model_does_not_affect_the_state(client, t
     check_concurrent_change(client, tenant, register_hook, create_compiled_model)
 
 
+@pytest.mark.xfail(strict=True, raises=WrongHitError, reason="custom code can refer to the original modules")
+def test_reverted_change_of_a_custom_model_does_not_affect_the_state(client, tenant):
+    template = create_model()
+
+    class CustomModel(type(template)):
+        pass
+
+    def create_custom_model():
+        model = CustomModel(template.config).eval()
+        model.load_state_dict(template.state_dict())
+        return model
+
+    check_concurrent_change(client, tenant, register_hook, create_custom_model, verified_model_type="llama")
+
+
 @contextlib.contextmanager
 def write_weight_data(model):
     data = model.model.layers[0].mlp.up_proj.weight.data
@@ -176,7 +191,8 @@ def test_reverted_change_of_shared_state_does_not_affect_the_state(client, tenan
 
 
 @pytest.mark.parametrize(
-    "create_context", [register_hook, enable_training, pause_bidirectional_forward, replace_attribute]
+    "create_context",
+    [register_hook, enable_training, pause_bidirectional_forward, replace_attribute, replace_parameter],
 )
 def test_change_during_the_copy_is_refused(client, tenant, monkeypatch, create_context):
     copy_modules = adapter.copy_modules
@@ -220,3 +236,25 @@ def test_original_model_stays_copyable_and_is_freed(client, tenant):
         assert reference() is None
     finally:
         gc.enable()
+
+
+def test_custom_layer_reads_the_current_tokens_through_a_weak_reference(client, tenant):
+    template = create_model()
+
+    class TokenScale(torch.nn.Module):
+        def forward(self, state):
+            return state * self._parent()._input_ids.unsqueeze(-1)
+
+    class CustomModel(type(template)):
+        def forward(self, input_ids, **keywords):
+            self._input_ids = input_ids
+            return super().forward(input_ids, **keywords)
+
+    model = CustomModel(template.config)
+    model.model.layers[0].mlp = TokenScale()
+    model.model.layers[0].mlp._parent = weakref.ref(model)
+    cache = adapter.PrefixCache(
+        client, model.eval(), tenant=tenant, model_version="v1", block_tokens=16, verified_model_type="llama"
+    )
+    logits = cache.prefill(TOKENS[:9]).logits
+    assert torch.equal(logits, model(torch.tensor([TOKENS[:9]]), logits_to_keep=1).logits[0, -1])
