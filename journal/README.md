@@ -216,7 +216,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A node committed moved blocks after its wall clock had ended its lease](bug-move-after-wall-clock-limit.md)
 - [A block moved after the end of its sender's lease](bug-move-checker-ignores-drift.md)
 - [A block that moved between its probe and its get was `not_found`](bug-moved-between-probe-and-get.md)
-- [Resizes lost blocks after a change of the run length](bug-moves-after-run-length-change.md)
+- [Resizes lose blocks after a change of the run length (open)](bug-moves-after-run-length-change.md)
 - [A drain lost its blocks beside stalled writes](bug-moves-beside-unfinished-writes.md)
 - [Moves made blocks expire early](bug-moves-inflate-ages.md)
 - [`MultiConnector` ends the server, or fails requests](bug-multi-connector.md)
@@ -230,6 +230,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A node that could not connect to the members reported ready](bug-one-way-tls-mismatch.md)
 - [Online quantization escaped the float16 rule](bug-online-quantization-float16.md)
 - [OpenMP ran fewer threads than the identity named](bug-openmp-team-size.md)
+- [An outage of etcd directly after a join](bug-outage-after-join.md)
 - [An overload of 5 s stopped all hits](bug-overload-collapse.md)
 - [A proxy that checks `/health` closed the standby connections](bug-proxy-health-check.md)
 - [A purge counted moved blocks twice](bug-purge-counts-copies.md)
@@ -267,6 +268,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [In a ring of two, a node without outbound connections makes the other leave](bug-ring-of-two-without-outbound-connections.md)
 - [Clusters with different secrets formed one ring](bug-ring-with-two-secrets.md)
 - [A ring's buffer was written after `close()`](bug-ring-write-after-close.md)
+- [A change of the run length started new maximum ages](bug-run-length-change-reset-ages.md)
 - [A reader on the node's host waited for its tenant's share of the link](bug-same-host-reader.md)
 - [A miss inside a run hid a node's failure](bug-scan-hides-failures.md)
 - [A connection to a second etcd counted as proof against a restore](bug-second-etcd-as-proof.md)
@@ -283,6 +285,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A queue on a client's link looked like an overload](bug-slow-client-link-as-overload.md)
 - [A slow disk on etcd's leader fenced every node](bug-slow-etcd-leader.md)
 - [One late node delayed every store by 400 ms](bug-slow-peer-delays-stores.md)
+- [A new client took a stale ring from a seed without a lease](bug-stale-ring-from-seed.md)
 - [Three gaps in the standby connections to etcd](bug-standby-connections-behind-proxy.md)
 - [A partition during a check of the standby connections cost healthy nodes their blocks](bug-standby-connections-in-backoff.md)
 - [State from a resize was refused after an earlier purge](bug-state-after-many-ring-changes.md)
@@ -300,6 +303,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Five tests failed on a busy machine](bug-tests-on-busy-machines.md)
 - [Python tests raced with SIGSTOP](bug-tests-race-with-sigstop.md)
 - [Handles and rings kept a closed client's threads](bug-threads-after-close.md)
+- [With TLS, a killed node was reported as `tls_failed`](bug-tls-failed-after-kill.md)
 - [A node with other TLS settings was ready](bug-tls-mismatch-reports-ready.md)
 - [A function attribute carried state outside the identity](bug-transformers-callable-state.md)
 - [A change that another thread reverted during a prefill caused wrong hits](bug-transformers-concurrent-change.md)

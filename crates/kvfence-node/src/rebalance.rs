@@ -14,7 +14,6 @@ mod outcome;
 mod outgoing;
 mod plan;
 mod purge_history;
-mod run_layout;
 #[cfg(test)]
 mod tests;
 
@@ -29,7 +28,7 @@ pub(crate) use incoming::MAX_RUNNING_PULLS;
 use kvfence_core::membership::{PurgePosition, PurgeScope};
 use kvfence_core::message::Rejection;
 use kvfence_core::message::moves::{Offer, Receipt};
-use kvfence_core::ring::{Epoch, Ring, RunLayout};
+use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 use limit_waits::LimitWaits;
 use outgoing::Outgoing;
@@ -82,8 +81,6 @@ pub struct Rebalancer {
     outgoing: Mutex<Outgoing>,
     incoming: Mutex<Incoming>,
     limit_waits: Mutex<LimitWaits>,
-    /// The layout of the last polled ring.
-    run_layout: Mutex<Option<RunLayout>>,
     /// Held while recent commits are neither in the store's list nor in `outgoing`.
     commit_queue_lock: Mutex<()>,
 }
@@ -96,7 +93,6 @@ impl Rebalancer {
             outgoing: Mutex::new(Outgoing::new(counters.clone())),
             incoming: Mutex::default(),
             limit_waits: Mutex::default(),
-            run_layout: Mutex::default(),
             commit_queue_lock: Mutex::default(),
             store,
             counters,
@@ -124,10 +120,6 @@ impl Rebalancer {
         let Some(own_index) = ring.members.iter().position(|member| member.epoch == own_epoch) else {
             return Vec::new();
         };
-        let previous_layout = self.run_layout.lock().replace(ring.run_layout);
-        if let Some(previous) = previous_layout.filter(|layout| *layout != ring.run_layout) {
-            run_layout::remove_misplaced_blocks(&self.store, previous, ring.run_layout);
-        }
         // This precedes a scan, which would otherwise queue the same blocks again.
         self.queue_recent_commits(now);
         let plan = self.outgoing.lock().prepare_plan(ring, own_index);

@@ -47,11 +47,6 @@ impl BlockStore {
     /// Returns the blocks whose placement hash `is_selected`, most valuable first. It misses only blocks that are
     /// committed during the call. `is_selected` runs outside the lock.
     pub fn list_blocks(&self, mut is_selected: impl FnMut(u64) -> bool) -> Vec<BlockHandle> {
-        self.select_blocks(|placement_hash, _| is_selected(placement_hash))
-    }
-
-    /// As [`Self::list_blocks`], but `is_selected` also gets the block's position in its chain.
-    pub fn select_blocks(&self, mut is_selected: impl FnMut(u64, u32) -> bool) -> Vec<BlockHandle> {
         let slot_count = self.state.lock().index.get_policy().count_slots();
         let mut blocks = Vec::new();
         for start in (0..slot_count).step_by(MAX_LISTED_PER_LOCK).rev() {
@@ -65,11 +60,7 @@ impl BlockStore {
                 })
                 .collect();
             MutexGuard::unlock_fair(state);
-            blocks.extend(
-                batch
-                    .into_iter()
-                    .filter(|((_, position), handle)| is_selected(handle.placement_hash, *position)),
-            );
+            blocks.extend(batch.into_iter().filter(|(_, handle)| is_selected(handle.placement_hash)));
         }
         // A removal during the scan can move a block into the slots that are still to come.
         blocks.sort_unstable_by_key(|(_, handle)| handle.commit_id.0);
