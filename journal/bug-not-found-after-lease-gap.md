@@ -15,5 +15,5 @@ With 8 nodes and three outages of 7 s, busy clients got 6 `not_found` for confir
 **Cost.** After a lease gap, the misses of all clients ask further members for up to 100 s. Before, those that had seen the gap did so for 60 s.
 While leases end and return, more stores fail: 23% instead of 21% in the runs above.
 
-**Open.** A paused node cannot tell that a client has avoided it. A client that did not see the pause gets `not_found` for the blocks on substitutes until they are copied, after 20 s.
+**Open.** A paused node cannot tell that a client has avoided it. A client that did not see the pause gets `not_found` for the blocks on substitutes until they are copied, [20 s after the last such store](bug-copies-deferred-by-later-stores.md).
 A notice after each late request would cover that, but would add requests to every overload. `client_that_was_idle_during_a_pause_asks_the_substitute` is the expected failure.

@@ -276,6 +276,31 @@ fn client_that_was_idle_during_a_pause_asks_the_substitute() {
     assert_idle_client_finds_substitute_blocks(|host| Fault::Pause(host, 2 * SECOND), false);
 }
 
+/// A known issue: each store on a substitute defers the copies of all earlier ones by 20 s.
+#[test]
+#[should_panic(expected = "an old block is only on its substitute")]
+fn block_on_a_substitute_is_found_while_its_writer_stays_cut_off_from_the_owner() {
+    let mut history = History::new(0);
+    let (host, world) = (history.cluster.hosts[0], &mut history.cluster.world);
+    let (reader_group, writer_group) = (add_idle_client(world), history.writer_group);
+    // Host ids are consecutive, and the writer's follows those of the nodes.
+    let writer_host = history.cluster.hosts.last().unwrap() + 1;
+    world.inject_fault(Fault::Cut(vec![writer_host], vec![host], HOUR));
+    let absent_keys = history.identity.derive_keys(&[0; 256]).unwrap();
+    (0..256).for_each(|index| {
+        _ = world.run_call(writer_group, Operation::Lookup, absent_keys.slice(index..=index))
+    });
+    let chains = Vec::from_iter((1..=400).map(|token| history.identity.derive_keys(&[token]).unwrap()));
+    for keys in &chains {
+        assert_eq!(world.run_call(writer_group, Operation::Store, keys.clone()).successful_blocks, 1);
+        world.run_for(SETTLING_TIME / 400);
+    }
+    for keys in &chains[..40] {
+        let record = world.run_call(reader_group, Operation::Lookup, keys.clone());
+        assert_ne!(record.miss_reason, Some(Reason::NotFound), "an old block is only on its substitute");
+    }
+}
+
 #[test]
 fn confirmed_blocks_are_never_not_found_while_leases_end_and_return() {
     for seed in 0..2 * SEED_COUNT {
