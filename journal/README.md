@@ -174,6 +174,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A stopped process lets the host cache exceed its size](bug-host-cache-size.md)
 - [The host cache kept the state of its start](bug-host-cache-start-state.md)
 - [New metadata of a Hub blob stops an engine's start](bug-hub-blob-metadata.md)
+- [A variable that quantizes activations escaped the float16 rule](bug-humming-variable.md)
 - [Split GGUF files and SGLang's kernel releases are not in the identity](bug-identity-omissions.md)
 - [An idle client kept using its old token](bug-idle-client-kept-its-token.md)
 - [Accepted maximum ages had no effect](bug-ignored-max-ages.md)

@@ -26,10 +26,11 @@ LMCache plans a store with its forward pass, so its worker also gives such store
 
 **Test.** `test_prefix_of_an_overflow_is_not_stored_with_a_quantizer`, `test_local_hit_on_the_prefix_of_an_overflow_is_not_stored_until_it_is_computed_again`,
 `test_tier_finds_an_overflow_in_each_group_and_rank` and `test_no_rank_stores_the_prefix_of_an_overflow`. They use vLLM's scheduler with a simulated forward pass.
-The fix has not run on a vLLM server or on a GPU. The tests replace the expected failure that required a refusal of bfloat16.
+On real CPU servers with W8A8 INT8, a second tester (a model) got 5 of 5 wrong hits with each connector before the fix, and none with it. It has not run on a GPU.
+The tests replace the expected failure that required a refusal of bfloat16.
 
 **Cost.** In each step with a prefill or with draft tokens, the worker reads the new pages once more and waits for the device. Its next step then cannot overlap this one.
-The effect on throughput has not been measured. Models without quantized activations are unaffected.
+On one noisy CPU core, a prefill of 1,030 tokens took 2,047 ms instead of 1,891 ms. The cost on a GPU is unknown. Models without quantized activations are unaffected.
 
 **Open.** Each case has an expected failure.
 
@@ -38,3 +39,5 @@ The effect on throughput has not been measured. Models without quantized activat
 | MLA or Mamba layers | MLA caches its latent before the projection. Mamba pages are not checked. | `test_quantizer_beside_layers_whose_pages_show_no_overflow_is_refused` |
 | LMCache with tensor parallelism | A rank whose own pages are finite stores before the report arrives. A later writer can complete its chunk. | `test_no_rank_stores_the_prefix_of_an_overflow[2]` |
 | SGLang | A storage back end has no hook after a forward pass | `test_quantization_that_hides_a_bfloat16_overflow_is_refused` |
+
+A lead from reading, without a test: ROCm's prefill attends to 16-bit keys and values while an FP8 KV cache saturates, so no page would show the overflow.

@@ -88,6 +88,16 @@ sys.modules["slow_finalizer"] = SlowFinalizer()
 """)
 
 
+def test_client_starts_if_an_import_hook_requires_all_arguments():
+    check_program(f"""
+import builtins
+
+def import_module(name, globals, locals, fromlist, level, original=builtins.__import__):
+    return original(name, globals, locals, fromlist, level)
+
+builtins.__import__ = import_module{SILENT_SEED}""")
+
+
 def test_client_starts_if_threads_are_coroutines():
     check_program(f"import threading; threading.Thread.start = threading.Thread.run{SILENT_SEED}")
 

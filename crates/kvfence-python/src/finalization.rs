@@ -6,6 +6,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyString, PyTuple};
 
 type CallObject = unsafe extern "C-unwind" fn(*mut ffi::PyObject, *mut ffi::PyObject) -> *mut ffi::PyObject;
+type Import = unsafe extern "C-unwind" fn(*mut ffi::PyObject) -> *mut ffi::PyObject;
 
 struct ParkOnUnwind;
 
@@ -36,8 +37,15 @@ pub(crate) fn call_function<'py>(
     unsafe { Bound::from_owned_ptr_or_err(function.py(), result) }
 }
 
-/// Imports the module `name` through [`call_function`], because a first import runs Python code.
-pub(crate) fn import_module<'py>(py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyModule>> {
-    call_function(&py.import("builtins")?.getattr("__import__")?, &PyString::new(py, name))?;
-    py.import(name)
+/// Imports the module `name` with the guard of [`call_function`], because a first import or a replaced `__import__`
+/// runs Python code.
+pub(crate) fn import_module<'py>(py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyAny>> {
+    let name = PyString::new(py, name);
+    let address = std::hint::black_box(ffi::PyImport_Import as *const ());
+    let guard = ParkOnUnwind;
+    // SAFETY: `Import` is the function's signature, the thread is attached, and `name` is alive.
+    let result = unsafe { std::mem::transmute::<*const (), Import>(address)(name.as_ptr()) };
+    std::mem::forget(guard);
+    // SAFETY: the function returns a new reference, or null with an exception set.
+    unsafe { Bound::from_owned_ptr_or_err(py, result) }
 }

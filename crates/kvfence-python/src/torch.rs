@@ -121,7 +121,7 @@ impl Torch {
     }
 
     pub(crate) fn extract_tensor(&self, object: &Bound<'_, PyAny>) -> PyResult<Tensor> {
-        let is_tensor = object.get_type().is(object.py().import("torch")?.getattr("Tensor")?);
+        let is_tensor = object.get_type().is(import_module(object.py(), "torch")?.getattr("Tensor")?);
         if !is_tensor || object.call_method0("dim")?.extract::<usize>()? == 0 {
             return Err(create_value_error("expected a torch.Tensor with at least one dimension"));
         }

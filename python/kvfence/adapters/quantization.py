@@ -18,6 +18,7 @@ _WEIGHT_METHODS = (
 _ACTIVATION_FIELDS = ("input_activations", "output_activations", "input_tensors", "output_tensors")
 _ACTIVATION_VARIABLES = (
     "VLLM_MARLIN_INPUT_DTYPE",
+    "VLLM_HUMMING_INPUT_QUANT_CONFIG",
     "VLLM_ROCM_QUICK_REDUCE_QUANTIZATION",
     "ROCM_QUICK_REDUCE_QUANTIZATION",
 )

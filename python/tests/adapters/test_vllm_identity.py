@@ -258,11 +258,17 @@ def test_quantizer_beside_layers_whose_pages_show_no_overflow_is_refused(
         pass
 
 
-def test_float16_with_quantized_weights_is_accepted_with_16_bit_activations(create_config, monkeypatch):
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("VLLM_MARLIN_INPUT_DTYPE", "int8"), ("VLLM_HUMMING_INPUT_QUANT_CONFIG", '{"dtype": "int8"}')],
+)
+def test_float16_with_quantized_weights_is_accepted_with_16_bit_activations(
+    create_config, monkeypatch, name, value
+):
     config = create_config(dtype="float16", hf_overrides=create_int8_overrides(False))
     assert count_hit_tokens(config) == 0
-    monkeypatch.setenv("VLLM_MARLIN_INPUT_DTYPE", "int8")
-    with pytest.raises(ValueError, match="VLLM_MARLIN_INPUT_DTYPE"):
+    monkeypatch.setenv(name, value)
+    with pytest.raises(ValueError, match=name):
         Engine(config)
 
 
