@@ -59,6 +59,15 @@ fn purge_outlasts_the_lease_of_a_member_with_a_longer_timeout_that_the_store_has
 
 #[test]
 #[should_panic(expected = "the purge returned during the old lease")]
+fn purge_outlasts_the_lease_of_a_member_with_a_longer_timeout_that_a_snapshot_lacks() {
+    let mut cluster = start_cluster(1, 6);
+    cluster.world.inject_fault(Fault::SaveSnapshot);
+    let host = add_node(&mut cluster, 60);
+    check_purge_after_store_fault(cluster, host, Fault::RestoreSnapshot(0));
+}
+
+#[test]
+#[should_panic(expected = "the purge returned during the old lease")]
 fn purge_after_a_wipe_outlasts_a_lease_from_before_the_member_timeout_was_lowered() {
     let mut cluster = start_cluster(0, 60);
     let host = cluster.hosts[0];
