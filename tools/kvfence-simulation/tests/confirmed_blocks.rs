@@ -301,6 +301,50 @@ fn block_on_a_substitute_is_found_while_its_writer_stays_cut_off_from_the_owner(
     }
 }
 
+/// A known issue: the joiner has its blocks and sends no fill notice, but a substitute's blocks are not among those.
+#[test]
+#[should_panic(expected = "the search ends at the joiner")]
+fn client_that_starts_after_a_join_asks_the_substitute_behind_the_joiner() {
+    let mut history = History::new(0);
+    let (host, writer_group) = (history.cluster.hosts[0], history.writer_group);
+    let chains = Vec::from_iter((1..=400).map(|token| history.identity.derive_keys(&[token]).unwrap()));
+    // Host ids are consecutive: the nodes, the writer, the joiner and the reader.
+    let client_hosts = [1, 3].map(|offset| history.cluster.hosts.last().unwrap() + offset);
+    let world = &mut history.cluster.world;
+    world.inject_fault(Fault::Cut(client_hosts.into(), vec![host], 10 * SECOND));
+    chains.iter().for_each(|keys| _ = world.run_call(writer_group, Operation::Lookup, keys.clone()));
+    for keys in &chains {
+        assert_eq!(world.run_call(writer_group, Operation::Store, keys.clone()).successful_blocks, 1);
+    }
+    world.inject_fault(Fault::AddNode("cache-4".into()));
+    world.run_for(5 * SECOND);
+    let reader_group = add_idle_client(world);
+    // These lookups open the reader's breaker.
+    chains.iter().for_each(|keys| _ = world.run_call(reader_group, Operation::Lookup, keys.clone()));
+    world.run_for(10 * SECOND);
+    for keys in chains {
+        let record = world.run_call(reader_group, Operation::Lookup, keys);
+        assert_ne!(record.miss_reason, Some(Reason::NotFound), "the search ends at the joiner");
+    }
+}
+
+/// A known issue: over 5 s after a join, the previous owner takes a store on the old ring for one on a substitute.
+#[test]
+#[should_panic(expected = "the blocks wait on their previous owner")]
+fn new_client_finds_the_blocks_of_a_writer_that_was_paused_during_a_join() {
+    let History { mut cluster, identity, writer_group, .. } = History::new(0);
+    let (writer_host, keys) = (cluster.hosts.last().unwrap() + 1, identity.derive_keys(&[1; 400]).unwrap());
+    let world = &mut cluster.world;
+    world.inject_fault(Fault::Pause(writer_host, 7 * SECOND));
+    world.inject_fault(Fault::AddNode("cache-4".into()));
+    world.run_for(7 * SECOND);
+    assert_eq!(world.run_call(writer_group, Operation::Store, keys.clone()).successful_blocks, keys.len());
+    world.run_for(3 * SECOND);
+    let reader_group = add_idle_client(world);
+    let record = world.run_call(reader_group, Operation::Lookup, keys);
+    assert_ne!(record.miss_reason, Some(Reason::NotFound), "the blocks wait on their previous owner");
+}
+
 #[test]
 fn confirmed_blocks_are_never_not_found_while_leases_end_and_return() {
     for seed in 0..2 * SEED_COUNT {
