@@ -136,6 +136,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A panic left a connection neither open nor closed](bug-connection-task-panic.md)
 - [A coordinator without `tls_server_name` reloads a certificate with any name](bug-coordinator-certificate-name.md)
 - [A copy of a `KeyChain` lost its state time](bug-copied-keys-lose-state-time.md)
+- [Later stores on a substitute defer the copies of earlier ones](bug-copies-deferred-by-later-stores.md)
 - [Members whose keys an operator deleted stayed in the ring](bug-deleted-member-key.md)
 - [The demo failed with a cluster's variables](bug-demo-environment.md)
 - [A lost node stayed in the ring while its removers restarted](bug-departed-removers.md)
@@ -221,6 +222,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A drain lost its blocks beside stalled writes](bug-moves-beside-unfinished-writes.md)
 - [Moves made blocks expire early](bug-moves-inflate-ages.md)
 - [`MultiConnector` ends the server, or fails requests](bug-multi-connector.md)
+- [A client that started after a join misses blocks that wait for their copy](bug-new-client-misses-deferred-copies.md)
 - [A node without a lease had no substitute](bug-no-substitute-without-lease.md)
 - [`test_node_failure_during_load_is_recomputed` fails on a real engine](bug-node-failure-test.md)
 - [A node without a ring kept other nodes' breakers open](bug-node-without-ring.md)
