@@ -9,8 +9,12 @@ use parking_lot::MutexGuard;
 
 use super::age::{AgeOrigin, CopyLifetime};
 use super::block_store::BlockStore;
+use super::maintenance::MAINTENANCE_INTERVAL;
 use super::migration::MAX_LISTED_PER_LOCK;
 use super::partition::Partition;
+
+/// The longest time from the start of a put that replaces an expired copy to the report of that copy, on a timely node.
+const MAX_REPORT_LAG: Duration = MAINTENANCE_INTERVAL.saturating_mul(2);
 
 /// Blocks of one namespace that may have a copy with another age on any member.
 #[derive(Debug, PartialEq, Eq)]
@@ -44,6 +48,38 @@ impl BlockStore {
             state.inherit_age(&name, lifetime);
             state.reported_ages.record_origin((name.id, namespace_hash), lifetime, report.measured_at);
         }
+    }
+
+    /// Records this node's `report` for the duplicates that move here later. It skips open puts: a client's put started
+    /// after the reported copy had expired, and a move has inherited that copy's age at its reservation.
+    pub(super) fn record_own_ages(&self, report: &AgeReport) {
+        let create_name = self.prepare_names(&report.namespace);
+        let namespace_hash = self.context.compute_hash(&report.namespace);
+        for (key, age) in &report.blocks {
+            let (name, origin) = (create_name(key), AgeOrigin::new(*age, report.measured_at));
+            let lifetime =
+                CopyLifetime::from_report(origin, name.max_age, Duration::ZERO, report.measured_at);
+            let mut state = self.state.lock();
+            state.reported_ages.record_origin((name.id, namespace_hash), lifetime, report.measured_at);
+        }
+    }
+
+    /// Returns `blocks`, a part of this node's report from `measured_at`, without the keys that have started a new age
+    /// on this node since. The receiver of a late report could apply the old age to the new block.
+    pub(crate) fn omit_rewritten_blocks(
+        &self,
+        namespace: &Namespace,
+        blocks: &[(BlockKey, Duration)],
+        measured_at: Timestamp,
+        now: Timestamp,
+    ) -> Vec<(BlockKey, Duration)> {
+        let create_name = self.prepare_names(namespace);
+        let is_rewritten = |key, reported_age: Duration| {
+            let (name, origin) =
+                (create_name(key), AgeOrigin::new(reported_age.min(MAX_REPORT_LAG), measured_at));
+            self.state.lock().find_block(&name, now).is_some_and(|block| block.age_origin.load() > origin)
+        };
+        blocks.iter().filter(|(key, age)| !is_rewritten(key, *age)).copied().collect()
     }
 
     /// Returns the ages of all blocks of `partition`, including the expired ones.

@@ -30,7 +30,7 @@ impl BlockStore {
                 if has_changed {
                     let report = self.list_ages(&partition, now);
                     // That copy can move here before its node has the report.
-                    self.raise_ages(&report, Duration::ZERO);
+                    self.record_own_ages(&report);
                     reports.push(report);
                 }
                 self.release_expired(&partition, max_age, now);

@@ -288,3 +288,89 @@ fn moved_block_from_after_the_report_of_an_expired_copy_keeps_its_age() {
     move_block((&source, &reporter), source.list_blocks(|_| true)[0], (now, now)).unwrap();
     assert_eq!(reporter.find_age(&namespace, &create_key(1), now), Some(Duration::from_secs(1)));
 }
+
+fn set_max_age(store: &BlockStore, max_age_seconds: u64) {
+    let max_ages =
+        TenantLimits { default: Some(Duration::from_secs(max_age_seconds)), ..TenantLimits::default() };
+    store.context.set_policies(Policies { max_ages, ..Policies::default() });
+}
+
+/// Returns a store with a copy of key 1 from 0 s. Its maintenance has yet to apply a maximum age of 12 s.
+fn create_reporter(namespace: &Namespace) -> Arc<BlockStore> {
+    let reporter = create_store(2 * MIB);
+    put_block_at(&reporter, namespace, 1, 0);
+    set_max_age(&reporter, 12);
+    reporter
+}
+
+#[test]
+fn put_that_is_open_during_the_report_of_an_expired_copy_starts_a_new_age() {
+    let (namespace, now) = (create_namespace("acme", 100), get_time(15_000));
+    let reporter = create_reporter(&namespace);
+    let reservation = reporter.reserve(&namespace, &create_key(1), get_time(14_900)).unwrap();
+    let report = reporter.run_maintenance(now).remove(0);
+    assert_eq!(write_and_commit(reservation, &namespace, 1), CommitOutcome::Committed);
+    assert_eq!(reporter.find_age(&namespace, &create_key(1), now), Some(Duration::from_millis(100)));
+    assert_eq!(reporter.omit_rewritten_blocks(&namespace, &report.blocks, now, now), []);
+}
+
+#[test]
+fn move_that_is_open_during_the_report_of_an_expired_copy_inherits_the_age() {
+    let (namespace, now) = (create_namespace("acme", 100), get_time(15_000));
+    let (source, reporter) = (create_store_with_max_age(), create_reporter(&namespace));
+    put_block_at(&source, &namespace, 1, 10_000);
+    let (block, metadata) = source.export_block(source.list_blocks(|_| true)[0], now).unwrap();
+    let mut reservation = reporter.reserve_moved((&namespace, block.key()), metadata, now, now).unwrap();
+    assert_eq!(reporter.run_maintenance(now).len(), 1);
+    block.memory().iter_slices().for_each(|slice| reservation.write(slice));
+    _ = reservation.commit(block.checksum(), now);
+    assert_eq!(reporter.find_age(&namespace, &create_key(1), now), None);
+}
+
+/// Key 1 expires and is reported at 15 s. Returns the age at 21 s of its next write, after a move to a joiner that has
+/// got the retained report and has `max_age_seconds`.
+fn find_age_on_joiner(put_milliseconds: u64, max_age_seconds: u64, is_on_reporter: bool) -> Option<Duration> {
+    let (namespace, now) = (create_namespace("acme", 100), get_time(21_000));
+    let (reporter, joiner) = (create_reporter(&namespace), create_store(2 * MIB));
+    let mut report = reporter.run_maintenance(get_time(15_000)).remove(0);
+    let source = if is_on_reporter { reporter.clone() } else { create_store(2 * MIB) };
+    [&source, &joiner].into_iter().for_each(|store| set_max_age(store, max_age_seconds));
+    put_block_at(&source, &namespace, 1, put_milliseconds);
+    report.blocks = reporter.omit_rewritten_blocks(&namespace, &report.blocks, report.measured_at, now);
+    report.advance_time(now);
+    joiner.raise_ages(&report, Duration::from_secs(6));
+    move_block((&source, &joiner), source.list_blocks(|_| true)[0], (now, now)).unwrap();
+    joiner.find_age(&namespace, &create_key(1), now)
+}
+
+#[test]
+fn block_that_is_rewritten_on_the_reporter_keeps_its_age_on_a_joiner() {
+    assert_eq!(find_age_on_joiner(15_100, 12, true), Some(Duration::from_millis(5900)));
+    assert_eq!(find_age_on_joiner(18_000, 60, true), Some(Duration::from_secs(3)));
+}
+
+#[test]
+fn duplicate_from_before_a_retained_report_expires_on_a_joiner() {
+    assert_eq!(find_age_on_joiner(14_000, 12, false), None);
+}
+
+/// A known issue: the reporter knows only the writes in its own store.
+#[test]
+#[should_panic(expected = "the new write has the age of the expired copy")]
+fn block_that_is_rewritten_on_another_node_keeps_its_age_on_a_joiner() {
+    assert!(find_age_on_joiner(15_100, 12, false).is_some(), "the new write has the age of the expired copy");
+}
+
+#[test]
+fn retained_report_keeps_the_keys_whose_copies_are_unchanged() {
+    let (namespace, now) = (create_namespace("acme", 100), get_time(5000));
+    let reporter = create_store(2 * MIB);
+    put_block_at(&reporter, &namespace, 1, 0);
+    put_block_at(&reporter, &namespace, 2, 4900);
+    set_max_age(&reporter, 12);
+    let mut report = reporter.run_maintenance(now).remove(0);
+    report.advance_time(get_time(5010));
+    let blocks =
+        reporter.omit_rewritten_blocks(&namespace, &report.blocks, report.measured_at, get_time(6000));
+    assert_eq!((blocks.len(), blocks), (2, report.blocks));
+}
