@@ -665,8 +665,8 @@ mod tests {
         assert_eq!(list_ranks_after_stalls(7), [0, 1, 2, 3, 7]);
     }
 
-    #[test]
-    fn substitute_is_asked_after_joiners_were_ranked_before_it() {
+    /// Returns the members beyond the first four of a route whose substitute, member 1, is ranked behind six joiners.
+    fn list_further_candidates_after_joins(has_joiner_stalled: bool) -> Vec<usize> {
         let (weights, second) = ([Some(1); 8], Duration::from_secs(1));
         let placement = Placement::new(&create_ring(&weights));
         // The owner is the oldest member, and all joiners precede its substitute.
@@ -682,8 +682,27 @@ mod tests {
             breaker.handle_pong(Verdict::Passed, true, Duration::ZERO, START + second);
         });
         router.install_ring(create_ring(&weights), START + 2 * second);
-        let candidates = router.find_route(router.view(), hash, START + 3 * second).candidates;
-        assert_eq!(candidates[MAX_CANDIDATE_COUNT..], [1]);
+        if has_joiner_stalled {
+            let stalled_at = START + 2 * second;
+            router.update_breaker(router.view().members[2].0, |breaker| {
+                breaker.handle_unreachable(Reason::NodeStalled, stalled_at, stalled_at);
+                breaker.handle_pong(Verdict::Passed, true, Duration::ZERO, stalled_at);
+                breaker.handle_pong(Verdict::Passed, true, Duration::ZERO, stalled_at + second);
+            });
+        }
+        router.find_route(router.view(), hash, START + 3 * second).candidates.split_off(MAX_CANDIDATE_COUNT)
+    }
+
+    #[test]
+    fn substitute_is_asked_after_joiners_were_ranked_before_it() {
+        assert_eq!(list_further_candidates_after_joins(false), [1]);
+    }
+
+    /// A known issue: the outage of a joiner's breaker replaces the time before its join.
+    #[test]
+    #[should_panic(expected = "the route lacks the substitute")]
+    fn substitute_is_asked_after_a_joiner_before_it_has_stalled() {
+        assert!(list_further_candidates_after_joins(true).contains(&1), "the route lacks the substitute");
     }
 
     #[test]
