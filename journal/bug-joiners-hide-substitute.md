@@ -9,3 +9,6 @@ Found by an independent tester (a model). After a short pause of a node and thre
 **Test.** `substitute_is_asked_after_joiners_were_ranked_before_it`.
 
 **Cost.** A miss in that situation takes a round trip for each further substitute.
+
+**Open.** An independent tester (a model) then paused each joiner for 0.5 s, and the 29 chains missed again. `Router::find_outage` returns one interval, so the breaker's outage replaces the time before the join, and the search ends.
+No fix was tried. `substitute_is_asked_after_a_joiner_before_it_has_stalled` is the expected failure.

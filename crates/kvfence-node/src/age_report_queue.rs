@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvfence_core::keys::BlockKey;
+use kvfence_core::limits::MAX_REQUEST_BLOCKS;
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
+use tokio::task::yield_now;
 
 use crate::store::AgeReport;
 
@@ -20,6 +23,32 @@ pub(crate) struct ReportBatch {
     /// The member that sent the ages, and so needs no report.
     pub(crate) source: Option<Epoch>,
     pub(crate) reports: Vec<AgeReport>,
+    /// The last result of [`Self::filter_blocks`].
+    filtered_batch: Mutex<Option<Arc<Self>>>,
+}
+
+impl ReportBatch {
+    fn new(source: Option<Epoch>, reports: Vec<AgeReport>) -> Arc<Self> {
+        Arc::new(Self { source, reports, filtered_batch: Mutex::default() })
+    }
+
+    /// Returns a batch of the blocks that `filter_chunk` returns. The blocks that an earlier call has omitted stay
+    /// omitted, because a rewritten block can have moved to an earlier joiner.
+    pub(crate) async fn filter_blocks(
+        &self,
+        filter_chunk: impl Fn(&AgeReport, &[(BlockKey, Duration)]) -> Vec<(BlockKey, Duration)>,
+    ) -> Arc<Self> {
+        let (previous_batch, mut reports) = (self.filtered_batch.lock().clone(), Vec::new());
+        for report in &previous_batch.as_deref().unwrap_or(self).reports {
+            let mut blocks = Vec::new();
+            for chunk in report.blocks.chunks(MAX_REQUEST_BLOCKS) {
+                blocks.extend(filter_chunk(report, chunk));
+                yield_now().await;
+            }
+            reports.push(AgeReport { namespace: report.namespace.clone(), blocks, ..*report });
+        }
+        self.filtered_batch.lock().insert(Self::new(self.source, reports)).clone()
+    }
 }
 
 /// The reports that have yet to reach a peer.
@@ -45,7 +74,7 @@ impl ReportQueue {
     /// Queues `reports` for all peers but `source`.
     pub(crate) fn add_pull_reports(&self, reports: Vec<AgeReport>, source: Epoch) {
         if !reports.is_empty() {
-            _ = self.sender.send(Arc::new(ReportBatch { source: Some(source), reports }));
+            _ = self.sender.send(ReportBatch::new(Some(source), reports));
         }
     }
 
@@ -55,7 +84,7 @@ impl ReportQueue {
         // The channel and the peers' tasks hold a batch until it is delivered.
         retained_batches.retain(|(end, batch)| now < *end || Arc::strong_count(batch) > 1);
         if !reports.is_empty() {
-            let batch = Arc::new(ReportBatch { source: None, reports });
+            let batch = ReportBatch::new(None, reports);
             retained_batches.push((now + MIN_RETENTION_TIME, batch.clone()));
             _ = self.sender.send(batch);
         }
@@ -65,7 +94,7 @@ impl ReportQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::test_support::{EPOCH, create_namespace};
+    use crate::test_support::{EPOCH, create_key, create_namespace};
 
     fn create_reports() -> Vec<AgeReport> {
         let namespace = create_namespace("acme", 100);
@@ -89,6 +118,17 @@ mod tests {
         assert_eq!(count_batches_for_joiner(&queue, now), 1);
         drop(undelivered_batch);
         assert_eq!(count_batches_for_joiner(&queue, now), 0);
+    }
+
+    #[tokio::test]
+    async fn block_that_is_omitted_for_one_joiner_is_omitted_for_the_next() {
+        let (mut reports, blocks) =
+            (create_reports(), [1, 2].map(|number| (create_key(number), Duration::ZERO)));
+        reports[0].blocks = blocks.to_vec();
+        let batch = ReportBatch::new(None, reports);
+        batch.filter_blocks(|_, chunk| chunk[1..].to_vec()).await;
+        assert_eq!(batch.filter_blocks(|_, chunk| chunk.to_vec()).await.reports[0].blocks, blocks[1..]);
+        assert_eq!(batch.reports[0].blocks, blocks);
     }
 
     #[test]

@@ -18,7 +18,6 @@ use kvfence_core::time::Timestamp;
 use kvfence_net::Connection;
 use kvfence_net::clock::read_clock;
 use tokio::sync::broadcast::error::RecvError;
-use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use crate::age_probe::{ANSWER_TIMEOUT, ROUND_TIMEOUT, probe_ages};
@@ -46,7 +45,17 @@ pub(crate) fn report_ages(node: Arc<Node>, peer: Member) -> impl Future<Output =
         // All batches are filtered before the first is sent, because the rewritten blocks are about to move to `peer`.
         let mut filtered_batches = Vec::new();
         for batch in &retained_batches {
-            filtered_batches.push(filter_batch(&reporter.node, batch).await);
+            let filtered_batch =
+                batch.filter_blocks(|report, blocks| match reporter.node.state.get_store() {
+                    Some(store) => store.omit_rewritten_blocks(
+                        &report.namespace,
+                        blocks,
+                        report.measured_at,
+                        read_clock(),
+                    ),
+                    None => blocks.to_vec(),
+                });
+            filtered_batches.push(filtered_batch.await);
         }
         // The queue retains a batch for further joiners while `_retained_batch` refers to it.
         for (batch, _retained_batch) in filtered_batches.into_iter().zip(retained_batches) {
@@ -64,23 +73,6 @@ pub(crate) fn report_ages(node: Arc<Node>, peer: Member) -> impl Future<Output =
             }
         }
     }
-}
-
-/// Returns `batch` without the keys that have started a new age on `node`.
-async fn filter_batch(node: &Node, batch: &ReportBatch) -> ReportBatch {
-    let mut reports = Vec::new();
-    for &AgeReport { ref namespace, ref blocks, measured_at } in &batch.reports {
-        let mut remaining_blocks = Vec::new();
-        for blocks in blocks.chunks(MAX_REQUEST_BLOCKS) {
-            remaining_blocks.extend(match node.state.get_store() {
-                Some(store) => store.omit_rewritten_blocks(namespace, blocks, measured_at, read_clock()),
-                None => blocks.to_vec(),
-            });
-            yield_now().await;
-        }
-        reports.push(AgeReport { namespace: namespace.clone(), blocks: remaining_blocks, measured_at });
-    }
-    ReportBatch { source: batch.source, reports }
 }
 
 struct Reporter {

@@ -9,12 +9,12 @@ use parking_lot::MutexGuard;
 
 use super::age::{AgeOrigin, CopyLifetime};
 use super::block_store::BlockStore;
-use super::maintenance::MAINTENANCE_INTERVAL;
 use super::migration::MAX_LISTED_PER_LOCK;
 use super::partition::Partition;
 
-/// The longest time from the start of a put that replaces an expired copy to the report of that copy, on a timely node.
-const MAX_REPORT_LAG: Duration = MAINTENANCE_INTERVAL.saturating_mul(2);
+/// Two maintenance intervals. A put that replaces an expired copy starts at most this long before that copy's report,
+/// unless the node stalls.
+const MAX_REPORT_LAG: Duration = Duration::from_millis(500);
 
 /// Blocks of one namespace that may have a copy with another age on any member.
 #[derive(Debug, PartialEq, Eq)]
