@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use kvfence_core::membership::store::Transaction;
+use kvfence_core::membership::records::MEMBER_PREFIX;
+use kvfence_core::membership::store::{Condition, Transaction};
 use kvfence_local::{EtcdCluster, EtcdConfig};
+use kvfence_membership::StoreClient;
 use kvfence_net::ClientSecurity;
 use support::{TestCluster, TestNode, create_store_client, parse_options, wait_until};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -29,6 +31,8 @@ struct Proxy {
     is_unhealthy: Arc<AtomicBool>,
     /// Whether each connection is closed at its next request.
     is_partitioned: Arc<AtomicBool>,
+    /// The time between the accept of a connection and its first forwarded byte.
+    setup_delay: Arc<Mutex<Duration>>,
     _tasks: JoinSet<()>,
 }
 
@@ -43,6 +47,8 @@ impl Proxy {
         let (shared_activities, shared_is_unhealthy) = (activities.clone(), is_unhealthy.clone());
         let is_partitioned = Arc::new(AtomicBool::new(false));
         let shared_is_partitioned = is_partitioned.clone();
+        let setup_delay = Arc::new(Mutex::new(Duration::ZERO));
+        let shared_setup_delay = setup_delay.clone();
         tasks.spawn(async move {
             let mut connections = JoinSet::new();
             for (index, target) in targets.into_iter().cycle().enumerate() {
@@ -63,10 +69,17 @@ impl Proxy {
                         }
                     }
                 });
-                connections.spawn(forward_bytes(stream, target, suspension.subscribe()));
+                let forwarding = forward_bytes(stream, target, suspension.subscribe());
+                let setup_delay = *shared_setup_delay.lock().unwrap();
+                connections.spawn(async move {
+                    if !setup_delay.is_zero() {
+                        tokio::time::sleep(setup_delay).await;
+                    }
+                    forwarding.await
+                });
             }
         });
-        Self { url, is_suspended, activities, is_unhealthy, is_partitioned, _tasks: tasks }
+        Self { url, is_suspended, activities, is_unhealthy, is_partitioned, setup_delay, _tasks: tasks }
     }
 }
 
@@ -333,4 +346,89 @@ async fn pause_directly_after_the_second_transaction_keeps_the_history_id() {
     etcd.resume_all().unwrap();
     while store.execute(&transaction).await.is_err() || store.is_history_unproven() {}
     assert_eq!(store.get_history_id(), expected_id, "no standby connection is older than the pause");
+}
+
+/// Returns a transaction with the condition of a join: the node's member key is absent.
+fn build_join_transaction() -> Transaction {
+    let condition = Condition { key: format!("{MEMBER_PREFIX}cache-0"), expected: None };
+    Transaction { conditions: vec![condition], ..Transaction::default() }
+}
+
+/// Retries an empty transaction until it has a result whose history is decided.
+async fn wait_for_decided_result(store: &mut StoreClient) {
+    let retries = async {
+        while store.execute(&Transaction::default()).await.is_err() || store.is_history_unproven() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), retries).await.expect("no decided result within 120 s");
+}
+
+/// Returns a client directly after its first result from a restarted etcd, which has closed the standby connections.
+async fn create_client_after_restart(etcd: &mut EtcdCluster, proxy: &Proxy) -> StoreClient {
+    // The request timeout is 50 s, so a wait for standby connections has a timeout of 25 s.
+    let mut store = create_store_client(&proxy.url, &["--member-timeout", "300s"], ClientSecurity::default());
+    for _ in 0..2 {
+        wait_for_decided_result(&mut store).await;
+    }
+    let initial_id = store.get_history_id();
+    etcd.get_process(0).unwrap().kill().unwrap();
+    etcd.restart_member(0).unwrap();
+    wait_for_decided_result(&mut store).await;
+    assert_ne!(store.get_history_id(), initial_id, "the restart did not change the history id");
+    store
+}
+
+/// Fails one transaction by closing its connection, and waits for the next decided result.
+async fn inject_connection_failure(store: &mut StoreClient, proxy: &Proxy) {
+    proxy.is_partitioned.store(true, Relaxed);
+    store.execute(&Transaction::default()).await.unwrap_err();
+    proxy.is_partitioned.store(false, Relaxed);
+    wait_for_decided_result(store).await;
+}
+
+#[tokio::test]
+async fn outage_directly_after_a_rejoin_keeps_the_history_id() {
+    let mut etcd = EtcdCluster::start(EtcdConfig { member_count: 1, tls: None }).unwrap();
+    let proxy = Proxy::start(etcd.get_addresses()).await;
+    let mut store = create_client_after_restart(&mut etcd, &proxy).await;
+    store.execute(&build_join_transaction()).await.unwrap();
+    let expected_id = store.get_history_id();
+    inject_connection_failure(&mut store, &proxy).await;
+    assert_eq!(store.get_history_id(), expected_id, "no standby connection is older than the outage");
+}
+
+#[tokio::test]
+async fn heartbeat_after_a_restart_does_not_wait_for_standby_connections() {
+    let mut etcd = EtcdCluster::start(EtcdConfig { member_count: 1, tls: None }).unwrap();
+    let proxy = Proxy::start(etcd.get_addresses()).await;
+    let mut store = create_client_after_restart(&mut etcd, &proxy).await;
+    proxy.is_unhealthy.store(true, Relaxed);
+    let mut heartbeat = build_join_transaction();
+    heartbeat.conditions[0].expected = Some(b"record".to_vec());
+    let result = tokio::time::timeout(Duration::from_secs(24), store.execute(&heartbeat)).await;
+    result.expect("the heartbeat waits for standby connections").unwrap();
+}
+
+/// A known issue: a node joins without standby connections if their setup exceeds half of the request timeout.
+///
+/// The runtime has one thread, so the client's timeout always starts and expires before the proxy's `setup_delay` does.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn outage_directly_after_a_join_with_slow_standby_connections_keeps_the_history_id() {
+    let etcd = EtcdCluster::start(EtcdConfig { member_count: 1, tls: None }).unwrap();
+    let proxy = Proxy::start(etcd.get_addresses()).await;
+    // The request timeout is 5 s.
+    let mut store = create_store_client(&proxy.url, &["--member-timeout", "30s"], ClientSecurity::default());
+    wait_for_decided_result(&mut store).await;
+    *proxy.setup_delay.lock().unwrap() = Duration::from_secs(4);
+    store.execute(&build_join_transaction()).await.unwrap();
+    *proxy.setup_delay.lock().unwrap() = Duration::ZERO;
+    let expected_id = store.get_history_id();
+    inject_connection_failure(&mut store, &proxy).await;
+    assert_eq!(
+        store.get_history_id(),
+        expected_id,
+        "known issue: the node joined without standby connections"
+    );
 }

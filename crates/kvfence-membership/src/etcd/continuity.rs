@@ -13,7 +13,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kvfence_core::membership::Timing;
-use kvfence_core::membership::store::HistoryId;
+use kvfence_core::membership::records::MEMBER_PREFIX;
+use kvfence_core::membership::store::{HistoryId, Transaction};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -77,16 +78,21 @@ impl Continuity {
         self.pending_proof = None;
     }
 
-    /// Collects the standby connections that have been opened. Call it before sending a transaction.
+    /// Collects the standby connections that have been opened. Call it before sending `transaction`.
     ///
-    /// The first call after a result waits for them, for up to half of `request_timeout`. A node would otherwise join
-    /// before they are open, and have no proof for an outage that begins before its next transaction.
-    pub async fn collect_connections(&mut self) {
-        if self.cluster_id.is_some() && !std::mem::replace(&mut self.has_awaited_connections, true) {
-            let [first, second] = &mut self.standby_connections;
+    /// The first call after a result, and each call for a join, waits for up to half of `request_timeout` until a
+    /// connection of each kind is open. A node would otherwise join without any, and have no proof for an outage that
+    /// begins before its next transaction. Neither case delays a heartbeat, because the node has no registration.
+    pub async fn collect_connections(&mut self, transaction: &Transaction) {
+        if self.cluster_id.is_some()
+            && (!std::mem::replace(&mut self.has_awaited_connections, true) || is_join(transaction))
+        {
             let wait = async {
-                first.wait_for_connection().await;
-                second.wait_for_connection().await;
+                for connections in &mut self.standby_connections {
+                    if !connections.list_connections().any(MemberConnection::is_open) {
+                        connections.wait_for_connection().await;
+                    }
+                }
             };
             _ = timeout(self.connector.request_timeout / 2, wait).await;
         }
@@ -157,6 +163,12 @@ impl Continuity {
         self.decided_at = Instant::now();
         self.standby_connections.iter_mut().for_each(|connections| connections.refresh_connections(session));
     }
+}
+
+/// Only a join requires that a member key is absent.
+fn is_join(transaction: &Transaction) -> bool {
+    let mut conditions = transaction.conditions.iter();
+    conditions.any(|condition| condition.expected.is_none() && condition.key.starts_with(MEMBER_PREFIX))
 }
 
 async fn has_surviving_member(reads: &mut JoinSet<bool>) -> bool {

@@ -93,7 +93,7 @@ impl EtcdClient {
 
     async fn send_transaction(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
         let session = self.open_session().await?;
-        self.continuity.collect_connections().await;
+        self.continuity.collect_connections(transaction).await;
         let (call_session, request) = (session.clone(), self.key_space.encode_transaction(transaction));
         let call = async move { call_session.call(TXN_METHOD, request).await };
         let response = self.transaction_timeout.run_call(call).await;
