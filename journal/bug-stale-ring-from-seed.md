@@ -10,6 +10,6 @@ On real processes, none of 65 new clients then missed.
 
 **Cost.** While no seed has a lease and one is silent, a client starts up to 100 ms later.
 
-**Still open.** If no seed with a lease answers in that time, the stale ring is used until a member announces a newer one. See [A call on a stale ring](bug-miss-on-stale-ring.md).
+**Still open.** If no seed with a lease answers in that time, or the first one with a lease is partitioned from etcd, the stale ring is used until a member announces a newer one. See [A call on a stale ring](bug-miss-on-stale-ring.md).
 
 **Tests.** `seed_with_a_lease_is_preferred_to_an_earlier_one_without` and the others in `first_ring.rs`.

@@ -88,3 +88,12 @@ fn ring_of_the_only_seed_is_not_used_until_a_member_confirms_it() {
     answer_seed_request(&mut state, Ok(create_offer(STALE_REVISION, false)));
     assert!(state.get_ring().members.is_empty(), "known issue: the client routes calls with the stale ring");
 }
+
+/// A known issue: a seed that is partitioned from the membership store confirms its last ring until its lease ends.
+#[test]
+#[should_panic(expected = "known issue")]
+fn ring_of_a_seed_with_a_lease_is_not_used_until_another_member_confirms_it() {
+    let mut state = create_state(3);
+    answer_seed_request(&mut state, Ok(create_offer(STALE_REVISION, true)));
+    assert!(state.get_ring().members.is_empty(), "known issue: the client routes calls with the stale ring");
+}
