@@ -10,3 +10,15 @@ It accepted a certificate for `localhost` alone, after which every new connectio
 **Test.** `node_that_listens_on_a_host_name_checks_a_certificate_against_its_advertised_address`.
 
 **Cost.** None.
+
+## The fix refused the renewals of a single node
+
+Found by another independent tester (a model). One node listened on `localhost` and had a certificate for that name. Only its clients set `tls_server_name`. It refused each renewal as "not valid for name 127.0.0.1".
+
+**Cause.** The check assumed that clients verify the advertised address, although the working certificate did not have it.
+
+**Fix.** A new certificate is refused for its name only if the current one has that name.
+
+**Test.** `new_certificate_needs_the_expected_name_only_if_the_current_one_has_it`.
+
+**Cost.** Such a node checks no name, because it does not know the one that its clients verify. Set `tls_server_name` on the node to get the check.

@@ -16,7 +16,7 @@ const MIN_VALIDITY: Duration = Duration::from_secs(30);
 pub struct CertificateCheck {
     /// The authorities that clients trust.
     pub authority_file: Option<PathBuf>,
-    /// The name that clients expect.
+    /// The name that clients expect. A new certificate needs it only if the current one has it.
     pub server_name: Option<String>,
 }
 
@@ -51,8 +51,19 @@ impl CertificateCheck {
                 result => result?,
             }
         }
+        Ok(())
+    }
+
+    /// Checks that `certificate` is valid for `server_name`, if that is set.
+    pub(crate) fn verify_name(
+        &self,
+        certificate: &CertificateDer<'_>,
+    ) -> Result<(), Box<dyn std::error::Error>> {
         if let Some(name) = &self.server_name {
-            verify_server_name(&certificate, &ServerName::try_from(name.as_str())?)?;
+            verify_server_name(
+                &ParsedCertificate::try_from(certificate)?,
+                &ServerName::try_from(name.as_str())?,
+            )?;
         }
         Ok(())
     }

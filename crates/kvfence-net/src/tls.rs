@@ -1,6 +1,6 @@
 //! TLS settings, which follow their PEM files.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt, io};
@@ -88,6 +88,32 @@ fn load_server_config(
     Ok(ServerConfig { config: Arc::new(config), chain_length })
 }
 
+/// Returns a function that loads a certificate file and a key file, and applies `check` after its first call.
+fn create_checked_loader(
+    check: CertificateCheck,
+) -> impl Fn(&[PathBuf], Option<&ServerConfig>) -> io::Result<ServerConfig> {
+    let (is_loaded, has_server_name) = (AtomicBool::new(false), AtomicBool::new(false));
+    move |paths, previous| {
+        let config = load_server_config(&paths[0], &paths[1], previous)?;
+        let chain = load_certificates(&paths[0])?;
+        let name_result = check.verify_name(&chain[0]);
+        let is_name_valid = name_result.is_ok();
+        if is_loaded.swap(true, Relaxed) {
+            let roots = check
+                .authority_file
+                .as_deref()
+                .map_or(Ok(rustls::RootCertStore::empty()), load_authorities)?;
+            // If the current certificate lacks the name, its clients verify another one.
+            let name_result = if has_server_name.load(Relaxed) { name_result } else { Ok(()) };
+            check.verify_chain(&chain, &roots).and(name_result).map_err(|error| {
+                describe_error(&paths[0], format_args!("clients would reject it: {error}"))
+            })?;
+        }
+        has_server_name.store(is_name_valid, Relaxed);
+        Ok(config)
+    }
+}
+
 /// The authorities that a client trusts.
 #[derive(Clone, Debug)]
 pub struct ClientTls {
@@ -139,22 +165,7 @@ impl ServerTls {
         key_file: &Path,
         check: CertificateCheck,
     ) -> io::Result<Self> {
-        let is_loaded = AtomicBool::new(false);
-        Watched::load(&[certificate_file, key_file], move |paths, previous| {
-            let config = load_server_config(&paths[0], &paths[1], previous)?;
-            if is_loaded.swap(true, Relaxed) {
-                let roots = check
-                    .authority_file
-                    .as_deref()
-                    .map_or(Ok(rustls::RootCertStore::empty()), load_authorities)?;
-                let result = check.verify_chain(&load_certificates(&paths[0])?, &roots);
-                result.map_err(|error| {
-                    describe_error(&paths[0], format_args!("clients would reject it: {error}"))
-                })?;
-            }
-            Ok(config)
-        })
-        .map(Self)
+        Watched::load(&[certificate_file, key_file], create_checked_loader(check)).map(Self)
     }
 
     pub(crate) fn create_endpoint(&self) -> io::Result<Endpoint> {
@@ -170,6 +181,28 @@ mod tests {
     use std::process::Command;
 
     use super::*;
+
+    #[test]
+    fn new_certificate_needs_the_expected_name_only_if_the_current_one_has_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = ["chain", "key"].map(|name| directory.path().join(name));
+        let key = rcgen::KeyPair::generate().unwrap();
+        fs::write(&paths[1], key.serialize_pem()).unwrap();
+        let check = CertificateCheck { authority_file: None, server_name: Some("127.0.0.1".to_owned()) };
+        let load = create_checked_loader(check);
+        for (name, expected_acceptance) in [
+            ("localhost", true),
+            ("localhost", true),
+            ("127.0.0.1", true),
+            ("localhost", false),
+            ("localhost", false),
+        ] {
+            let parameters = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
+            fs::write(&paths[0], parameters.self_signed(&key).unwrap().pem()).unwrap();
+            let error = load(&paths, None).err();
+            assert_eq!(error.is_none(), expected_acceptance, "{name}: {error:?}");
+        }
+    }
 
     #[test]
     fn no_part_of_a_rewritten_chain_or_key_is_accepted_and_an_authority_file_ends_with_a_certificate() {
