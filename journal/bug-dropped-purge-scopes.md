@@ -16,3 +16,8 @@ Otherwise it assumes every scope, as before. A restore reverts both keys togethe
 
 **Open.** The list ends for good at 4 KiB, which is the room in a request to the coordinator, and after over 32 consecutive purges on nodes of an earlier release.
 Expected failure: `new_node_accepts_state_from_before_purges_of_many_other_tenants`.
+
+Another independent tester (a model) found that one purge on a node of an earlier release is enough, if it is the cluster's 33rd. That purge creates the key, and no later one can, because a scope is unknown by then.
+So a cluster that had over 32 purges before its upgrade has no list either, until the next generation. After 32 purges on this release, one on the previous release and a rolling upgrade,
+0 of 30 blocks of a tenant without purges were accepted, against 30 without the old node. State is only refused, as before the fix.
+Writing the key from the first purge on should close the case of one purge. That was not tried.
