@@ -25,3 +25,21 @@ With the fix all remained and no lease ended, also with 12 nodes and 400 more co
 
 **Cost.** Up to 256 more connections for each node, for 3 s each. A node whose only address is a learner opens that many every 3 s.
 The limit is too low if each voting member has more connections through the proxy than the selecting nodes can hold together.
+
+A third independent tester (a model) restarted all voting members behind HAProxy with `roundrobin`, a learner and six nodes. The proxy peaked at 2,753 descriptors, against 99 without the fix.
+With `maxconn` 256 or 1,000 it was saturated. No lease ended and no block was lost.
+A node reserves 128 descriptors for membership, the admin address and files, and that number does not include the 256 held connections. A node near its descriptor limit can therefore exceed it.
+With a hard limit of 256, nodes logged "Too many open files", and recovered.
+
+## Open: standby connections behind such a proxy
+
+The third tester stopped two of three voting members for 6 s, three times, behind HAProxy with `leastconn` and a learner. The surviving member had restarted 30 s earlier.
+All of 4 runs lost 76 to 192 of 600 blocks in a round, and none of 4 without the learner. With 9 s instead of 30 s, 1 of 2 runs without the learner lost blocks too.
+
+**Cause.** The search for standby connections closes each connection to a learner, or to a member that already has one. That member keeps the fewest connections, so the proxy selects it again,
+and the node gets no standby connection to the restarted member. A mock proxy shows this; HAProxy's routing was not traced.
+
+**Failed attempt.** The search held its connections to a learner, as a selection does. 2 of 12 runs still lost blocks, against 3 of 6 without the change, so it was not kept.
+A fix probably has to hold the surplus connections to voting members too.
+
+**Expected failure.** `standby_search_reaches_every_member_behind_a_least_connections_proxy`.

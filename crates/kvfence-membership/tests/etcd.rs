@@ -271,6 +271,35 @@ async fn voting_member_is_selected_behind_a_least_connections_proxy_with_a_learn
 }
 
 #[tokio::test]
+#[should_panic(expected = "every search reached only the member with the fewest connections")]
+async fn standby_search_reaches_every_member_behind_a_least_connections_proxy() {
+    let etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
+    let idle_address = etcd.get_addresses()[1].parse().unwrap();
+    let listener = TcpListener::bind(allocate_address()).await.unwrap();
+    let url = format!("etcd://{}", listener.local_addr().unwrap());
+    let voter_listener = TcpListener::bind(allocate_address()).await.unwrap();
+    let backends = [(voter_listener.local_addr().unwrap(), 100), (idle_address, 0)];
+    let mut server = TcpStream::connect(&etcd.get_addresses()[0]).await.unwrap();
+    tokio::spawn(async move {
+        // The first connection carries the transactions, so only the search for standby connections is balanced.
+        let (mut client, _) = listener.accept().await?;
+        tokio::spawn(run_least_connections_proxy(listener, backends));
+        tokio::io::copy_bidirectional(&mut client, &mut server).await
+    });
+    let mut store = create_store_client(&url, &["--member-timeout", "6s"], ClientSecurity::default());
+    let execute_transactions = async {
+        for _ in 0..15 {
+            _ = store.execute(&build_put("key")).await;
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::select! {
+        result = voter_listener.accept() => drop(result.unwrap()),
+        () = execute_transactions => panic!("every search reached only the member with the fewest connections"),
+    }
+}
+
+#[tokio::test]
 async fn clusters_on_one_etcd_have_disjoint_keys() {
     let etcd = start_single_member(None);
     for (cluster_name, flags) in [("a/b", &[][..]), ("a", &[]), ("a", &["--etcd-prefix", "/other/"])] {
