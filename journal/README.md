@@ -235,6 +235,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [OpenMP ran fewer threads than the identity named](bug-openmp-team-size.md)
 - [An outage of etcd directly after a join](bug-outage-after-join.md)
 - [An overload of 5 s stopped all hits](bug-overload-collapse.md)
+- [A node's own age report expired a put in progress](bug-own-report-expires-put.md)
 - [A proxy that checks `/health` closed the standby connections](bug-proxy-health-check.md)
 - [A purge counted moved blocks twice](bug-purge-counts-copies.md)
 - [A purge counts a block on its owner and on its substitute (open)](bug-purge-counts-substitute-after-drain.md)
@@ -288,6 +289,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A queue on a client's link looked like an overload](bug-slow-client-link-as-overload.md)
 - [A slow disk on etcd's leader fenced every node](bug-slow-etcd-leader.md)
 - [One late node delayed every store by 400 ms](bug-slow-peer-delays-stores.md)
+- [A joiner expired young blocks because of a retained age report](bug-stale-report-on-joiner.md)
 - [A new client took a stale ring from a seed without a lease](bug-stale-ring-from-seed.md)
 - [Three gaps in the standby connections to etcd](bug-standby-connections-behind-proxy.md)
 - [A partition during a check of the standby connections cost healthy nodes their blocks](bug-standby-connections-in-backoff.md)

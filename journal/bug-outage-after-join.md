@@ -41,3 +41,5 @@ until the outage ends: 89 of 300 chains on real processes.
 **Cause.** Serving nodes learn rings only from the store. A fix must pass rings between nodes that serve on promises, which changes the membership protocol. It was not attempted.
 
 **Test.** `join_directly_before_an_outage_of_the_store_causes_no_miss` is the expected failure.
+
+A lead from reading, without a test: a rejoin does not wait while the old standby connections are silent but still open.
