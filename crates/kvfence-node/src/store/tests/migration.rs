@@ -361,6 +361,21 @@ fn block_that_is_rewritten_on_another_node_keeps_its_age_on_a_joiner() {
     assert!(find_age_on_joiner(15_100, 12, false).is_some(), "the new write has the age of the expired copy");
 }
 
+/// A known issue: the lifetime of the duplicate covers the new write, and its origin comes from the node's own report.
+#[test]
+#[should_panic(expected = "the probe gave the new write the age of the expired copy")]
+fn rewritten_block_outlives_a_delayed_probe_that_finds_an_unexpired_duplicate() {
+    let (namespace, key, now) = (create_namespace("acme", 100), create_key(1), get_time(20_000));
+    let reporter = create_reporter(&namespace);
+    assert_eq!(reporter.run_maintenance(get_time(15_000)).len(), 1);
+    put_block_at(&reporter, &namespace, 1, 16_000);
+    assert_eq!(reporter.find_age(&namespace, &key, now), Some(Duration::from_secs(4)));
+    // The peer's duplicate is from 10 s, so it has 2 s of the maximum age left.
+    reporter.limit_remaining_age(&namespace, &key, Duration::from_secs(2), None, now);
+    let age = reporter.find_age(&namespace, &key, now);
+    assert!(age.is_some(), "the probe gave the new write the age of the expired copy");
+}
+
 #[test]
 fn retained_report_keeps_the_keys_whose_copies_are_unchanged() {
     let (namespace, now) = (create_namespace("acme", 100), get_time(5000));
