@@ -22,3 +22,14 @@ Found by another independent tester (a model). One node listened on `localhost` 
 **Test.** `new_certificate_needs_the_expected_name_only_if_the_current_one_has_it`.
 
 **Cost.** Such a node checks no name, because it does not know the one that its clients verify. Set `tls_server_name` on the node to get the check.
+
+## Such a node can refuse the certificate that its clients need
+
+**Open.** Found by an independent tester (a model). The same node accepted a certificate for `127.0.0.1` alone, and new clients failed. It then refused the original certificate for `localhost`.
+Before the first fix above, it refused the former and accepted the latter.
+
+**Cause.** Once the current certificate has the advertised address, the node requires that address in each new one.
+
+**Workaround.** Install a certificate with both names. To prevent the problem, set `tls_server_name` on the node.
+
+**Test.** `original_certificate_is_accepted_after_one_for_the_advertised_address_only` is the expected failure.

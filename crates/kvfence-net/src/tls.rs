@@ -204,6 +204,27 @@ mod tests {
         }
     }
 
+    /// A known issue: the node expects its advertised address, while its clients verify `localhost`.
+    #[test]
+    #[should_panic(expected = "the original certificate is refused")]
+    fn original_certificate_is_accepted_after_one_for_the_advertised_address_only() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = ["chain", "key"].map(|name| directory.path().join(name));
+        let key = rcgen::KeyPair::generate().unwrap();
+        fs::write(&paths[1], key.serialize_pem()).unwrap();
+        let check = CertificateCheck { authority_file: None, server_name: Some("127.0.0.1".to_owned()) };
+        let load = create_checked_loader(check);
+        let load_certificate = |name: &str| {
+            let parameters = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
+            fs::write(&paths[0], parameters.self_signed(&key).unwrap().pem()).unwrap();
+            load(&paths, None).map(drop)
+        };
+        load_certificate("localhost").unwrap();
+        // A fix may refuse this certificate.
+        _ = load_certificate("127.0.0.1");
+        load_certificate("localhost").expect("the original certificate is refused");
+    }
+
     #[test]
     fn no_part_of_a_rewritten_chain_or_key_is_accepted_and_an_authority_file_ends_with_a_certificate() {
         let directory = tempfile::tempdir().unwrap();
