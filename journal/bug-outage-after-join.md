@@ -42,4 +42,11 @@ until the outage ends: 89 of 300 chains on real processes.
 
 **Test.** `join_directly_before_an_outage_of_the_store_causes_no_miss` is the expected failure.
 
-A lead from reading, without a test: a rejoin does not wait while the old standby connections are silent but still open.
+## A rejoin does not wait if the old standby connections are silent
+
+**Open.** Found by an independent tester (a model). A node was partitioned and removed, etcd restarted, and the node's old connections got no reset. etcd was paused for 5 s directly after the rejoin.
+In 2 of 2 rounds, the node dropped about half of 40 confirmed blocks. It dropped none if the pause began 4 s later.
+
+**Cause.** `collect_connections` skips the wait if a connection is open, which a silent one is. Also, `record_result` opens no replacement while a proof is pending, so waiting alone would not fix it. No fix was attempted.
+
+**Test.** `outage_directly_after_a_rejoin_with_silent_standby_connections_keeps_the_history_id` is the expected failure.

@@ -398,6 +398,38 @@ async fn outage_directly_after_a_rejoin_keeps_the_history_id() {
     assert_eq!(store.get_history_id(), expected_id, "no standby connection is older than the outage");
 }
 
+/// A known issue: a join does not wait for new standby connections while the old ones are open but silent.
+///
+/// A new connection becomes a standby connection only at the second decided result, and the join is the first.
+#[tokio::test]
+#[should_panic(expected = "known issue: the node rejoined with only silent standby connections")]
+async fn outage_directly_after_a_rejoin_with_silent_standby_connections_keeps_the_history_id() {
+    let etcd = EtcdCluster::start(EtcdConfig { member_count: 1, tls: None }).unwrap();
+    let proxy = Proxy::start(etcd.get_addresses()).await;
+    // The request timeout is 5 s.
+    let mut store = create_store_client(&proxy.url, &["--member-timeout", "30s"], ClientSecurity::default());
+    for _ in 0..2 {
+        wait_for_decided_result(&mut store).await;
+    }
+    proxy.is_partitioned.store(true, Relaxed);
+    store.execute(&Transaction::default()).await.unwrap_err();
+    proxy.is_partitioned.store(false, Relaxed);
+    proxy.is_suspended.send_replace(true);
+    store.execute(&Transaction::default()).await.unwrap();
+    store.commit_history_id();
+    store.execute(&build_join_transaction()).await.unwrap();
+    let expected_id = store.get_history_id();
+    proxy.is_partitioned.store(true, Relaxed);
+    store.execute(&Transaction::default()).await.unwrap_err();
+    proxy.is_partitioned.store(false, Relaxed);
+    store.execute(&Transaction::default()).await.unwrap();
+    assert_eq!(
+        store.get_history_id(),
+        expected_id,
+        "known issue: the node rejoined with only silent standby connections"
+    );
+}
+
 #[tokio::test]
 async fn heartbeat_after_a_restart_does_not_wait_for_standby_connections() {
     let mut etcd = EtcdCluster::start(EtcdConfig { member_count: 1, tls: None }).unwrap();
