@@ -203,6 +203,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [An engine waits for answers that its LMCache server has lost](bug-lmcache-lost-answers.md)
 - [An engine loses pages when its LMCache server dies](bug-lmcache-lost-pages.md)
 - [An LMCache engine with `kv_producer` loads](bug-lmcache-producer-loads.md)
+- [An abort directly before an engine's stop left chunks locked](bug-lmcache-release-at-shutdown.md)
 - [Equal request ids store state under another prompt's keys](bug-lmcache-request-ids.md)
 - [One LMCache test could make all later ones time out](bug-lmcache-tests-deadlock-zeromq.md)
 - [LMCache publishes the chunks of a failed inline store](bug-lmcache-unwritten-chunks.md)

@@ -57,3 +57,19 @@ In the third round, the load generator of `measure_shedding.py` printed no repor
 | Store 80 | 21.4, 23.0, 23.7 | 23.2, 25.5, 21.4 |
 | Goodput at 100,000 | 48,473; 43,991 | 64,287; 41,017 |
 | Goodput at 300,000 | 68,423; 38,067 | 59,425; 76,018 |
+
+## After the last fixes
+
+b38aafd ran alternately with 96c0321, and later with f7f34cb, three times each. No call was late. The ranges overlap, except that both runs of f7f34cb
+have a lower goodput at 100,000 than all three of b38aafd. That difference was not investigated. In f7f34cb's first run, the load generator again printed no report.
+
+| | b38aafd | 96c0321 | b38aafd | f7f34cb |
+|---|---|---|---|---|
+| Restore 1, p50 in ms | 0.80, 0.77, 0.82 | 0.80, 0.87, 0.75 | 0.80, 0.79, 0.82 | 0.89, 0.81, 0.81 |
+| Restore 80 | 7.3, 7.3, 7.4 | 7.3, 7.2, 6.9 | 7.3, 7.6, 8.0 | 8.5, 7.9, 8.2 |
+| Store 1 | 1.33, 1.31, 1.38 | 1.29, 1.43, 1.23 | 1.37, 1.30, 1.36 | 1.51, 1.34, 1.36 |
+| Store 80 | 15.9, 16.5, 15.9 | 16.1, 16.3, 15.7 | 16.9, 16.9, 17.5 | 17.5, 16.0, 17.4 |
+| Goodput at 100,000 | 70,428; 78,376; 71,498 | 74,844; 69,444; 68,588 | 73,724; 80,605; 80,099 | 69,004; 49,085 |
+| Goodput at 300,000 | 76,677; 79,922; 79,074 | 81,509; 67,715; 78,849 | 80,993; 55,862; 77,154 | 73,520; 57,128 |
+
+In both runs of f7f34cb, the hit rate was 1.00 in the second second after the overload.

@@ -84,6 +84,22 @@ def test_abort_releases_the_locks_of_its_lookup(cluster, tenant, model_directory
         assert count_hit_tokens(config, PROMPT) == 0
 
 
+def test_stop_ends_the_locks_of_a_failed_release(cluster, tenant, model_directory):  # noqa: F811
+    """The server cannot resolve the keys of a release once the model's last worker has unregistered."""
+    with start_server(cluster, tenant, model_directory) as (port, _):
+        config = create_config(model_directory, port)
+        store_whole_prompt(config)
+        with LMCacheEngine(config) as engine:
+            request_id = lock_prompt(engine).request.request_id
+            engine.scheduler.finish_requests(request_id, RequestStatus.FINISHED_ABORTED)
+            for worker in engine.workers:
+                worker.shutdown()
+            engine.workers = []
+            engine.scheduler.connector._aborted_lookups.release_locks()
+        purge_tenant(cluster, tenant)
+        assert count_hit_tokens(config, PROMPT) == 0
+
+
 def test_abort_before_the_lookup_result_releases_only_its_own_locks(cluster, tenant, model_directory):  # noqa: F811
     with start_server(cluster, tenant, model_directory) as (port, _):
         config = create_config(model_directory, port)
@@ -132,7 +148,7 @@ def test_locks_expire_without_a_heartbeat(cluster, tenant, model_directory, mode
             reader_run, late_run = (lock_prompt(each) for each in (reader, engine))
             # The engine's last heartbeat renews its lease for 0.2 s.
             leases = engine.scheduler.connector._leases
-            leases._send_renewal = lambda _, send=leases._send_renewal: (
+            leases._send_renewal = lambda *_, send=leases._send_renewal: (
                 (future := send(0.2)) and future.result(60)
             )
             (heartbeat,) = engine.scheduler.connector.scheduler_adapter._heartbeats.values()

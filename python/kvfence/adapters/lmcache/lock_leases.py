@@ -42,7 +42,10 @@ class LeaseHolder:
         self._adapter, self._loading_request_ids = adapter, loading_request_ids
         (self._client,) = adapter.req_clients.values()
         self.lease_seconds: float = _LEASE_HEARTBEAT_COUNT * adapter._heartbeat_interval
+        # The requests whose release the server has not confirmed. Their leases are not renewed.
+        self._releasing_request_ids: set[str] = set()
         create_key, send_ping = adapter._create_key, self._client.ping
+        send_release = self._client.free_lookup_locks
 
         def create_leased_key(*arguments: Any, **keywords: Any) -> Any:
             key = create_key(*arguments, **keywords)
@@ -54,16 +57,24 @@ class LeaseHolder:
             self._send_renewal(self.lease_seconds)
             return send_ping(instance_id)
 
+        def track_release(key: Any, *arguments: Any, **keywords: Any) -> Any:
+            self._releasing_request_ids.add(key.request_id)
+            future = send_release(key, *arguments, **keywords)
+            future.add_done_callback(lambda _: self._releasing_request_ids.discard(key.request_id))
+            return future
+
         adapter._create_key, self._client.ping = create_leased_key, renew_and_ping
+        self._client.free_lookup_locks = track_release
 
     def end_leases(self) -> None:
         """Make the server release the locks now. Call it before the client is closed."""
-        if future := self._send_renewal(0):
+        # A release fails without an answer if it arrives after the model's last worker has unregistered.
+        if future := self._send_renewal(0, *self._releasing_request_ids):
             future.wait(_SHUTDOWN_TIMEOUT_SECONDS)
 
-    def _send_renewal(self, lease_seconds: float) -> Any:
+    def _send_renewal(self, lease_seconds: float, *extra_request_ids: str) -> Any:
         # A request enters the second collection before it leaves the first.
-        if request_ids := [*self._adapter._lookups, *self._loading_request_ids]:
+        if request_ids := [*self._adapter._lookups, *self._loading_request_ids, *extra_request_ids]:
             return self._client.query_prefetch_status(
                 _RENEWAL_PREFIX + json.dumps([lease_seconds, request_ids])
             )
