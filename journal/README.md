@@ -73,6 +73,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 |---|---|
 | [Fault testing](fault-testing.md) | How are the guarantees checked, and what did the checks find? |
 | [Independent check](independent-check.md) | Do the guarantees hold under a separately written recorder and checker? |
+| [The checks after the last fixes](check-after-the-fixes.md) | Do the promises hold on the code with all fixes? |
 | [Operator check](operator-check.md) | Can an operator install, diagnose and change a cluster from the docs alone? |
 | [Layout](layout.md) | Which simulators, testbeds and other tools are kept, and why? |
 | [Code review](code-review.md) | Does the code agree with the interfaces that it relies on? |
@@ -237,6 +238,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [An outage of etcd directly after a join](bug-outage-after-join.md)
 - [An overload of 5 s stopped all hits](bug-overload-collapse.md)
 - [A node's own age report expired a put in progress](bug-own-report-expires-put.md)
+- [A delayed probe expires a block that was stored again](bug-probe-expires-rewritten-block.md)
 - [A proxy that checks `/health` closed the standby connections](bug-proxy-health-check.md)
 - [A purge counted moved blocks twice](bug-purge-counts-copies.md)
 - [A purge counts a block on its owner and on its substitute (open)](bug-purge-counts-substitute-after-drain.md)
