@@ -322,6 +322,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [Code that is replaced in place keeps a transformers model's identity](bug-transformers-replaced-code.md)
 - [`save_pretrained` disabled a `PrefixCache`](bug-transformers-saved-model.md)
 - [A hit's logits depended on the writer's thread count](bug-transformers-thread-count.md)
+- [The scenario `trickle` sometimes had no block on its node](bug-trickle-without-a-block.md)
 - [A write outside the sample keeps the identity](bug-uncounted-weight-writes.md)
 - [A full link was shared by connection](bug-unequal-link-share.md)
 - [Unfinished writes fill a tenant's quota](bug-unfinished-writes-fill-quota.md)
