@@ -171,6 +171,7 @@ If a design has been replaced, the entry's first line says so, and names a commi
 - [A forked child's first calls used an old token](bug-fork-after-rotation.md)
 - [A child that was forked during restores crashed or hung](bug-fork-during-restores.md)
 - [A full link carried mostly cancelled restores](bug-full-link-goodput.md)
+- [Each new process waited again for a stopped holder of the growth lock](bug-growth-lock-wait-restarted.md)
 - [A handshake of several round trips counted as one silence](bug-handshake-as-silence.md)
 - [Confirmed blocks that no reader found](bug-hidden-continuations.md)
 - [A stopped process lets the host cache exceed its size](bug-host-cache-size.md)

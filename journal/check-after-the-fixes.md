@@ -1,6 +1,6 @@
 # The checks after the last fixes
 
-They ran on release builds of f7f34cb, on one busy machine. The only later change of the product is [the LMCache connector's shutdown](bug-lmcache-release-at-shutdown.md), which the engine scripts had.
+They ran on release builds of f7f34cb, on one busy machine. Two changes of the product came later: [the LMCache connector's shutdown](bug-lmcache-release-at-shutdown.md), which the engine scripts had, and [the growth lock's timeout](bug-growth-lock-wait-restarted.md).
 Independent testers (models) wrote the recorder, the checker and the scripts.
 
 ## Recorded load

@@ -13,6 +13,8 @@ use rustix::fs::{FlockOperation, Timespec, Timestamps, UTIME_NOW, flock, futimen
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// A holder that has had the lock for this long is taken to be stopped.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time that a new holder has to set the directory's modification time.
+const MIN_LOCK_WAIT: Duration = Duration::from_millis(100);
 
 /// What a process without the lock leaves to the others, which may be allocating at the same moment.
 const UNLOCKED_RESERVE_BYTES: u64 = 256 << 20;
@@ -82,7 +84,10 @@ impl GrowthLock {
         }
         let modified = file.metadata().and_then(|metadata| metadata.modified()).ok();
         self.holder.take_if(|(previous, _)| *previous != modified);
-        if self.holder.get_or_insert((modified, Instant::now())).1.elapsed() >= LOCK_TIMEOUT {
+        let wait_time = self.holder.get_or_insert((modified, Instant::now())).1.elapsed();
+        // A process that starts later must not wait for the whole timeout again.
+        let hold_time = modified.and_then(|time| time.elapsed().ok()).filter(|_| wait_time >= MIN_LOCK_WAIT);
+        if wait_time.max(hold_time.unwrap_or_default()) >= LOCK_TIMEOUT {
             return Some(GrowthGuard(None));
         }
         thread::sleep(LOCK_RETRY_INTERVAL);
@@ -101,5 +106,21 @@ impl Drop for GrowthGuard {
     fn drop(&mut self) {
         // Closing would not release the lock while a forked child has the descriptor.
         self.0.iter().for_each(|file| _ = flock(file, FlockOperation::Unlock));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_process_counts_the_timeout_from_the_start_of_the_hold() {
+        let directory = tempfile::tempdir().unwrap();
+        let guard = GrowthLock::default().acquire(directory.path()).unwrap();
+        guard.0.as_ref().unwrap().set_modified(SystemTime::now() - 2 * LOCK_TIMEOUT).unwrap();
+        let mut lock = GrowthLock::default();
+        lock.acquire(directory.path());
+        thread::sleep(MIN_LOCK_WAIT);
+        assert!(lock.acquire(directory.path()).is_some_and(|guard| guard.0.is_none()));
     }
 }
