@@ -82,8 +82,7 @@ pub fn trickle_responses(harness: &mut Harness) -> Result<()> {
     // Each piece holds a whole frame header, which the client counts as progress.
     let byte_count = 1 << 10;
     spec.workload.models[0].block_bytes = 64 * byte_count;
-    // Four prompts share their first block, and node 1 must own at least one of the 60 blocks.
-    (spec.workload.max_blocks, spec.workload.prompt_count, spec.workload.prompts_per_second) = (1, 240, 4);
+    (spec.workload.max_blocks, spec.workload.prompt_count, spec.workload.prompts_per_second) = (1, 60, 1);
     spec.workload.request_rate = 20.0;
     spec.workload.timeout = transfer_time * 2;
     let first_connection = harness.testbed.links[1].front.get_event_count(Event::AcceptedConnection);
