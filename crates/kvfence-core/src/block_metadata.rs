@@ -6,12 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::eviction::UseHistory;
 use crate::first_child::FirstChild;
+use crate::location::Placement;
 
 /// The state that a block takes along to another node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockMetadata {
-    /// The short hash of the key that selected the block's node. Its owner is the block's owner.
-    pub placement_hash: u64,
+    /// The hashes that locate the copy.
+    pub placement: Placement,
     /// The time that counts against the tenant's maximum age, on the clock of the node that read it.
     pub age: Duration,
     /// See [`Commit::popularity`](crate::message::Commit::popularity).

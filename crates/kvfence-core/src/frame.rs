@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use crate::limits::MAX_BLOCK_BYTES;
 
 /// The protocol version of this build. The header's layout is the same in every version.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 /// The size of a frame header.
 pub const HEADER_BYTES: usize = 32;
 

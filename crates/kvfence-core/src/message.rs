@@ -4,19 +4,23 @@
 //! The encoding depends on the order of variants and fields, so new variants go at the end.
 
 pub mod moves;
+pub mod purge;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use moves::{MoveRequest, Offer};
+use purge::{PurgeReply, PurgeRequest};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::Checksum;
 use crate::identity::Namespace;
 use crate::keys::BlockKey;
 use crate::lease::LeaseGrant;
+use crate::location::Placement;
 use crate::membership::{PeerReply, PeerRequest};
 use crate::ring::{Epoch, Ring, RingVersion};
+use crate::write_admission::LastPurge;
 
 /// One use adds this much to [`Commit::popularity`].
 pub const POPULARITY_PER_USE: u32 = 256;
@@ -41,11 +45,6 @@ pub struct Batch {
 /// Identifies a reservation within its connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReservationId(pub u64);
-
-impl ReservationId {
-    /// Only a node that knows [`Request::SetWriteStart`] issues ids from this one on.
-    pub const MIN_WITH_WRITE_START: Self = Self(1 << 62);
-}
 
 /// Identifies one commit within its epoch. A key that is removed and stored again gets another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -75,24 +74,6 @@ pub enum Purpose {
     Recheck,
 }
 
-/// What a client observed of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Symptom {
-    /// It answers late or not at all.
-    Delay,
-    /// It sends payload slowly.
-    Bandwidth,
-}
-
-/// What a 0.2.0 client reports about a slow node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Advice {
-    /// The node's epoch.
-    pub epoch: Epoch,
-    /// What to check.
-    pub symptom: Symptom,
-}
-
 /// Totals of a client's ended restores or lookups. Only a client knows where a prefix ended.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrefixCounts {
@@ -104,13 +85,20 @@ pub struct PrefixCounts {
     pub host_cache_blocks: u64,
 }
 
-/// When the state of a write was loaded or computed, if that was before the write began.
+/// Asks for memory for consecutive blocks of one run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StateOrigin {
-    /// At least the time from the state to the reservation.
-    pub age: Duration,
-    /// Ring versions of the node's history, each with a time for which it had existed before the state.
-    pub ring_versions: Vec<(Duration, RingVersion)>,
+pub struct ReserveRequest {
+    /// The blocks.
+    pub batch: Batch,
+    /// The placement of all of them. A node that is none of its targets answers [`Rejection::NotTarget`].
+    pub placement: Placement,
+    /// The position of the first key in its chain, if that is known.
+    pub first_position: Option<u32>,
+    /// The same for all slices of one chain, which lets eviction keep their blocks in order.
+    pub store_id: u64,
+    /// Whether the node may split the run. A client clears it for keys behind a block that the node has just granted
+    /// to it, and such a request may overtake those for the blocks in between.
+    pub may_split: bool,
 }
 
 /// A message from a client.
@@ -134,25 +122,22 @@ pub enum Request {
     Get { batch: Batch, max_wait: Duration, is_probed: bool },
     /// Drops the unsent blocks of the get with `request_id`. No answer.
     Cancel { request_id: u64 },
-    /// Answered by [`Reply::Reserved`]. The keys are consecutive blocks of one run, from the one that selected
-    /// this node, which has `first_position` in its chain if that is known. All reserves for slices of one
-    /// chain have the same `store_id`, which lets eviction keep their blocks in order.
-    Reserve { batch: Batch, first_position: Option<u32>, store_id: u64 },
+    /// Answered by [`Reply::Reserved`].
+    Reserve(ReserveRequest),
     /// The payload is the next piece of the reserved block. No answer; the piece of an unknown or
     /// expired reservation is discarded.
     Data { reservation: ReservationId },
     /// Makes the block readable if it is complete and matches `checksum`. Answered by [`Reply::Committed`].
-    Commit { reservation: ReservationId, checksum: Checksum },
+    /// The block had `age` at its reservation, and the node adds the time since then. It is the call's age, or that of
+    /// the oldest copy in a [`Reply::Ages`].
+    Commit { reservation: ReservationId, checksum: Checksum, age: Duration },
     /// Releases the reservation. No answer.
     Abort { reservation: ReservationId },
-    /// Removes a tenant's blocks, or those of one model version, from the whole cluster. Answered
-    /// by [`Reply::Purged`] once no matching block can be a hit.
-    Purge { tenant: Arc<str>, model_version: Option<Arc<str>> },
+    /// Answered by [`Reply::Purge`].
+    Purge(PurgeRequest),
     /// A membership message from another node, which needs `Rights::Member`. Answered by
     /// [`Reply::Peer`], also by a fenced node.
     Peer(PeerRequest),
-    /// Sent only by 0.2.0 clients, and ignored. No answer.
-    Advise(Advice),
     /// Reports a block that arrived with a wrong checksum. The node hashes its copy again and removes
     /// it if it is damaged, so that the key can be stored anew. No answer.
     ReportCorruption { namespace: Namespace, key: BlockKey },
@@ -162,21 +147,14 @@ pub enum Request {
     Move(MoveRequest),
     /// A ping that is answered by [`Reply::LinkRate`], also by a fenced node.
     GetLinkRate,
-    /// A [`Request::Reserve`] whose keys all belong on this node, because they follow a block that it has just
-    /// granted to this client. It may overtake the reserves for the blocks in between.
-    ReserveUnsplit { batch: Batch, first_position: Option<u32>, store_id: u64 },
-    /// A [`Request::Purge`] that takes effect once, however many nodes get it with the same random `call_id`.
-    /// `ring_version` is from before the first attempt.
-    PurgeOnce { tenant: Arc<str>, model_version: Option<Arc<str>>, call_id: u64, ring_version: RingVersion },
-    /// Says that the write began at most `age` before the reservation. With `state`, the node releases the
-    /// reservation if a purge of its namespace may cover that state. No answer.
-    SetWriteStart { reservation: ReservationId, age: Duration, state: Option<StateOrigin> },
+    /// Answered by [`Reply::Ages`]. It counts as no use.
+    GetAges(Batch),
 }
 
 /// A message from a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Response {
-    /// The version of the node's ring.
+    /// The version of the node's ring, read after any lookup that `reply` reports.
     pub ring_version: RingVersion,
     /// The answer.
     pub reply: Reply,
@@ -189,7 +167,6 @@ pub enum Reply {
     /// The request was not carried out. With request id 0, the node closes the connection after it.
     Rejected(Rejection),
     /// The node's lease; `None` if it is fenced. It follows the ping's payload, which [`Reply::Chunk`]s carry.
-    /// With request id 0, it is the first frame of a node that still waits for its blocks after a join.
     Pong { grant: Option<LeaseGrant> },
     /// The node's ring. It is confirmed if `grant` is present.
     Ring { ring: Arc<Ring>, grant: Option<LeaseGrant> },
@@ -208,31 +185,30 @@ pub enum Reply {
     /// Block `index` of a get was removed while it was queued.
     Missing { index: u32 },
     /// The first `accepted_count` keys belong on this node, and `outcomes` has those of them that are not
-    /// context. The next key belongs on its own owner, which decides about the later ones.
+    /// context. The next key is the anchor of the later ones.
     ///
-    /// A call that is older than `time_since_purge` may have begun before the node's last purge of the batch's
-    /// namespace, and must not commit these reservations without a [`Request::SetWriteStart`] that has a `state`.
+    /// The writer aborts the reservations unless [`LastPurge::admits_write`]. With `has_max_age`, it asks the blocks'
+    /// candidates for their ages before it commits.
     Reserved {
         grant: LeaseGrant,
         accepted_count: u32,
         outcomes: Vec<ReserveOutcome>,
-        time_since_purge: Option<Duration>,
+        last_purge: LastPurge,
+        has_max_age: bool,
     },
     /// The outcome of a commit. A [`Reply::Rejected`] in its place means that nothing was committed.
     Committed { grant: LeaseGrant, outcome: CommitOutcome },
-    /// The purge is complete, and removed `block_count` blocks on all nodes together.
-    Purged { block_count: u64 },
+    /// The state of a purge.
+    Purge(PurgeReply),
     /// Sent with request id 0 when the node's ring version changes.
     RingChanged,
     /// The answer to a membership message.
     Peer(PeerReply),
-    /// Sent only by 0.2.0 nodes, with request id 0, and ignored.
-    Advice(Advice),
     /// The next blocks for the node that asked; `None` while the sender's ring does not have that node.
     Offer(Option<Offer>),
     /// The rate at which the node can send to this client's host; `None` if that route has never been saturated.
     LinkRate { bytes_per_second: Option<u64> },
-    /// The age of each key's block, if it has one.
+    /// For each key that is not context, the age of its unexpired block or oldest reservation, if it has one.
     Ages(Vec<Option<Duration>>),
 }
 
@@ -255,6 +231,8 @@ pub enum Rejection {
     NoLease,
     #[error("the node has another epoch than the request names")]
     EpochMismatch,
+    #[error("the node is no target of the blocks in its ring")]
+    NotTarget,
     #[error("the credential does not permit the request")]
     Denied,
     #[error("the request's timeout passed before the node could serve it")]

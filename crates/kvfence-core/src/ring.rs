@@ -14,31 +14,27 @@ const DEEP_RUN_DIVISOR: usize = 16;
 /// Deep runs grow to at most this multiple of [`RunLayout::run_length`].
 const MAX_RUN_GROWTH: usize = 4;
 
-/// How a chain is split into runs. Registrations in the membership store contain it.
+/// How a chain is split into runs. It is fixed while a ring has members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RunLayout {
-    /// The lengths of the first runs; zeros are ignored. Only registrations of release 0.1.0 have any.
-    pub leading_run_lengths: [u8; 4],
-    /// The length of the later runs. Deep runs are longer, so that a long chain spans few members.
+    /// The length of the first runs. Deep runs are longer, so that a long chain spans few members.
     pub run_length: u8,
 }
 
 impl Default for RunLayout {
     fn default() -> Self {
-        Self { leading_run_lengths: [0; 4], run_length: 8 }
+        Self { run_length: 8 }
     }
 }
 
 impl RunLayout {
     /// Returns the chain positions of each run, without end.
     pub fn iterate_runs(&self) -> impl Iterator<Item = Range<usize>> + use<> {
-        let mut leading_lengths = self.leading_run_lengths.into_iter().filter(|&length| length > 0);
         let run_length = usize::from(self.run_length.max(1));
         let mut end = 0;
         iter::repeat_with(move || {
             let start = end;
-            let later_length = (start / DEEP_RUN_DIVISOR).clamp(run_length, run_length * MAX_RUN_GROWTH);
-            end += leading_lengths.next().map_or(later_length, usize::from);
+            end += (start / DEEP_RUN_DIVISOR).clamp(run_length, run_length * MAX_RUN_GROWTH);
             start..end
         })
     }
@@ -82,14 +78,34 @@ impl fmt::Display for Epoch {
     }
 }
 
-/// Changes with every join and removal. Revisions are ordered only within one generation. The
-/// default value means that no ring is known.
+/// Identifies a ring. Revisions are ordered only within one generation. The default value means that no ring is known.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RingVersion {
     /// The history of the membership store.
     pub generation: Generation,
-    /// The store revision of the last change.
+    /// The store revision of the last change, which includes the start and the completion of a purge.
     pub revision: u64,
+    /// The store revision at which a member last registered, changed its state or left the list.
+    pub member_revision: u64,
+}
+
+impl RingVersion {
+    /// Whether blocks may have other candidates under this version than under `other`, which is not known to be newer.
+    pub fn has_newer_members(&self, other: &Self) -> bool {
+        self.generation != other.generation || self.member_revision > other.member_revision
+    }
+}
+
+/// A member's part in [`location`](crate::location). Readers ask members in all states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    /// It takes no blocks: it has just registered, or hands its blocks over before it leaves.
+    Standby,
+    /// It takes blocks, but others may still hold blocks of which it is the first target.
+    Transit,
+    /// It takes blocks, and ends a reader's search.
+    Active,
 }
 
 /// A registered node.
@@ -101,8 +117,10 @@ pub struct Member {
     pub address: Arc<str>,
     /// The epoch of this registration.
     pub epoch: Epoch,
-    /// The node's share of the keys, relative to the other members.
+    /// The node's share of the keys, relative to the other members. It is at least 1.
     pub weight: u32,
+    /// Whether the node takes blocks, and whether it ends a search.
+    pub state: MemberState,
 }
 
 /// The members of a cluster.
@@ -112,6 +130,8 @@ pub struct Ring {
     pub version: RingVersion,
     /// The members, sorted by name.
     pub members: Vec<Member>,
+    /// Silent epochs that have lost their names and keys, but may still serve clients with an older ring.
+    pub lost_epochs: Vec<Epoch>,
     /// How chains are split into runs that share a node.
     pub run_layout: RunLayout,
 }

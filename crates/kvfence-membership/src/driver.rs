@@ -229,7 +229,10 @@ impl Driver {
             Output::CallPeer(call) => self.start_peer_call(call),
             Output::BeginEpoch(epoch, last_purge) => {
                 tracing::info!(%epoch, "joined the ring");
-                self.hooks.begin_epoch(epoch, last_purge);
+                self.hooks.begin_epoch(
+                    epoch,
+                    Arc::new(kvfence_core::membership::PurgeHistory::new(last_purge, read_clock())),
+                );
             }
             Output::EndEpoch => {
                 tracing::info!("the epoch has ended; dropping all blocks");
@@ -239,7 +242,7 @@ impl Driver {
                 let block_count = self.hooks.apply_purge(position, &scope);
                 self.machine.record_purge_count(position, block_count);
             }
-            Output::SetPurgeHistory(history) => self.hooks.set_purge_history(&history),
+            Output::SetPurgeHistory(_) => {}
             Output::SetLease(lease) => {
                 self.lease_end = lease.map_or(self.lease_end, |lease| lease.expires_at);
                 if let Some(lease) = lease {

@@ -7,7 +7,7 @@ use kvfence_core::limits::MAX_NAME_BYTES;
 use kvfence_core::membership::{
     Config, Machine, PeerReply, PeerRequest, PurgeCall, PurgeError, PurgeScope, Statistics,
 };
-use kvfence_core::placement::RunLayout;
+use kvfence_core::ring::RunLayout;
 use kvfence_net::{ClientSecurity, Connection, NetError};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -48,7 +48,7 @@ impl Membership {
         }
         ensure!(weight > 0, "weight is 0; expected at least 1");
         let timing = options.get_timing();
-        let run_layout = RunLayout { run_length: options.run_length, ..RunLayout::default() };
+        let run_layout = RunLayout { run_length: options.run_length };
         let config = Config { name: name.into(), address: address.into(), weight, run_layout, timing };
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let security = watch::Sender::new(security);

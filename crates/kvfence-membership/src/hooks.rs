@@ -10,21 +10,25 @@ use kvfence_core::ring::{Epoch, Ring};
 /// The node as the membership thread sees it. Calls come from that one thread and delay heartbeats,
 /// so their time must not depend on the number of blocks. Each takes effect before it returns.
 pub trait NodeHooks: Send + Sync {
-    /// Creates an empty block store for `epoch`, which needs only the purges after `last_purge`. The node has
+    /// Creates an empty block store for `epoch`, which needs none of the purges in `history`. The node has
     /// no lease yet.
-    fn begin_epoch(&self, epoch: Epoch, last_purge: PurgePosition);
+    fn begin_epoch(&self, epoch: Epoch, history: Arc<PurgeHistory>);
     /// Drops the block store. The lease is already `None`.
     fn end_epoch(&self);
-    /// Makes the matching blocks and reservations unusable, and returns the number of those blocks.
+    /// Makes the matching blocks and reservations unusable, and returns the number of those blocks. The
+    /// purge is already in the node's history.
     fn apply_purge(&self, position: PurgePosition, scope: &PurgeScope) -> u64;
-    /// Records the revisions of the purges so far.
-    fn set_purge_history(&self, _history: &PurgeHistory) {}
+    /// Replaces the epoch's history of purges.
+    fn set_purge_history(&self, history: Arc<PurgeHistory>);
     /// Replaces the time on the wall clock at which the lease ends at the latest.
     fn set_wall_clock_limit(&self, _limit: Option<SystemTime>) {}
     /// Replaces the lease.
     fn set_lease(&self, lease: Option<Lease>);
-    /// Replaces the ring.
+    /// Replaces the ring. Each later reply carries its version, and each later reserve is checked against it.
     fn set_ring(&self, ring: Arc<Ring>);
+    /// Returns the highest `RingVersion::member_revision` under which the current epoch has handed over all of its
+    /// blocks and reservations, or 0.
+    fn get_handed_over_revision(&self) -> u64;
     /// Whether the data path works. Heartbeats stop while it does not.
     fn is_making_progress(&self) -> bool;
     /// Whether the node rejects requests for lack of CPU time. Checks of its address may then time out in its queues.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Command, FromArgMatches};
 use kvfence_core::membership::{MIN_MEMBER_TIMEOUT, Timing};
-use kvfence_core::placement::RunLayout;
+use kvfence_core::ring::RunLayout;
 
 use crate::etcd::EtcdOptions;
 

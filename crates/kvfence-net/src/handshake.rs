@@ -23,20 +23,42 @@ use crate::{ClientSecurity, Connection, HandshakeRefusal, NetError, SendQueue, S
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Handshake {
-    /// The client's cluster, the claims of its token and a random nonce.
-    Hello { cluster_name: String, claims: Option<Claims>, nonce: [u8; 32] },
+    /// The client's cluster, the claims of its token, a random nonce and the optional features that it has.
+    Hello {
+        cluster_name: String,
+        claims: Option<Claims>,
+        nonce: [u8; 32],
+        role: Role,
+        capabilities: Capabilities,
+    },
     /// The server's random nonce.
     Challenge { nonce: [u8; 32] },
     /// The client's proofs that it holds the token's key.
     Answer { proofs: Vec<[u8; 32]> },
-    /// The server's proofs that it can derive that key.
-    Welcome { proofs: Vec<[u8; 32]> },
+    /// The server's proofs that it can derive that key, and the features that both sides have.
+    Welcome { proofs: Vec<[u8; 32]>, capabilities: Capabilities },
     /// The server ends the handshake.
     Refused(HandshakeRefusal),
 }
 
-/// The request id of a node's `Hello`. A client's is 0, and earlier releases ignore it.
-const NODE_HELLO_ID: u64 = 1;
+/// The kind of process that opens a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// A client or a command.
+    Client,
+    /// Another node. With `Rights::Member`, it is accepted above the connection limit.
+    Node,
+}
+
+/// A set of optional protocol features, one bit each, with which a later release can share a ring with this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capabilities(pub u64);
+
+impl Capabilities {
+    /// The features of this build. Protocol 3 itself defines none.
+    pub const SUPPORTED: Self = Self(0);
+}
+
 const UNEXPECTED_MESSAGE: NetError = NetError::Protocol("unexpected handshake message");
 
 async fn send(connection: &mut Connection, message: &Handshake) -> Result<(), NetError> {
@@ -67,9 +89,8 @@ pub async fn connect(address: &str, security: &ClientSecurity) -> Result<Connect
 impl Connection {
     /// Like [`connect`], for a node. Another node accepts it above its connection limit.
     pub async fn open_as_node(address: &str, security: &ClientSecurity) -> Result<Self, NetError> {
-        let attempt = |target| {
-            connect_target(target, address.to_owned(), security.clone(), NODE_HELLO_ID, Arc::default())
-        };
+        let attempt =
+            |target| connect_target(target, address.to_owned(), security.clone(), Role::Node, Arc::default());
         Ok(try_addresses(address, attempt).await?.0)
     }
 
@@ -79,7 +100,9 @@ impl Connection {
         address: &str,
         security: &ClientSecurity,
     ) -> Result<Self, NetError> {
-        Ok(connect_target(target, address.to_owned(), security.clone(), 0, Arc::default()).await?.0)
+        Ok(connect_target(target, address.to_owned(), security.clone(), Role::Client, Arc::default())
+            .await?
+            .0)
     }
 
     /// Like [`connect`], but sets `has_progress` after each round trip before the last, and also returns the send queue.
@@ -88,8 +111,9 @@ impl Connection {
         security: &ClientSecurity,
         has_progress: &Arc<AtomicBool>,
     ) -> Result<(Self, SendQueue), NetError> {
-        let attempt =
-            |target| connect_target(target, address.to_owned(), security.clone(), 0, has_progress.clone());
+        let attempt = |target| {
+            connect_target(target, address.to_owned(), security.clone(), Role::Client, has_progress.clone())
+        };
         try_addresses(address, attempt).await
     }
 }
@@ -98,7 +122,7 @@ async fn connect_target(
     target: SocketAddr,
     address: String,
     security: ClientSecurity,
-    hello_id: u64,
+    role: Role,
     has_progress: Arc<AtomicBool>,
 ) -> Result<(Connection, SendQueue), NetError> {
     let record_progress = || has_progress.store(true, Ordering::Relaxed);
@@ -116,9 +140,14 @@ async fn connect_target(
     };
     let (client_nonce, token) = (rand::random(), security.get_token());
     let claims = token.as_ref().map(|token| token.claims().clone());
-    let hello = Handshake::Hello { cluster_name: security.cluster_name.clone(), claims, nonce: client_nonce };
-    connection.sender.queue(hello_id, &hello, 0);
-    connection.sender.flush().await?;
+    let hello = Handshake::Hello {
+        cluster_name: security.cluster_name.clone(),
+        claims,
+        nonce: client_nonce,
+        role,
+        capabilities: Capabilities::SUPPORTED,
+    };
+    send(&mut connection, &hello).await?;
     let answer = receive_answer(&mut connection).await.map_err(|error| match error {
         NetError::Closed if security.tls.is_none() => io::Error::new(
             io::ErrorKind::ConnectionAborted,
@@ -134,7 +163,7 @@ async fn connect_target(
             let nonces = [client_nonce, nonce];
             let answer = Handshake::Answer { proofs: token.create_proofs(Side::Client, &nonces) };
             match exchange(&mut connection, &answer).await? {
-                Handshake::Welcome { proofs } if token.verify_proofs(Side::Server, &nonces, &proofs) => {}
+                Handshake::Welcome { proofs, .. } if token.verify_proofs(Side::Server, &nonces, &proofs) => {}
                 _ => return Err(HandshakeRefusal::InvalidToken.into()),
             }
         }
@@ -209,11 +238,11 @@ async fn authenticate_client(
     is_above_limit: bool,
 ) -> Result<(Claims, Option<Secrets>), NetError> {
     let frame = connection.receiver.receive().await?;
-    let Handshake::Hello { cluster_name, claims, nonce } = frame.message else {
+    let Handshake::Hello { cluster_name, claims, nonce, role, capabilities } = frame.message else {
         return Err(UNEXPECTED_MESSAGE);
     };
     let has_member_rights = claims.as_ref().is_none_or(|claims| claims.rights >= Rights::Member);
-    if is_above_limit && !(frame.request_id == NODE_HELLO_ID && has_member_rights) {
+    if is_above_limit && !(role == Role::Node && has_member_rights) {
         return Err(HandshakeRefusal::ConnectionLimit.into());
     }
     if cluster_name != security.cluster_name {
@@ -236,7 +265,8 @@ async fn authenticate_client(
             (claims, proofs, Some(secrets))
         }
     };
-    send(connection, &Handshake::Welcome { proofs }).await?;
+    let capabilities = Capabilities(capabilities.0 & Capabilities::SUPPORTED.0);
+    send(connection, &Handshake::Welcome { proofs, capabilities }).await?;
     Ok((claims, secrets))
 }
 
@@ -259,7 +289,13 @@ mod tests {
             accept(stream, &ServerSecurity::default()).await
         };
         let attempt = |target| {
-            connect_target(target, "cache.test:1".into(), ClientSecurity::default(), 0, Arc::default())
+            connect_target(
+                target,
+                "cache.test:1".into(),
+                ClientSecurity::default(),
+                Role::Client,
+                Arc::default(),
+            )
         };
         let both = async { tokio::join!(race_targets(targets.into(), attempt), server) };
         let (client, server) = tokio::time::timeout(Duration::from_secs(30), both).await.unwrap();

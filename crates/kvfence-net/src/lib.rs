@@ -35,7 +35,7 @@ mod workers;
 pub use certificate_check::CertificateCheck;
 pub use dial::connect_stream;
 pub use error::{HandshakeRefusal, NetError};
-pub use handshake::{Handshake, accept, connect, refuse};
+pub use handshake::{Capabilities, Handshake, Role, accept, connect, refuse};
 pub use read_lease::ReadLease;
 pub use receiver::{Frame, Receiver, erase_scratch_buffer};
 pub use resolver::resolve_address;

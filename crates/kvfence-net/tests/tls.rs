@@ -77,7 +77,13 @@ async fn accept_peer(
     config.max_fragment_size = max_record_bytes;
     let mut session = rustls::ClientConnection::new(Arc::new(config), "a".try_into().unwrap()).unwrap();
     // `Hello` then arrives together with the end of the TLS handshake.
-    let hello = Handshake::Hello { cluster_name: DEFAULT_CLUSTER_NAME.into(), claims: None, nonce: [0; 32] };
+    let hello = Handshake::Hello {
+        cluster_name: DEFAULT_CLUSTER_NAME.into(),
+        claims: None,
+        nonce: [0; 32],
+        role: kvfence_net::Role::Client,
+        capabilities: kvfence_net::Capabilities(u64::MAX),
+    };
     session.writer().write_all(&encode_handshake(&hello)).unwrap();
     session.set_buffer_limit(None);
 
@@ -87,7 +93,13 @@ async fn accept_peer(
     peer.sock.set_read_timeout(Some(TIMEOUT)).unwrap();
     peer.sock.set_write_timeout(Some(TIMEOUT)).unwrap();
     let task = spawn_blocking(move || {
-        assert_next_bytes(&mut peer, &encode_handshake(&Handshake::Welcome { proofs: Vec::new() }));
+        assert_next_bytes(
+            &mut peer,
+            &encode_handshake(&Handshake::Welcome {
+                proofs: Vec::new(),
+                capabilities: kvfence_net::Capabilities::SUPPORTED,
+            }),
+        );
         run_peer(&mut peer);
         peer
     });

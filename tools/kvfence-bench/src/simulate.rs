@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use kvfence_core::limits::{MAX_BLOCK_BYTES, MAX_MEMBER_COUNT};
-use kvfence_core::placement::RunLayout;
+use kvfence_core::ring::RunLayout;
 use kvfence_node::arena::compute_footprint;
 use kvfence_standin::Pattern;
 use serde::Serialize;

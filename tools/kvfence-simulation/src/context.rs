@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use kvfence_core::membership::Timing;
-use kvfence_core::placement::RunLayout;
+use kvfence_core::ring::RunLayout;
 use kvfence_node::arena::Arena;
 
 use crate::checker::Checker;

@@ -15,7 +15,7 @@ use super::purge_log::{PurgeCalls, PurgeCounts, PurgeDelay, PurgeLog, PurgePosit
 use super::reachability::AddressReport;
 use super::store::{Condition, Entry, Selector, Transaction, Write};
 use super::timing::Timing;
-use crate::placement::RunLayout;
+use crate::ring::RunLayout;
 use crate::ring::{Epoch, Generation, Member, Ring, RingVersion};
 
 /// Holds the [`Generation`]. Every write is conditional on it.
@@ -228,11 +228,21 @@ impl Snapshot {
             name: name.clone(),
             address: member.record.address.clone(),
             epoch: member.get_epoch(generation),
-            weight: member.record.weight,
+            weight: member.record.weight.max(1),
+            state: if member.record.weight == 0 {
+                crate::ring::MemberState::Standby
+            } else {
+                crate::ring::MemberState::Active
+            },
         });
         let oldest = self.members.values().min_by_key(|member| member.create_revision);
         Ring {
-            version: RingVersion { generation, revision: self.ring_revision },
+            version: RingVersion {
+                generation,
+                revision: self.ring_revision,
+                member_revision: self.ring_revision,
+            },
+            lost_epochs: Vec::new(),
             members: members.collect(),
             run_layout: oldest.map(|member| member.record.run_layout).unwrap_or_default(),
         }

@@ -1,8 +1,6 @@
 //! The messages with which a node takes over blocks from another. The receiver sends all requests but the
 //! announcement, so it controls its own ingress and checks the sender's lease as a client does.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, CommitId};
@@ -23,13 +21,6 @@ pub enum MoveRequest {
     List { sender: Epoch, receiver: Epoch, receipt: Option<Receipt> },
     /// Answered like `Request::Get`. It is no use of the blocks, and waits for the gets of all clients.
     Get(Batch),
-    /// Makes the receiver's copies of at most [`MAX_REQUEST_BLOCKS`](crate::limits::MAX_REQUEST_BLOCKS) keys at
-    /// least as old as the given ages. Answered by `Reply::Pong`, also by a fenced node. The reported copies
-    /// existed `delay` ago. One that has expired since does not apply to a later write. After a report without
-    /// `blocks`, the connection's next one counts from the arrival of the first, so its own transit time has no effect.
-    ReportAges { namespace: Namespace, blocks: Vec<(BlockKey, Duration)>, delay: Duration },
-    /// Asks for the ages of the receiver's copies of `keys`. Answered by `Reply::Ages`, also by a fenced node.
-    GetAges { namespace: Namespace, keys: Vec<BlockKey> },
 }
 
 /// Blocks that the receiver may get.

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use kvfence_core::placement::RunLayout;
+use kvfence_core::ring::RunLayout;
 use serde::Serialize;
 
 use super::StreamOptions;

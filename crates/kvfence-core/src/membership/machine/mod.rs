@@ -23,7 +23,7 @@ use super::registration::Registration;
 use super::store::{HistoryId, Transaction};
 use super::timing::Timing;
 use crate::lease::Lease;
-use crate::placement::RunLayout;
+use crate::ring::RunLayout;
 use crate::ring::{Epoch, Generation, Ring};
 use crate::time::Timestamp;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::membership::records::Snapshot;
 use crate::membership::store::{HistoryId, MemoryStore, Selector, Transaction};
 use crate::membership::{Config, Machine, Output, PeerRequest, ProbeResult, Timing};
-use crate::placement::RunLayout;
+use crate::ring::RunLayout;
 use crate::time::Timestamp;
 
 const STEP: Duration = Duration::from_millis(10);

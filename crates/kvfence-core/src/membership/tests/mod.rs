@@ -16,7 +16,7 @@ use super::monitor::Monitor;
 use super::purge::RunningPurges;
 use super::purge_log::{PurgeLog, PurgePosition, PurgeScope, PurgedScopes};
 use super::records::{MemberRecord, Snapshot, StoredMember};
-use crate::placement::RunLayout;
+use crate::ring::RunLayout;
 use crate::time::Timestamp;
 
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(6);

@@ -15,7 +15,7 @@ use crate::membership::records::{
 };
 use crate::membership::store::{Entry, MemoryStore, Transaction, Write};
 use crate::membership::{Output, PurgePosition, PurgeScope};
-use crate::placement::RunLayout;
+use crate::ring::RunLayout;
 
 const RING_0_1: &str = include_str!("ring-0.1.0.txt");
 const RING_0_2: &str = include_str!("ring-0.2.0.txt");

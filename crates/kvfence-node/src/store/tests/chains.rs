@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kvfence_core::placement::RunLayout;
+use kvfence_core::ring::RunLayout;
 
 use super::*;
 
