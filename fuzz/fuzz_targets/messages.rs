@@ -9,8 +9,8 @@ use kvfence_core::frame::{HEADER_BYTES, Header, PROTOCOL_VERSION, encode_frame, 
 use kvfence_core::identity::Identity;
 use kvfence_core::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES};
 use kvfence_core::membership::store::{MemoryStore, Transaction, TransactionResult};
-use kvfence_core::message::{Reply, Request, Response};
-use kvfence_core::placement::Placement;
+use kvfence_core::message::{Reply, Request, ReserveRequest, Response};
+use kvfence_core::rendezvous::Ranking;
 use kvfence_net::Handshake;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -50,15 +50,15 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Some(
         Request::Get { batch, .. }
         | Request::Probe { batch, .. }
-        | Request::Reserve { batch, .. }
-        | Request::ReserveUnsplit { batch, .. },
+        | Request::Reserve(ReserveRequest { batch, .. })
+        | Request::GetAges(batch),
     ) = decode_message(&header, bytes)
     {
         _ = batch.namespace.validate();
     }
     if let Some(Response { reply: Reply::Ring { ring, .. }, .. }) = decode_message(&header, bytes) {
         let identity = Identity::builder("a", "b", "c").block_tokens(1).build().unwrap();
-        let owners = Placement::new(&ring).find_owners(&identity.derive_keys(&[0; 40]).unwrap());
+        let owners = Ranking::new(&ring).find_owners(&identity.derive_keys(&[0; 40]).unwrap());
         assert_eq!(owners.is_some(), !ring.members.is_empty());
     }
 });

@@ -9,16 +9,29 @@ use common::{create_builder, create_chain, create_epoch, create_grant, create_ri
 use kvfence_core::checksum::Checksum;
 use kvfence_core::credential::{Claims, Rights, Secrets, Side};
 use kvfence_core::frame::encode_frame;
-use kvfence_core::keys::HashOrder;
+use kvfence_core::keys::{BlockKey, HashOrder};
+use kvfence_core::location::{Placement, list_block_candidates, list_candidates, list_targets};
 use kvfence_core::message::{
-    Batch, Commit, CommitId, Purpose, Reply, Request, ReservationId, Response, StateOrigin,
+    Batch, Commit, CommitId, Purpose, Reply, Request, ReservationId, ReserveOutcome, ReserveRequest, Response,
 };
-use kvfence_core::placement::Placement;
+use kvfence_core::rendezvous::Ranking;
+use kvfence_core::ring::MemberState;
+use kvfence_core::write_admission::{Completion, LastPurge};
 
 fn format_frame(message: &impl serde::Serialize) -> String {
     let mut frame = Vec::new();
     encode_frame(&mut frame, 0x0102_0304_0506_0708, message, 0);
     hex::encode(frame)
+}
+
+/// Formats `list_members` for the first 4 runs of a chain, on 12 members that repeat the weights 1, 2 and the states
+/// standby, transit, active. It gets the keys of one run.
+fn format_locations(list_members: impl Fn(&Ranking, &[BlockKey]) -> Vec<usize>) -> String {
+    let mut ring = create_ring(&[1, 2].repeat(6));
+    let states = [MemberState::Standby, MemberState::Transit, MemberState::Active].repeat(4);
+    ring.members.iter_mut().zip(states).for_each(|(member, state)| member.state = state);
+    let (ranking, chain) = (Ranking::new(&ring), create_chain(1, 32));
+    format!("{:?}", Vec::from_iter(chain.keys().chunks(8).map(|keys| list_members(&ranking, keys))))
 }
 
 #[test]
@@ -30,7 +43,7 @@ fn values_match_the_golden_vectors() {
     let hashed = identity.derive_keys_from_hashes(&[[5; 32]], HashOrder::Unknown).unwrap();
     let checksum = Checksum::compute(&key, b"123456789");
     let format_runs = |weights: &[u32]| {
-        let owners = Placement::new(&create_ring(weights)).find_owners(&create_chain(1, 300)).unwrap();
+        let owners = Ranking::new(&create_ring(weights)).find_owners(&create_chain(1, 300)).unwrap();
         let runs = owners.chunk_by(|left, right| left == right);
         runs.map(|run| format!("{}x{}", run[0], run.len())).collect::<Vec<_>>().join(" ")
     };
@@ -54,6 +67,15 @@ fn values_match_the_golden_vectors() {
         ("checksum", format!("{:016x}", checksum.0)),
         ("equal placement", format_runs(&[1; 48])),
         ("weighted placement", format_runs(&[1, 2, 3, 4, 100, 100, 50])),
+        (
+            "targets",
+            format_locations(|ranking, keys| list_targets(ranking, Placement::new(&keys[0], &keys[2]))),
+        ),
+        (
+            "candidates",
+            format_locations(|ranking, keys| list_candidates(ranking, Placement::new(&keys[0], &keys[2]))),
+        ),
+        ("block candidates", format_locations(|ranking, keys| list_block_candidates(ranking, &keys[..3]))),
         ("probe", format_frame(&Request::Probe { batch: batch.clone(), purpose: Purpose::Lookup })),
         (
             "probed",
@@ -65,34 +87,31 @@ fn values_match_the_golden_vectors() {
             }),
         ),
         ("get", format_frame(&Request::Get { batch: batch.clone(), max_wait: wait, is_probed: true })),
+        ("get ages", format_frame(&Request::GetAges(batch.clone()))),
+        ("ages", format_reply(Reply::Ages(vec![Some(wait), None]))),
         (
             "reserve",
-            format_frame(&Request::Reserve { batch: batch.clone(), first_position: Some(1), store_id: 7 }),
+            format_frame(&Request::Reserve(ReserveRequest {
+                batch,
+                placement: Placement::from_run_key(&key),
+                first_position: Some(1),
+                store_id: 7,
+                may_split: true,
+            })),
         ),
         (
-            "reserve unsplit",
-            format_frame(&Request::ReserveUnsplit { batch, first_position: Some(1), store_id: 7 }),
-        ),
-        (
-            "purge once",
-            format_frame(&Request::PurgeOnce {
-                tenant: "acme".into(),
-                model_version: None,
-                call_id: 7,
-                ring_version: Default::default(),
-            }),
-        ),
-        (
-            "set write start",
-            format_frame(&Request::SetWriteStart {
-                reservation: ReservationId::MIN_WITH_WRITE_START,
-                age: wait,
-                state: Some(StateOrigin { age: wait, ring_versions: vec![(wait, Default::default())] }),
+            "reserved",
+            format_reply(Reply::Reserved {
+                grant,
+                accepted_count: 1,
+                outcomes: vec![ReserveOutcome::Granted(ReservationId(300))],
+                last_purge: LastPurge { age: wait, completion: Some(Completion { age: wait, revision: 7 }) },
+                has_max_age: true,
             }),
         ),
         ("get link rate", format_frame(&Request::GetLinkRate)),
         ("link rate", format_reply(Reply::LinkRate { bytes_per_second: Some(1 << 33) })),
-        ("commit", format_frame(&Request::Commit { reservation: ReservationId(300), checksum })),
+        ("commit", format_frame(&Request::Commit { reservation: ReservationId(300), checksum, age: wait })),
         ("block", format_reply(Reply::Block { index: 2, grant, key, commit })),
         ("ring", format_reply(Reply::Ring { ring: create_ring(&[1]).into(), grant: None })),
         ("credential", hex::encode(token.encode())),

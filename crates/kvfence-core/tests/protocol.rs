@@ -10,7 +10,8 @@ use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::credential::{Claims, Rights, Secrets, Side, Token};
 use kvfence_core::frame::{FrameError, HEADER_BYTES, Header, PROTOCOL_VERSION, encode_frame, seal_header};
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::{Batch, Commit, CommitId, Request};
+use kvfence_core::location::Placement;
+use kvfence_core::message::{Batch, Commit, CommitId, Request, ReserveRequest};
 use kvfence_core::time::Timestamp;
 use proptest::prelude::*;
 
@@ -39,13 +40,14 @@ proptest! {
     fn a_frame_round_trips_and_every_bit_flip_is_refused(
         request_id: u64, payload_bytes in 0..1usize << 26, keys: [[u8; 32]; 2], first_position: Option<u32>, timeout: u64,
     ) {
-        let request = Request::Reserve { first_position, store_id: timeout, batch: Batch {
+        let placement = Placement::new(&BlockKey(keys[0]), &BlockKey(keys[1]));
+        let request = Request::Reserve(ReserveRequest { placement, first_position, store_id: timeout, may_split: true, batch: Batch {
             epoch: create_epoch(request_id),
             namespace: create_builder().build().unwrap().namespace().clone(),
             keys: keys.map(BlockKey).into(),
             context_count: 1,
             timeout: Duration::from_nanos(timeout),
-        }};
+        }});
         let mut frame = Vec::new();
         encode_frame(&mut frame, request_id, &request, payload_bytes);
         prop_assert_eq!(decode_frame(&frame, 1024), Ok((request_id, payload_bytes, request)));

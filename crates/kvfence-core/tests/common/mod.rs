@@ -6,7 +6,7 @@ use std::time::Duration;
 use kvfence_core::identity::{Identity, IdentityBuilder};
 use kvfence_core::keys::KeyChain;
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::ring::{Epoch, Generation, Member, Ring};
+use kvfence_core::ring::{Epoch, Generation, Member, MemberState, Ring};
 
 pub fn create_builder() -> IdentityBuilder {
     Identity::builder("acme", "v1", "fp8").block_tokens(2)
@@ -32,6 +32,7 @@ pub fn create_ring(weights: &[u32]) -> Ring {
         address: "127.0.0.1:1".into(),
         epoch: create_epoch(index),
         weight,
+        state: MemberState::Active,
     });
     Ring { members: members.collect(), ..Ring::default() }
 }
