@@ -7,6 +7,7 @@ use kvfence_core::limits::MAX_NAME_BYTES;
 use kvfence_core::membership::{
     Config, Machine, PeerReply, PeerRequest, PurgeCall, PurgeError, PurgeScope, Statistics,
 };
+use kvfence_core::message::purge::{PurgeReply, PurgeRequest};
 use kvfence_core::ring::RunLayout;
 use kvfence_net::{ClientSecurity, Connection, NetError};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -62,18 +63,14 @@ impl Membership {
         Ok(Self { commands, security, statistics })
     }
 
-    /// Purges the whole cluster. Returns the number of removed blocks, once no matching block can pass a
-    /// client's final check. Repetitions with the same `call` take effect once.
-    pub async fn purge(
-        &self,
-        tenant: Arc<str>,
-        model_version: Option<Arc<str>>,
-        call: impl Into<PurgeCall>,
-    ) -> Result<u64, PurgeError> {
-        let scope = PurgeScope { tenant, model_version };
-        self.send_command(|reply| Command::Purge(call.into(), scope, reply))
-            .await
-            .unwrap_or(Err(PurgeError::NotMember))
+    /// Purges the whole cluster. Returns once no matching block can pass a client's final check, or earlier with the
+    /// cause of the wait. Repetitions with the same `call_id` take effect once.
+    pub async fn purge(&self, request: PurgeRequest) -> Result<PurgeReply, PurgeError> {
+        let scope = PurgeScope { tenant: request.tenant, model_version: request.model_version };
+        let call = PurgeCall { id: request.call_id, ring_version: Some(request.ring_version) };
+        let result = self.send_command(|reply| Command::Purge(call, scope, reply)).await;
+        let copy_count = result.unwrap_or(Err(PurgeError::NotMember))?;
+        Ok(PurgeReply::Complete { copy_count, has_old_ring: false })
     }
 
     /// Starts to give the node weight 0 in the ring. It keeps serving, and does not join again.

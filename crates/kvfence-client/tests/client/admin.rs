@@ -3,13 +3,17 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use kvfence_client::admin::{AdminError, fetch_ring, fetch_status, purge};
+use kvfence_client::admin::{AdminError, PurgeCall, fetch_ring, fetch_status, purge};
+use kvfence_core::message::purge::{PurgeReply, PurgeRequest, PurgeWait, PurgeWaitCause};
 use kvfence_core::message::{Rejection, Reply, Request};
 use kvfence_core::ring::{Epoch, Generation};
 
 use crate::mock::*;
 
 const SHORT_LEASE: Duration = Duration::from_millis(300);
+const COMPLETE: Reply = Reply::Purge(PurgeReply::Complete { copy_count: 7, has_old_ring: false });
+const WAIT: PurgeWait = PurgeWait { cause: PurgeWaitCause::HiddenNodes, remaining: Duration::from_secs(300) };
+const WAITING: Reply = Reply::Purge(PurgeReply::Waiting(WAIT));
 
 /// Starts a node that answers a purge with `reply` after `delay`. Only the node that `is_preferred` has a lease.
 fn start_node(reply: Option<Reply>, delay: Duration, is_preferred: bool) -> MockNode {
@@ -23,11 +27,11 @@ fn start_node(reply: Option<Reply>, delay: Duration, is_preferred: bool) -> Mock
 }
 
 fn start_working_node() -> MockNode {
-    start_node(Some(Reply::Purged { block_count: 7 }), Duration::ZERO, false)
+    start_node(Some(COMPLETE), Duration::ZERO, false)
 }
 
 fn count_purges(node: &MockNode) -> usize {
-    node.count_requests(|request| matches!(request, Request::PurgeOnce { .. }))
+    node.count_requests(|request| matches!(request, Request::Purge(_)))
 }
 
 async fn purge_through(seeds: &[&MockNode]) -> Result<u64, AdminError> {
@@ -46,7 +50,7 @@ async fn another_seed_or_member_repeats_the_purge_of_a_stalled_seed() {
 #[tokio::test]
 async fn a_slow_purge_still_counts_if_its_repetition_stalls_or_fails() {
     for reply in [None, Some(Reply::Rejected(Rejection::Overloaded))] {
-        let slow = start_node(Some(Reply::Purged { block_count: 7 }), 8 * SHORT_LEASE, true);
+        let slow = start_node(Some(COMPLETE), 8 * SHORT_LEASE, true);
         let other = start_node(reply, Duration::ZERO, false);
         assert_eq!((purge_through(&[&slow, &other]).await.unwrap(), count_purges(&other)), (7, 1));
     }
@@ -71,7 +75,7 @@ async fn a_node_that_has_restarted_since_it_failed_a_purge_repeats_it() {
         MockNode::start(move |_| {
             let node = node.upgrade().unwrap();
             if count_purges(&node) > 0 {
-                return vec![Reply::Purged { block_count: 7 }];
+                return vec![COMPLETE];
             }
             node.offer_ring(Epoch { incarnation: EPOCH.incarnation + 1, ..EPOCH }, true);
             vec![Reply::Rejected(Rejection::Failed("not a member".into()))]
@@ -97,7 +101,7 @@ async fn a_repetition_has_the_call_id_of_its_purge_and_another_purge_has_not() {
     let (sender, call_ids) = std::sync::mpsc::channel();
     let [first, second] = [sender.clone(), sender].map(|sender| {
         MockNode::start(move |request| {
-            if let Request::PurgeOnce { call_id, .. } = request {
+            if let Request::Purge(PurgeRequest { call_id, .. }) = request {
                 sender.send(*call_id).unwrap();
             }
             vec![Reply::Rejected(Rejection::Overloaded)]
@@ -111,12 +115,30 @@ async fn a_repetition_has_the_call_id_of_its_purge_and_another_purge_has_not() {
 }
 
 #[tokio::test]
-async fn a_node_of_an_earlier_release_gets_a_purge_without_a_call_id() {
-    let node = MockNode::start(|request| match request {
-        Request::Purge { .. } => vec![Reply::Purged { block_count: 7 }],
-        _ => vec![Reply::Rejected(Rejection::Invalid("unknown message".into())), Reply::RingChanged],
+async fn a_waiting_purge_is_repeated_until_it_is_complete() {
+    let node = Arc::new_cyclic(|node: &Weak<MockNode>| {
+        let node = node.clone();
+        MockNode::start(move |_| {
+            vec![if count_purges(&node.upgrade().unwrap()) < 3 { WAITING } else { COMPLETE }]
+        })
     });
-    assert_eq!(purge_through(&[&node]).await.unwrap(), 7);
+    let (call, mut waits) = (PurgeCall::new("acme", None, LONG_TIMEOUT), Vec::new());
+    assert_eq!(call.run(&create_config([&node.address]), |wait| waits.push(wait)).await.unwrap(), 7);
+    assert_eq!(waits, [WAIT; 3]);
+}
+
+#[tokio::test]
+async fn a_purge_that_still_waits_at_its_timeout_reports_the_cause() {
+    let node = start_node(Some(WAITING), Duration::from_millis(20), true);
+    let result = purge(&create_config([&node.address]), "acme", None, Duration::from_secs(2)).await;
+    assert!(matches!(result, Err(AdminError::PurgePending(WAIT))), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_purge_fails_while_a_ring_of_an_earlier_release_runs() {
+    let reply = Reply::Purge(PurgeReply::Complete { copy_count: 7, has_old_ring: true });
+    let result = purge_through(&[&start_node(Some(reply), Duration::ZERO, true)]).await;
+    assert!(matches!(result, Err(AdminError::OldRing { copy_count: 7 })), "{result:?}");
 }
 
 #[tokio::test]
@@ -125,9 +147,9 @@ async fn a_purge_that_began_with_the_ring_of_an_earlier_generation_is_repeated_w
     let node = Arc::new_cyclic(|node: &Weak<MockNode>| {
         let node = node.clone();
         MockNode::start(move |request| {
-            if matches!(request, Request::PurgeOnce { ring_version, .. } if ring_version.generation == GENERATION)
+            if matches!(request, Request::Purge(PurgeRequest { ring_version, .. }) if ring_version.generation == GENERATION)
             {
-                return vec![Reply::Purged { block_count: 7 }];
+                return vec![COMPLETE];
             }
             node.upgrade().unwrap().offer_ring(Epoch { generation: GENERATION, ..EPOCH }, true);
             vec![Reply::Rejected(Rejection::Failed("another generation".into()))]

@@ -1,6 +1,8 @@
 //! The messages of a purge call.
 
+use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -17,14 +19,62 @@ pub struct PurgeRequest {
     pub call_id: u64,
     /// A ring version from before the first attempt.
     pub ring_version: RingVersion,
+    /// The operator's statement that no node runs which the membership store does not list. It ends
+    /// [`PurgeWaitCause::HiddenNodes`].
+    pub are_old_nodes_stopped: bool,
 }
 
 /// The answer to a [`PurgeRequest`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PurgeReply {
-    /// No matching block can be a hit any more.
+    /// No matching block can be a hit any more in the node's ring.
     Complete {
         /// The copies that all nodes together have removed.
         copy_count: u64,
+        /// Whether nodes of protocol 2 send heartbeats under the same cluster name. The purge does not reach them.
+        has_old_ring: bool,
     },
+    /// The purge is recorded, and completes without its caller. The caller repeats the request to learn when.
+    Waiting(PurgeWait),
+}
+
+/// Why a recorded purge is not complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgeWait {
+    /// The cause that lasts longest.
+    pub cause: PurgeWaitCause,
+    /// An estimate of the time until the purge is complete, if no further fault occurs.
+    pub remaining: Duration,
+}
+
+/// See [`PurgeWait`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PurgeWaitCause {
+    /// Members are applying the purge, or leases from before it are running out. Every purge has this wait.
+    Leases,
+    /// Lost members have not applied the purge, and may serve until their outage limit.
+    LostMembers {
+        /// The number of those members.
+        member_count: u32,
+    },
+    /// The ring has no witness: after a first start or an outage, nodes that the membership store does not list may
+    /// serve until their outage limit.
+    HiddenNodes,
+}
+
+impl fmt::Display for PurgeWait {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "it needs about {} s more, because ", self.remaining.as_millis().div_ceil(1000))?;
+        match self.cause {
+            PurgeWaitCause::Leases => formatter.write_str("leases from before it are still running"),
+            PurgeWaitCause::LostMembers { member_count } => write!(
+                formatter,
+                "lost members ({member_count}) may serve clients until their --outage-limit has passed"
+            ),
+            PurgeWaitCause::HiddenNodes => formatter.write_str(
+                "the membership store is new or was unreachable, and nodes that it does not list may serve \
+                 clients until their --outage-limit has passed",
+            ),
+        }
+    }
 }
