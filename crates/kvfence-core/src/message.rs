@@ -204,12 +204,14 @@ pub enum Reply {
     RingChanged,
     /// The answer to a membership message.
     Peer(PeerReply),
-    /// The next blocks for the node that asked; `None` while the sender's ring does not have that node.
-    Offer(Option<Offer>),
+    /// The next blocks for the node that asked.
+    Offer(Offer),
     /// The rate at which the node can send to this client's host; `None` if that route has never been saturated.
     LinkRate { bytes_per_second: Option<u64> },
     /// For each key that is not context, the age of its unexpired block or oldest reservation, if it has one.
     Ages(Vec<Option<Duration>>),
+    /// The receiver of an announcement will ask for the blocks.
+    Announced,
 }
 
 /// The answer to a get, for one block.

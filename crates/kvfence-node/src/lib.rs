@@ -6,22 +6,17 @@
 //! [`schedule`] decides when a get is sent.
 
 mod admin;
-mod age_inquirer;
-mod age_inquiries;
-mod age_probe;
-mod age_report_queue;
-mod age_reporter;
 pub mod arena;
 mod config;
 mod config_file;
 mod connection;
+pub mod handover;
 mod listener;
 mod load_shedder;
 mod metrics;
 mod node;
 mod node_state;
 mod policy_options;
-pub mod rebalance;
 mod run;
 pub mod schedule;
 mod scratch_eraser;
@@ -34,6 +29,7 @@ pub mod store;
 mod task_window;
 #[cfg(test)]
 mod test_support;
+mod wake_signal;
 mod watchdog;
 
 pub use config::{NodeConfig, SecurityOptions, read_secrets};

@@ -65,7 +65,8 @@ pub(crate) async fn serve_clients(
     let peer_permits = Arc::new(Semaphore::new(reserve_count));
     let acquire_peer_permit = || {
         let used_count = reserve_count - peer_permits.available_permits();
-        let has_room = used_count < PEER_CONNECTIONS_PER_MEMBER * node.peers.borrow().len();
+        let has_room =
+            used_count < PEER_CONNECTIONS_PER_MEMBER * node.state.get_ring().members.len().saturating_sub(1);
         has_room.then(|| peer_permits.clone().try_acquire_owned().ok())?
     };
     let mut refusals = TaskWindow::new(MIN_REFUSAL_TIME);

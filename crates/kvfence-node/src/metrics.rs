@@ -29,7 +29,7 @@ const REFUSAL_LABELS: &[&str] = &[
     "checksum_mismatch",
 ];
 const REJECTION_LABELS: &[&str] =
-    &["no_lease", "epoch_mismatch", "denied", "expired", "overloaded", "invalid", "failed"];
+    &["no_lease", "epoch_mismatch", "not_target", "denied", "expired", "overloaded", "invalid", "failed"];
 const CONNECTION_ERROR_LABELS: &[&str] = &[
     "accept",
     "bad_credential",
@@ -100,6 +100,7 @@ impl Metrics {
         self.rejections.increment(match rejection {
             Rejection::NoLease => "no_lease",
             Rejection::EpochMismatch => "epoch_mismatch",
+            Rejection::NotTarget => "not_target",
             Rejection::Denied => "denied",
             Rejection::Expired => "expired",
             Rejection::Overloaded => "overloaded",

@@ -1,21 +1,20 @@
 //! Connects the node's state to the clock, the membership protocol and the security settings.
 
 use std::collections::HashSet;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::SystemTime;
 
 use kvfence_core::lease::Lease;
-use kvfence_core::membership::{Phase, PurgeHistory, PurgePosition, PurgeScope};
+use kvfence_core::membership::{PurgeHistory, PurgePosition, PurgeScope};
 use kvfence_core::message::Rejection;
-use kvfence_core::ring::{Epoch, Member, Ring};
+use kvfence_core::ring::{Epoch, MemberState, Ring};
 use kvfence_core::time::Timestamp;
 use kvfence_membership::{Membership, NodeHooks};
 use kvfence_net::ServerSecurity;
 use kvfence_net::clock::read_clock;
 use tokio::sync::{Notify, watch};
 
-use crate::age_report_queue::ReportQueue;
 use crate::node_state::NodeState;
 use crate::store::{MAINTENANCE_INTERVAL, Policies, StoreContext};
 use crate::watchdog::Watchdog;
@@ -30,13 +29,10 @@ pub(crate) struct Node {
     /// One for each I/O thread.
     pub(crate) watchdogs: Vec<Arc<Watchdog>>,
     pub(crate) security: watch::Sender<ServerSecurity>,
-    pub(crate) lease_granted: Notify,
+    /// Notified when the lease or the ring changes.
+    registration_changed: Notify,
     /// Set at the start of the drain.
     pub(crate) is_stopping: AtomicBool,
-    /// The members with another name.
-    pub(crate) peers: watch::Sender<Vec<Member>>,
-    /// The maintenance thread shares it.
-    pub(crate) age_reports: Arc<ReportQueue>,
     /// Weak, because the membership thread holds this node and runs until its handle is dropped.
     membership: OnceLock<Weak<Membership>>,
 }
@@ -55,10 +51,8 @@ impl Node {
             state: NodeState::new(store_context, thread_count, link_bytes_per_second),
             watchdogs: (0..thread_count).map(|_| Arc::default()).collect(),
             security: watch::Sender::new(security),
-            lease_granted: Notify::new(),
+            registration_changed: Notify::new(),
             is_stopping: AtomicBool::new(false),
-            peers: watch::Sender::default(),
-            age_reports: Arc::new(ReportQueue::new()),
             membership: OnceLock::new(),
         })
     }
@@ -66,16 +60,10 @@ impl Node {
     /// Starts the thread that releases and erases memory. It ends after the node is dropped.
     pub(crate) fn start_maintenance(self: &Arc<Self>) -> std::io::Result<()> {
         let (node, arena) = (Arc::downgrade(self), self.state.store_context.arena.clone());
-        let age_reports = self.age_reports.clone();
         let run_maintenance = move || {
             while let Some(store) = node.upgrade().map(|node| node.state.get_store()) {
                 match store {
-                    Some(store) => {
-                        let mut reports = store.run_maintenance(read_clock());
-                        // A maximum age can change during the maintenance, and the blocks are hits until it does.
-                        reports.iter_mut().for_each(|report| report.advance_time(read_clock()));
-                        age_reports.add_policy_reports(reports, read_clock());
-                    }
+                    Some(store) => store.run_maintenance(read_clock()),
                     None => arena.erase_free_memory(),
                 }
                 std::thread::sleep(MAINTENANCE_INTERVAL);
@@ -101,7 +89,16 @@ impl Node {
     }
 
     pub(crate) fn is_draining(&self) -> bool {
-        self.get_membership().is_ok_and(|membership| membership.get_statistics().phase == Phase::Draining)
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    /// Returns once the node has a lease and takes blocks.
+    pub(crate) async fn wait_until_writable(&self) {
+        while self.state.get_grant(read_clock()).is_none()
+            || self.state.get_move_progress().member_state < Some(MemberState::Transit)
+        {
+            self.registration_changed.notified().await;
+        }
     }
 
     /// Replaces the security settings, which closes the connections of a removed secret.
@@ -118,9 +115,9 @@ fn list_extra_members<'a>(ring: &'a Ring, other: &Ring) -> Vec<&'a str> {
 }
 
 impl NodeHooks for Node {
-    fn begin_epoch(&self, epoch: Epoch, last_purge: PurgePosition) {
+    fn begin_epoch(&self, epoch: Epoch, history: Arc<PurgeHistory>) {
         self.end_epoch();
-        self.state.begin_epoch(epoch, last_purge, read_clock());
+        self.state.begin_epoch(epoch, history);
         tracing::debug!(%epoch, "began an epoch with an empty block store");
     }
 
@@ -136,13 +133,13 @@ impl NodeHooks for Node {
     }
 
     fn apply_purge(&self, position: PurgePosition, scope: &PurgeScope) -> u64 {
-        let block_count = self.state.apply_purge(position, scope, read_clock());
+        let block_count = self.state.apply_purge(position, scope);
         let PurgeScope { tenant, model_version } = scope;
         tracing::info!(?tenant, ?model_version, block_count, "applied a purge");
         block_count
     }
 
-    fn set_purge_history(&self, history: &PurgeHistory) {
+    fn set_purge_history(&self, history: Arc<PurgeHistory>) {
         self.state.set_purge_history(history);
     }
 
@@ -152,15 +149,10 @@ impl NodeHooks for Node {
 
     fn set_lease(&self, lease: Option<Lease>) {
         self.state.set_lease(lease);
-        if lease.is_some() {
-            self.lease_granted.notify_one();
-        }
+        self.registration_changed.notify_one();
     }
 
     fn set_ring(&self, ring: Arc<Ring>) {
-        let peers: Vec<_> = ring.members.iter().filter(|member| *member.name != self.name).cloned().collect();
-        self.state.age_inquiries.set_peers(peers.iter().map(|peer| peer.epoch));
-        self.peers.send_replace(peers);
         if let Some(previous) = self.state.set_ring(ring.clone()) {
             tracing::info!(
                 revision = ring.version.revision,
@@ -170,6 +162,11 @@ impl NodeHooks for Node {
                 "the ring changed"
             );
         }
+        self.registration_changed.notify_one();
+    }
+
+    fn get_handed_over_revision(&self) -> u64 {
+        self.state.get_handed_over_revision()
     }
 
     fn is_making_progress(&self) -> bool {

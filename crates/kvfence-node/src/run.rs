@@ -20,12 +20,11 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::admin::serve_admin;
-use crate::age_inquirer::run_inquirer;
 use crate::arena::Arena;
 use crate::config::NodeConfig;
+use crate::handover::Drain;
 use crate::listener::{raise_descriptor_limit, serve_clients};
 use crate::node::Node;
-use crate::rebalance::Drain;
 use crate::security::SecurityFiles;
 use crate::store::{Policies, StoreContext};
 
@@ -43,7 +42,7 @@ pub struct NodeInfo {
 }
 
 /// Runs a node until `shutdown` completes and the node has drained and left the ring. Calls `on_ready` when
-/// the node obtains its first lease. Changes of the secret and TLS files take effect while it runs.
+/// the node first has a lease and takes blocks. Changes of the secret and TLS files take effect while it runs.
 pub async fn run_node(
     config: NodeConfig,
     on_ready: impl FnOnce(&NodeInfo),
@@ -85,8 +84,6 @@ pub async fn run_reloadable_node(
     let context = StoreContext::new(arena, policies, rand::random());
     let member_timeout = config.membership.member_timeout;
     let node = Node::new(config.name, context, security, thread_count, config.link_rate);
-    node.state.set_member_timeout(member_timeout);
-    node.state.set_outage_limit(config.membership.outage_limit);
     node.start_maintenance().context("cannot start the maintenance thread")?;
     let moves = run_moves(node.clone())?;
     let membership = Arc::new(Membership::start(
@@ -117,7 +114,7 @@ pub async fn run_reloadable_node(
         loop {
             tokio::select! {
                 () = &mut shutdown => break,
-                () = node.lease_granted.notified(), if on_ready.is_some() => {
+                () = node.wait_until_writable(), if on_ready.is_some() => {
                     on_ready.take().into_iter().for_each(|on_ready| on_ready(&info));
                 }
                 security = security_files.wait_for_change() => {
@@ -146,7 +143,6 @@ pub async fn run_reloadable_node(
     };
     tokio::select! {
         () = supervise => Ok(()),
-        never = run_inquirer(node.clone()) => match never {},
         never = moves => match never {},
         never = follow_policies => match never {},
         never = serve_clients(listener, node.clone(), workers, connection_limit) => match never {},

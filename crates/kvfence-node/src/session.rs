@@ -23,9 +23,7 @@ use std::time::Duration;
 pub use action::{Action, NodeCall, OutgoingFrame, Payload, ProtocolViolation};
 use authorization::{authorize_batch, authorize_namespace, authorize_purge, check_ping};
 use kvfence_core::credential::{Claims, Rights};
-use kvfence_core::membership::{PeerRequest, PurgeCall};
 use kvfence_core::message::{Batch, Purpose, Rejection, Reply, Request, ReservationId, Response};
-use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use kvfence_net::Frame;
 use puts::OpenPuts;
@@ -37,13 +35,10 @@ use transfer_queue::TransferQueue;
 use crate::load_shedder::RequestKind;
 use crate::node_state::NodeState;
 use crate::schedule::{Delivery, Route};
-use crate::store::RunOptions;
 
 /// About this many nodes announce a ring change to each client. If all did, one change would cost a
 /// packet on every connection of the cluster. Every response carries the ring version as well.
 const RING_NOTICE_COUNT: usize = 16;
-/// The shortest time between two repeated fill notices. A client acts on each for 60 s.
-const FILL_NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The properties of one connection.
 pub struct SessionConfig {
@@ -69,29 +64,20 @@ pub struct NodeSession {
     transfers: TransferQueue,
     /// The ring changes that [`Self::take_ring_notice`] has handled.
     ring_change_count: u64,
-    /// The earliest time of the next repeated fill notice.
-    next_fill_notice_at: Timestamp,
-    /// The epoch in the last read or write of a client.
-    contacted_epoch: Option<Epoch>,
-    /// The time from which the ages of the next report count.
-    age_report_time: Option<Timestamp>,
 }
 
 impl NodeSession {
-    /// `waker` is woken when the session may have a new write, a deferred response or a ring notice.
+    /// `waker` is woken when the session may have a new write or a ring notice.
     pub fn new(node: Arc<NodeState>, config: SessionConfig, waker: Waker) -> Self {
         let SessionConfig { claims, route, max_write_bytes, stored_block_bytes, ring_change_count } = config;
-        let scheduled = node.scheduler.open_connection(route, waker.clone());
+        let scheduled = node.scheduler.open_connection(route, waker);
         Self {
             claims,
             thread_index: route.thread_index,
             stored_block_bytes,
-            puts: OpenPuts::new(waker),
+            puts: OpenPuts::default(),
             transfers: TransferQueue::new(scheduled, route.segment_bytes, max_write_bytes),
             ring_change_count,
-            next_fill_notice_at: Timestamp::ZERO,
-            contacted_epoch: None,
-            age_report_time: None,
             node,
         }
     }
@@ -105,8 +91,7 @@ impl NodeSession {
         now: Timestamp,
     ) -> Result<Action, ProtocolViolation> {
         let Frame { request_id, message, payload_bytes } = frame;
-        self.record_client_contact(&message);
-        let (node, is_move) = (&*self.node, matches!(message, Request::Move(_)));
+        let node = &*self.node;
         node.load_shedders[self.thread_index].record_delay(queue_delay, now);
         let reply = match message {
             Request::Data { reservation } => return Ok(Action::ReceiveData(reservation)),
@@ -115,15 +100,10 @@ impl NodeSession {
                 self.puts.abort(node, reservation);
                 Ok(None)
             }
-            Request::SetWriteStart { reservation, age, state } => {
-                self.puts.set_write_start(node, reservation, age, state);
-                Ok(None)
-            }
             Request::Cancel { request_id } => {
                 self.transfers.cancel(node, request_id, now);
                 Ok(None)
             }
-            Request::Advise(_) => Ok(None),
             Request::ReportPrefixes { namespace, purpose, counts } => {
                 if authorize_namespace(&namespace, &self.claims, Rights::Read).is_ok() {
                     node.metrics.usage.record_prefixes(&namespace, purpose, counts, now);
@@ -169,87 +149,35 @@ impl NodeSession {
                     reads::admit_get(node, &mut self.transfers, get, now).map(Some)
                 })
             }
-            Request::Reserve { batch, first_position, store_id } => {
-                self.reserve_blocks(batch, RunOptions::new(first_position, store_id), queue_delay, now)
+            Request::GetAges(mut batch) => self
+                .check_batch(&mut batch, Rights::Read, queue_delay)
+                .and_then(|_| reads::find_ages(node, &batch, now))
+                .map(Some),
+            Request::Reserve(mut request) => {
+                self.check_batch(&mut request.batch, Rights::ReadWrite, queue_delay).and_then(|_| {
+                    self.puts.reserve(node, &request, self.transfers.should_shed_writes(now), now).map(Some)
+                })
             }
-            Request::ReserveUnsplit { batch, first_position, store_id } => self.reserve_blocks(
-                batch,
-                RunOptions { first_position, store_id, may_split: false },
-                queue_delay,
-                now,
-            ),
-            Request::Commit { reservation, checksum } => {
-                self.puts.commit(node, (request_id, reservation), checksum, now)
+            Request::Commit { reservation, checksum, age } => {
+                self.puts.commit(node, reservation, checksum, age, now).map(Some)
             }
             Request::Move(request) => {
                 self.handle_move_request(request_id, request, queue_delay, now).map(Some)
             }
             Request::GetStatus => return Ok(Action::Call(NodeCall::CollectStatus)),
             Request::Peer(request) if self.claims.rights >= Rights::Member => {
-                if let PeerRequest::CheckAddress { incarnation } = request {
-                    node.get_rebalancer().inspect(|rebalancer| rebalancer.record_address_check(incarnation));
-                }
                 return Ok(Action::Call(NodeCall::Peer(request)));
             }
             Request::Peer(_) => Err(Rejection::Denied),
-            Request::Purge { tenant, model_version } => {
-                return Ok(self.start_purge(tenant, model_version, None));
-            }
-            Request::PurgeOnce { tenant, model_version, call_id, ring_version } => {
-                let call = PurgeCall { id: call_id, ring_version: Some(ring_version) };
-                return Ok(self.start_purge(tenant, model_version, Some(call)));
+            Request::Purge(request) => {
+                match authorize_purge(&request.tenant, request.model_version.as_deref(), &self.claims) {
+                    Ok(()) => return Ok(Action::Call(NodeCall::Purge(request))),
+                    Err(rejection) => Err(rejection),
+                }
             }
         };
         let reply = reply.unwrap_or_else(|rejection| Some(Reply::Rejected(rejection)));
-        // After either reply a client stores on substitutes, which the other clients ask only after a fill notice.
-        if matches!(reply, Some(Reply::Rejected(Rejection::NoLease) | Reply::Pong { grant: None }))
-            && !is_move
-            && self.node.get_store().is_some()
-        {
-            self.node.record_stalled_move(now);
-        }
         Ok(reply.map_or(Action::None, |reply| Action::Respond(self.node.create_response(reply))))
-    }
-
-    /// Tells the rebalancer about the first read or write for each epoch. Other nodes send none of these requests.
-    fn record_client_contact(&mut self, request: &Request) {
-        let (Request::Probe { batch, purpose: Purpose::Restore | Purpose::Lookup }
-        | Request::Get { batch, .. }
-        | Request::Reserve { batch, .. }
-        | Request::ReserveUnsplit { batch, .. }) = request
-        else {
-            return;
-        };
-        if self.contacted_epoch.replace(batch.epoch) != Some(batch.epoch)
-            && let Some(rebalancer) = self.node.get_rebalancer()
-            && rebalancer.epoch() == batch.epoch
-        {
-            rebalancer.record_client_contact();
-        }
-    }
-
-    fn start_purge(
-        &self,
-        tenant: Arc<str>,
-        model_version: Option<Arc<str>>,
-        call: Option<PurgeCall>,
-    ) -> Action {
-        match authorize_purge(&tenant, model_version.as_deref(), &self.claims) {
-            Ok(()) => Action::Call(NodeCall::Purge { tenant, model_version, call }),
-            Err(rejection) => Action::Respond(self.node.create_response(Reply::Rejected(rejection))),
-        }
-    }
-
-    fn reserve_blocks(
-        &mut self,
-        mut batch: Batch,
-        options: RunOptions,
-        queue_delay: Duration,
-        now: Timestamp,
-    ) -> Result<Option<Reply>, Rejection> {
-        self.check_batch(&mut batch, Rights::ReadWrite, queue_delay)?;
-        let should_shed = self.transfers.should_shed_writes(now);
-        self.puts.reserve(&self.node, &batch, options, should_shed, now).map(Some)
     }
 
     /// Whether `request` begins new work for which the thread has no CPU time.
@@ -257,7 +185,7 @@ impl NodeSession {
         let kind = match request {
             Request::Probe { purpose: Purpose::Restore | Purpose::Lookup, .. }
             | Request::Get { is_probed: false, .. } => RequestKind::Read,
-            Request::Reserve { .. } | Request::ReserveUnsplit { .. } => RequestKind::Write,
+            Request::Reserve(_) => RequestKind::Write,
             _ => return false,
         };
         self.node.load_shedders[self.thread_index].should_shed(kind, queue_delay, now)
@@ -294,28 +222,6 @@ impl NodeSession {
     /// Releases the reservations of an inactive or slow writer. It does nothing before [`Self::get_expiry_time`].
     pub fn expire_reservations(&mut self, now: Timestamp) {
         self.puts.expire(&self.node, now);
-    }
-
-    /// Returns the request id and the response of a commit that had to wait for other nodes.
-    pub fn take_deferred_response(&mut self, now: Timestamp) -> Option<(u64, Response)> {
-        let (request_id, reply) = self.puts.take_deferred_reply(&self.node, now)?;
-        Some((request_id, self.node.create_response(reply)))
-    }
-
-    /// Returns the response with request id 0 that precedes all others while the node waits for its blocks. A client
-    /// that did not see the join then asks the previous owners too.
-    pub fn create_fill_notice(&self, now: Timestamp) -> Option<Response> {
-        let is_filling = self.node.get_move_progress(now).is_filling || self.node.has_stalled_move(now);
-        is_filling.then(|| self.node.create_response(Reply::Pong { grant: self.node.get_grant(now) }))
-    }
-
-    /// Repeats [`Self::create_fill_notice`] while the node cannot pull announced blocks or lacks a lease, and for 40 s longer.
-    pub fn take_repeated_fill_notice(&mut self, now: Timestamp) -> Option<Response> {
-        if now < self.next_fill_notice_at || !self.node.has_stalled_move(now) {
-            return None;
-        }
-        self.next_fill_notice_at = now + FILL_NOTICE_INTERVAL;
-        self.create_fill_notice(now)
     }
 
     /// Returns the response with request id 0 that announces a changed ring, if this session is to send one.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::membership::Phase;
+use kvfence_core::ring::MemberState;
 use kvfence_net::clock::read_clock;
 
 use crate::node::Node;
@@ -104,10 +105,11 @@ fn collect_membership(node: &Node) -> MembershipStatus {
 }
 
 fn collect_moves(node: &Node) -> MoveStatus {
-    let (progress, counters) = (node.state.get_move_progress(read_clock()), &node.state.move_counters);
+    let (progress, counters) = (node.state.get_move_progress(), &node.state.move_counters);
     MoveStatus {
         is_draining: node.is_draining(),
-        is_filling: progress.is_filling,
+        is_filling: !node.is_draining()
+            && progress.member_state.is_some_and(|state| state != MemberState::Active),
         outgoing_count: progress.outgoing_count,
         incoming_count: progress.incoming_count,
         delivered_count: counters.delivered_blocks.get(),

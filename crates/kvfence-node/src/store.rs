@@ -4,8 +4,6 @@
 //! is written and read outside the store's lock, and memory is released outside it.
 
 mod age;
-mod age_report;
-mod age_sketch;
 mod block;
 mod block_store;
 mod claims;
@@ -16,21 +14,23 @@ mod memory;
 mod migration;
 mod partition;
 mod policies;
-mod purge_log;
 mod put;
-mod reported_ages;
+mod receipts;
 mod reservation;
 mod reservation_table;
+mod ring_view;
 #[cfg(test)]
 mod tests;
 
-pub use age_report::AgeReport;
-pub use block::{BlockHandle, CommittedBlock};
+pub(crate) use block::BlockHandle;
+pub use block::CommittedBlock;
 pub use block_store::BlockStore;
 pub use context::{StoreContext, StoreCounters};
 pub use index::Usage;
 pub use maintenance::MAINTENANCE_INTERVAL;
 pub use policies::{Policies, TenantLimits};
-pub use put::{NotReserved, ReservedRun, RunOptions};
+pub use put::{NotReserved, ReservedRun};
+pub(crate) use receipts::CopyReceipt;
 pub use reservation::Reservation;
 pub use reservation_table::{RESERVATION_TIMEOUT, ReservationTable};
+pub(crate) use ring_view::RingView;

@@ -1,6 +1,8 @@
 //! The messages with which a node takes over blocks from another. The receiver sends all requests but the
 //! announcement, so it controls its own ingress and checks the sender's lease as a client does.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Batch, CommitId};
@@ -14,9 +16,10 @@ use crate::ring::Epoch;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum MoveRequest {
-    /// Tells `receiver` that `sender` has `block_count` blocks for it. Answered by `Reply::Pong`.
+    /// Tells `receiver` that `sender` has `block_count` blocks for it. Answered by `Reply::Announced`, or
+    /// rejected if `receiver` cannot get them.
     Announce { sender: Epoch, receiver: Epoch, block_count: u64 },
-    /// Asks `sender` for the next blocks that `receiver` owns. Answered by `Reply::Offer`. Without the
+    /// Asks `sender` for the next blocks of which `receiver` is a target. Answered by `Reply::Offer`. Without the
     /// `receipt` for the last offer, that offer is repeated.
     List { sender: Epoch, receiver: Epoch, receipt: Option<Receipt> },
     /// Answered like `Request::Get`. It is no use of the blocks, and waits for the gets of all clients.
@@ -26,11 +29,13 @@ pub enum MoveRequest {
 /// Blocks that the receiver may get.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
-    /// Names the offer in its [`Receipt`].
+    /// Names the offer in its [`Receipt`]. The sender's epoch uses it once.
     pub id: u64,
+    /// The ring in which the receiver is a target of the `blocks`. The receiver decides only under a ring that is no older.
+    pub member_revision: u64,
     /// A purge that the sender had applied before it read the `blocks`.
     pub last_purge: PurgePosition,
-    /// The blocks, most valuable first. They are empty if the sender has no more.
+    /// The blocks, most valuable first. It may be empty although the sender has more.
     pub blocks: Vec<OfferedBlock>,
     /// The number of blocks that the sender has for the receiver, including `blocks`.
     pub pending_count: u64,
@@ -49,17 +54,26 @@ pub struct OfferedBlock {
     pub metadata: BlockMetadata,
 }
 
-/// The receiver's final decision on the blocks of an [`Offer`].
+/// The receiver's decisions on the blocks of an [`Offer`]. The epochs of the request and the offer's id bind it to
+/// one sender, one receiver and one member revision.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// See [`Offer::id`].
     pub offer_id: u64,
-    /// For each block, whether the receiver has a commit of its key. One more entry, which earlier releases ignore, says
-    /// that the receiver does not know whether clients can reach it.
-    pub is_held: Vec<bool>,
+    /// One for each offered block.
+    pub decisions: Vec<Decision>,
 }
 
-impl Receipt {
-    /// Stands for a missing receipt if some member has reached the receiver at its address. No offer has its id.
-    pub const REACHED: Self = Self { offer_id: u64::MAX, is_held: Vec::new() };
+/// What the receiver has done with an offered block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    /// It has a copy, as a target of the offered placement.
+    Held {
+        /// The age of that copy at some time after the offer, if it is older than the offered one.
+        higher_age: Option<Duration>,
+    },
+    /// It does not take the block, which counts as evicted.
+    Declined,
+    /// It is no target in its newer ring.
+    NotTarget,
 }

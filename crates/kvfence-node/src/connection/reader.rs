@@ -92,12 +92,11 @@ impl<'a> Reader<'a> {
                     Reply::Peer(membership.handle_peer_request(request).await)
                 })
             }
-            NodeCall::Purge { tenant, model_version, call } => {
-                let call = call.unwrap_or_else(|| rand::random::<u64>().into());
+            NodeCall::Purge(request) => {
                 let membership = self.node.get_membership()?;
                 self.spawn_call(request_id, async move {
-                    match membership.purge(tenant, model_version, call).await {
-                        Ok(block_count) => Reply::Purged { block_count },
+                    match membership.purge(request).await {
+                        Ok(reply) => Reply::Purge(reply),
                         Err(error) => Reply::Rejected(Rejection::Failed(error.to_string())),
                     }
                 })

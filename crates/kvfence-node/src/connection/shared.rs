@@ -1,7 +1,6 @@
 //! What the reader and the writer of a connection share.
 
 use kvfence_core::message::{Reply, Response};
-use kvfence_net::clock::read_clock;
 use tokio::task::JoinSet;
 
 use super::frames::Frames;
@@ -23,11 +22,7 @@ pub(super) struct SharedState {
 
 impl SharedState {
     pub(super) fn new(session: NodeSession) -> Self {
-        let mut pending = Frames::default();
-        if let Some(response) = session.create_fill_notice(read_clock()) {
-            pending.push(0, &response, None);
-        }
-        Self { session, pending, membership_calls: JoinSet::new(), is_closing: false }
+        Self { session, pending: Frames::default(), membership_calls: JoinSet::new(), is_closing: false }
     }
 
     pub(super) fn is_full(&self) -> bool {

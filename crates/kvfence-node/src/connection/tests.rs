@@ -1,6 +1,5 @@
 //! Drives a node over loopback sockets. The tests set its epoch and lease directly.
 
-mod age_probes;
 mod overload;
 mod recovery;
 mod reports;

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll, Wake, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use kvfence_core::message::Reply;
@@ -12,7 +12,6 @@ use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 use kvfence_net::{SendQueue, Sender};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::error::{ConnectionError, compute_transfer_timeout};
@@ -21,6 +20,7 @@ use super::shared::SharedState;
 use crate::node_state::NodeState;
 use crate::schedule::Delivery;
 use crate::session::{OutgoingFrame, Payload};
+use crate::wake_signal::WakeSignal;
 
 thread_local! {
     /// The payload that this thread has written since it last polled its sockets.
@@ -29,22 +29,13 @@ thread_local! {
 /// A thread reads new requests and continues blocked writes after the payload of this many full writes.
 const WRITES_PER_YIELD: usize = 2;
 
-/// Notified when a blocked write can continue.
-#[derive(Default)]
-struct Writable(Notify);
-
-impl Wake for Writable {
-    fn wake(self: Arc<Self>) {
-        self.0.notify_one();
-    }
-}
-
 pub(super) struct Writer<'a> {
     send_queue: SendQueue,
     node: &'a NodeState,
     shared: &'a Mutex<SharedState>,
     max_write_bytes: usize,
-    writable: Arc<Writable>,
+    /// Woken when a blocked write can continue.
+    writable: Arc<WakeSignal>,
     /// Wakes `writable`.
     waker: Waker,
     /// The time that the client may still block writes before it is disconnected.
@@ -64,7 +55,7 @@ impl<'a> Writer<'a> {
         shared: &'a Mutex<SharedState>,
         max_write_bytes: usize,
     ) -> Self {
-        let writable = Arc::<Writable>::default();
+        let writable = Arc::<WakeSignal>::default();
         Self {
             send_queue,
             node,
@@ -131,7 +122,7 @@ impl<'a> Writer<'a> {
         self.writing_bytes = frames.payload_bytes() as u64;
         // The socket wakes `writable` and not this task, so that the scheduler decides when the write continues.
         while sending.as_mut().poll(&mut Context::from_waker(&self.waker))?.is_pending() {
-            let (deadline, mut notified) = (self.block_write(), pin!(writable.0.notified()));
+            let (deadline, mut notified) = (self.block_write(), pin!(writable.wait_for_wake()));
             self.wait_until(Some(deadline), |_, context, now| {
                 now >= deadline || notified.as_mut().poll(context).is_ready()
             })
@@ -181,13 +172,7 @@ impl<'a> Writer<'a> {
         if session.get_report_time().is_some_and(|time| time <= now) {
             session.report_delivery(self.read_delivery(), now);
         }
-        while let Some((request_id, response)) = session.take_deferred_response(now) {
-            pending.push(request_id, &response, None);
-        }
         if let Some(response) = session.take_ring_notice(rand::random) {
-            pending.push(0, &response, None);
-        }
-        if let Some(response) = session.take_repeated_fill_notice(now) {
             pending.push(0, &response, None);
         }
         while !membership_calls.is_empty()

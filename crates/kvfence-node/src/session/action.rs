@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use kvfence_core::membership::{PeerRequest, PurgeCall};
+use kvfence_core::membership::PeerRequest;
+use kvfence_core::message::purge::PurgeRequest;
 use kvfence_core::message::{ReservationId, Response};
 
 use crate::store::CommittedBlock;
@@ -11,7 +12,7 @@ use crate::store::CommittedBlock;
 /// What the driver does for a request.
 #[derive(Debug)]
 pub enum Action {
-    /// Nothing: the request has no answer, or a later write or deferred response carries it.
+    /// Nothing: the request has no answer, or a later write carries it.
     None,
     /// Sends the response under the request's id.
     Respond(Response),
@@ -29,7 +30,7 @@ pub enum Action {
 pub enum NodeCall {
     CollectStatus,
     Peer(PeerRequest),
-    Purge { tenant: Arc<str>, model_version: Option<Arc<str>>, call: Option<PurgeCall> },
+    Purge(PurgeRequest),
 }
 
 /// A request that ends its connection.

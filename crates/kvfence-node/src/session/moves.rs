@@ -1,4 +1,4 @@
-//! Answers the requests with which another node takes over blocks or reports their ages.
+//! Answers the requests with which another node takes over blocks.
 
 use std::time::Duration;
 
@@ -9,7 +9,6 @@ use kvfence_core::time::Timestamp;
 
 use super::NodeSession;
 use super::reads::{GetRequest, admit_get};
-use crate::store::AgeReport;
 
 impl NodeSession {
     pub(super) fn handle_move_request(
@@ -23,33 +22,22 @@ impl NodeSession {
             return Err(Rejection::Denied);
         }
         let node = &*self.node;
-        let get_rebalancer = |epoch| {
+        let get_handover = |epoch| {
             node.check_lease(epoch, now)?;
-            node.get_rebalancer().filter(|rebalancer| rebalancer.epoch() == epoch).ok_or(Rejection::NoLease)
+            node.get_handover().filter(|handover| handover.epoch() == epoch).ok_or(Rejection::NoLease)
         };
         match request {
             MoveRequest::Announce { sender, receiver, block_count } => {
-                let rebalancer = get_rebalancer(receiver)?;
-                let result = rebalancer.handle_announcement(sender, block_count);
-                node.moves_changed.notify_one();
-                if rebalancer.has_unreachable_blocks() {
-                    node.record_stalled_move(now);
-                }
-                result.map(|()| Reply::Pong { grant: node.get_grant(now) })
+                let result = get_handover(receiver)?.handle_announcement(sender, block_count);
+                node.request_handover_poll();
+                result.map(|()| Reply::Announced)
             }
             MoveRequest::List { sender, receiver, receipt } => {
-                Ok(Reply::Offer(get_rebalancer(sender)?.create_offer(receiver, receipt, now)))
-            }
-            MoveRequest::ReportAges { namespace, blocks, delay } => {
-                let announced_at =
-                    std::mem::replace(&mut self.age_report_time, blocks.is_empty().then_some(now));
-                let report = AgeReport { namespace, blocks, measured_at: announced_at.unwrap_or(now) };
-                node.get_store().inspect(|store| store.raise_ages(&report, delay));
-                Ok(Reply::Pong { grant: node.get_grant(now) })
-            }
-            MoveRequest::GetAges { namespace, keys } => {
-                let store = node.get_store().ok_or(Rejection::NoLease)?;
-                Ok(Reply::Ages(keys.iter().map(|key| store.find_age(&namespace, key, now)).collect()))
+                let offer = get_handover(sender)?.handle_list(receiver, receipt, now);
+                if offer.pending_count == 0 {
+                    node.request_handover_poll();
+                }
+                Ok(Reply::Offer(offer))
             }
             MoveRequest::Get(mut batch) => {
                 let (block_bytes, max_wait) =

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Admission, Batch, Purpose, Rejection, Reply};
 use kvfence_core::time::Timestamp;
 
@@ -31,14 +30,7 @@ pub(super) fn probe_blocks(
     now: Timestamp,
 ) -> Result<Reply, Rejection> {
     let context_count = batch.context_count as usize;
-    let (store, grant) = match check_read(node, batch, now + batch.timeout, now) {
-        // Clients store duplicates on a substitute meanwhile, which needs the ages. This grant permits no hit.
-        Err(Rejection::NoLease) if purpose == Purpose::Recheck && context_count == batch.keys.len() => {
-            let store = node.get_store().filter(|store| store.epoch() == batch.epoch);
-            (store.ok_or(Rejection::NoLease)?, LeaseGrant { epoch: batch.epoch, remaining: Duration::ZERO })
-        }
-        admission => admission?,
-    };
+    let (store, grant) = check_read(node, batch, now + batch.timeout, now)?;
     let commits: Vec<_> = store.probe_batch(batch, purpose, now).collect();
     let hit_count = commits[context_count..].iter().flatten().count();
     node.metrics.record_probe(purpose, hit_count, commits.len() - context_count - hit_count);
@@ -47,6 +39,12 @@ pub(super) fn probe_blocks(
         (scheduler.estimate_wait(id, &tenant, now), scheduler.compute_demand_bytes(now))
     });
     Ok(Reply::Probed { grant, wait, demand_bytes, commits })
+}
+
+pub(super) fn find_ages(node: &NodeState, batch: &Batch, now: Timestamp) -> Result<Reply, Rejection> {
+    let (store, _) = check_read(node, batch, now + batch.timeout, now)?;
+    let keys = &batch.keys[batch.context_count as usize..];
+    Ok(Reply::Ages(keys.iter().map(|key| store.find_age(&batch.namespace, key, now)).collect()))
 }
 
 pub(super) fn admit_get(

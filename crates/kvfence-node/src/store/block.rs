@@ -10,6 +10,7 @@ use kvfence_core::eviction::BlockId;
 use kvfence_core::first_child::FirstChild;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::location::Placement;
 use kvfence_core::membership::subtract_drift_margin;
 use kvfence_core::message::{Commit, CommitId};
 use kvfence_core::popularity::Popularity;
@@ -19,14 +20,12 @@ use super::age::AgeOrigin;
 use super::partition::Partition;
 use crate::arena::Allocation;
 
-/// Names one commit of one store. It does not pin the block.
+/// Names one commit of one store, with one placement. It does not pin the block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BlockHandle {
-    /// See [`BlockMetadata::placement_hash`](kvfence_core::block_metadata::BlockMetadata::placement_hash).
-    pub placement_hash: u64,
+pub(crate) struct BlockHandle {
     pub(super) id: BlockId,
-    /// The commit.
-    pub commit_id: CommitId,
+    pub(crate) commit_id: CommitId,
+    pub(crate) placement: Placement,
 }
 
 /// A complete, verified block. Its memory stays in place and unchanged while an `Arc` pins it.
@@ -36,8 +35,8 @@ pub struct CommittedBlock {
     pub(super) memory: Allocation,
     pub(super) commit_id: CommitId,
     pub(super) checksum: Checksum,
-    pub(super) placement_hash: u64,
     // These fields change only under the store's lock. A mutex would add 16 bytes to each block.
+    pub(super) placement: AtomicCell<Placement>,
     pub(super) first_child: AtomicCell<FirstChild>,
     pub(super) popularity: AtomicCell<Popularity>,
     /// Only the index changes it, because it orders the blocks by it.
@@ -63,6 +62,10 @@ impl CommittedBlock {
     /// Adds `byte_count` to the payload that the block's tenant has been sent.
     pub fn record_sent(&self, byte_count: usize) {
         self.partition.tenant_sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+    }
+
+    pub(super) fn create_handle(&self, id: BlockId) -> BlockHandle {
+        BlockHandle { id, commit_id: self.commit_id, placement: self.placement.load() }
     }
 
     pub(super) fn record_restore(&self, now: Timestamp) {

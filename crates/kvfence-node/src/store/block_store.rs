@@ -7,17 +7,18 @@ use std::time::Duration;
 use kvfence_core::eviction::{BlockId, UseKind};
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::membership::{PurgeHistory, PurgePosition, PurgeScope};
 use kvfence_core::message::{Batch, Commit, Purpose};
 use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
+use kvfence_core::write_admission::LastPurge;
 use parking_lot::{Mutex, RwLock};
 
-use super::age::{AgeOrigin, CopyLifetime};
 use super::block::{BlockHandle, CommittedBlock};
-use super::claims::{ClaimTable, KeyState};
+use super::claims::ClaimTable;
 use super::context::StoreContext;
 use super::index::{Index, Usage};
-use super::reported_ages::ReportedAges;
+use super::ring_view::RingView;
 
 /// The most blocks removed in one hold of the lock, so that gets do not wait for a large put or purge.
 pub(super) const MAX_REMOVALS_PER_LOCK: usize = 512;
@@ -36,9 +37,12 @@ pub(super) struct State {
     /// Whether a purge has been applied since the maintenance last revoked claims.
     pub(super) has_purged_claims: bool,
     pub(super) is_closed: bool,
-    /// See [`BlockStore::take_recent_commits`].
-    pub(super) recent_commits: Vec<BlockHandle>,
-    pub(super) reported_ages: ReportedAges,
+    /// The last purge that has removed its blocks.
+    applied_purge: PurgePosition,
+    /// It is under this lock, so that a scan under a ring sees all that was accepted under earlier ones.
+    pub(super) ring_view: Arc<RingView>,
+    /// See [`BlockStore::take_unscanned`]. Each copy has the `targets_version` under which it was accepted.
+    pub(super) unscanned_copies: Vec<(BlockHandle, u64)>,
 }
 
 impl State {
@@ -51,43 +55,6 @@ impl State {
                 && !block.is_expired(name.max_age, now)
         })
     }
-
-    /// Makes the key's block, or the one that is being written, at least as old as `age_origin` says.
-    pub(super) fn raise_age(&mut self, name: &BlockName, age_origin: AgeOrigin) {
-        self.index.raise_age(name.id, age_origin);
-        if let Some(KeyState { inherited_origin, .. }) = self.claims.get_key_state(name.id) {
-            *inherited_origin = Some(inherited_origin.map_or(age_origin, |origin| origin.min(age_origin)));
-        }
-    }
-
-    /// Like [`Self::raise_age`], but skips a block whose age began after the end of `lifetime`.
-    pub(super) fn inherit_age(&mut self, name: &BlockName, lifetime: CopyLifetime) {
-        if self.index.get(name.id).is_some_and(|block| lifetime.applies_to(block.age_origin.load())) {
-            self.index.raise_age(name.id, lifetime.origin);
-        }
-        if let Some(claimed_at) = self.claims.find_first_claim_time(name.id)
-            && let Some(KeyState { inherited_origin, .. }) = self.claims.get_key_state(name.id)
-        {
-            let origin =
-                inherited_origin.iter().copied().fold(AgeOrigin::new(Duration::ZERO, claimed_at), Ord::min);
-            if lifetime.applies_to(origin) {
-                *inherited_origin = Some(inherited_origin.iter().copied().fold(lifetime.origin, Ord::min));
-            }
-        }
-    }
-
-    /// Applies the answer to a probe that was sent at `sent_at`. The peer's copy with `origin` may lack a recent report.
-    fn inherit_probed_age(
-        &mut self,
-        name: &BlockName,
-        namespace_hash: u64,
-        origin: AgeOrigin,
-        sent_at: Timestamp,
-    ) {
-        let mut lifetime = CopyLifetime::from_report(origin, name.max_age, Duration::ZERO, sent_at);
-        lifetime.origin = self.reported_ages.find_inherited_origin((name.id, namespace_hash), origin);
-        self.inherit_age(name, lifetime);
-    }
 }
 
 /// The blocks of one epoch, indexed by namespace and key.
@@ -98,21 +65,24 @@ pub struct BlockStore {
     /// Allocations share it, except one that must keep others from the memory it releases. It is
     /// acquired before `state`.
     pub(super) allocation_lock: RwLock<()>,
+    purge_history: RwLock<Arc<PurgeHistory>>,
 }
 
 impl BlockStore {
-    /// Creates an empty store. The arena's previous store holds its memory until it is closed.
-    pub fn new(epoch: Epoch, context: StoreContext) -> Arc<Self> {
-        let (index, claims) = (Index::new(), ClaimTable::default());
+    /// Creates an empty store, which needs none of the purges in `purge_history`. It takes no block before
+    /// [`Self::set_ring`]. The arena's previous store holds its memory until it is closed.
+    pub fn new(epoch: Epoch, context: StoreContext, purge_history: Arc<PurgeHistory>) -> Arc<Self> {
         let state = Mutex::new(State {
-            index,
-            claims,
+            index: Index::new(),
+            claims: ClaimTable::default(),
             has_purged_claims: false,
             is_closed: false,
-            recent_commits: Vec::new(),
-            reported_ages: ReportedAges::default(),
+            applied_purge: purge_history.get_last_position(),
+            ring_view: Arc::default(),
+            unscanned_copies: Vec::new(),
         });
-        Arc::new(Self { epoch, context, state, allocation_lock: RwLock::new(()) })
+        let purge_history = RwLock::new(purge_history);
+        Arc::new(Self { epoch, context, state, allocation_lock: RwLock::new(()), purge_history })
     }
 
     /// The epoch that owns this store.
@@ -173,55 +143,49 @@ impl BlockStore {
         state.find_block(&name, now).map(|block| (block.clone(), block.describe_commit(name.max_age, now)))
     }
 
-    /// Makes the blocks of `tenant`, or of one of its model versions, unreadable, and refuses the commits
-    /// of their open reservations. Returns the number of blocks, in a time that does not depend on it.
-    /// Their memory goes to the next reservations, or [`Self::run_maintenance`] releases it.
-    pub fn purge(&self, tenant: &str, model_version: Option<&str>, now: Timestamp) -> usize {
-        // The record comes first: a concurrent reservation is purged, or its writer sees the record.
-        self.context.record_purge(tenant, model_version, now);
+    /// Replaces the history of purges. A purge must be in it before [`Self::apply_purge`], so that a concurrent
+    /// reservation is purged, or its writer sees the purge.
+    pub fn set_purge_history(&self, history: Arc<PurgeHistory>) {
+        let _previous = std::mem::replace(&mut *self.purge_history.write(), history);
+    }
+
+    /// Makes the blocks of `scope` unreadable, and refuses the commits of their open reservations. Returns the number
+    /// of copies, in a time that does not depend on it. Their memory goes to the next reservations, or
+    /// [`Self::run_maintenance`] releases it.
+    pub fn apply_purge(&self, position: PurgePosition, scope: &PurgeScope) -> usize {
         let mut state = self.state.lock();
-        state.has_purged_claims = true;
-        let block_count = state.index.purge(tenant, model_version);
-        self.context.counters.purged_blocks.inc_by(block_count as u64);
-        block_count
+        (state.has_purged_claims, state.applied_purge) = (true, position);
+        let copy_count = state.index.purge(&scope.tenant, scope.model_version.as_deref());
+        self.context.counters.purged_blocks.inc_by(copy_count as u64);
+        copy_count
     }
 
-    /// Returns the time since this node's last purge that covers `namespace`, in any epoch. Call it after
-    /// [`Self::reserve_run`].
-    pub fn get_time_since_purge(&self, namespace: &Namespace, now: Timestamp) -> Option<Duration> {
-        self.context.get_last_purge(namespace).map(|purge| now.duration_since(purge.time))
+    /// Returns the last purge of which no block is readable any more.
+    pub fn get_applied_purge(&self) -> PurgePosition {
+        self.state.lock().applied_purge
     }
 
-    /// Returns the age of the key's block.
+    /// Returns what a writer must know about the purges of `namespace`. Call it after [`Self::reserve_run`].
+    pub fn describe_last_purge(&self, namespace: &Namespace, now: Timestamp) -> LastPurge {
+        self.purge_history.read().describe_last_purge(namespace, now)
+    }
+
+    /// Returns whether a purge after `position` covers `namespace`, or `None` unless this store has applied `position`.
+    pub(crate) fn is_purged_after(&self, position: PurgePosition, namespace: &Namespace) -> Option<bool> {
+        let is_applied = position.sequence <= self.get_applied_purge().sequence;
+        self.purge_history.read().is_purged_after(position, namespace).filter(|_| is_applied)
+    }
+
+    /// Returns the highest age among the key's block and its open reservations, without those that have expired.
     pub fn find_age(&self, namespace: &Namespace, key: &BlockKey, now: Timestamp) -> Option<Duration> {
         let name = self.create_name(namespace, key);
-        self.state.lock().find_block(&name, now).map(|block| block.age_origin.load().compute_age(now))
-    }
-
-    /// Makes the key's block, or the one that is being written, at least `age` old at `time`. A block that was
-    /// written after both `time` and the expiry of such a copy keeps its age.
-    pub fn raise_age(&self, namespace: &Namespace, key: &BlockKey, age: Duration, time: Timestamp) {
-        let name = self.create_name(namespace, key);
-        let namespace_hash = self.context.compute_hash(namespace);
-        self.state.lock().inherit_probed_age(&name, namespace_hash, AgeOrigin::new(age, time), time);
-    }
-
-    /// Makes the key's block, or the one that is being written, at least as old as a copy that has `remaining_age` of
-    /// `peer_max_age` left at `time`. `peer_max_age` defaults to this node's maximum age.
-    pub fn limit_remaining_age(
-        &self,
-        namespace: &Namespace,
-        key: &BlockKey,
-        remaining_age: Duration,
-        peer_max_age: Option<Duration>,
-        time: Timestamp,
-    ) {
-        let name = self.create_name(namespace, key);
-        if let Some(max_age) = peer_max_age.or(name.max_age) {
-            let origin = AgeOrigin::from_remaining_age(max_age, remaining_age, time);
-            let namespace_hash = self.context.compute_hash(namespace);
-            self.state.lock().inherit_probed_age(&name, namespace_hash, origin, time);
-        }
+        let state = self.state.lock();
+        let block_origin = state.find_block(&name, now).map(|block| block.age_origin.load());
+        let origins = state.claims.iterate_age_origins(name.id).chain(block_origin);
+        origins
+            .filter(|origin| !origin.is_expired(name.max_age, now))
+            .min()
+            .map(|origin| origin.compute_age(now))
     }
 
     /// Removes the block if its bytes no longer match its checksum, and returns whether it did.

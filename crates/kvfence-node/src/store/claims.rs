@@ -11,6 +11,7 @@ use kvfence_core::time::Timestamp;
 
 use super::age::AgeOrigin;
 use super::partition::Partition;
+use super::ring_view::TargetCheck;
 
 /// The most concurrent reservations of one key.
 const MAX_CLAIMS_PER_KEY: usize = 2;
@@ -50,6 +51,8 @@ impl Progress {
 
 struct Claim {
     partition: Arc<Partition>,
+    check: TargetCheck,
+    age_origin: AgeOrigin,
     created_at: Timestamp,
     progress: Arc<Progress>,
     slot: PutHandle,
@@ -65,15 +68,8 @@ impl Claim {
 #[derive(Default)]
 struct KeyClaims {
     claims: Vec<Claim>,
-    state: KeyState,
-}
-
-/// What the node has learned about a key while it was being written. The commit takes it over.
-#[derive(Clone, Copy, Default)]
-pub(super) struct KeyState {
-    pub(super) first_child: FirstChild,
-    /// The earliest origin among the key's other copies.
-    pub(super) inherited_origin: Option<AgeOrigin>,
+    /// The commit takes it over.
+    first_child: FirstChild,
 }
 
 /// The claims by block id. A reservation whose claim is gone cannot commit. Methods that take a claim
@@ -92,14 +88,19 @@ impl ClaimTable {
         claims.any(|claim| !claim.is_stalled(now) && now < claim.created_at + EXCLUSIVE_PERIOD)
     }
 
-    /// Returns the creation time of the key's oldest claim.
-    pub(super) fn find_first_claim_time(&self, id: BlockId) -> Option<Timestamp> {
-        self.get_claims(id).iter().map(|claim| claim.created_at).min()
+    /// Returns the age origin of each of the key's claims that is not purged.
+    pub(super) fn iterate_age_origins(&self, id: BlockId) -> impl Iterator<Item = AgeOrigin> {
+        self.get_claims(id).iter().filter(|claim| !claim.partition.is_purged()).map(|claim| claim.age_origin)
     }
 
-    /// Returns the state of a key that has a claim.
-    pub(super) fn get_key_state(&mut self, id: BlockId) -> Option<&mut KeyState> {
-        self.0.get_mut(&id).map(|entry| &mut entry.state)
+    /// Returns the check by which each claim was granted.
+    pub(super) fn iterate_checks(&self) -> impl Iterator<Item = TargetCheck> {
+        self.0.values().flat_map(|entry| &entry.claims).map(|claim| claim.check)
+    }
+
+    /// Returns the first child of a key that has a claim.
+    pub(super) fn get_first_child(&mut self, id: BlockId) -> Option<&mut FirstChild> {
+        self.0.get_mut(&id).map(|entry| &mut entry.first_child)
     }
 
     /// Removes the claim that has been inactive for longest, if it is stalled.
@@ -121,25 +122,26 @@ impl ClaimTable {
         &mut self,
         id: BlockId,
         partition: Arc<Partition>,
+        (check, age_origin): (TargetCheck, AgeOrigin),
         slot: PutHandle,
         now: Timestamp,
     ) -> Arc<Progress> {
         let progress = Arc::new(Progress(AtomicU64::new(0)));
         progress.record(now);
-        let claim = Claim { partition, created_at: now, progress: progress.clone(), slot };
+        let claim = Claim { partition, check, age_origin, created_at: now, progress: progress.clone(), slot };
         self.0.entry(id).or_default().claims.push(claim);
         progress
     }
 
-    /// Removes a claim. Returns the key's state if the claim was still there.
-    pub(super) fn remove(&mut self, id: BlockId, progress: &Arc<Progress>) -> Option<KeyState> {
-        let KeyClaims { claims, state } = self.0.get_mut(&id)?;
+    /// Removes a claim. Returns the key's first child if the claim was still there.
+    pub(super) fn remove(&mut self, id: BlockId, progress: &Arc<Progress>) -> Option<FirstChild> {
+        let KeyClaims { claims, first_child } = self.0.get_mut(&id)?;
         claims.remove(claims.iter().position(|claim| Arc::ptr_eq(&claim.progress, progress))?);
-        let state = *state;
+        let first_child = *first_child;
         if claims.is_empty() {
             self.0.remove(&id);
         }
-        Some(state)
+        Some(first_child)
     }
 
     /// Returns the slots of the claims that are at least `min_age` old.

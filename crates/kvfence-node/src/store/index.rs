@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use kvfence_core::eviction::{BlockId, HitDensityPolicy, PutContext, UseHistory, UseKind};
 use kvfence_core::identity::Namespace;
@@ -15,7 +14,9 @@ use super::age::AgeOrigin;
 use super::block::CommittedBlock;
 use super::context::StoreContext;
 use super::partition::{Partition, PartitionBlocks, PartitionId};
+use super::receipts::{CopyReceipt, ReceiptTable};
 use crate::arena::{Arena, Evacuation, SharedPage};
+use kvfence_core::location::Placement;
 
 /// The memory of one tenant, or of all, in arena bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -62,8 +63,11 @@ pub(super) struct Index {
     purged_partitions: BTreeSet<PartitionId>,
     /// The tenants that hold memory.
     tenants: BTreeMap<Arc<str>, Tenant>,
+    receipts: ReceiptTable,
     total: Usage,
     last_serial: u64,
+    /// The number of insertions and changed placements.
+    copy_serial: u64,
 }
 
 impl Index {
@@ -74,7 +78,9 @@ impl Index {
             purged_partitions: BTreeSet::new(),
             tenants: BTreeMap::new(),
             total: Usage::default(),
+            receipts: ReceiptTable::default(),
             last_serial: 0,
+            copy_serial: 0,
         }
     }
 
@@ -133,7 +139,6 @@ impl Index {
                 namespace.clone(),
                 context.compute_version_id(namespace),
                 tenant.sent_bytes.clone(),
-                context.get_max_age(&namespace.tenant),
             )
         });
         blocks.reservation_count += 1;
@@ -156,6 +161,7 @@ impl Index {
         insertion: Insertion,
     ) -> Option<Arc<CommittedBlock>> {
         let displaced = self.remove(id);
+        self.copy_serial += 1;
         let (partition, footprint) = (&block.partition, block.partition.footprint);
         self.update_usage(partition, |usage| {
             usage.block_count += 1;
@@ -184,19 +190,33 @@ impl Index {
         by_age.insert((age_origin, id));
     }
 
-    /// Records whether the block with `id` has moved to another node.
-    pub(super) fn set_moved(&mut self, id: BlockId, is_moved: bool) {
-        let Some(partition_id) = self.get(id).map(|block| block.partition.id) else { return };
-        let moved_ids = &mut self.get_partition_blocks(partition_id).moved_ids;
-        _ = if is_moved { moved_ids.insert(id) } else { moved_ids.remove(&id) };
+    /// Gives the block with `id` another placement.
+    pub(super) fn set_placement(&mut self, id: BlockId, placement: Placement) {
+        self.get(id).inspect(|block| block.placement.store(placement));
+        self.set_receipt(id, None);
+        self.copy_serial += 1;
+    }
+
+    pub(super) fn get_copy_serial(&self) -> u64 {
+        self.copy_serial
+    }
+
+    pub(super) fn get_receipt(&self, id: BlockId) -> Option<CopyReceipt> {
+        self.receipts.get(id)
+    }
+
+    pub(super) fn set_receipt(&mut self, id: BlockId, receipt: Option<CopyReceipt>) {
+        if let Some(block) = self.blocks.get_value(id) {
+            self.receipts.set(block.partition.version.tenant, id, receipt);
+        }
     }
 
     pub(super) fn remove(&mut self, id: BlockId) -> Option<Arc<CommittedBlock>> {
         let block = self.blocks.remove_block(id)?;
         let partition = &block.partition;
+        self.receipts.set(partition.version.tenant, id, None);
         let blocks = self.get_partition_blocks(partition.id);
         blocks.by_age.remove(&(block.age_origin.load(), id));
-        blocks.moved_ids.remove(&id);
         let is_last = blocks.by_age.is_empty();
         let tenant = self.update_usage(partition, |usage| {
             if partition.is_purged() {
@@ -214,8 +234,7 @@ impl Index {
         Some(block)
     }
 
-    /// Marks the matching partitions as purged and returns their number of blocks, without the moved ones. It
-    /// visits no block.
+    /// Marks the matching partitions as purged and returns their number of blocks. It visits no block.
     pub(super) fn purge(&mut self, tenant_name: &str, model_version: Option<&str>) -> usize {
         let Some(tenant) = self.tenants.get_mut(tenant_name) else { return 0 };
         let range = match model_version.map(Arc::<str>::from) {
@@ -223,9 +242,9 @@ impl Index {
             None => (Bound::Unbounded, Bound::Unbounded),
         };
         let matches: Vec<_> = tenant.partitions.range(range).map(|(name, &id)| (name.clone(), id)).collect();
-        let (mut block_count, mut moved_count, mut byte_count) = (0, 0, 0);
+        let (mut block_count, mut byte_count) = (0, 0);
         for (name, id) in matches {
-            let PartitionBlocks { partition, by_age, moved_ids, .. } = &self.partitions[&id];
+            let PartitionBlocks { partition, by_age, .. } = &self.partitions[&id];
             let purged_count = by_age.len();
             partition.mark_purged();
             tenant.partitions.remove(&name);
@@ -234,7 +253,6 @@ impl Index {
                 self.purged_partitions.insert(id);
             }
             block_count += purged_count;
-            moved_count += moved_ids.len();
             byte_count += purged_count * partition.footprint;
         }
         for usage in [&mut tenant.usage, &mut self.total] {
@@ -242,7 +260,7 @@ impl Index {
             usage.committed_bytes -= byte_count;
             usage.purged_bytes += byte_count;
         }
-        block_count - moved_count
+        block_count
     }
 
     /// Removes one purged block.
@@ -250,10 +268,12 @@ impl Index {
         self.remove(self.find_oldest(*self.purged_partitions.first()?)?)
     }
 
-    /// Removes a purged block, or else the policy's next victim among all blocks, unless that is more
-    /// valuable than a block with the history `limit`.
+    /// Removes a purged block, a copy that a target holds too, or else the policy's next victim among all blocks,
+    /// unless that is more valuable than a block with the history `limit`.
     pub(super) fn evict(&mut self, limit: Option<UseHistory>) -> Option<Arc<CommittedBlock>> {
-        self.remove_purged().or_else(|| self.remove(self.blocks.select_victim(limit)?))
+        self.remove_purged().or_else(|| {
+            self.remove(self.receipts.find_redundant_copy(None).or_else(|| self.blocks.select_victim(limit))?)
+        })
     }
 
     /// Like [`Self::evict`], among the blocks of the tenant of `partition`.
@@ -262,9 +282,13 @@ impl Index {
         partition: &Partition,
         limit: Option<UseHistory>,
     ) -> Option<Arc<CommittedBlock>> {
+        let tenant = partition.version.tenant;
         let id = match self.tenants.get(&partition.namespace.tenant)?.purged_partitions.first() {
             Some(&purged_id) => self.find_oldest(purged_id),
-            None => self.blocks.select_tenant_victim(partition.version.tenant, limit),
+            None => self
+                .receipts
+                .find_redundant_copy(Some(tenant))
+                .or_else(|| self.blocks.select_tenant_victim(tenant, limit)),
         };
         self.remove(id?)
     }
@@ -272,32 +296,6 @@ impl Index {
     /// Returns the oldest block of a partition.
     pub(super) fn find_oldest(&self, partition_id: PartitionId) -> Option<BlockId> {
         self.partitions.get(&partition_id)?.by_age.first().map(|&(_, id)| id)
-    }
-
-    /// Returns the blocks of a partition that follow `cursor`, oldest first.
-    pub(super) fn list_by_age(
-        &self,
-        partition_id: PartitionId,
-        cursor: Option<(AgeOrigin, BlockId)>,
-    ) -> impl Iterator<Item = (AgeOrigin, BlockId)> {
-        let range = (cursor.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        self.partitions
-            .get(&partition_id)
-            .into_iter()
-            .flat_map(move |blocks| blocks.by_age.range(range))
-            .copied()
-    }
-
-    /// Whether `max_age` differs from the last value of [`Self::set_max_age`] for the partition.
-    pub(super) fn has_other_max_age(&self, partition_id: PartitionId, max_age: Option<Duration>) -> bool {
-        self.partitions.get(&partition_id).is_some_and(|blocks| blocks.max_age != max_age)
-    }
-
-    /// Records that the maintenance has applied `max_age` to the partition.
-    pub(super) fn set_max_age(&mut self, partition_id: PartitionId, max_age: Option<Duration>) {
-        if let Some(blocks) = self.partitions.get_mut(&partition_id) {
-            blocks.max_age = max_age;
-        }
     }
 
     /// Returns the partition with the lowest id above `partition_id`.

@@ -5,7 +5,6 @@ use std::time::Duration;
 use kvfence_core::time::Timestamp;
 use parking_lot::MutexGuard;
 
-use super::age_report::AgeReport;
 use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK};
 use super::claims::abort_put;
 use super::index::Index;
@@ -16,33 +15,20 @@ pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 
 impl BlockStore {
     /// Releases purged and expired blocks and purged reservations, applies changed quotas, and erases
-    /// free memory and the unwritten memory of slow puts. Returns the ages of the tenants whose maximum age has
-    /// changed, because their copies on other nodes may not have inherited them.
-    pub fn run_maintenance(&self, now: Timestamp) -> Vec<AgeReport> {
+    /// free memory and the unwritten memory of slow puts.
+    pub fn run_maintenance(&self, now: Timestamp) {
         self.release_purged();
-        let (mut last_id, mut reports) = (0, Vec::new());
+        let mut last_id = 0;
         while let Some(partition) = { self.state.lock().index.find_next_partition(last_id) } {
             last_id = partition.id;
-            let max_age = self.context.get_max_age(&partition.namespace.tenant);
-            let has_changed = self.state.lock().index.has_other_max_age(partition.id, max_age);
-            if let Some(max_age) = max_age.filter(|_| !partition.is_purged()) {
-                // The report precedes the release, because an expired block may have a younger copy.
-                if has_changed {
-                    let report = self.list_ages(&partition, now);
-                    // That copy can move here before its node has the report.
-                    self.record_own_ages(&report);
-                    reports.push(report);
-                }
+            if let Some(max_age) = self.context.get_max_age(&partition.namespace.tenant) {
                 self.release_expired(&partition, max_age, now);
             }
-            self.state.lock().index.set_max_age(partition.id, max_age);
             self.apply_quota(&partition);
         }
-        self.release_reported_ages(now);
         let slots = self.state.lock().claims.list_slots(MAINTENANCE_INTERVAL, now);
         slots.iter().filter_map(|slot| slot.upgrade()).for_each(|slot| slot.erase_stale_bytes());
         self.context.arena.erase_free_memory();
-        reports
     }
 
     /// Ends the epoch: removes and erases all blocks, and refuses every later reservation and commit.
@@ -73,15 +59,6 @@ impl BlockStore {
             index.get(id)?.is_expired(Some(max_age), now).then(|| index.remove(id))
         });
         self.context.counters.expired_blocks.inc_by(block_count);
-    }
-
-    fn release_reported_ages(&self, now: Timestamp) {
-        let mut state = self.state.lock();
-        while (0..MAX_REMOVALS_PER_LOCK).all(|_| state.reported_ages.remove_expired(now).is_some()) {
-            MutexGuard::bump(&mut state);
-        }
-        let sketch = state.reported_ages.sketch.take_if_expired(now);
-        drop((state, sketch));
     }
 
     fn apply_quota(&self, partition: &Partition) {

@@ -1,4 +1,4 @@
-//! Lists, reads and removes the blocks that move to another node, and reserves those that arrive.
+//! The store's part in a handover: its ring, the copies that may have to move, and their receipts.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -8,92 +8,126 @@ use kvfence_core::block_metadata::BlockMetadata;
 use kvfence_core::eviction::BlockId;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::location::Placement;
 use kvfence_core::message::Refusal;
+use kvfence_core::ring::Ring;
 use kvfence_core::time::Timestamp;
 use parking_lot::MutexGuard;
 
 use super::age::AgeOrigin;
 use super::block::{BlockHandle, CommittedBlock};
-use super::block_store::{BlockName, BlockStore, State};
-use super::claims::abort_put;
+use super::block_store::{BlockStore, State};
 use super::put::NotReserved;
+use super::receipts::CopyReceipt;
 use super::reservation::{BlockSource, Reservation};
+use super::ring_view::{RingView, TargetCheck};
 
 /// The most blocks listed in one hold of the lock.
 pub(super) const MAX_LISTED_PER_LOCK: usize = 512;
-const MAX_RECENT_COMMIT_COUNT: usize = 1 << 14;
+
+/// What a scan under one [`RingView::targets_version`] may have missed, at one instant.
+pub(crate) struct Unscanned {
+    /// The copies that were committed or got another placement since the last call, except those that are on their
+    /// first target. Those that were accepted under a later version are left to its scan.
+    pub(crate) copies: Vec<BlockHandle>,
+    /// The placements of the open reservations from earlier versions.
+    pub(crate) older_reservations: Vec<Placement>,
+}
 
 impl State {
-    /// Returns the origin of the key's copy, even an expired one, if the maintenance has yet to report its age after a
-    /// change of the maximum age.
-    fn find_unreported_origin(&self, name: &BlockName) -> Option<AgeOrigin> {
-        let block = self.index.get(name.id).filter(|block| {
-            block.key == *name.key
-                && !block.partition.is_purged()
-                && self.index.has_other_max_age(block.partition.id, name.max_age)
-        });
-        block.map(|block| block.age_origin.load())
+    /// Records that the copy with `id` has been accepted by `check`, whose placement it has.
+    pub(super) fn record_acceptance(&mut self, id: BlockId, check: TargetCheck) {
+        if !self.ring_view.is_final(check) {
+            let handle = self.index.get(id).expect("an accepted copy is in the index").create_handle(id);
+            self.unscanned_copies.push((handle, check.targets_version()));
+        }
     }
 
-    pub(super) fn record_commit(&mut self, id: BlockId, block: &CommittedBlock) {
-        if self.recent_commits.len() < MAX_RECENT_COMMIT_COUNT {
-            let CommittedBlock { placement_hash, commit_id, .. } = *block;
-            self.recent_commits.push(BlockHandle { placement_hash, id, commit_id });
-        }
+    /// Returns the copy that `handle` names, unless it is gone or has another placement.
+    fn find_copy(&self, handle: BlockHandle) -> Option<&Arc<CommittedBlock>> {
+        self.index.get(handle.id).filter(|block| block.create_handle(handle.id) == handle)
     }
 }
 
 impl BlockStore {
-    /// Returns the blocks whose placement hash `is_selected`, most valuable first. It misses only blocks that are
-    /// committed during the call. `is_selected` runs outside the lock.
-    pub fn list_blocks(&self, mut is_selected: impl FnMut(u64) -> bool) -> Vec<BlockHandle> {
+    /// Replaces the ring against which reservations are checked. Call it from one thread.
+    pub fn set_ring(&self, ring: Arc<Ring>) {
+        let view = Arc::new(self.get_ring_view().create_successor(ring, self.epoch()));
+        let _previous = std::mem::replace(&mut self.state.lock().ring_view, view);
+    }
+
+    pub(crate) fn get_ring_view(&self) -> Arc<RingView> {
+        self.state.lock().ring_view.clone()
+    }
+
+    /// Returns a number that changes whenever a copy is added or gets another placement.
+    pub fn get_copy_serial(&self) -> u64 {
+        self.state.lock().index.get_copy_serial()
+    }
+
+    /// Passes each copy that is not purged to `visit`. It holds the store's lock throughout, so it is for checkers.
+    pub fn visit_copies(&self, mut visit: impl FnMut(&Namespace, &BlockKey, Placement)) {
+        let state = self.state.lock();
+        let policy = state.index.get_policy();
+        for (.., block) in policy.list_slots(0..policy.count_slots()) {
+            if !block.partition.is_purged() {
+                visit(block.namespace(), &block.key, block.placement.load());
+            }
+        }
+    }
+
+    /// Returns the results of `select` for all copies, most valuable first. It misses only copies that are committed
+    /// during the call. `select` runs outside the lock, and may see a copy twice.
+    pub(crate) fn select_copies<T>(
+        &self,
+        mut select: impl FnMut(BlockHandle, Option<CopyReceipt>) -> Option<T>,
+    ) -> Vec<T> {
         let slot_count = self.state.lock().index.get_policy().count_slots();
-        let mut blocks = Vec::new();
+        let mut selected = Vec::new();
         for start in (0..slot_count).step_by(MAX_LISTED_PER_LOCK).rev() {
             let state = self.state.lock();
             let slots = state.index.get_policy().list_slots(start..start + MAX_LISTED_PER_LOCK);
             let batch: Vec<_> = slots
-                .filter(|(_, _, _, block)| !block.partition.is_purged())
+                .filter(|(.., block)| !block.partition.is_purged())
                 .map(|(id, rank, position, block)| {
-                    let CommittedBlock { placement_hash, commit_id, .. } = **block;
-                    ((Reverse(rank), position), BlockHandle { placement_hash, id, commit_id })
+                    ((Reverse(rank), position), block.create_handle(id), state.index.get_receipt(id))
                 })
                 .collect();
             MutexGuard::unlock_fair(state);
-            blocks.extend(batch.into_iter().filter(|(_, handle)| is_selected(handle.placement_hash)));
+            for (order, handle, receipt) in batch {
+                selected.extend(select(handle, receipt).map(|value| (order, handle.commit_id.0, value)));
+            }
         }
         // A removal during the scan can move a block into the slots that are still to come.
-        blocks.sort_unstable_by_key(|(_, handle)| handle.commit_id.0);
-        blocks.dedup_by_key(|(_, handle)| handle.commit_id);
-        blocks.sort_by_key(|&(order, _)| order);
-        blocks.into_iter().map(|(_, handle)| handle).collect()
+        selected.sort_unstable_by_key(|&(_, commit_id, _)| commit_id);
+        selected.dedup_by_key(|&mut (_, commit_id, _)| commit_id);
+        selected.sort_by_key(|&(order, ..)| order);
+        selected.into_iter().map(|(.., value)| value).collect()
     }
 
-    /// Returns the commits since the last call, up to a limit.
-    pub fn take_recent_commits(&self) -> Vec<BlockHandle> {
-        std::mem::take(&mut self.state.lock().recent_commits)
-    }
-
-    /// Aborts the open puts and refuses all later ones. The committed blocks stay readable.
-    pub fn refuse_puts(&self, now: Timestamp) {
+    /// A reservation from before `targets_version` is in the result of each call until its commit is in one.
+    pub(crate) fn take_unscanned(&self, targets_version: u64) -> Unscanned {
         let mut state = self.state.lock();
-        state.is_closed = true;
-        let claims = std::mem::take(&mut state.claims);
+        let copies = std::mem::take(&mut state.unscanned_copies);
+        let older_checks =
+            state.claims.iterate_checks().filter(|check| check.targets_version() < targets_version);
+        let older_reservations = older_checks.map(|check| check.placement()).collect();
         drop(state);
-        claims.list_slots(Duration::ZERO, now).into_iter().for_each(abort_put);
+        let copies = copies.into_iter().filter(|&(_, version)| version <= targets_version);
+        Unscanned { copies: copies.map(|(handle, _)| handle).collect(), older_reservations }
     }
 
-    /// Returns the block, pinned, and its metadata at `now`, if that commit is still readable. It records no use.
-    pub fn export_block(
+    /// Returns the block, pinned, and its metadata at `now`, if that copy is still readable. It records no use.
+    pub(crate) fn export_block(
         &self,
         handle: BlockHandle,
         now: Timestamp,
     ) -> Option<(Arc<CommittedBlock>, BlockMetadata)> {
         let state = self.state.lock();
-        let block = state.index.get(handle.id).filter(|block| block.commit_id == handle.commit_id)?;
+        let block = state.find_copy(handle)?;
         state.find_block(&self.create_name(block.namespace(), &block.key), now)?;
         let metadata = BlockMetadata {
-            placement_hash: block.placement_hash,
+            placement: handle.placement,
             age: block.age_origin.load().compute_age(now),
             popularity: block.popularity.load().compute_value(now),
             first_child: block.first_child.load().to_moved(),
@@ -102,46 +136,52 @@ impl BlockStore {
         Some((block.clone(), metadata))
     }
 
-    /// Records whether the owner of the commit of `handle` has confirmed a copy. A purge does not count it then.
-    pub fn set_moved(&self, handle: BlockHandle, is_moved: bool) {
+    /// Replaces the copy's receipt. A receipt from other targets than the store's has no effect, because this node may
+    /// have become the copy's first target.
+    pub(crate) fn set_receipt(&self, handle: BlockHandle, receipt: Option<CopyReceipt>) {
         let mut state = self.state.lock();
-        if state.index.get(handle.id).is_some_and(|block| block.commit_id == handle.commit_id) {
-            state.index.set_moved(handle.id, is_moved);
+        let targets_version = state.ring_view.targets_version();
+        if state.find_copy(handle).is_some() {
+            state
+                .index
+                .set_receipt(handle.id, receipt.filter(|receipt| receipt.targets_version == targets_version));
         }
     }
 
-    /// Removes the commit of `handle`, and returns whether it was still there.
-    pub fn remove_block(&self, handle: BlockHandle) -> bool {
+    /// Makes the copy at least `age` old at `time`.
+    pub(crate) fn raise_age(&self, handle: BlockHandle, age: Duration, time: Timestamp) {
         let mut state = self.state.lock();
-        let is_current = state.index.get(handle.id).is_some_and(|block| block.commit_id == handle.commit_id);
-        let block = is_current.then(|| state.index.remove(handle.id));
+        if state.index.get(handle.id).is_some_and(|block| block.commit_id == handle.commit_id) {
+            state.index.raise_age(handle.id, AgeOrigin::new(age, time));
+        }
+    }
+
+    /// Removes the copy if the node is no candidate for it. The check is under the lock, because under a newer ring
+    /// the node can confirm the copy again.
+    pub(crate) fn remove_excluded_copy(&self, handle: BlockHandle) {
+        let mut state = self.state.lock();
+        let is_excluded =
+            state.find_copy(handle).is_some() && state.ring_view.excludes_copy(handle.placement);
+        let block = is_excluded.then(|| state.index.remove(handle.id));
         drop((state, block));
-        is_current
     }
 
     /// Reserves a block of the validated `namespace` that another node has exported with `metadata`, no earlier
     /// than `exported_after` on this node's clock. It is refused if it would evict a more valuable block, or
-    /// has expired. A copy that is present or being written keeps the higher age of the two.
-    pub fn reserve_moved(
+    /// has expired. A copy that is present takes the placement of `metadata`, and the higher age of the two.
+    pub(crate) fn reserve_moved(
         self: &Arc<Self>,
         (namespace, key): (&Namespace, &BlockKey),
         metadata: BlockMetadata,
         exported_after: Timestamp,
         now: Timestamp,
     ) -> Result<Reservation, NotReserved> {
+        let check = self.get_ring_view().check_target(metadata.placement).ok_or(NotReserved::NotTarget)?;
         let name = self.create_name(namespace, key);
         let age_origin = AgeOrigin::new(metadata.age, exported_after);
         if age_origin.is_expired(name.max_age, now) {
             return Err(NotReserved::Refused(Refusal::UnknownReservation));
         }
-        let unreported_origin = self.state.lock().find_unreported_origin(&name);
-        let result = self.reserve_block(&name, BlockSource::Node { metadata, age_origin }, now);
-        let namespace_hash = self.context.compute_hash(namespace);
-        let mut state = self.state.lock();
-        // A later report finds the reservation's claim.
-        let age_origin = state.reported_ages.find_inherited_origin((name.id, namespace_hash), age_origin);
-        state.raise_age(&name, unreported_origin.into_iter().fold(age_origin, Ord::min));
-        drop(state);
-        result
+        self.reserve_block(&name, check, BlockSource::Node(metadata), age_origin, now)
     }
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
 
 use kvfence_core::eviction::{BlockId, VersionId};
 use kvfence_core::identity::Namespace;
@@ -42,11 +41,7 @@ pub(super) struct PartitionBlocks {
     pub(super) partition: Arc<Partition>,
     /// The committed blocks, oldest first. An inherited age makes that differ from the order of commits.
     pub(super) by_age: BTreeSet<(AgeOrigin, BlockId)>,
-    /// The committed blocks that have moved to another node, which counts them in a purge.
-    pub(super) moved_ids: BTreeSet<BlockId>,
     pub(super) reservation_count: usize,
-    /// The tenant's maximum age at the partition's creation, or at the last maintenance.
-    pub(super) max_age: Option<Duration>,
 }
 
 impl PartitionBlocks {
@@ -55,7 +50,6 @@ impl PartitionBlocks {
         namespace: Namespace,
         version: VersionId,
         tenant_sent_bytes: Arc<AtomicU64>,
-        max_age: Option<Duration>,
     ) -> Self {
         let footprint = compute_footprint(namespace.block_bytes);
         let partition = Arc::new(Partition {
@@ -66,6 +60,6 @@ impl PartitionBlocks {
             tenant_sent_bytes,
             is_purged: false.into(),
         });
-        Self { partition, by_age: BTreeSet::new(), moved_ids: BTreeSet::new(), reservation_count: 0, max_age }
+        Self { partition, by_age: BTreeSet::new(), reservation_count: 0 }
     }
 }

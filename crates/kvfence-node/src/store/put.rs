@@ -1,17 +1,21 @@
 //! Reserves the blocks of a run.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use kvfence_core::eviction::{PutContext, UseKind};
+use kvfence_core::eviction::PutContext;
 use kvfence_core::first_child::LaterKey;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::{Batch, Refusal};
+use kvfence_core::location::Placement;
+use kvfence_core::message::{Refusal, ReserveRequest};
 use kvfence_core::time::Timestamp;
 
+use super::age::AgeOrigin;
 use super::block_store::{BlockName, BlockStore, State};
 use super::claims::{PutHandle, abort_put};
 use super::reservation::{BlockSource, ClaimGuard, OpenPut, PutSlot, Reservation};
+use super::ring_view::TargetCheck;
 use crate::arena::compute_footprint;
 
 /// Reservations may hold half of the arena, or this much if that is more.
@@ -26,28 +30,12 @@ pub enum NotReserved {
     AlreadyPresent,
     /// Another writer is making progress on the key.
     InProgress,
+    /// The node is no target of the placement in its ring.
+    NotTarget,
     /// The store does not take the block.
     Refused(Refusal),
     /// The store takes no moved block of the tenant until unfinished writes have ended. A writer gets `Refused`.
     LimitReached(Refusal),
-}
-
-/// What a reserve request says about its keys.
-#[derive(Clone, Copy, Debug)]
-pub struct RunOptions {
-    /// The position of the first key in its chain, if that is known.
-    pub first_position: Option<u32>,
-    /// The same for all slices of one chain.
-    pub store_id: u64,
-    /// Without it, all keys belong on this node.
-    pub may_split: bool,
-}
-
-impl RunOptions {
-    /// Returns the options of a run that may split.
-    pub fn new(first_position: Option<u32>, store_id: u64) -> Self {
-        Self { first_position, store_id, may_split: true }
-    }
 }
 
 /// The result of [`BlockStore::reserve_run`].
@@ -60,57 +48,60 @@ pub struct ReservedRun {
 }
 
 impl BlockStore {
-    /// Reserves the leading keys of the validated `batch` that belong on this node by the rule of
-    /// [`LaterKey`]. `may_reserve` is called before each attempt to reserve an absent key, and `false`
-    /// refuses it as overloaded. After a refusal, all later keys are accepted, and refused unless present.
+    /// Reserves the leading keys of the validated `request` that belong on this node by the rule of [`LaterKey`], or
+    /// returns `None` if the node is no target of its placement. `may_reserve` is called before each attempt to reserve
+    /// an absent key, and `false` refuses it as overloaded. After a refusal, all later keys are accepted, and refused
+    /// unless present.
     pub fn reserve_run(
         self: &Arc<Self>,
-        batch: &Batch,
-        RunOptions { first_position, store_id, may_split }: RunOptions,
+        request: &ReserveRequest,
         now: Timestamp,
         mut may_reserve: impl FnMut() -> bool,
-    ) -> ReservedRun {
+    ) -> Option<ReservedRun> {
+        let &ReserveRequest { ref batch, placement, first_position, store_id, may_split } = request;
+        let mut check = self.get_ring_view().check_target(placement)?;
         // Blocks with unknown positions have no order to keep.
         let store_id = first_position.map(|_| self.context.compute_hash((store_id, &batch.namespace.tenant)));
         let (mut run, create_name) = (ReservedRun::default(), self.prepare_names(&batch.namespace));
         let (mut parent, mut refusal) = (None::<BlockName>, None);
         for (index, key) in (0..).zip(&batch.keys) {
             let (name, is_context) = (create_name(key), index < batch.context_count);
+            let position = first_position.map_or(0, |position| position.saturating_add(index));
+            let source = BlockSource::Writer(PutContext { position, store_id, ..PutContext::default() });
             let mut state = self.state.lock();
+            check = state.ring_view.renew_check(check)?;
             state.index.advance_timestamp(now);
             let is_present = state.find_block(&name, now).is_some();
             if let Some(parent) = parent.as_ref().filter(|_| refusal.is_none()) {
-                let is_held = is_present || state.claims.get_key_state(name.id).is_some();
+                let is_held = is_present || state.claims.get_first_child(name.id).is_some();
                 if !state.try_accept(parent, LaterKey { key, is_held, is_context }, now) && may_split {
                     break;
                 }
             }
             if is_present && !is_context {
-                state.index.record_use(name.id, UseKind::DuplicatePut);
+                state.confirm_duplicate(name.id, check, &source, None);
             }
             drop(state);
             run.accepted_count += 1;
             if !is_context {
-                let context = PutContext {
-                    position: first_position.map_or(0, |position| position.saturating_add(index)),
-                    store_id,
-                    ..PutContext::default()
-                };
-                let source = BlockSource::Writer { placement_hash: batch.keys[0].to_short_hash(), context };
                 let result = match refusal {
                     _ if is_present => Err(NotReserved::AlreadyPresent),
                     Some(refusal) => Err(NotReserved::Refused(refusal)),
-                    None if may_reserve() => self.reserve_block(&name, source, now),
+                    None if may_reserve() => {
+                        self.reserve_block(&name, check, source, AgeOrigin::new(Duration::ZERO, now), now)
+                    }
                     None => Err(NotReserved::Refused(Refusal::Overloaded)),
                 };
-                if let Err(NotReserved::Refused(cause)) = result {
-                    refusal = Some(cause);
+                match result {
+                    Err(NotReserved::NotTarget) => return None,
+                    Err(NotReserved::Refused(cause)) => refusal = Some(cause),
+                    _ => {}
                 }
                 run.results.push(result);
             }
             parent = Some(name);
         }
-        run
+        Some(run)
     }
 
     /// Reserves one block of the validated `namespace`, as a run of its own with an unknown position.
@@ -120,9 +111,10 @@ impl BlockStore {
         key: &BlockKey,
         now: Timestamp,
     ) -> Result<Reservation, NotReserved> {
-        let source =
-            BlockSource::Writer { placement_hash: key.to_short_hash(), context: PutContext::default() };
-        self.reserve_block(&self.create_name(namespace, key), source, now)
+        let check =
+            self.get_ring_view().check_target(Placement::from_run_key(key)).ok_or(NotReserved::NotTarget)?;
+        let (name, source) = (self.create_name(namespace, key), BlockSource::Writer(PutContext::default()));
+        self.reserve_block(&name, check, source, AgeOrigin::new(Duration::ZERO, now), now)
     }
 
     /// If a stalled or purged writer of the same key holds the claim or the memory that this needs, its
@@ -130,19 +122,28 @@ impl BlockStore {
     pub(super) fn reserve_block(
         self: &Arc<Self>,
         name: &BlockName,
+        check: TargetCheck,
         source: BlockSource,
+        age_origin: AgeOrigin,
         now: Timestamp,
     ) -> Result<Reservation, NotReserved> {
         // Each further attempt follows the removal of a claim.
         loop {
             let slot = Arc::default();
-            let result =
-                self.claim_key(name, &source, Arc::<PutSlot>::downgrade(&slot), now).and_then(|claim| {
+            let result = self
+                .claim_key(name, (check, age_origin), &source, Arc::<PutSlot>::downgrade(&slot), now)
+                .and_then(|claim| {
                     let memory = self.allocate(name.namespace.block_bytes, name.id, source.get_history());
                     let memory = memory.ok_or(NotReserved::Refused(Refusal::OutOfMemory))?;
-                    Ok(Reservation::new(slot, OpenPut { memory, claim, written_bytes: 0 }, source, now))
+                    Ok(Reservation::new(
+                        slot,
+                        OpenPut { memory, claim, written_bytes: 0 },
+                        source,
+                        age_origin,
+                        now,
+                    ))
                 });
-            if matches!(result, Ok(_) | Err(NotReserved::AlreadyPresent)) {
+            if matches!(result, Ok(_) | Err(NotReserved::AlreadyPresent | NotReserved::NotTarget)) {
                 return result;
             }
             let mut state = self.state.lock();
@@ -159,6 +160,7 @@ impl BlockStore {
     fn claim_key(
         self: &Arc<Self>,
         name: &BlockName,
+        (check, age_origin): (TargetCheck, AgeOrigin),
         source: &BlockSource,
         slot: PutHandle,
         now: Timestamp,
@@ -172,7 +174,7 @@ impl BlockStore {
         let quota = self.context.get_quota(tenant);
         let exceeds_quota = |byte_count: usize| quota.is_some_and(|quota| byte_count as u64 > quota);
         let create_limit_error = match source {
-            BlockSource::Node { .. } if footprint <= reserved_limit_bytes && !exceeds_quota(footprint) => {
+            BlockSource::Node(_) if footprint <= reserved_limit_bytes && !exceeds_quota(footprint) => {
                 NotReserved::LimitReached
             }
             _ => NotReserved::Refused,
@@ -181,8 +183,9 @@ impl BlockStore {
         // Declared before the lock guard, so dropped after it.
         let mut victims = Vec::new();
         let mut state = self.state.lock();
+        let check = state.ring_view.renew_check(check).ok_or(NotReserved::NotTarget)?;
         if state.find_block(name, now).is_some() {
-            state.record_duplicate(name, source);
+            state.confirm_duplicate(name.id, check, source, Some(age_origin));
             return Err(NotReserved::AlreadyPresent);
         }
         let State { index, claims, is_closed, .. } = &mut *state;
@@ -213,7 +216,8 @@ impl BlockStore {
             store: self.clone(),
             id: name.id,
             key: *name.key,
-            progress: claims.insert(name.id, partition.clone(), slot, now),
+            progress: claims.insert(name.id, partition.clone(), (check, age_origin), slot, now),
+            check,
             partition,
             reserved_at: index.get_policy().clock(),
             is_committed: false,
@@ -231,7 +235,7 @@ impl State {
                 block.first_child.store(first_child);
                 is_accepted
             }
-            None => key.try_accept(self.claims.get_key_state(parent.id).map(|state| &mut state.first_child)),
+            None => key.try_accept(self.claims.get_first_child(parent.id)),
         }
     }
 }

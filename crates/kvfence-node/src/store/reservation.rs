@@ -7,43 +7,35 @@ use kvfence_core::block_metadata::BlockMetadata;
 use kvfence_core::checksum::{BlockHasher, Checksum};
 use kvfence_core::eviction::{BlockId, PutContext, UseHistory, UseKind};
 use kvfence_core::keys::BlockKey;
-use kvfence_core::membership::subtract_drift_margin;
-use kvfence_core::message::{CommitId, CommitOutcome, Refusal, StateOrigin};
+use kvfence_core::message::{CommitId, CommitOutcome, Refusal};
 use kvfence_core::popularity::Popularity;
-use kvfence_core::ring::{Epoch, RingVersion};
+use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 use kvfence_net::copy::copy_and_hash;
 use parking_lot::Mutex;
 
 use super::age::AgeOrigin;
 use super::block::CommittedBlock;
-use super::block_store::{BlockName, BlockStore, State};
+use super::block_store::{BlockStore, State};
 use super::claims::{Abortable, Progress};
 use super::index::Insertion;
 use super::partition::Partition;
-use crate::age_inquiries::LogPosition;
+use super::ring_view::TargetCheck;
 use crate::arena::Allocation;
 
 /// Where the bytes of a reservation come from.
 #[derive(Clone, Copy)]
 pub(super) enum BlockSource {
-    Writer {
-        placement_hash: u64,
-        context: PutContext,
-    },
-    /// `age_origin` is `metadata.age` on this node's clock.
-    Node {
-        metadata: BlockMetadata,
-        age_origin: AgeOrigin,
-    },
+    Writer(PutContext),
+    Node(BlockMetadata),
 }
 
 impl BlockSource {
     /// Returns the history of a moved block, which evicts no block that is more valuable.
     pub(super) fn get_history(&self) -> Option<UseHistory> {
         match self {
-            Self::Writer { .. } => None,
-            Self::Node { metadata, .. } => Some(metadata.history),
+            Self::Writer(_) => None,
+            Self::Node(metadata) => Some(metadata.history),
         }
     }
 }
@@ -55,6 +47,7 @@ pub(super) struct ClaimGuard {
     pub(super) key: BlockKey,
     pub(super) partition: Arc<Partition>,
     pub(super) progress: Arc<Progress>,
+    pub(super) check: TargetCheck,
     /// The eviction policy's time.
     pub(super) reserved_at: u64,
     pub(super) is_committed: bool,
@@ -98,13 +91,12 @@ impl Abortable for PutSlot {
 /// A block that is being written. Dropping it aborts the put. If the store aborts the put first,
 /// later writes are discarded and the commit is refused.
 pub struct Reservation {
-    /// The inquiry about the key's other copies, which the caller awaits before the commit.
-    pub(crate) age_inquiry: Option<LogPosition>,
     slot: Arc<PutSlot>,
     progress: Arc<Progress>,
     epoch: Epoch,
     byte_count: usize,
     source: BlockSource,
+    granted_at: Timestamp,
     /// The age of a new block begins at the grant at the latest, so that it is no younger than a copy which is
     /// committed on another node during the upload.
     age_origin: AgeOrigin,
@@ -113,12 +105,17 @@ pub struct Reservation {
 }
 
 impl Reservation {
-    pub(super) fn new(slot: Arc<PutSlot>, put: OpenPut, source: BlockSource, now: Timestamp) -> Self {
+    pub(super) fn new(
+        slot: Arc<PutSlot>,
+        put: OpenPut,
+        source: BlockSource,
+        age_origin: AgeOrigin,
+        granted_at: Timestamp,
+    ) -> Self {
         let (progress, epoch) = (put.claim.progress.clone(), put.claim.store.epoch());
         let (byte_count, hasher) = (put.memory.byte_count(), Some(BlockHasher::new(&put.claim.key)));
         *slot.lock() = Some(put);
-        let age_origin = AgeOrigin::new(Duration::ZERO, now);
-        Self { age_inquiry: None, slot, progress, epoch, byte_count, source, age_origin, hasher }
+        Self { slot, progress, epoch, byte_count, source, granted_at, age_origin, hasher }
     }
 
     /// The epoch that granted this reservation.
@@ -152,32 +149,14 @@ impl Reservation {
         }
     }
 
-    /// Makes a writer's block at least `age` old at `time`.
-    pub fn raise_age(&mut self, age: Duration, time: Timestamp) {
-        self.age_origin = self.age_origin.min(AgeOrigin::new(age, time));
+    /// The time of the grant.
+    pub(super) fn granted_at(&self) -> Timestamp {
+        self.granted_at
     }
 
-    /// Whether a purge of the block's namespace may cover `state`. Other nodes can serve its blocks for `purge_delay`
-    /// after it was recorded. A purge after `granted_at` refuses the commit by itself.
-    pub fn may_be_purged(&self, state: &StateOrigin, purge_delay: Duration, granted_at: Timestamp) -> bool {
-        self.slot.lock().as_ref().is_none_or(|OpenPut { claim, .. }| {
-            claim.store.context.get_last_purge(&claim.partition.namespace).is_some_and(|purge| {
-                let mixed_end = claim.store.context.find_mixed_purge_end(purge, purge_delay);
-                let purge_delay = claim.store.context.select_purge_delay(purge, purge_delay);
-                let completion = claim.store.context.find_purge_completion(purge);
-                let ends =
-                    mixed_end.into_iter().chain(completion.map(|completion| completion.time.max(purge.time)));
-                let served_until = ends.fold(purge.time + purge_delay, Timestamp::min);
-                let includes_purge = |&(age, version): &(Duration, RingVersion)| {
-                    (age >= purge_delay
-                        || completion.is_some_and(|completion| version.revision >= completion.revision))
-                        && version.generation == self.epoch.generation
-                        && version.revision >= purge.revision
-                };
-                state.age >= subtract_drift_margin(granted_at.duration_since(served_until))
-                    && !state.ring_versions.iter().any(includes_purge)
-            })
-        })
+    /// Makes the block at least `age` old at its grant.
+    pub fn raise_age(&mut self, age: Duration) {
+        self.age_origin = self.age_origin.min(AgeOrigin::new(age, self.granted_at));
     }
 
     /// Records that the writer was active at `now`.
@@ -214,32 +193,34 @@ impl BlockStore {
         &self,
         claim: &mut ClaimGuard,
         (memory, checksum): (Allocation, Checksum),
-        (source, write_origin): (&BlockSource, AgeOrigin),
+        (source, age_origin): (&BlockSource, AgeOrigin),
         now: Timestamp,
     ) -> CommitOutcome {
         let name = self.create_name(&claim.partition.namespace, &claim.key);
         let mut state = self.state.lock();
         state.index.advance_timestamp(now);
-        let key_state = state.claims.remove(name.id, &claim.progress);
+        let first_child = state.claims.remove(name.id, &claim.progress);
+        let is_valid = !claim.partition.is_purged() && !age_origin.is_expired(name.max_age, now);
         if state.find_block(&name, now).is_some() {
-            state.record_duplicate(&name, source);
+            // A handover waits only for a writer that still has its claim.
+            let check = if first_child.is_some() {
+                Some(claim.check)
+            } else {
+                state.ring_view.renew_check(claim.check)
+            };
+            let Some(check) = check else { return CommitOutcome::Refused(Refusal::UnknownReservation) };
+            state.confirm_duplicate(name.id, check, source, is_valid.then_some(age_origin));
             return CommitOutcome::AlreadyPresent;
         }
-        let Some(key_state) = key_state.filter(|_| !claim.partition.is_purged()) else {
+        let Some(first_child) = first_child.filter(|_| is_valid) else {
             return CommitOutcome::Refused(Refusal::UnknownReservation);
         };
-        let (metadata, age_origin, insertion) = match *source {
-            BlockSource::Writer { .. } if write_origin.is_expired(name.max_age, now) => {
-                return CommitOutcome::Refused(Refusal::UnknownReservation);
-            }
-            BlockSource::Writer { placement_hash, context } => (
-                BlockMetadata { placement_hash, ..BlockMetadata::default() },
-                write_origin,
+        let (metadata, insertion) = match *source {
+            BlockSource::Writer(context) => (
+                BlockMetadata::default(),
                 Insertion::Put(PutContext { reserved_at: Some(claim.reserved_at), ..context }),
             ),
-            BlockSource::Node { metadata, age_origin } => {
-                (metadata, age_origin, Insertion::Move(metadata.history))
-            }
+            BlockSource::Node(metadata) => (metadata, Insertion::Move(metadata.history)),
         };
         let block = CommittedBlock {
             partition: claim.partition.clone(),
@@ -247,13 +228,13 @@ impl BlockStore {
             memory,
             commit_id: CommitId(state.index.issue_serial()),
             checksum,
-            placement_hash: metadata.placement_hash,
-            first_child: metadata.first_child.or(key_state.first_child).into(),
+            placement: claim.check.placement().into(),
+            first_child: metadata.first_child.or(first_child).into(),
             popularity: Popularity::from_value(metadata.popularity, now).into(),
-            age_origin: key_state.inherited_origin.into_iter().fold(age_origin, Ord::min).into(),
+            age_origin: age_origin.into(),
         };
-        state.record_commit(claim.id, &block);
         let displaced = state.index.insert(claim.id, block, insertion);
+        state.record_acceptance(claim.id, claim.check);
         claim.is_committed = true;
         drop((state, displaced));
         CommitOutcome::Committed
@@ -261,11 +242,27 @@ impl BlockStore {
 }
 
 impl State {
-    /// Records a put or a move of a block that is present. A move is no use, but passes on its age.
-    pub(super) fn record_duplicate(&mut self, name: &BlockName, source: &BlockSource) {
-        match source {
-            BlockSource::Writer { .. } => self.index.record_use(name.id, UseKind::DuplicatePut),
-            BlockSource::Node { age_origin, .. } => self.raise_age(name, *age_origin),
+    /// Records a put or a move of the block with `id`, which is present. Its caller relies on this copy from now on, so
+    /// the copy must have a placement of which the node is a target. An offered placement always wins, or two nodes could
+    /// each hold a receipt from the other.
+    pub(super) fn confirm_duplicate(
+        &mut self,
+        id: BlockId,
+        check: TargetCheck,
+        source: &BlockSource,
+        age_origin: Option<AgeOrigin>,
+    ) {
+        let held_placement = self.index.get(id).expect("the block is present").placement.load();
+        let is_writer = matches!(source, BlockSource::Writer(_));
+        if is_writer {
+            self.index.record_use(id, UseKind::DuplicatePut);
         }
+        let is_kept =
+            is_writer && (held_placement == check.placement() || self.ring_view.is_target(held_placement));
+        if !is_kept {
+            self.index.set_placement(id, check.placement());
+            self.record_acceptance(id, check);
+        }
+        age_origin.inspect(|&origin| self.index.raise_age(id, origin));
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kvfence_core::message::{ReservationId, StateOrigin};
+use kvfence_core::message::ReservationId;
 use kvfence_core::time::Timestamp;
 
 use super::reservation::Reservation;
@@ -22,8 +22,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(50);
 /// Expiry needs `&mut self`, so it cannot release memory that a write is using.
 #[derive(Default)]
 pub struct ReservationTable {
-    /// Each reservation with the time of its grant.
-    reservations: BTreeMap<u64, (Reservation, Timestamp)>,
+    reservations: BTreeMap<u64, Reservation>,
     reserved_bytes: usize,
     /// The time by which a writer at the minimum rate would have sent the data so far; at most the present.
     minimum_rate_time: Timestamp,
@@ -46,10 +45,9 @@ impl ReservationTable {
     /// Adds `reservation` under an id that this table has not used before.
     pub fn insert(&mut self, reservation: Reservation) -> ReservationId {
         self.issued_count += 1;
-        let id = ReservationId(ReservationId::MIN_WITH_WRITE_START.0 + self.issued_count);
+        let id = ReservationId(self.issued_count);
         self.reserved_bytes += reservation.byte_count();
-        let granted_at = reservation.get_progress_time();
-        self.reservations.insert(id.0, (reservation, granted_at));
+        self.reservations.insert(id.0, reservation);
         id
     }
 
@@ -61,44 +59,22 @@ impl ReservationTable {
         byte_count: usize,
         now: Timestamp,
     ) -> Option<&mut Reservation> {
-        let (reservation, _) = self.reservations.get(&id.0)?;
+        let reservation = self.reservations.get(&id.0)?;
         reservation.record_progress(now);
         let seconds = byte_count.min(reservation.count_missing_bytes()) as f64 / MIN_DATA_BYTES_PER_SECOND;
-        let &(_, first_granted_at) = self.reservations.values().next()?;
+        let first_granted_at = self.reservations.values().next()?.granted_at();
         let start = self.minimum_rate_time.max(first_granted_at);
         self.minimum_rate_time = now.min(start + Duration::from_secs_f64(seconds));
         if now >= self.refreshed_at + REFRESH_INTERVAL {
             self.refreshed_at = now;
-            self.reservations
-                .range(id.0..)
-                .for_each(|(_, (reservation, _))| reservation.record_progress(now));
+            self.reservations.range(id.0..).for_each(|(_, reservation)| reservation.record_progress(now));
         }
-        self.reservations.get_mut(&id.0).map(|(reservation, _)| reservation)
-    }
-
-    /// Makes the reservation's block at least `age` old at its grant.
-    pub fn raise_age(&mut self, id: ReservationId, age: Duration) {
-        if let Some((reservation, granted_at)) = self.reservations.get_mut(&id.0) {
-            reservation.raise_age(age, *granted_at);
-        }
-    }
-
-    /// See [`Reservation::may_be_purged`].
-    pub fn may_be_purged(&self, id: ReservationId, state: &StateOrigin, purge_delay: Duration) -> bool {
-        let entry = self.reservations.get(&id.0);
-        entry.is_some_and(|(reservation, granted_at)| {
-            reservation.may_be_purged(state, purge_delay, *granted_at)
-        })
-    }
-
-    /// Returns an open reservation.
-    pub fn get(&self, id: ReservationId) -> Option<&Reservation> {
-        self.reservations.get(&id.0).map(|(reservation, _)| reservation)
+        self.reservations.get_mut(&id.0)
     }
 
     /// Takes a reservation out, to commit or abort it.
     pub fn remove(&mut self, id: ReservationId) -> Option<Reservation> {
-        let (reservation, _) = self.reservations.remove(&id.0)?;
+        let reservation = self.reservations.remove(&id.0)?;
         self.reserved_bytes -= reservation.byte_count();
         Some(reservation)
     }
@@ -111,8 +87,9 @@ impl ReservationTable {
 
     /// Releases the inactive reservations and those of a slow writer, and returns their number.
     pub fn expire(&mut self, now: Timestamp) -> usize {
-        let expired = self.reservations.iter().filter(|(_, (reservation, granted_at))| {
-            let active_at = reservation.get_progress_time().min(self.minimum_rate_time.max(*granted_at));
+        let expired = self.reservations.iter().filter(|(_, reservation)| {
+            let active_at =
+                reservation.get_progress_time().min(self.minimum_rate_time.max(reservation.granted_at()));
             now >= active_at + RESERVATION_TIMEOUT
         });
         let ids: Vec<_> = expired.map(|(&id, _)| ReservationId(id)).collect();

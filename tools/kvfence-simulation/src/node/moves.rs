@@ -1,11 +1,11 @@
-//! Runs a node's production rebalancer over simulated sockets, and tells the checker about each move.
+//! Runs a node's production handover over simulated sockets, and tells the checker about each move.
 
 use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
 use kvfence_core::message::moves::MoveRequest;
 use kvfence_core::message::{Batch, Reply, Request, Response};
-use kvfence_node::rebalance::{Exchange, POLL_INTERVAL};
+use kvfence_node::handover::{Exchange, POLL_INTERVAL};
 
 use super::Node;
 use crate::checker::{Payload, read_payload};
@@ -38,8 +38,8 @@ impl Node {
     }
 
     pub(super) fn poll_moves(&mut self, context: &mut Context) {
-        let Some(rebalancer) = self.state.get_rebalancer() else { return };
-        for exchange in rebalancer.poll(&self.state.get_ring(), context.network.read_clock(self.host)) {
+        let Some(handover) = self.state.get_handover() else { return };
+        for exchange in handover.poll(context.network.read_clock(self.host)) {
             let socket = context.network.connect_nodes(self.host, parse_address(exchange.address()));
             self.exchanges.insert(socket, RunningExchange { exchange, batch: None });
         }
@@ -114,8 +114,8 @@ impl Node {
 
     fn apply_defect(&self, reply: &mut Reply, payload: Option<&Payload>, context: &Context) {
         match (reply, context.settings.defect) {
-            (Reply::Offer(Some(offer)), Some(Defect::MoveAcrossPurge)) => offer.last_purge = self.last_purge,
-            (Reply::Offer(Some(offer)), Some(Defect::ResetAgeInMove)) => {
+            (Reply::Offer(offer), Some(Defect::MoveAcrossPurge)) => offer.last_purge = self.last_purge,
+            (Reply::Offer(offer), Some(Defect::ResetAgeInMove)) => {
                 offer.blocks.iter_mut().for_each(|block| block.metadata.age = Duration::ZERO);
             }
             (Reply::Block { grant, .. }, Some(Defect::IgnoreSenderLease)) => grant.remaining = Duration::MAX,

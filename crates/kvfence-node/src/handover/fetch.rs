@@ -6,14 +6,14 @@ use std::time::Duration;
 use kvfence_core::acceptance::{LeaseEvidence, Violation};
 use kvfence_core::lease::{Lease, LeaseGrant};
 use kvfence_core::membership::subtract_drift_margin;
-use kvfence_core::message::moves::{MoveRequest, Offer, OfferedBlock, Receipt};
+use kvfence_core::message::moves::{Decision, MoveRequest, Offer, OfferedBlock, Receipt};
 use kvfence_core::message::{
     Admission, Batch, Commit, CommitOutcome, Purpose, Refusal, Rejection, Reply, Request,
 };
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 
-use super::Rebalancer;
+use super::Handover;
 use super::outcome::Outcome;
 use crate::store::{NotReserved, Reservation};
 
@@ -41,7 +41,7 @@ pub(super) struct Fetch {
     /// When the offer was requested, which is before the sender read the blocks' ages.
     listed_at: Timestamp,
     /// One entry for each block that has been decided or requested.
-    is_held: Vec<bool>,
+    decisions: Vec<Decision>,
     requested: VecDeque<RequestedBlock>,
     /// The blocks whose transfer outlasted the sender's lease grant. They wait for the grant of a probe.
     unconfirmed: Vec<RequestedBlock>,
@@ -62,7 +62,7 @@ impl Fetch {
             sender,
             offer,
             listed_at,
-            is_held: Vec::new(),
+            decisions: Vec::new(),
             requested: VecDeque::new(),
             unconfirmed: Vec::new(),
             is_probe_outstanding: false,
@@ -80,11 +80,11 @@ impl Fetch {
     /// Returns the next probe or get, or `None` if all blocks are decided.
     pub(super) fn start_request(
         &mut self,
-        rebalancer: &Rebalancer,
+        handover: &Handover,
         now: Timestamp,
     ) -> Result<Option<Request>, Outcome> {
         let Some(first) = self.unconfirmed.first() else {
-            return Ok(self.start_get(rebalancer, now)?.map(|batch| Request::Move(MoveRequest::Get(batch))));
+            return Ok(self.start_get(handover, now)?.map(|batch| Request::Move(MoveRequest::Get(batch))));
         };
         let batch = Batch {
             epoch: self.sender,
@@ -98,39 +98,39 @@ impl Fetch {
     }
 
     /// Reserves the next blocks and returns their get, or `None` if all blocks are decided.
-    fn start_get(&mut self, rebalancer: &Rebalancer, now: Timestamp) -> Result<Option<Batch>, Outcome> {
+    fn start_get(&mut self, handover: &Handover, now: Timestamp) -> Result<Option<Batch>, Outcome> {
         if self.is_incomplete {
             return Err(Outcome::Postponed);
         }
         let mut batch = None::<Batch>;
-        for (offer_index, block) in self.offer.blocks.iter().enumerate().skip(self.is_held.len()) {
+        for (offer_index, block) in self.offer.blocks.iter().enumerate().skip(self.decisions.len()) {
             if batch.as_ref().is_some_and(|batch| batch.namespace != block.namespace || is_full(batch)) {
                 break;
             }
             block.namespace.validate().map_err(|_| Outcome::Failed)?;
-            let result = match self.is_purged(rebalancer, offer_index)? {
+            let result = match self.is_purged(handover, offer_index)? {
                 true => None,
                 false => {
                     let name = (&block.namespace, &block.key);
-                    Some(rebalancer.store.reserve_moved(name, block.metadata, self.listed_at, now))
+                    Some(handover.store.reserve_moved(name, block.metadata, self.listed_at, now))
                 }
             };
+            let tenant = &block.namespace.tenant;
             match result {
                 // The reservations of `batch` count toward the limit.
                 Some(Err(NotReserved::LimitReached(_))) if batch.is_some() => break,
                 Some(Err(NotReserved::LimitReached(_))) => {
-                    self.has_open_put |=
-                        rebalancer.limit_waits.lock().record_refusal(&block.namespace.tenant, now);
+                    self.has_open_put |= handover.handle_limit_refusal(tenant, now)
                 }
-                Some(Ok(_)) => rebalancer.limit_waits.lock().record_reservation(&block.namespace.tenant),
+                Some(Err(NotReserved::InProgress)) => self.has_open_put = true,
+                Some(Ok(_)) => handover.handle_reservation(tenant),
                 _ => {}
             }
-            let is_present = matches!(result, Some(Err(NotReserved::AlreadyPresent)));
-            if is_present {
-                retain_copy(rebalancer, block, now)?;
-            }
-            self.is_held.push(is_present);
-            self.has_open_put |= matches!(result, Some(Err(NotReserved::InProgress)));
+            self.decisions.push(match result {
+                Some(Err(NotReserved::AlreadyPresent)) => self.create_held_decision(handover, block, now),
+                Some(Err(NotReserved::NotTarget)) => Decision::NotTarget,
+                _ => Decision::Declined,
+            });
             let Some(Ok(reservation)) = result else { continue };
             let batch = batch.get_or_insert_with(|| Batch {
                 epoch: self.sender,
@@ -152,9 +152,9 @@ impl Fetch {
 
     /// Whether this node has applied a purge of the block that the sender had not. If either node has a purge
     /// that the other cannot place, the pull waits until both have read the log.
-    fn is_purged(&self, rebalancer: &Rebalancer, offer_index: usize) -> Result<bool, Outcome> {
+    fn is_purged(&self, handover: &Handover, offer_index: usize) -> Result<bool, Outcome> {
         let namespace = &self.offer.blocks[offer_index].namespace;
-        rebalancer.purges.lock().is_purged_after(self.offer.last_purge, namespace).ok_or(Outcome::Postponed)
+        handover.store.is_purged_after(self.offer.last_purge, namespace).ok_or(Outcome::Postponed)
     }
 
     /// Handles a reply to the outstanding get or probe. The sender answers its blocks in order.
@@ -204,12 +204,12 @@ impl Fetch {
     /// Commits each block whose bytes have all arrived, if it passes the final check.
     pub(super) fn finish_blocks(
         &mut self,
-        rebalancer: &Rebalancer,
+        handover: &Handover,
         (ring, lease): (&Ring, Option<Lease>),
         now: Timestamp,
     ) -> Result<(), Outcome> {
         while self.requested.front().is_some_and(|block| block.reservation.count_missing_bytes() == 0) {
-            self.finish_block(rebalancer, (ring, lease), now)?;
+            self.finish_block(handover, (ring, lease), now)?;
         }
         // A frame that answers no request may precede the probe's reply.
         self.is_probe_outstanding &= !self.unconfirmed.is_empty();
@@ -218,7 +218,7 @@ impl Fetch {
 
     fn finish_block(
         &mut self,
-        rebalancer: &Rebalancer,
+        handover: &Handover,
         (ring, lease): (&Ring, Option<Lease>),
         now: Timestamp,
     ) -> Result<(), Outcome> {
@@ -239,7 +239,7 @@ impl Fetch {
         acceptance.map_err(|_| Outcome::Failed)?;
         lease.and_then(|lease| lease.check(now)).filter(|own| own.epoch == epoch).ok_or(Outcome::Failed)?;
         // The reservation precedes this check, so a later purge revokes it.
-        if self.is_purged(rebalancer, offer_index)? || commit.id != block.commit_id {
+        if self.is_purged(handover, offer_index)? || commit.id != block.commit_id {
             return Ok(());
         }
         // `kvfence-bench faults --node-logs` reads these fields.
@@ -254,29 +254,27 @@ impl Fetch {
         );
         // The checksum is the writer's, and is bound to the key that this node reserved.
         let outcome = reservation.commit(commit.checksum, now);
-        rebalancer.counters.received_blocks.inc_by((outcome == CommitOutcome::Committed).into());
+        handover.counters.received_blocks.inc_by((outcome == CommitOutcome::Committed).into());
         if outcome == CommitOutcome::Refused(Refusal::ChecksumMismatch)
-            && rebalancer.incoming.lock().record_damage(self.sender, commit.id)
+            && handover.handle_damage(self.sender, commit.id)
         {
             return Err(Outcome::Failed);
         }
-        self.is_held[offer_index] = !matches!(outcome, CommitOutcome::Refused(_));
+        if !matches!(outcome, CommitOutcome::Refused(_)) {
+            self.decisions[offer_index] = self.create_held_decision(handover, block, now);
+        }
         Ok(())
     }
 
-    pub(super) fn take_receipt(&mut self, rebalancer: &Rebalancer) -> Receipt {
-        // See `Receipt::is_held`.
-        self.is_held.extend((!rebalancer.incoming.lock().is_reached()).then_some(false));
-        Receipt { offer_id: self.offer.id, is_held: std::mem::take(&mut self.is_held) }
+    fn create_held_decision(&self, handover: &Handover, block: &OfferedBlock, now: Timestamp) -> Decision {
+        let offered_age = block.metadata.age.saturating_add(now.duration_since(self.listed_at));
+        let age = handover.store.find_age(&block.namespace, &block.key, now);
+        Decision::Held { higher_age: age.filter(|&age| age > offered_age) }
     }
-}
 
-/// Keeps this node's own moves from removing its copy of `block`. It fails if one just did.
-fn retain_copy(rebalancer: &Rebalancer, block: &OfferedBlock, now: Timestamp) -> Result<(), Outcome> {
-    let mut outgoing = rebalancer.outgoing.lock();
-    let commit = rebalancer.store.probe(&block.namespace, &block.key, Purpose::Recheck, now);
-    outgoing.retain_commit(commit.ok_or(Outcome::Postponed)?.id);
-    Ok(())
+    pub(super) fn take_receipt(&mut self) -> Receipt {
+        Receipt { offer_id: self.offer.id, decisions: std::mem::take(&mut self.decisions) }
+    }
 }
 
 fn is_full(batch: &Batch) -> bool {

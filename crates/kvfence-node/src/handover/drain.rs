@@ -1,0 +1,66 @@
+//! Decides when a stopping node leaves.
+
+use std::time::Duration;
+
+use kvfence_core::ring::MemberState;
+use kvfence_core::time::Timestamp;
+
+use super::Progress;
+
+/// If all members leave, one with blocks waits for this long, because a node that has started may have yet to register.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Why a drain ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DrainEnd {
+    /// Each block has a receipt.
+    Complete,
+    /// The blocks have no target, because all members leave.
+    AllMembersLeave,
+    /// The drain timeout has passed.
+    TimedOut,
+    /// The node has no lease, and so no blocks.
+    NoLease,
+    /// The membership store has not confirmed the state `Standby`.
+    NotMarked,
+    /// The membership store is unavailable, and no other member keeps running.
+    NoReceiver,
+}
+
+/// The deadlines of a drain.
+#[derive(Clone, Copy, Debug)]
+pub struct Drain {
+    deadline: Timestamp,
+    mark_deadline: Timestamp,
+    /// See [`JOIN_TIMEOUT`]. `None` while a member stays.
+    join_deadline: Option<Timestamp>,
+}
+
+impl Drain {
+    /// Even with a `drain_timeout` of zero, the node waits for its state `Standby` for up to `member_timeout`. That
+    /// gives its keys to other members while it waits out its lease.
+    pub fn new(drain_timeout: Duration, member_timeout: Duration, now: Timestamp) -> Self {
+        Self { deadline: now + drain_timeout, mark_deadline: now + member_timeout, join_deadline: None }
+    }
+
+    /// Returns `None` until the node should leave.
+    pub fn poll_end(&mut self, has_lease: bool, progress: Progress, now: Timestamp) -> Option<DrainEnd> {
+        self.join_deadline =
+            (!progress.has_staying_member).then(|| self.join_deadline.unwrap_or(now + JOIN_TIMEOUT));
+        let (end, deadline) = match (progress.member_state, self.join_deadline) {
+            _ if progress.is_drained => (DrainEnd::Complete, now),
+            _ if !has_lease => (DrainEnd::NoLease, now),
+            (Some(MemberState::Standby), Some(time)) => (DrainEnd::AllMembersLeave, time.min(self.deadline)),
+            (Some(MemberState::Standby), None) => (DrainEnd::TimedOut, self.deadline),
+            (Some(_), _) => (DrainEnd::NotMarked, self.deadline.max(self.mark_deadline)),
+            // A lost node has no keys, and no member takes blocks from it.
+            (None, _) => (DrainEnd::NotMarked, now),
+        };
+        (now >= deadline).then_some(end)
+    }
+
+    /// Whether the drain waits for the membership store. That saves blocks only if another member keeps running.
+    pub fn is_awaiting_store(&self, progress: Progress, now: Timestamp) -> bool {
+        progress.member_state != Some(MemberState::Standby) && now >= self.mark_deadline
+    }
+}

@@ -1,0 +1,39 @@
+//! The timers of a handover. Each only delays an attempt, so none decides where a block is.
+
+use std::collections::BTreeMap;
+
+use kvfence_core::ring::Epoch;
+use kvfence_core::time::Timestamp;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Timer {
+    /// Delays the next scan of the store.
+    Scan,
+    /// Delays the next announcement to a target.
+    Announcement(Epoch),
+    /// Delays the next pull from a source.
+    Pull(Epoch),
+}
+
+/// The running timers, each with its end.
+#[derive(Default)]
+pub(super) struct TimerTable(BTreeMap<Timer, Timestamp>);
+
+impl TimerTable {
+    pub(super) fn start(&mut self, timer: Timer, end: Timestamp) {
+        self.0.insert(timer, end);
+    }
+
+    pub(super) fn stop(&mut self, timer: Timer) {
+        self.0.remove(&timer);
+    }
+
+    pub(super) fn is_running(&self, timer: Timer) -> bool {
+        self.0.contains_key(&timer)
+    }
+
+    /// Stops the timers that have ended at `now`.
+    pub(super) fn expire(&mut self, now: Timestamp) {
+        self.0.retain(|_, end| now < *end);
+    }
+}
