@@ -71,7 +71,7 @@ define_named_enum! {
     Status {
         /// Restore: the caller's memory holds the verified block. Lookup: the block is committed.
         Hit = "hit",
-        /// The owner does not have the block.
+        /// No node has the block.
         Miss = "miss",
         /// The call ended, or gave up on the node, before the block arrived.
         Timeout = "timeout",
@@ -105,7 +105,7 @@ define_named_enum! {
     Reason {
         /// The block was verified, found or committed.
         Ok = "ok",
-        /// The owner does not have the key.
+        /// Every node that may hold the block has said that it does not.
         NotFound = "not_found",
         /// An earlier block is not a hit.
         BehindHole = "behind_hole",
@@ -173,6 +173,10 @@ define_named_enum! {
         MaxAgeReached = "max_age_reached",
         /// The network reported that it cannot reach the node's host.
         HostUnreachable = "host_unreachable",
+        /// The ring has changed, and the call could not ask the candidates of the newest one.
+        RingChanged = "ring_changed",
+        /// No member takes the block: the ring has no target for it, or each one has a ring in which it is none.
+        NoTarget = "no_target",
     }
 }
 
@@ -229,6 +233,7 @@ impl From<&Rejection> for Reason {
         match rejection {
             Rejection::NoLease => Self::NoLease,
             Rejection::EpochMismatch => Self::EpochMismatch,
+            Rejection::NotTarget => Self::NoTarget,
             Rejection::Denied => Self::NotPermitted,
             Rejection::Expired => Self::Deadline,
             Rejection::Overloaded => Self::Overloaded,

@@ -177,7 +177,7 @@ mod tests {
 
     use kvfence_core::checksum::BlockHasher;
     use kvfence_core::message::CommitId;
-    use kvfence_core::ring::{Generation, Member, Ring};
+    use kvfence_core::ring::{Generation, Member, MemberState, Ring};
     use kvfence_host_cache::Settings;
     use kvfence_net::clock::read_clock;
     use tokio::time::Instant;
@@ -203,8 +203,13 @@ mod tests {
         fn flush(&self) {}
 
         fn get_ring(&self) -> Arc<Ring> {
-            let member =
-                Member { name: "node".into(), address: "127.0.0.1:1".into(), epoch: EPOCH, weight: 1 };
+            let member = Member {
+                name: "node".into(),
+                address: "127.0.0.1:1".into(),
+                epoch: EPOCH,
+                weight: 1,
+                state: MemberState::Active,
+            };
             let members = (Instant::now() >= self.ring_time).then_some(member).into_iter().collect();
             Arc::new(Ring { members, ..Ring::default() })
         }

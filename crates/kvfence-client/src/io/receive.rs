@@ -95,6 +95,12 @@ impl<'a, S: EventSink> BlockReceiver<'a, S> {
                 self.events.lock().extend(arrival.take().map(Event::Block));
                 arrival = self.begin_block(request_id, &message.reply);
             }
+            // So can a rejection, or a report that the open block is missing.
+            arrival.take_if(|arrival| {
+                arrival.request_id == request_id
+                    && (matches!(message.reply, Reply::Rejected(_))
+                        || message.reply == Reply::Missing { index: arrival.position as u32 })
+            });
             let mut current =
                 arrival.as_mut().filter(|arrival| is_payload && arrival.request_id == request_id);
             if current.is_none() && message.reply != Reply::Chunk {

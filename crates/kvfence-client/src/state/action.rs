@@ -12,7 +12,7 @@ use kvfence_core::message::{Commit, Request, ReservationId};
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
-use super::balance::CacheWeight;
+use super::health::CacheWeight;
 use crate::outcome::{Operation, Outcome, Reason};
 
 /// The interval of [`Action::Watch`].
@@ -100,7 +100,7 @@ pub enum Notice {
     RingConfirmed,
     /// A connection could not be opened or was lost.
     ConnectionFailed(Reason),
-    /// The circuit breaker of `member` opened, so its runs go to the next candidate.
+    /// The circuit breaker of `member` opened, so its runs go to their next target.
     BreakerOpened { member: Arc<Member>, reason: Reason },
     /// Calls use the member again.
     BreakerClosed(Arc<Member>),

@@ -1,72 +1,49 @@
-//! The progress of one call, block by block.
+//! The runs of one call, and each block's node and result.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use kvfence_core::keys::HashOrder;
+use kvfence_core::keys::{BlockKey, HashOrder};
 use kvfence_core::message::Batch;
-use kvfence_core::ring::Epoch;
+use kvfence_core::ring::{Epoch, Member, RunLayout};
 use kvfence_core::time::Timestamp;
 
-use super::action::{CallRequest, NodeId};
-use super::router::View;
+use super::action::{CallId, CallRequest, NodeId};
+use super::ring::View;
 use crate::outcome::{BlockOutcome, BlockSource, Operation, Outcome, Reason, Status};
 
-/// A block is requested again at most this often after its connection or its node was lost.
-const MAX_RETRY_COUNT: u8 = 3;
+/// A request is repeated at most this often after its connection or its node was lost.
+pub(super) const MAX_RETRY_COUNT: u8 = 3;
 /// A call works on at most this many blocks beyond its settled ones, and one event settles about as many at most.
 pub(super) const HORIZON_BLOCKS: usize = 4096;
-/// The member of a block that has not been routed.
-const NO_MEMBER: u32 = u32::MAX;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Step {
-    /// No node is being asked about the block.
-    Unlocated,
-    /// A probe, a get that stands in for one, the host cache check that chooses between them, or a reserve awaits
-    /// its reply.
-    Asked,
-    /// The probes of a [`Scan`](super::scan::Scan) await their replies.
-    Scanning,
-    /// A node has the block, and the host cache is being searched.
-    Searching,
-    /// A node has the block. Its get waits for the earlier blocks' locations and for the window.
-    Located,
-    Fetching,
-    /// The block is being copied from the host cache.
-    Copying,
-    /// The answer outlasted its lease evidence.
-    Renewing,
-    Uploading,
-    /// The attempt can no longer be reported as aborted.
-    CommitSent,
-    Settled(Status, Reason),
-}
 
 #[derive(Clone)]
 struct Block {
-    step: Step,
-    /// The index in the view of the member that holds the block, or was asked last.
-    member: u32,
-    source: BlockSource,
+    /// The node that holds the block, or was asked last.
+    node: Option<NodeId>,
+    /// Whether it needs no further search or reserve.
+    is_located: bool,
     retry_count: u8,
+    source: BlockSource,
+    result: Option<(Status, Reason)>,
 }
 
-/// Indexes count from the start of the first run. The blocks before the caller's slice are context.
+/// An *index* counts within the caller's slice, and a *position* within the whole chain.
 pub(super) struct Blocks {
+    call: CallId,
     request: CallRequest,
-    view: Arc<View>,
+    /// `None` while the call waits for the first ring. It then has no runs.
+    run_layout: Option<RunLayout>,
     blocks: Vec<Block>,
-    /// Each key without a position is a run, which is listed only once the horizon reaches it.
+    /// The blocks' nodes, which the outcome names even after their removal.
+    members: BTreeMap<NodeId, Arc<Member>>,
+    /// Ranges of positions. Each key of an unordered chain is a run, which is listed only once the horizon reaches it.
     runs: Vec<Range<usize>>,
-    context_count: usize,
+    first_position: usize,
     /// The number of leading runs that have begun, and those of them that need a decision.
     started_run_count: usize,
     changed_runs: BTreeSet<usize>,
-    /// The blocks in [`Step::Located`].
-    located_indexes: BTreeSet<usize>,
-    fetching_count: usize,
     /// Blocks from this index on cannot change the outcome.
     needed_count: usize,
     located_count: usize,
@@ -74,64 +51,44 @@ pub(super) struct Blocks {
 }
 
 impl Blocks {
-    /// `view` is empty while the call waits for the first ring, and the call then has no runs.
-    pub(super) fn new(request: CallRequest, view: Arc<View>) -> Self {
-        let slice = request.keys.to_parts().1;
-        let mut runs = if view.members.is_empty() {
-            Vec::new()
-        } else if request.keys.to_parts().2 == HashOrder::Unknown {
-            view.ring.run_layout.split_chain(&request.keys.slice(..slice.len().min(HORIZON_BLOCKS)))
-        } else {
-            view.ring.run_layout.split_chain(&request.keys)
-        };
-        let start = runs.first().map_or(slice.start, |run| run.start);
-        runs.iter_mut().for_each(|run| *run = run.start - start..run.end - start);
+    pub(super) fn new(call: CallId, request: CallRequest, view: &View) -> Self {
+        let (_, slice, order) = request.keys.to_parts();
+        let run_layout = (!view.nodes().is_empty()).then(|| view.ring().run_layout);
+        let listed_count =
+            if order == HashOrder::Unknown { slice.len().min(HORIZON_BLOCKS) } else { slice.len() };
         let block =
-            Block { step: Step::Unlocated, member: NO_MEMBER, source: BlockSource::Node, retry_count: 0 };
-        let context_count = slice.start - start;
+            Block { node: None, is_located: false, retry_count: 0, source: BlockSource::Node, result: None };
         Self {
-            request,
-            view,
-            blocks: vec![block; slice.end - start],
-            runs,
-            context_count,
+            call,
+            run_layout,
+            blocks: vec![block; slice.len()],
+            members: BTreeMap::new(),
+            runs: run_layout
+                .map_or_else(Vec::new, |layout| layout.split_chain(&request.keys.slice(..listed_count))),
+            first_position: slice.start,
             started_run_count: 0,
             changed_runs: BTreeSet::new(),
-            located_indexes: BTreeSet::new(),
-            fetching_count: 0,
-            needed_count: slice.end - start,
-            located_count: context_count,
-            settled_count: context_count,
+            needed_count: slice.len(),
+            located_count: 0,
+            settled_count: 0,
+            request,
         }
+    }
+
+    pub(super) fn call(&self) -> CallId {
+        self.call
     }
 
     pub(super) fn request(&self) -> &CallRequest {
         &self.request
     }
 
-    pub(super) fn view(&self) -> &View {
-        &self.view
+    pub(super) fn run_layout(&self) -> Option<RunLayout> {
+        self.run_layout
     }
 
     pub(super) fn len(&self) -> usize {
         self.blocks.len()
-    }
-
-    pub(super) fn runs(&self) -> &[Range<usize>] {
-        &self.runs
-    }
-
-    /// Returns the runs within the horizon of a call that has just started.
-    pub(super) fn first_runs(&self) -> &[Range<usize>] {
-        &self.runs[..self.runs.partition_point(|run| run.start < self.context_count + HORIZON_BLOCKS)]
-    }
-
-    pub(super) fn context_count(&self) -> usize {
-        self.context_count
-    }
-
-    pub(super) fn fetching_count(&self) -> usize {
-        self.fetching_count
     }
 
     pub(super) fn block_bytes(&self) -> usize {
@@ -146,42 +103,80 @@ impl Blocks {
         self.request.operation != Operation::Store && !self.request.allow_holes
     }
 
-    /// Returns the position of block `index` in the whole chain.
     pub(super) fn get_position(&self, index: usize) -> usize {
-        self.request.keys.to_parts().1.start - self.context_count + index
+        self.first_position + index
     }
 
-    /// Returns the hash that selects the member of a run that starts or splits at block `index`.
-    pub(super) fn get_placement_hash(&self, index: usize) -> u64 {
-        self.request.keys.to_parts().0[self.get_position(index)].to_short_hash()
+    /// Returns the indexes of a run's blocks.
+    pub(super) fn get_run(&self, run_index: usize) -> Range<usize> {
+        let run = &self.runs[run_index];
+        run.start.saturating_sub(self.first_position)..run.end - self.first_position
     }
 
-    pub(super) fn get_node(&self, member: usize) -> NodeId {
-        self.view.members[member].0
+    /// Returns the number of runs within the horizon of a call that has just started.
+    pub(super) fn count_first_runs(&self) -> usize {
+        self.runs.partition_point(|run| run.start < self.first_position + HORIZON_BLOCKS)
     }
 
-    pub(super) fn get_member(&self, index: usize) -> usize {
-        self.blocks[index].member as usize
+    pub(super) fn find_run(&self, index: usize) -> usize {
+        self.runs.partition_point(|run| run.end <= self.get_position(index))
     }
 
-    pub(super) fn set_member(&mut self, index: usize, member: usize) {
-        self.blocks[index].member = member as u32;
+    /// Returns the keys of the run of block `index`, up to its own. They may begin before the caller's slice.
+    pub(super) fn get_run_keys(&self, index: usize) -> &[BlockKey] {
+        &self.request.keys.to_parts().0[self.runs[self.find_run(index)].start..=self.get_position(index)]
+    }
+
+    /// Returns the request for the blocks at `indexes` to the node with `epoch`.
+    pub(super) fn create_batch(&self, epoch: Epoch, indexes: &[usize], now: Timestamp) -> Batch {
+        let keys = self.request.keys.keys();
+        Batch {
+            epoch,
+            namespace: self.request.keys.identity().namespace().clone(),
+            keys: indexes.iter().map(|&index| keys[index]).collect(),
+            context_count: 0,
+            timeout: self.deadline().duration_since(now),
+        }
+    }
+
+    /// Panics if block `index` has no node yet.
+    pub(super) fn get_node(&self, index: usize) -> NodeId {
+        self.blocks[index].node.expect("the block has a node")
+    }
+
+    /// `view` must have `node`, unless the call has added it.
+    pub(super) fn set_node(&mut self, index: usize, node: NodeId, view: &View) {
+        if self.blocks[index].result.is_none() && self.blocks[index].node.replace(node) != Some(node) {
+            self.add_member(node, view);
+        }
+    }
+
+    /// Lets the outcome name `node`, even after its removal.
+    pub(super) fn add_member(&mut self, node: NodeId, view: &View) {
+        self.members.entry(node).or_insert_with(|| view.get_member(node).clone());
+    }
+
+    /// Gives the blocks within the first horizon that have no node the owner of their run.
+    pub(super) fn assign_owners(&mut self, view: &View) {
+        for run_index in 0..self.count_first_runs() {
+            let run = self.get_run(run_index);
+            if self.blocks[run.clone()].iter().any(|block| block.node.is_none())
+                && let Some(owner) = view.find_owner(&self.get_run_keys(run.start)[0])
+            {
+                self.add_member(owner, view);
+                self.blocks[run].iter_mut().for_each(|block| _ = block.node.get_or_insert(owner));
+            }
+        }
     }
 
     pub(super) fn set_source(&mut self, index: usize, source: BlockSource) {
         self.blocks[index].source = source;
     }
 
-    /// Returns the request for the ascending `indexes` to `member`.
-    pub(super) fn create_batch(&self, member: usize, indexes: &[usize], now: Timestamp) -> Batch {
-        let keys = self.request.keys.to_parts().0;
-        Batch {
-            epoch: self.view.ring.members[member].epoch,
-            namespace: self.request.keys.identity().namespace().clone(),
-            keys: indexes.iter().map(|&index| keys[self.get_position(index)]).collect(),
-            context_count: indexes.partition_point(|&index| index < self.context_count) as u32,
-            timeout: self.deadline().duration_since(now),
-        }
+    /// Whether `node` has sent a hit.
+    pub(super) fn has_block_from(&self, node: NodeId) -> bool {
+        let expected = (Some(node), BlockSource::Node, Some((Status::Hit, Reason::Ok)));
+        self.blocks.iter().any(|block| (block.node, block.source, block.result) == expected)
     }
 
     /// Whether work on block `index` can still change the outcome.
@@ -189,28 +184,20 @@ impl Blocks {
         index < self.needed_count
     }
 
-    pub(super) fn get_step(&self, index: usize) -> Step {
-        self.blocks[index].step
+    pub(super) fn is_located(&self, index: usize) -> bool {
+        self.blocks[index].is_located
     }
 
-    pub(super) fn list_blocks_in(&self, run_index: usize, step: Step) -> impl Iterator<Item = usize> {
-        self.runs[run_index].clone().filter(move |&index| self.get_step(index) == step)
-    }
-
-    pub(super) fn find_first_located(&self) -> Option<usize> {
-        self.located_indexes.first().copied()
-    }
-
-    /// Whether `member` has sent a hit.
-    pub(super) fn has_block_from(&self, member: usize) -> bool {
-        self.blocks[self.context_count..].iter().any(|block| {
-            (block.member as usize, block.source) == (member, BlockSource::Node)
-                && matches!(block.step, Step::Settled(Status::Hit, _))
-        })
-    }
-
-    pub(super) fn find_run(&self, index: usize) -> usize {
-        self.runs.partition_point(|run| run.end <= index)
+    /// Records whether block `index` needs a further search or reserve, and marks the runs that this concerns.
+    pub(super) fn set_located(&mut self, index: usize, is_located: bool) {
+        if !(std::mem::replace(&mut self.blocks[index].is_located, is_located) && is_located) {
+            let run_index = self.find_run(index);
+            self.located_count = self.located_count.min(index);
+            self.mark_run_changed(run_index);
+            if is_located && index + 1 == self.get_run(run_index).end {
+                self.mark_run_changed(run_index + 1);
+            }
+        }
     }
 
     /// Begins the runs that the horizon has reached, or with `is_serial` the one whose predecessors are located.
@@ -219,10 +206,11 @@ impl Blocks {
         if self.is_complete() {
             return false;
         }
-        let horizon = self.count_settled_blocks() + HORIZON_BLOCKS;
+        let horizon = (self.count_settled_blocks() + HORIZON_BLOCKS).min(self.len());
         let end = if is_serial { horizon.min(self.count_located_blocks() + 1) } else { horizon };
-        let first_unlisted = self.runs.last().map_or(self.len(), |run| run.end);
-        self.runs.extend((first_unlisted..end.min(self.blocks.len())).map(|index| index..index + 1));
+        let end = self.get_position(end);
+        let first_unlisted = self.runs.last().map_or(end, |run| run.end);
+        self.runs.extend((first_unlisted..end).map(|position| position..position + 1));
         while self.runs.get(self.started_run_count).is_some_and(|run| run.start < end) {
             self.changed_runs.insert(self.started_run_count);
             self.started_run_count += 1;
@@ -234,122 +222,82 @@ impl Blocks {
         !self.changed_runs.is_empty()
     }
 
+    /// Asks for a decision on the run, if it has begun.
     pub(super) fn mark_run_changed(&mut self, run_index: usize) {
-        self.changed_runs.insert(run_index);
+        if run_index < self.started_run_count {
+            self.changed_runs.insert(run_index);
+        }
     }
 
     pub(super) fn pop_changed_run(&mut self) -> Option<usize> {
         self.changed_runs.pop_first()
     }
 
-    /// Moves block `index` to `step`. A settled block never changes.
-    pub(super) fn set_step(&mut self, index: usize, step: Step) {
-        match self.blocks[index].step {
-            Step::Settled(..) => return,
-            Step::Asked => self.mark_run_changed(self.find_run(index)),
-            Step::Located => _ = self.located_indexes.remove(&index),
-            Step::Fetching => self.fetching_count -= 1,
-            _ => {}
-        }
-        self.blocks[index].step = step;
-        match step {
-            Step::Unlocated => {
-                self.mark_run_changed(self.find_run(index));
-                self.located_count = self.located_count.min(index.max(self.context_count));
-            }
-            Step::Located => _ = self.located_indexes.insert(index),
-            Step::Fetching => self.fetching_count += 1,
-            Step::Settled(status, _)
-                if status != Status::Hit && index >= self.context_count && self.stops_at_hole() =>
-            {
+    /// Settles block `index`. A settled block never changes.
+    pub(super) fn record_result(&mut self, index: usize, status: Status, reason: Reason) {
+        if self.blocks[index].result.is_none() {
+            self.blocks[index].result = Some((status, reason));
+            self.set_located(index, true);
+            if status != Status::Hit && self.stops_at_hole() {
                 self.needed_count = self.needed_count.min(index + 1);
                 self.mark_run_changed(self.find_run(index));
             }
-            _ => {}
         }
     }
 
-    /// Settles a block with its node's accepted answer.
-    pub(super) fn settle(&mut self, index: usize, reason: Reason) {
-        let (status, reason) = self.get_result(Step::Asked, reason);
-        self.set_step(index, Step::Settled(status, reason));
-    }
-
-    /// Settles a block that got no acceptable answer. If its commit was sent, it becomes `unknown`.
-    pub(super) fn fail(&mut self, index: usize, reason: Reason) {
-        let (status, reason) = self.get_result(self.get_step(index), reason);
-        self.set_step(index, Step::Settled(status, reason));
-    }
-
-    pub(super) fn has_retry_left(&self, index: usize) -> bool {
-        self.blocks[index].retry_count < MAX_RETRY_COUNT
+    /// Counts a further attempt for block `index`, and returns whether it may be made.
+    pub(super) fn count_retry(&mut self, index: usize) -> bool {
+        let retry_count = &mut self.blocks[index].retry_count;
+        *retry_count = retry_count.saturating_add(1);
+        *retry_count <= MAX_RETRY_COUNT
     }
 
     pub(super) fn is_first_attempt(&self, index: usize) -> bool {
         self.blocks[index].retry_count == 0
     }
 
-    /// Returns a block whose request was lost to the step before it, or fails it if that is not safe. Returns
-    /// whether the block must be located again.
-    pub(super) fn retry(&mut self, index: usize, reason: Reason) -> bool {
-        let may_retry = self.has_retry_left(index);
-        match self.get_step(index) {
-            Step::Asked if may_retry => self.set_step(index, Step::Unlocated),
-            Step::Fetching if may_retry => self.set_step(index, Step::Located),
-            _ => self.fail(index, reason),
-        }
-        self.blocks[index].retry_count += u8::from(may_retry);
-        self.get_step(index) == Step::Unlocated
+    /// Returns the status of block `index` and its node's epoch, once it is settled.
+    pub(super) fn find_result(&self, index: usize) -> Option<(Status, Epoch)> {
+        let block = &self.blocks[index];
+        Some((block.result?.0, self.members[&block.node?].epoch))
     }
 
-    fn get_result(&self, step: Step, reason: Reason) -> (Status, Reason) {
-        match step {
-            Step::Settled(status, reason) => (status, reason),
-            Step::CommitSent => (Status::Unknown, reason),
-            _ if self.request.operation == Operation::Store => (reason.to_store_status(), reason),
-            _ => (reason.to_read_status(), reason),
-        }
-    }
-
-    /// Returns the status of block `slice_index` of the caller's slice, and its node's epoch, once it is settled.
-    pub(super) fn find_result(&self, slice_index: usize) -> Option<(Status, Epoch)> {
-        let block = &self.blocks[slice_index + self.context_count];
-        let Step::Settled(status, _) = block.step else { return None };
-        Some((status, self.view.ring.members.get(block.member as usize)?.epoch))
-    }
-
-    /// Returns the index of the first block whose source is not known yet.
+    /// Returns the index of the first block that is not located.
     pub(super) fn count_located_blocks(&mut self) -> usize {
-        let is_located = |block: &&Block| {
-            !matches!(block.step, Step::Unlocated | Step::Asked | Step::Scanning | Step::Searching)
-        };
-        self.located_count += self.blocks[self.located_count..].iter().take_while(is_located).count();
+        self.located_count +=
+            self.blocks[self.located_count..].iter().take_while(|block| block.is_located).count();
         self.located_count
     }
 
     /// Returns the index of the first block that is not settled.
     pub(super) fn count_settled_blocks(&mut self) -> usize {
-        let is_settled = |block: &&Block| matches!(block.step, Step::Settled(..));
-        self.settled_count += self.blocks[self.settled_count..].iter().take_while(is_settled).count();
+        self.settled_count +=
+            self.blocks[self.settled_count..].iter().take_while(|block| block.result.is_some()).count();
         self.settled_count
+    }
+
+    /// Removes the entries of the leading settled runs. Freeing a million of them at once would delay a call's end.
+    pub(super) fn remove_settled_runs<T>(&mut self, entries: &mut BTreeMap<usize, T>) {
+        let settled_count = self.count_settled_blocks();
+        entries.extract_if(..self.find_run(settled_count), |_, _| true).for_each(drop);
     }
 
     pub(super) fn is_complete(&mut self) -> bool {
         self.count_settled_blocks() >= self.needed_count
     }
 
-    /// Returns the outcome in which unsettled blocks have `reason`.
-    pub(super) fn create_outcome(&self, reason: Reason) -> Outcome {
+    /// Returns the outcome in which each unsettled block has `reason`, and the status that `get_status` gives its index.
+    pub(super) fn create_outcome(&self, reason: Reason, get_status: impl Fn(usize) -> Status) -> Outcome {
         let mut is_behind_hole = false;
-        let blocks = self.blocks[self.context_count..].iter().map(|block| {
+        let blocks = self.blocks.iter().enumerate().map(|(index, block)| {
             let (status, reason) = if is_behind_hole {
                 (Status::Skipped, Reason::BehindHole)
             } else {
-                self.get_result(block.step, reason)
+                block.result.unwrap_or_else(|| (get_status(index), reason))
             };
             is_behind_hole = self.stops_at_hole() && status != Status::Hit;
             let is_restored = status == Status::Hit && self.request.operation == Operation::Restore;
-            let member = self.view.members.get(block.member as usize).map(|(_, member)| member.clone());
+            let member = block.node.map(|node| self.members[&node].clone());
             BlockOutcome { status, reason, member, source: is_restored.then_some(block.source) }
         });
         Outcome::from_blocks(blocks.collect())

@@ -1,14 +1,13 @@
 //! A running call of either kind.
 
-use kvfence_core::time::Timestamp;
-
-use super::action::{CallRequest, NodeId};
+use super::action::{CallId, CallRequest};
+use super::answers::Decision;
 use super::blocks::{Blocks, HORIZON_BLOCKS};
-use super::context::Context;
-use super::restore::{Restore, RestoreOptions};
-use super::router::Router;
+use super::context::{Context, Failure};
+use super::pool::AwaitedBlocks;
+use super::restore::Restore;
 use super::store::Store;
-use crate::outcome::{Operation, Reason};
+use crate::outcome::{Operation, Outcome, Reason};
 
 pub(super) enum Call {
     /// A restore or a lookup.
@@ -17,21 +16,12 @@ pub(super) enum Call {
 }
 
 impl Call {
-    /// Places the blocks on the router's current ring.
-    pub(super) fn new(
-        request: CallRequest,
-        options: RestoreOptions,
-        router: &Router,
-        now: Timestamp,
-    ) -> Self {
-        let mut blocks = Blocks::new(request, router.view().clone());
-        for run in blocks.first_runs().to_vec() {
-            let route = router.find_route(blocks.view(), blocks.get_placement_hash(run.start), now);
-            run.for_each(|index| blocks.set_member(index, route.get_first_member()));
-        }
+    /// With `is_paced`, a restore's window starts small.
+    pub(super) fn new(id: CallId, request: CallRequest, is_paced: bool, context: &Context) -> Self {
+        let blocks = Blocks::new(id, request, &context.view);
         match blocks.request().operation {
             Operation::Store => Self::Store(Store::new(blocks)),
-            _ => Self::Restore(Restore::new(blocks, options, router, now)),
+            _ => Self::Restore(Restore::new(blocks, is_paced, context.now)),
         }
     }
 
@@ -49,21 +39,16 @@ impl Call {
         }
     }
 
-    /// Makes every decision that has become possible, and returns whether the outcome is settled. A store passes
-    /// the runs that need room in an upload window to `queue_run`. A serial call asks about one run at a time.
-    /// If more than [`HORIZON_BLOCKS`] blocks fail without a request, the remaining runs stay changed for a later event.
-    pub(super) fn advance(
-        &mut self,
-        is_serial: bool,
-        context: &mut Context,
-        mut queue_run: impl FnMut(NodeId, usize),
-    ) -> bool {
+    /// Makes every decision that has become possible, and returns whether the outcome is settled. A serial call asks
+    /// about one run at a time. If more than [`HORIZON_BLOCKS`] blocks fail without a request, the remaining runs
+    /// stay changed for a later event.
+    pub(super) fn advance(&mut self, is_serial: bool, context: &mut Context) -> bool {
         let max_settled_count = self.blocks_mut().count_settled_blocks() + HORIZON_BLOCKS;
         self.blocks_mut().start_runs(is_serial);
         while !self.blocks_mut().is_complete() {
             match self {
                 Self::Restore(restore) => restore.advance(context),
-                Self::Store(store) => store.advance(context, &mut queue_run),
+                Self::Store(store) => store.advance(context),
             }
             if !self.blocks_mut().start_runs(is_serial)
                 || self.blocks_mut().count_settled_blocks() >= max_settled_count
@@ -74,11 +59,29 @@ impl Call {
         self.blocks_mut().is_complete()
     }
 
-    /// Handles the loss or the rejection of the request for block `index`. It is repeated if `may_retry` is set.
-    pub(super) fn handle_lost_block(&mut self, index: usize, reason: Reason, may_retry: bool) {
+    /// Handles the loss or the rejection of the request that `awaited` describes.
+    pub(super) fn handle_failure(&mut self, awaited: &AwaitedBlocks, failure: Failure) {
         match self {
-            Self::Restore(restore) => restore.handle_lost_block(index, reason, may_retry),
-            Self::Store(store) => store.handle_lost_block(index, reason, may_retry),
+            Self::Restore(restore) => restore.handle_failure(awaited, failure),
+            Self::Store(store) => store.handle_failure(awaited, failure),
+        }
+    }
+
+    pub(super) fn apply_decision(&mut self, index: usize, decision: Decision) {
+        match self {
+            Self::Restore(restore) => _ = restore.apply_decision(index, decision),
+            Self::Store(store) => store.apply_decision(index, decision),
+        }
+    }
+
+    /// Cancels what the call has begun, and returns the outcome in which its unsettled blocks have `reason`.
+    pub(super) fn finish(mut self, reason: Reason, context: &mut Context) -> Outcome {
+        let id = self.blocks().call();
+        context.ring_waiters.extract_if((id, 0)..=(id, usize::MAX), |_| true).for_each(drop);
+        self.blocks_mut().assign_owners(&context.view);
+        match self {
+            Self::Restore(restore) => restore.finish(reason, context),
+            Self::Store(store) => store.finish(reason, context),
         }
     }
 }

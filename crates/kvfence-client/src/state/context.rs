@@ -1,33 +1,130 @@
-//! What a call may use while it handles an event.
+//! The parts of the client that all calls share.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kvfence_core::message::Request;
 use kvfence_core::time::Timestamp;
+use rand::Rng;
 
-use super::action::{Action, CallId, NodeId};
-use super::pool::ConnectionPool;
-use super::request::Pending;
-use super::router::Router;
+use super::action::{Action, CallId, NodeId, Notice, Settings};
+use super::health::{CircuitBreaker, Health};
+use super::pool::{ConnectionPool, Pending};
+use super::ring::{Discovery, RingHistory, View};
+use super::timers::Timers;
 use crate::outcome::Reason;
 
-pub(super) struct Context<'a> {
-    pub(super) now: Timestamp,
-    pub(super) call: CallId,
-    pub(super) router: &'a Router,
-    pub(super) pool: &'a mut ConnectionPool,
-    pub(super) actions: &'a mut VecDeque<Action>,
+/// A call and the index of one of its runs.
+pub(super) type RunId = (CallId, usize);
+
+/// The node that answered a request.
+#[derive(Clone, Copy)]
+pub(super) struct Responder {
+    pub(super) node: NodeId,
+    /// Whether its ring may have candidates that the client's lacks.
+    pub(super) has_newer_ring: bool,
 }
 
-impl Context<'_> {
+/// How a call may continue after a request has failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Recovery {
+    /// The request was lost, and may be repeated.
+    Repeat,
+    /// The node would reject it again, but another one may not.
+    UseOtherNodes,
+    /// Further requests would fail too, or prolong an overload.
+    GiveUp,
+}
+
+/// The loss or the rejection of a request.
+#[derive(Clone, Copy)]
+pub(super) struct Failure {
+    pub(super) responder: Responder,
+    pub(super) reason: Reason,
+    pub(super) recovery: Recovery,
+}
+
+impl Failure {
+    /// Describes a failure without a reply.
+    pub(super) fn new(node: NodeId, reason: Reason, recovery: Recovery) -> Self {
+        Self { responder: Responder { node, has_newer_ring: false }, reason, recovery }
+    }
+}
+
+pub(super) struct Context {
+    pub(super) settings: Settings,
+    /// The time of the current event.
+    pub(super) now: Timestamp,
+    pub(super) timers: Timers,
+    pub(super) discovery: Discovery,
+    pub(super) view: View,
+    pub(super) history: RingHistory,
+    pub(super) pool: ConnectionPool,
+    pub(super) health: Health,
+    /// The runs that continue when the ring changes, or its refresh ends.
+    pub(super) ring_waiters: BTreeSet<RunId>,
+    /// The stores' runs that wait for room in an upload window of each node, oldest call first.
+    pub(super) upload_waiters: BTreeMap<NodeId, BTreeSet<RunId>>,
+    pub(super) actions: VecDeque<Action>,
+}
+
+impl Context {
+    pub(super) fn new(settings: Settings, random: &mut impl Rng, now: Timestamp) -> Self {
+        Self {
+            now,
+            timers: Timers::default(),
+            discovery: Discovery::new(settings.seed_count, random.random(), now),
+            view: View::default(),
+            history: RingHistory::default(),
+            pool: ConnectionPool::new(settings.clone(), random.random()),
+            health: Health::new(&settings),
+            ring_waiters: BTreeSet::new(),
+            upload_waiters: BTreeMap::new(),
+            actions: VecDeque::new(),
+            settings,
+        }
+    }
+
+    pub(super) fn notify(&mut self, notice: Notice) {
+        self.actions.push_back(Action::Notify(notice));
+    }
+
     /// Returns why no request may go to the node.
     pub(super) fn find_failure(&self, node: NodeId) -> Option<Reason> {
-        self.router.find_failure(node).or_else(|| self.pool.is_queue_full(node).then_some(Reason::QueueFull))
+        self.health.find_failure(node).or_else(|| self.pool.is_queue_full(node).then_some(Reason::QueueFull))
     }
 
     /// Sends `request` on the node's least busy connection.
     pub(super) fn send_request(&mut self, node: NodeId, request: Request, pending: Pending) {
         let connection = self.pool.choose_connection(node, self.now);
         self.pool.send_request(connection, request, pending, self.now);
+    }
+
+    /// Lets `run` wait for a ring that a node has reported. Returns `false` if its refresh has ended without it.
+    pub(super) fn wait_for_ring(&mut self, run: RunId) -> bool {
+        let is_behind = self.discovery.is_behind();
+        if is_behind {
+            self.discovery.request_urgent_refresh(self.now);
+            self.ring_waiters.insert(run);
+        }
+        is_behind
+    }
+
+    /// Changes the node's breaker, and reports if that opens or closes it.
+    pub(super) fn update_breaker(&mut self, node: NodeId, update: impl FnOnce(&mut CircuitBreaker)) {
+        let was_closed = self.health.is_closed(node);
+        self.health.update_breaker(node, &mut self.timers, update);
+        if self.health.is_closed(node) != was_closed {
+            let member = self.view.get_member(node).clone();
+            self.notify(match self.health.find_cause(node) {
+                Some(cause) => Notice::BreakerOpened { member, reason: cause.to_reason() },
+                None => Notice::BreakerClosed(member),
+            });
+        }
+    }
+
+    /// Has the node's breaker check whether it is silent.
+    pub(super) fn request_ping(&mut self, node: NodeId) {
+        let now = self.now;
+        self.update_breaker(node, |breaker| breaker.request_ping(false, now));
     }
 }

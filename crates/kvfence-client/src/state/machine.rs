@@ -2,8 +2,9 @@
 
 mod connections;
 mod replies;
+mod rings;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,23 +12,22 @@ use kvfence_core::acceptance::{LeaseEvidence, ReceivedBlock};
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::limits::{MAX_PING_BYTES, MAX_REQUEST_BLOCKS};
+use kvfence_core::location::Placement;
 use kvfence_core::message::{Batch, Purpose, Request};
 use kvfence_core::ring::{Epoch, Ring};
 use kvfence_core::time::Timestamp;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::action::{Action, CallId, CallRequest, ConnectionId, NodeId, Notice, RingOffer, Settings};
-use super::breaker::{BreakerAction, Cause, Verdict};
+use super::action::{Action, CallId, CallRequest, ConnectionId, NodeId, Settings};
 use super::call::Call;
-use super::context::Context;
-use super::discovery::{Discovery, DiscoveryEvent};
-use super::pool::ConnectionPool;
+use super::context::{Context, Failure, Recovery};
+use super::health::{BreakerAction, Cause, Verdict};
+use super::pool::{AwaitedBlocks, Pending};
 use super::reports::PrefixReports;
-use super::request::Pending;
-use super::restore::{Restore, RestoreOptions};
-use super::router::Router;
-use super::store::find_upload_room;
+use super::restore::Restore;
+use super::store::{Store, find_upload_room};
+use super::timers::Timer;
 use crate::outcome::{Operation, Reason, Status};
 
 /// The most running calls of one client.
@@ -38,21 +38,16 @@ const PACING_PERIOD: Duration = Duration::from_secs(3);
 /// the next rejection, and even rejecting them would take all of the nodes' CPU time. A node that sheds reads gets no
 /// reserves for as long, because it sheds those first.
 const SERIAL_PERIOD: Duration = Duration::from_secs(1);
-/// One restore in this many tests the slow links of its owners, which keeps that traffic far below their share.
+/// One restore in this many tests the slow links of its first targets, which keeps that traffic far below their share.
 const RESTORES_PER_TRIAL: u32 = 256;
 
 /// The state of one client.
 pub struct State {
-    settings: Settings,
-    /// The time of the current event.
-    now: Timestamp,
+    context: Context,
     random: SmallRng,
     is_closed: bool,
-    discovery: Discovery,
     /// The nodes that were asked to confirm the current ring for its history.
     confirming_nodes: BTreeSet<NodeId>,
-    pool: ConnectionPool,
-    router: Router,
     reports: PrefixReports,
     calls: BTreeMap<CallId, Call>,
     last_call_id: u64,
@@ -60,56 +55,47 @@ pub struct State {
     changed_calls: BTreeSet<CallId>,
     /// The calls that continue at the next timeout, so that their decisions do not outlast a deadline.
     deferred_calls: BTreeSet<CallId>,
-    /// The stores' runs that wait for room in an upload window of each node, oldest call first.
-    waiting_runs: BTreeMap<NodeId, BTreeSet<(CallId, usize)>>,
     /// Until then, restores start with a small window.
     paced_until: Timestamp,
     /// Until then, each call asks about one run at a time.
     serial_until: Timestamp,
-    actions: VecDeque<Action>,
 }
 
 impl State {
     /// Creates a client whose first timeout asks the seeds for a ring.
     pub fn new(settings: Settings, now: Timestamp) -> Self {
         let mut random = SmallRng::seed_from_u64(settings.random_seed);
+        let mut context = Context::new(settings, &mut random, now);
+        context.timers.set_time(Timer::Discovery, Some(now));
         Self {
-            now,
+            context,
+            random,
             is_closed: false,
-            discovery: Discovery::new(settings.seed_count, random.random(), now),
             confirming_nodes: BTreeSet::new(),
-            pool: ConnectionPool::new(settings.clone(), random.random()),
-            router: Router::new(&settings),
             reports: PrefixReports::default(),
             calls: BTreeMap::new(),
             last_call_id: 0,
             changed_calls: BTreeSet::new(),
             deferred_calls: BTreeSet::new(),
-            waiting_runs: BTreeMap::new(),
             paced_until: Timestamp::ZERO,
             serial_until: Timestamp::ZERO,
-            actions: VecDeque::new(),
-            random,
-            settings,
         }
     }
 
     /// Returns the next action.
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.pool.poll_action().or_else(|| self.actions.pop_front())
+        self.context.pool.poll_action().or_else(|| self.context.actions.pop_front())
     }
 
     /// Returns when `handle_timeout` is due.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let resumes_at = (!self.deferred_calls.is_empty()).then_some(self.now);
-        let times =
-            [resumes_at, self.pool.poll_timeout(), self.router.poll_timeout(), self.reports.poll_timeout()];
-        times.into_iter().flatten().chain([self.discovery.poll_timeout()]).min().filter(|_| !self.is_closed)
+        let resumes_at = (!self.deferred_calls.is_empty()).then_some(self.context.now);
+        resumes_at.or(self.context.timers.poll_timeout()).filter(|_| !self.is_closed)
     }
 
     /// Returns the current ring, which is empty until a seed has answered.
     pub fn get_ring(&self) -> &Arc<Ring> {
-        &self.router.view().ring
+        self.context.view.ring()
     }
 
     /// Returns the status of block `index` of a running call, and its node's epoch, once the block is settled.
@@ -122,8 +108,9 @@ impl State {
         self.calls.is_empty()
             && self.changed_calls.is_empty()
             && self.deferred_calls.is_empty()
-            && self.waiting_runs.is_empty()
-            && self.pool.is_drained()
+            && self.context.ring_waiters.is_empty()
+            && self.context.upload_waiters.is_empty()
+            && self.context.pool.is_drained()
     }
 
     /// Handles the passing of time. It may be called at any time.
@@ -136,13 +123,13 @@ impl State {
         self.process_event(now, |state| {
             state.last_call_id += 1;
             let id = CallId(state.last_call_id);
-            state.route_call(id, request);
+            state.start_call(id, request);
             if state.is_closed {
                 state.finish_call(id, Reason::ClientClosed);
             } else if state.calls.len() > MAX_CALL_COUNT {
                 state.finish_call(id, Reason::QueueFull);
-            } else if state.router.view().members.is_empty() {
-                state.discovery.request_refresh(now);
+            } else if state.context.view.nodes().is_empty() {
+                state.context.discovery.request_refresh(now);
             }
             id
         })
@@ -159,8 +146,8 @@ impl State {
             for id in Vec::from_iter(state.calls.keys().copied()) {
                 state.finish_call(id, Reason::ClientClosed);
             }
-            for (node, _) in &state.router.view().members {
-                state.pool.close_node_connections(*node, Reason::ClientClosed);
+            for &node in state.context.view.nodes() {
+                state.context.pool.close_node_connections(node, Reason::ClientClosed);
             }
             state.is_closed = true;
         });
@@ -168,24 +155,7 @@ impl State {
 
     /// Replaces all connections if the credential has changed.
     pub fn handle_credential_version(&mut self, now: Timestamp, version: u64) {
-        self.pool.set_credential_version(version, now);
-    }
-
-    /// Handles the answer to an `Action::FetchRing`.
-    pub fn handle_seed_answer(
-        &mut self,
-        now: Timestamp,
-        attempt_id: u64,
-        answer: Result<RingOffer, (Reason, String)>,
-    ) {
-        self.process_event(now, |state| {
-            if let Err((reason, _)) = answer {
-                state.notify(Notice::ConnectionFailed(reason));
-            }
-            answer.iter().for_each(|offer| state.router.history.record_offer(offer, now));
-            let answer = answer.map_err(|(reason, text)| (reason, Some(text)));
-            state.discovery.handle_answer(attempt_id, answer, true, now);
-        });
+        self.context.pool.set_credential_version(version, &mut self.context.timers, now);
     }
 
     /// Handles the result of an `Action::CheckCached`: in its order, each block's index and whether it has a copy.
@@ -223,61 +193,69 @@ impl State {
 
     /// Asks the node with `epoch` about cached blocks. Its answers come as `Action::ConfirmCached`, if at all.
     pub fn handle_recheck(&mut self, now: Timestamp, namespace: &Namespace, epoch: Epoch, keys: &[BlockKey]) {
-        self.process_event(now, |state| {
-            let is_usable = |&node: &NodeId| {
-                !state.is_closed
-                    && state.router.find_failure(node).is_none()
-                    && !state.pool.is_queue_full(node)
-            };
-            let Some(node) = state.router.find_node(epoch).filter(is_usable) else { return };
+        self.process_event(now, |Self { context, is_closed, .. }| {
+            let is_usable = |&node: &NodeId| !*is_closed && context.find_failure(node).is_none();
+            let Some(node) = context.view.find_node(epoch).filter(is_usable) else { return };
+            let timeout = context.settings.get_connection_timeout();
             for keys in keys.chunks(MAX_REQUEST_BLOCKS) {
-                let (namespace, keys) = (namespace.clone(), keys.to_vec());
-                let timeout = state.settings.get_connection_timeout();
                 let batch = Batch {
                     epoch,
                     namespace: namespace.clone(),
-                    keys: keys.clone(),
+                    keys: keys.to_vec(),
                     context_count: 0,
                     timeout,
                 };
-                let connection = state.pool.choose_connection(node, now);
-                let request = Request::Probe { batch, purpose: Purpose::Recheck };
-                state.pool.send_request(connection, request, Pending::Recheck { namespace, keys }, now);
+                let pending = Pending::Recheck { namespace: namespace.clone(), keys: keys.to_vec() };
+                context.send_request(node, Request::Probe { batch, purpose: Purpose::Recheck }, pending);
             }
         });
     }
 
     /// Runs `handle`, and then every decision that it or the time has made possible.
     fn process_event<T>(&mut self, now: Timestamp, handle: impl FnOnce(&mut Self) -> T) -> T {
-        self.now = now;
+        self.context.now = now;
         let result = handle(self);
         while !self.is_closed {
-            self.discovery.handle_timeout(now);
-            if let Some(event) = self.discovery.poll_event() {
+            if let Some(event) = self.context.discovery.poll_event() {
                 self.apply_discovery_event(event);
             } else if let Some(id) = self.changed_calls.pop_first() {
                 self.advance_call(id);
-            } else if let Some(node) = self.pool.pop_writable_node() {
+            } else if let Some(node) = self.context.pool.pop_writable_node() {
                 self.send_reserves(node);
-            } else if let Some((node, action)) = self.router.poll_breaker(now) {
-                self.apply_breaker_action(node, action);
             } else {
-                self.pool.handle_timeout(now);
-                self.send_reports();
-                break;
+                self.context.timers.set_time(Timer::Discovery, Some(self.context.discovery.poll_timeout()));
+                let Some(timer) = self.context.timers.pop_due(now) else { break };
+                self.handle_timer(timer);
             }
         }
         result
     }
 
-    fn notify(&mut self, notice: Notice) {
-        self.actions.push_back(Action::Notify(notice));
+    fn handle_timer(&mut self, timer: Timer) {
+        let Context { now, timers, discovery, pool, health, .. } = &mut self.context;
+        match timer {
+            Timer::Discovery => discovery.handle_timeout(*now),
+            Timer::Ages(id) => self.update_store(id, Store::handle_timeout),
+            Timer::Breaker(node) => match health
+                .update_breaker(node, timers, |breaker| breaker.handle_timeout(*now))
+            {
+                Some(BreakerAction::SendPing { asks_for_rate }) => {
+                    let request =
+                        if asks_for_rate { Request::GetLinkRate } else { Request::Ping { payload_bytes: 0 } };
+                    let connection = pool.choose_ping_connection(node, *now);
+                    pool.send_request(connection, request, Pending::Ping, *now);
+                }
+                Some(BreakerAction::Reconnect) => pool.close_node_connections(node, Reason::NodeStalled),
+                None => {}
+            },
+            Timer::Connect(node) => pool.handle_timeout(node),
+            Timer::Reports => self.send_reports(),
+        }
     }
 
     /// Changes the call, if it is running, and marks it for a decision.
     fn update_call<T>(&mut self, id: CallId, update: impl FnOnce(&mut Call, &mut Context) -> T) -> Option<T> {
-        let Self { now, calls, router, pool, actions, .. } = self;
-        let result = update(calls.get_mut(&id)?, &mut Context { now: *now, call: id, router, pool, actions });
+        let result = update(self.calls.get_mut(&id)?, &mut self.context);
         self.changed_calls.insert(id);
         Some(result)
     }
@@ -293,230 +271,122 @@ impl State {
         })?
     }
 
-    /// Handles the loss or the rejection of the requests for `blocks`. They are repeated if `may_retry` is set.
-    fn lose_blocks(
-        &mut self,
-        blocks: impl IntoIterator<Item = (CallId, Vec<usize>)>,
-        reason: Reason,
-        may_retry: bool,
-    ) {
-        let may_retry =
-            may_retry && !(reason == Reason::NodeStalled && self.router.overload.is_overloaded(self.now));
-        for (id, indexes) in blocks {
-            self.update_call(id, |call, _| {
-                indexes.into_iter().for_each(|index| call.handle_lost_block(index, reason, may_retry));
-            });
+    fn update_store(&mut self, id: CallId, update: impl FnOnce(&mut Store, &mut Context)) {
+        self.update_call(id, |call, context| {
+            if let Call::Store(store) = call {
+                update(store, context);
+            }
+        });
+    }
+
+    /// Handles the loss or the rejection of the requests that `blocks` wait for.
+    fn fail_requests(&mut self, blocks: impl IntoIterator<Item = AwaitedBlocks>, mut failure: Failure) {
+        if failure.reason == Reason::NodeStalled && self.context.health.is_overloaded(self.context.now) {
+            failure.recovery = Recovery::GiveUp;
+        }
+        for awaited in blocks {
+            self.update_call(awaited.call, |call, _| call.handle_failure(&awaited, failure));
         }
     }
 
-    /// Places the call's blocks on the current ring.
-    fn route_call(&mut self, id: CallId, request: CallRequest) {
-        let options = RestoreOptions {
-            has_host_cache: self.settings.has_host_cache,
-            is_paced: self.now < self.paced_until,
-        };
-        self.calls.insert(id, Call::new(request, options, &self.router, self.now));
+    /// Splits the call's blocks into the runs of the current ring.
+    fn start_call(&mut self, id: CallId, request: CallRequest) {
+        let is_restore = request.operation == Operation::Restore;
+        self.calls.insert(id, Call::new(id, request, self.context.now < self.paced_until, &self.context));
         self.changed_calls.insert(id);
-        if self.random.random_ratio(1, RESTORES_PER_TRIAL) {
+        if self.random.random_ratio(1, RESTORES_PER_TRIAL) && is_restore {
             self.test_slow_links(id);
         }
     }
 
-    /// Asks each owner with a slow link for as many zeros as a run of the restore has bytes. Only payload can show a
-    /// node that its link has recovered, and it may no longer have any block that is in use.
+    /// Asks each first target with a slow link for as many zeros as a run of the restore has bytes. Only payload can
+    /// show a node that its link has recovered, and it may no longer have any block that is in use.
     fn test_slow_links(&mut self, id: CallId) {
-        let blocks = self.calls[&id].blocks();
-        for run in blocks.first_runs().iter().filter(|_| blocks.request().operation == Operation::Restore) {
-            let route = self.router.find_route(blocks.view(), blocks.get_placement_hash(run.start), self.now);
-            if let Some(node) = route.skipped_owner.map(|(member, _)| blocks.get_node(member))
-                && self.router.find_cause(node) == Some(Cause::Degraded(Verdict::SlowLink))
-                && let Some(connection) = self.pool.find_open_connection(node)
+        let (blocks, Context { now, view, pool, health, .. }) = (self.calls[&id].blocks(), &mut self.context);
+        for run in (0..blocks.count_first_runs()).map(|run_index| blocks.get_run(run_index)) {
+            let placement = Placement::from_run_key(&blocks.get_run_keys(run.start)[0]);
+            if let Some(&node) = view.list_targets(placement).first()
+                && health.find_cause(node) == Some(Cause::Degraded(Verdict::SlowLink))
+                && let Some(connection) = pool.find_open_connection(node)
             {
                 let payload_bytes = (run.len() * blocks.block_bytes()).min(MAX_PING_BYTES) as u32;
-                self.pool.send_request(
-                    connection,
-                    Request::Ping { payload_bytes },
-                    Pending::RingVersion,
-                    self.now,
-                );
+                pool.send_request(connection, Request::Ping { payload_bytes }, Pending::RingVersion, *now);
             }
         }
     }
 
-    /// Returns the calls that wait for the first ring.
-    fn list_unrouted_calls(&self) -> Vec<CallId> {
-        self.calls
-            .iter()
-            .filter(|(_, call)| call.blocks().view().members.is_empty())
-            .map(|(&id, _)| id)
-            .collect()
-    }
-
     fn advance_call(&mut self, id: CallId) {
-        let Self { now, calls, router, pool, actions, waiting_runs, .. } = self;
-        let Some(call) = calls.get_mut(&id) else { return };
+        let (Some(call), context) = (self.calls.get_mut(&id), &mut self.context) else { return };
         // A call that allows holes would wait out the stall timeout of one node after another.
-        let is_serial = *now < self.serial_until
-            || router.overload.is_overloaded(*now) && !call.blocks().request().allow_holes;
-        let mut nodes = Vec::new();
-        let is_complete = call.advance(
-            is_serial,
-            &mut Context { now: *now, call: id, router, pool, actions },
-            |node, run_index| {
-                waiting_runs.entry(node).or_default().insert((id, run_index));
-                nodes.push(node);
-            },
-        );
-        if is_complete {
+        let is_serial = context.now < self.serial_until
+            || context.health.is_overloaded(context.now) && !call.blocks().request().allow_holes;
+        if call.advance(is_serial, context) {
             self.finish_call(id, Reason::BehindHole);
         } else if call.blocks().has_changed_runs() {
             self.deferred_calls.insert(id);
         }
-        nodes.into_iter().for_each(|node| self.send_reserves(node));
     }
 
-    /// Reserves the node's waiting runs as far as its upload windows have room, or routes them anew if it has failed.
+    /// Reserves the node's waiting runs as far as its upload windows have room. If it has failed, they choose again.
     fn send_reserves(&mut self, node: NodeId) {
-        let Some(mut runs) = self.waiting_runs.remove(&node) else { return };
+        let Some(mut runs) = self.context.upload_waiters.remove(&node) else { return };
         while let Some(&(id, run_index)) = runs.first() {
-            let room = match self.router.find_failure(node) {
-                None => Some(find_upload_room(&mut self.pool, node, self.now)),
-                Some(_) => None,
-            };
-            if room == Some(None) {
-                self.waiting_runs.insert(node, runs);
+            if self.context.health.find_failure(node).is_some() {
+                self.update_call(id, |call, _| call.blocks_mut().mark_run_changed(run_index));
+            } else if let Some(room) = find_upload_room(node, &mut self.context) {
+                self.update_store(id, |store, context| store.reserve_run(run_index, node, room, context));
+            } else {
+                self.context.upload_waiters.insert(node, runs);
                 return;
             }
             runs.pop_first();
-            self.update_call(id, |call, context| match (call, room.flatten()) {
-                (Call::Store(store), Some(room)) => store.reserve_run(run_index, node, room, context),
-                (call, _) => call.blocks_mut().mark_run_changed(run_index),
-            });
         }
     }
 
     fn finish_call(&mut self, id: CallId, reason: Reason) {
-        let Self { now, calls, changed_calls, router, pool, actions, .. } = self;
-        let Some(call) = calls.remove(&id) else { return };
-        changed_calls.remove(&id);
+        let Some(call) = self.calls.remove(&id) else { return };
+        self.changed_calls.remove(&id);
         self.deferred_calls.remove(&id);
-        match &call {
-            Call::Restore(restore) => {
-                let was_cut_short =
-                    restore.finish(&mut Context { now: *now, call: id, router, pool, actions });
-                // A cancelled get no longer counts towards the stall timeout, so a ping replaces it.
-                if matches!(reason, Reason::Deadline | Reason::Cancelled) {
-                    for node in restore.list_unanswered_nodes() {
-                        router.update_breaker(node, |breaker| breaker.request_ping(false, *now));
-                    }
-                }
-                // Pacing adds round trips and so can cause a timeout itself. Only an unpaced restore renews it.
-                if was_cut_short && reason == Reason::Deadline {
-                    self.paced_until = self.now + PACING_PERIOD;
-                }
-            }
-            Call::Store(_) => self.waiting_runs.retain(|_, runs| {
-                runs.extract_if((id, 0)..=(id, usize::MAX), |_| true).for_each(drop);
-                !runs.is_empty()
-            }),
+        // Pacing adds round trips and so can cause a timeout itself. Only an unpaced restore renews it.
+        if reason == Reason::Deadline
+            && matches!(&call, Call::Restore(restore) if restore.has_unpaced_transfers())
+        {
+            self.paced_until = self.context.now + PACING_PERIOD;
         }
-        let outcome = call.blocks().create_outcome(reason);
-        if !matches!(reason, Reason::Cancelled | Reason::ClientClosed) {
-            self.reports.add_outcome(call.blocks().request(), &outcome);
+        let CallRequest { operation, keys, .. } = call.blocks().request().clone();
+        let outcome = call.finish(reason, &mut self.context);
+        if let Some(purpose) = operation.to_purpose()
+            && !keys.is_empty()
+            && !matches!(reason, Reason::Cancelled | Reason::ClientClosed)
+        {
+            self.reports.add_outcome(keys.identity().namespace(), purpose, &outcome);
+            self.context.timers.set_time(Timer::Reports, self.reports.poll_timeout());
         }
-        self.actions.push_back(Action::Finish { call: id, outcome });
+        self.context.actions.push_back(Action::Finish { call: id, outcome });
     }
 
     fn send_reports(&mut self) {
-        if self.reports.poll_timeout().is_some_and(|time| time <= self.now) {
-            let is_overloaded = self.now < self.serial_until || self.router.overload.is_overloaded(self.now);
-            let reports = self.reports.take_reports(is_overloaded, self.now);
-            let Some(connection) = self.choose_any_connection() else { return };
-            reports.into_iter().for_each(|report| self.pool.send_message(connection, report));
-        }
+        let now = self.context.now;
+        let reports =
+            self.reports.take_reports(now < self.serial_until || self.context.health.is_overloaded(now), now);
+        let Some(connection) = self.choose_any_connection() else { return };
+        reports.into_iter().for_each(|report| self.context.pool.send_message(connection, report));
     }
 
     /// Returns an open connection to the node, if its breaker is closed.
     fn find_usable_connection(&self, node: NodeId) -> Option<ConnectionId> {
-        self.router.find_cause(node).is_none().then(|| self.pool.find_open_connection(node))?
+        self.context.health.is_closed(node).then(|| self.context.pool.find_open_connection(node))?
+    }
+
+    /// Returns the first result of `find` for the nodes, beginning with a random one.
+    fn search_nodes<T>(&mut self, find: impl Fn(&Self, NodeId) -> Option<T>) -> Option<T> {
+        let nodes = self.context.view.nodes();
+        let (before, after) = nodes.split_at(self.random.random_range(0..nodes.len().max(1)));
+        after.iter().chain(before).find_map(|&node| find(self, node))
     }
 
     /// Returns an open connection to a random member whose breaker is closed.
     fn choose_any_connection(&mut self) -> Option<ConnectionId> {
-        let members = &self.router.view().members;
-        let (before, after) = members.split_at(self.random.random_range(0..members.len().max(1)));
-        after.iter().chain(before).find_map(|&(node, _)| self.find_usable_connection(node))
-    }
-
-    fn apply_breaker_action(&mut self, node: NodeId, action: BreakerAction) {
-        match action {
-            BreakerAction::SendPing { asks_for_rate } => {
-                let request =
-                    if asks_for_rate { Request::GetLinkRate } else { Request::Ping { payload_bytes: 0 } };
-                let connection = self.pool.choose_ping_connection(node, self.now);
-                self.pool.send_request(connection, request, Pending::Ping, self.now);
-            }
-            BreakerAction::Reconnect => self.pool.close_node_connections(node, Reason::NodeStalled),
-        }
-    }
-
-    fn apply_discovery_event(&mut self, event: DiscoveryEvent) {
-        match event {
-            DiscoveryEvent::AskMember { attempt_id, node } => {
-                let connection = match node {
-                    Some(node) => self
-                        .router
-                        .find_failure(node)
-                        .is_none()
-                        .then(|| self.pool.find_open_connection(node))
-                        .flatten(),
-                    None => self.choose_any_connection(),
-                };
-                match connection {
-                    Some(id) => {
-                        self.pool.send_request(id, Request::GetRing, Pending::Ring { attempt_id }, self.now)
-                    }
-                    None => {
-                        self.discovery.handle_answer(attempt_id, Err((Reason::NoRing, None)), false, self.now)
-                    }
-                }
-            }
-            DiscoveryEvent::Act(action) => self.actions.push_back(action),
-            DiscoveryEvent::RingChanged(ring) => self.install_ring(ring),
-            DiscoveryEvent::Failed(reason) => {
-                self.list_unrouted_calls().into_iter().for_each(|id| self.finish_call(id, reason));
-            }
-        }
-    }
-
-    fn install_ring(&mut self, ring: Arc<Ring>) {
-        let change = self.router.install_ring(ring, self.now);
-        let view = self.router.view().clone();
-        for index in change.added_indexes {
-            let (node, member) = &view.members[index];
-            self.pool.add_node(*node, member.clone(), index, view.members.len(), self.now);
-        }
-        for node in change.removed_nodes {
-            self.pool.remove_node(node, Reason::EpochRemoved);
-            self.send_reserves(node);
-        }
-        for id in self.list_unrouted_calls() {
-            self.route_call(id, self.calls[&id].blocks().request().clone());
-        }
-        self.notify(Notice::RingChanged);
-        self.confirming_nodes.clear();
-        let (before, after) = view.members.split_at(self.random.random_range(0..view.members.len().max(1)));
-        _ = after.iter().chain(before).any(|&(node, _)| self.request_confirmation(node));
-    }
-
-    /// Asks the node for its ring if the ring's history needs that, and returns whether it did.
-    fn request_confirmation(&mut self, node: NodeId) -> bool {
-        let is_needed =
-            self.router.history.needs_confirmation(&self.router.view().ring, &self.pool.get_epoch(node));
-        let Some(connection) = is_needed.then(|| self.find_usable_connection(node)).flatten() else {
-            return false;
-        };
-        self.pool.send_request(connection, Request::GetRing, Pending::Ring { attempt_id: 0 }, self.now);
-        true
+        self.search_nodes(Self::find_usable_connection)
     }
 }

@@ -4,43 +4,34 @@
 //! [`State::poll_action`] returns. It also ends each call at its deadline. Payload never passes through here, only
 //! its hash. The client's `io` module is one driver, and the simulation is another.
 //!
-//! [`State`] only passes events between these types. Each depends only on those above it.
+//! [`State`] only passes events between these modules. Each depends only on those above it.
 //!
-//! | Type | Decides |
+//! | Module | Decides |
 //! |---|---|
-//! | `ConnectionPool` | Which connection carries a request, when it is silent, and when it is replaced |
-//! | `Discovery` | Which ring is current |
-//! | `RingHistory` | Which ring version existed at a past time |
-//! | `CircuitBreaker` | Whether calls use one node, and when it is pinged |
-//! | `Router` | Which members a run goes to, given the ring and the breakers |
-//! | `Restore` | Whom a restore or lookup asks, where its prefix ends, and its window |
-//! | `Store` | Where a store reserves, and whether it commits |
+//! | `timers` | What is due next |
+//! | `ring` | Which ring is current, which members may hold a block, and which ring existed at a past time |
+//! | `pool` | Which connection carries a request, when it is silent, and when it is replaced |
+//! | `health` | Whether calls avoid a node, and when it is pinged. That never changes a block's candidates. |
+//! | `restore` | Whom a restore or lookup asks, where its prefix ends, and its window |
+//! | `store` | Where a store reserves, and whether and with which age it commits |
 //!
 //! `answers` has the final check of every hit, commit and lookup result.
 
 mod action;
 mod answers;
-mod balance;
-mod baseline;
 mod blocks;
-mod breaker;
 mod call;
 mod context;
-mod discovery;
+mod health;
 mod machine;
-mod overload;
 mod pool;
 mod reports;
-mod request;
-mod request_table;
 mod restore;
-mod ring_history;
-mod router;
-mod scan;
+mod ring;
 mod store;
-mod targets;
+mod timers;
 
 pub use action::{Action, CallId, CallRequest, ConnectionId, Notice, RingOffer, Settings, TICK};
-pub use balance::CacheWeight;
+pub use health::CacheWeight;
 pub use machine::State;
-pub use targets::Targets;
+pub use pool::Targets;

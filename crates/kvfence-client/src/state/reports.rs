@@ -6,7 +6,6 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::message::{PrefixCounts, Purpose, Request};
 use kvfence_core::time::Timestamp;
 
-use super::action::CallRequest;
 use crate::outcome::{BlockSource, Outcome};
 
 /// The least time between two rounds of reports.
@@ -23,12 +22,8 @@ pub(super) struct PrefixReports {
 }
 
 impl PrefixReports {
-    /// Adds the outcome of a call, if that is a read.
-    pub(super) fn add_outcome(&mut self, request: &CallRequest, outcome: &Outcome) {
-        let Some(purpose) = request.operation.to_purpose().filter(|_| !request.keys.is_empty()) else {
-            return;
-        };
-        let namespace = request.keys.identity().namespace();
+    /// Adds the outcome of a read.
+    pub(super) fn add_outcome(&mut self, namespace: &Namespace, purpose: Purpose, outcome: &Outcome) {
         let position = self.counts.iter().position(|report| (&report.0, report.1) == (namespace, purpose));
         let position = position.unwrap_or_else(|| {
             self.counts.push((namespace.clone(), purpose, PrefixCounts::default()));

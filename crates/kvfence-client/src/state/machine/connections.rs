@@ -6,36 +6,39 @@
 use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
-use kvfence_core::message::{Request, ReservationId};
+use kvfence_core::message::ReservationId;
 use kvfence_core::time::Timestamp;
 
-use super::super::action::{Action, ConnectionId, NodeId, Notice};
-use super::super::breaker::CircuitBreaker;
-use super::super::call::Call;
-use super::super::pool::ClosedConnection;
-use super::super::request::{Pending, Upload};
 use super::State;
 use crate::outcome::Reason;
+use crate::state::action::{Action, ConnectionId, NodeId, Notice};
+use crate::state::call::Call;
+use crate::state::context::{Failure, Recovery};
+use crate::state::pool::{ClosedConnection, Pending};
+use crate::state::store::SentBlock;
 
 impl State {
     /// Handles the end of a connection's handshake.
     pub fn handle_connected(&mut self, now: Timestamp, id: ConnectionId) {
-        self.process_event(now, |state| state.pool.handle_connected(id, now));
+        self.process_event(now, |state| state.context.pool.handle_connected(id, now));
     }
 
     /// Handles the end of a connection, which no longer touches any caller's memory. `reason` is ignored after an
     /// `Action::Close`. Otherwise, [`Reason::NodeStalled`] says that the network has dropped the connection silently.
     pub fn handle_closed(&mut self, now: Timestamp, id: ConnectionId, reason: Reason) {
         self.process_event(now, |state| {
-            let is_dropped = reason == Reason::NodeStalled && state.pool.find_open(id).is_some();
-            let Some(closed) = state.pool.handle_closed(id, reason, now) else { return };
+            let is_dropped = reason == Reason::NodeStalled && state.context.pool.find_open(id).is_some();
+            let Some(closed) = state.context.pool.handle_closed(id, reason, &mut state.context.timers, now)
+            else {
+                return;
+            };
             let ClosedConnection { node, reason, table, is_node_unreachable } = closed;
             if !matches!(reason, Reason::ClientClosed | Reason::EpochRemoved) {
-                state.notify(Notice::ConnectionFailed(reason));
+                state.context.notify(Notice::ConnectionFailed(reason));
             }
             // Each other dropped connection would take a further ping, or cause a further stall.
-            if is_dropped && state.router.find_failure(node).is_some() {
-                state.pool.close_node_connections(node, reason);
+            if is_dropped && state.context.health.find_failure(node).is_some() {
+                state.context.pool.close_node_connections(node, reason);
             }
             if is_node_unreachable {
                 state.mark_unreachable(node, reason);
@@ -43,16 +46,19 @@ impl State {
             // After a damaged frame, the caller should see the cause.
             let may_retry =
                 matches!(reason, Reason::ConnectionFailed | Reason::HostUnreachable | Reason::NodeStalled)
-                    || state.router.find_failure(node).is_some();
-            state.lose_blocks(table.list_blocks(), reason, may_retry);
+                    || state.context.health.find_failure(node).is_some();
+            let recovery = if may_retry { Recovery::Repeat } else { Recovery::GiveUp };
+            state.fail_requests(table.list_blocks(), Failure::new(node, reason, recovery));
             for (_, request) in table.iter_requests() {
                 match request.pending {
                     Pending::Ping if reason != Reason::EpochRemoved => {
-                        let retry_at = state.pool.find_next_connect_time(node).unwrap_or(now);
-                        state.update_breaker(node, |breaker| breaker.handle_lost_ping(reason, retry_at));
+                        let retry_at = state.context.pool.find_next_connect_time(node).unwrap_or(now);
+                        state
+                            .context
+                            .update_breaker(node, |breaker| breaker.handle_lost_ping(reason, retry_at));
                     }
                     Pending::Ring { attempt_id } => {
-                        state.discovery.handle_answer(attempt_id, Err((reason, None)), false, now)
+                        state.context.discovery.handle_answer(attempt_id, Err((reason, None)), false, now)
                     }
                     _ => {}
                 }
@@ -63,20 +69,22 @@ impl State {
     /// Handles the end of an `Action::Watch`. `has_progress` says whether payload moved or the handshake advanced.
     pub fn handle_tick(&mut self, now: Timestamp, id: ConnectionId, has_progress: bool) {
         self.process_event(now, |state| {
-            let Some((node, is_stalled)) = state.pool.handle_tick(id, has_progress) else { return };
+            let Some((node, is_stalled)) = state.context.pool.handle_tick(id, has_progress) else { return };
             // No call waits for an unreachable node, and its breaker has a timeout. Ticks for many such nodes on
             // thousands of clients would be enough load to keep those nodes silent.
-            if state.router.find_failure(node).is_some() {
+            if state.context.health.find_failure(node).is_some() {
                 return;
             }
             if is_stalled {
-                state.router.overload.record_stall(node, now);
-                if state.pool.record_stall(node) {
-                    state.update_breaker(node, |breaker| breaker.handle_lost_ping(Reason::NodeStalled, now));
+                state.context.health.record_stall(node, now);
+                if state.context.pool.record_stall(node) {
+                    state
+                        .context
+                        .update_breaker(node, |breaker| breaker.handle_lost_ping(Reason::NodeStalled, now));
                 }
                 return state.mark_unreachable(node, Reason::NodeStalled);
             }
-            state.pool.watch_connection(id);
+            state.context.pool.watch_connection(id);
             state.review_gets(id);
         });
     }
@@ -84,13 +92,14 @@ impl State {
     /// Handles an `Action::Withdraw` whose get can no longer touch the caller's memory.
     pub fn handle_withdrawn(&mut self, now: Timestamp, id: ConnectionId, request_id: u64) {
         self.process_event(now, |state| {
-            let request = state.pool.find_open(id).and_then(|(_, table)| table.find_request(request_id));
-            let Some((call, indexes)) = request.and_then(|request| request.pending.list_blocks()) else {
+            let request =
+                state.context.pool.find_open(id).and_then(|(_, table)| table.find_request(request_id));
+            let Some(awaited) = request.and_then(|request| request.pending.list_blocks()) else {
                 return;
             };
-            state.pool.cancel_get(id, request_id);
-            state.update_restore(call, |restore, context| {
-                restore.handle_withdrawn((id, request_id), indexes, context)
+            state.context.pool.cancel_get(id, request_id);
+            state.update_restore(awaited.call, |restore, context| {
+                restore.handle_withdrawn((id, request_id), &awaited.indexes, context)
             });
         });
     }
@@ -104,8 +113,12 @@ impl State {
         is_withdrawn: bool,
     ) {
         self.process_event(now, |state| {
-            let blocks = state.pool.finish_abandonment(get, reason, is_withdrawn);
-            state.lose_blocks(blocks, reason, reason != Reason::Overloaded);
+            let Some((node, blocks)) = state.context.pool.finish_abandonment(get, reason, is_withdrawn)
+            else {
+                return;
+            };
+            let recovery = if reason == Reason::Overloaded { Recovery::GiveUp } else { Recovery::Repeat };
+            state.fail_requests([blocks], Failure::new(node, reason, recovery));
         });
     }
 
@@ -118,71 +131,56 @@ impl State {
         checksum: Option<Checksum>,
     ) {
         self.process_event(now, |state| {
-            let Some(Upload { call, index, .. }) = state.pool.take_upload(connection, reservation) else {
-                return;
-            };
+            let upload = state
+                .context
+                .pool
+                .find_open(connection)
+                .and_then(|(_, table)| table.find_upload(reservation));
+            let Some((call, index)) = upload.map(|upload| (upload.call, upload.index)) else { return };
             // A call that has ended has reported the block as aborted.
-            let is_committing = state.update_call(call, |call, context| match (call, checksum) {
-                (Call::Store(store), Some(checksum)) => {
-                    store.commit_block(index, (connection, reservation), checksum, context)
-                }
-                _ => false,
-            });
-            if is_committing != Some(true) {
-                state.pool.send_message(connection, Request::Abort { reservation });
+            match checksum.filter(|_| state.calls.contains_key(&call)) {
+                Some(checksum) => state.update_store(call, |store, context| {
+                    store.commit_block(index, SentBlock { connection, reservation, checksum }, context)
+                }),
+                None => state.context.pool.abort_upload(connection, reservation),
             }
         });
     }
 
-    /// Changes the node's breaker, and reports if that opens or closes it.
-    pub(super) fn update_breaker(&mut self, node: NodeId, update: impl FnOnce(&mut CircuitBreaker)) {
-        let previous_cause = self.router.find_cause(node);
-        self.router.update_breaker(node, update);
-        let cause = self.router.find_cause(node);
-        if cause.is_some() && previous_cause.is_none() {
-            self.router.extend_fallback(self.now);
-        }
-        if cause.is_some() != previous_cause.is_some() {
-            let member = self.router.find_member(node).expect("only a member's breaker changes").clone();
-            self.notify(match cause {
-                Some(cause) => Notice::BreakerOpened { member, reason: cause.to_reason() },
-                None => Notice::BreakerClosed(member),
-            });
-        }
-    }
-
     /// Opens the node's breaker, and lets the calls that wait for it continue at the next candidate.
     fn mark_unreachable(&mut self, node: NodeId, reason: Reason) {
-        let (now, Some(retry_at)) = (self.now, self.pool.find_next_connect_time(node)) else { return };
-        self.update_breaker(node, |breaker| breaker.handle_unreachable(reason, retry_at, now));
-        let blocks = self.pool.abandon_calls(node, reason);
-        self.lose_blocks(blocks, reason, true);
+        let (now, Some(retry_at)) = (self.context.now, self.context.pool.find_next_connect_time(node)) else {
+            return;
+        };
+        self.context.update_breaker(node, |breaker| breaker.handle_unreachable(reason, retry_at, now));
+        let blocks = self.context.pool.abandon_calls(node, reason);
+        self.fail_requests(blocks, Failure::new(node, reason, Recovery::Repeat));
     }
 
     /// Ends the prefix at each get of the connection that a busy node has not begun in time. Offers the
     /// other waiting gets to the host cache, which another restore may have filled.
     fn review_gets(&mut self, id: ConnectionId) {
-        let Some((node, table)) = self.pool.find_open(id) else { return };
+        let Some((node, table)) = self.context.pool.find_open(id) else { return };
         let mut longest_age = Duration::ZERO;
         for (request_id, request) in table.iter_requests() {
             if let Pending::Get(get) = &request.pending
                 && let Some(Call::Restore(restore)) = self.calls.get(&get.call)
             {
                 if get.admission.is_some() {
-                    longest_age = longest_age.max(self.now.duration_since(request.sent_at));
+                    longest_age = longest_age.max(self.context.now.duration_since(request.sent_at));
                 }
-                if restore.is_get_overdue(get, request.sent_at, self.now) {
-                    self.actions.push_back(Action::Abandon {
+                if restore.is_get_overdue(get, request.sent_at, self.context.now) {
+                    self.context.actions.push_back(Action::Abandon {
                         connection: id,
                         request_id,
                         reason: Reason::Overloaded,
                     });
-                } else if restore.may_withdraw(get) {
-                    let epoch = self.pool.get_epoch(node);
-                    self.actions.push_back(Action::Withdraw { connection: id, request_id, epoch });
+                } else if self.context.settings.has_host_cache && restore.may_withdraw(get) {
+                    let epoch = self.context.pool.get_epoch(node);
+                    self.context.actions.push_back(Action::Withdraw { connection: id, request_id, epoch });
                 }
             }
         }
-        self.router.record_get_delay(node, longest_age, self.now);
+        self.context.health.record_get_delay(node, longest_age, &mut self.context.timers, self.context.now);
     }
 }

@@ -4,7 +4,8 @@
 //! membership store) is taken only if a node with a lease offers it and none confirms the current one. Another
 //! generation may also be another cluster that has inherited a member's address, so only a seed can introduce it.
 //!
-//! A seed without a lease may have a stale ring. A new client takes that only if no other seed has a lease.
+//! A new client takes the first ring that it gets. If that is stale, the nodes' answers show it, and calls wait for
+//! the newer one.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,8 +17,8 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use super::action::{Action, NodeId, Notice, RingOffer};
 use crate::outcome::Reason;
+use crate::state::action::{Action, NodeId, Notice, RingOffer};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(15);
 /// The pause after a refresh. It doubles, up to `MAX_RETRY_INTERVAL`, while refreshes fail.
@@ -32,16 +33,15 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 const HEDGE_DELAY: Duration = Duration::from_millis(30);
 /// The number of members that one refresh may ask, besides the hint and the seeds.
 const MEMBER_SAMPLE_SIZE: usize = 3;
-/// How long a ring from another history waits for a member to confirm the current one.
+/// How long a ring from another history waits for a member to confirm the current one, and how long a confirmed ring
+/// waits for the node that has announced a newer one.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
-/// How long a first ring from a seed without a lease waits for the other seeds.
-const FIRST_RING_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A failure, with the error's text if it has one.
-pub(super) type Failure = (Reason, Option<String>);
+pub(in crate::state) type Failure = (Reason, Option<String>);
 
 /// What [`Discovery`] needs done.
-pub(super) enum DiscoveryEvent {
+pub(in crate::state) enum DiscoveryEvent {
     /// Sends `GetRing` to `node`, or else to any usable member. Answered by [`Discovery::handle_answer`].
     AskMember {
         attempt_id: u64,
@@ -49,8 +49,8 @@ pub(super) enum DiscoveryEvent {
     },
     Act(Action),
     RingChanged(Arc<Ring>),
-    /// An attempt ended without a confirmed ring.
-    Failed(Reason),
+    /// An attempt has ended, with a reason unless a node confirmed a ring.
+    AttemptEnded(Option<Reason>),
 }
 
 #[derive(Clone, Copy)]
@@ -61,8 +61,10 @@ enum Source {
 
 struct Attempt {
     sources: VecDeque<Source>,
-    /// Whether a node's announcement prompted it.
-    is_announced: bool,
+    /// The version whose announcement prompted it.
+    announced_version: Option<RingVersion>,
+    /// Whether a member with a lease has answered.
+    is_confirmed: bool,
     unanswered_count: usize,
     next_request_at: Timestamp,
     ends_at: Timestamp,
@@ -74,18 +76,18 @@ struct Attempt {
     has_seen_generation: bool,
 }
 
-pub(super) struct Discovery {
+pub(in crate::state) struct Discovery {
     seed_count: usize,
     random: SmallRng,
     ring: Arc<Ring>,
-    /// While `ring` is empty, the newest ring from a seed without a lease, and when the client takes it at the latest.
-    deferred_ring: Option<(Timestamp, Arc<Ring>)>,
+    /// Whether a member with a lease has ever answered.
+    was_confirmed: bool,
     attempt: Option<Attempt>,
     attempt_id: u64,
     wakes_at: Timestamp,
     last_ended_at: Timestamp,
-    /// A node that is known to have another ring.
-    hint: Option<NodeId>,
+    /// A node that is known to have another ring, and its version.
+    hint: Option<(NodeId, RingVersion)>,
     retry_interval: Duration,
     last_failure: Option<Reason>,
     events: VecDeque<DiscoveryEvent>,
@@ -93,12 +95,12 @@ pub(super) struct Discovery {
 
 impl Discovery {
     /// The first timeout asks the seeds for a ring.
-    pub(super) fn new(seed_count: usize, random_seed: u64, now: Timestamp) -> Self {
+    pub(in crate::state) fn new(seed_count: usize, random_seed: u64, now: Timestamp) -> Self {
         Self {
             seed_count,
             random: SmallRng::seed_from_u64(random_seed),
             ring: Arc::default(),
-            deferred_ring: None,
+            was_confirmed: false,
             attempt: None,
             attempt_id: 0,
             wakes_at: now,
@@ -110,31 +112,45 @@ impl Discovery {
         }
     }
 
-    pub(super) fn poll_event(&mut self) -> Option<DiscoveryEvent> {
+    pub(in crate::state) fn poll_event(&mut self) -> Option<DiscoveryEvent> {
         self.events.pop_front()
     }
 
-    pub(super) fn poll_timeout(&self) -> Timestamp {
-        self.deferred_ring.as_ref().map_or(self.wakes_at, |(deadline, _)| self.wakes_at.min(*deadline))
+    pub(in crate::state) fn poll_timeout(&self) -> Timestamp {
+        self.wakes_at
     }
 
     /// Whether a node has announced a ring that the client has not asked for or received yet.
-    pub(super) fn is_behind(&self) -> bool {
-        self.hint.is_some() || self.attempt.as_ref().is_some_and(|attempt| attempt.is_announced)
+    pub(in crate::state) fn is_behind(&self) -> bool {
+        self.hint.is_some()
+            || self.attempt.as_ref().is_some_and(|attempt| attempt.announced_version.is_some())
     }
 
     /// Requests a refresh if `node` reported a `version` that may be newer.
-    pub(super) fn observe_version(&mut self, node: NodeId, version: RingVersion, now: Timestamp) {
-        let known = self.ring.version;
+    pub(in crate::state) fn observe_version(&mut self, node: NodeId, version: RingVersion, now: Timestamp) {
         // A node that has not reached the store since its start has no ring to offer.
-        let has_ring = version != RingVersion::default();
-        if has_ring && (version.generation != known.generation || version.revision > known.revision) {
-            self.hint = Some(node);
+        if version != RingVersion::default() && self.may_precede(version) {
+            if self.hint.is_none_or(|(_, known)| {
+                known.generation != version.generation || known.revision <= version.revision
+            }) {
+                self.hint = Some((node, version));
+            }
             self.request_refresh(now);
         }
     }
 
-    pub(super) fn request_refresh(&mut self, now: Timestamp) {
+    fn may_precede(&self, version: RingVersion) -> bool {
+        version.generation != self.ring.version.generation || version.revision > self.ring.version.revision
+    }
+
+    /// Requests a refresh without the random delay, because a call waits for it.
+    pub(in crate::state) fn request_urgent_refresh(&mut self, now: Timestamp) {
+        if self.attempt.is_none() {
+            self.wakes_at = self.wakes_at.min(now.max(self.last_ended_at + MIN_REFRESH_INTERVAL));
+        }
+    }
+
+    pub(in crate::state) fn request_refresh(&mut self, now: Timestamp) {
         let max_delay = (REFRESH_DELAY_PER_MEMBER * self.ring.members.len() as u32).min(MAX_REFRESH_DELAY);
         let earliest = now.max(self.last_ended_at + MIN_REFRESH_INTERVAL);
         if self.attempt.is_none() && self.wakes_at > earliest + max_delay {
@@ -142,14 +158,8 @@ impl Discovery {
         }
     }
 
-    /// Starts an attempt, asks its next source or ends it, whichever is due.
-    pub(super) fn handle_timeout(&mut self, now: Timestamp) {
-        if let Some((_, ring)) = self.deferred_ring.take_if(|(deadline, _)| now >= *deadline) {
-            self.take_ring(ring);
-        }
-        if now < self.wakes_at {
-            return;
-        }
+    /// Starts an attempt, asks its next source or ends it. Call this at the time of [`Self::poll_timeout`].
+    pub(in crate::state) fn handle_timeout(&mut self, now: Timestamp) {
         let mut attempt = self.attempt.take().unwrap_or_else(|| self.create_attempt(now));
         if now >= attempt.next_request_at
             && let Some(source) = attempt.sources.pop_front()
@@ -172,8 +182,8 @@ impl Discovery {
             self.attempt = Some(attempt);
             return;
         }
-        if let Some((_, ring)) = self.deferred_ring.take() {
-            self.take_ring(ring);
+        if attempt.is_confirmed {
+            return self.end_attempt(None, now);
         }
         // While the old generation still answers, only a ring with one of its members continues this cluster.
         let is_known = |new: &Member| {
@@ -200,8 +210,15 @@ impl Discovery {
         seeds.shuffle(&mut self.random);
         self.attempt_id += 1;
         Attempt {
-            sources: hint.map(Some).into_iter().chain(members).map(Source::Member).chain(seeds).collect(),
-            is_announced: hint.is_some(),
+            sources: hint
+                .map(|(node, _)| Some(node))
+                .into_iter()
+                .chain(members)
+                .map(Source::Member)
+                .chain(seeds)
+                .collect(),
+            announced_version: hint.map(|(_, version)| version),
+            is_confirmed: false,
             unanswered_count: 0,
             next_request_at: now,
             ends_at: now + REFRESH_TIMEOUT,
@@ -211,7 +228,7 @@ impl Discovery {
         }
     }
 
-    pub(super) fn handle_answer(
+    pub(in crate::state) fn handle_answer(
         &mut self,
         attempt_id: u64,
         answer: Result<RingOffer, Failure>,
@@ -220,18 +237,14 @@ impl Discovery {
     ) {
         let offer = answer.as_ref().ok().filter(|offer| !offer.ring.members.is_empty());
         if let Some(RingOffer { ring, confirming_epoch }) = offer {
-            let is_newer = |Ring { version, .. }: &Ring| {
-                ring.version.generation == version.generation && ring.version.revision > version.revision
-            };
-            if self.ring.members.is_empty() && confirming_epoch.is_none() {
-                let (_, deferred) =
-                    self.deferred_ring.get_or_insert((now + FIRST_RING_TIMEOUT, ring.clone()));
-                if is_newer(deferred) {
-                    *deferred = ring.clone();
-                }
-            } else if is_newer(&self.ring) || self.ring.members.is_empty() {
+            let is_newer =
+                ring.version.generation == self.ring.version.generation && self.may_precede(ring.version);
+            let is_first =
+                self.ring.members.is_empty() || is_seed && confirming_epoch.is_some() && !self.was_confirmed;
+            if is_newer || is_first && *ring != self.ring {
                 self.take_ring(ring.clone());
             }
+            self.was_confirmed |= confirming_epoch.is_some_and(|epoch| self.ring.contains_epoch(&epoch));
         }
         let Some(attempt) = self.attempt.as_mut().filter(|_| self.attempt_id == attempt_id) else { return };
         attempt.unanswered_count -= 1;
@@ -240,7 +253,18 @@ impl Discovery {
             let is_same_generation = ring.version.generation == self.ring.version.generation;
             attempt.has_seen_generation |= is_same_generation;
             match confirming_epoch {
-                Some(epoch) if self.ring.contains_epoch(epoch) => self.end_attempt(None, now),
+                Some(epoch) if self.ring.contains_epoch(epoch) => {
+                    let known = self.ring.version;
+                    let is_newer = |version: RingVersion| {
+                        version.generation == known.generation && version.revision > known.revision
+                    };
+                    if !attempt.announced_version.is_some_and(is_newer) {
+                        return self.end_attempt(None, now);
+                    }
+                    attempt.sources.clear();
+                    (attempt.is_confirmed, attempt.ends_at) =
+                        (true, attempt.ends_at.min(now + CONFIRMATION_TIMEOUT));
+                }
                 Some(_) if attempt.foreign_ring.is_none() && (is_seed || is_same_generation) => {
                     attempt.foreign_ring = Some(ring.clone());
                     attempt.ends_at = now + CONFIRMATION_TIMEOUT;
@@ -256,7 +280,7 @@ impl Discovery {
     }
 
     fn take_ring(&mut self, ring: Arc<Ring>) {
-        (self.ring, self.deferred_ring) = (ring.clone(), None);
+        self.ring = ring.clone();
         self.events.push_back(DiscoveryEvent::RingChanged(ring));
     }
 
@@ -267,8 +291,8 @@ impl Discovery {
                 .map_or(Notice::RingConfirmed, |(reason, detail)| Notice::RingUnconfirmed { reason, detail });
             self.events.push_back(DiscoveryEvent::Act(Action::Notify(notice)));
         }
-        let interval = if let Some(reason) = reason {
-            self.events.push_back(DiscoveryEvent::Failed(reason));
+        self.events.push_back(DiscoveryEvent::AttemptEnded(reason));
+        let interval = if reason.is_some() {
             self.retry_interval = (self.retry_interval * 2).clamp(MIN_REFRESH_INTERVAL, MAX_RETRY_INTERVAL);
             self.retry_interval
         } else {
@@ -277,6 +301,7 @@ impl Discovery {
         };
         (self.attempt, self.last_failure, self.last_ended_at, self.wakes_at) =
             (None, reason, now, now + interval);
+        self.hint = self.hint.filter(|&(_, version)| self.may_precede(version));
         if self.hint.is_some() {
             self.request_refresh(now);
         }
@@ -292,7 +317,7 @@ mod tests {
     #[test]
     fn node_without_a_ring_does_not_put_the_client_behind() {
         let (node, now) = (NodeId(0), Timestamp::ZERO);
-        let version = RingVersion { generation: Generation([1; 16]), revision: 1 };
+        let version = RingVersion { generation: Generation([1; 16]), revision: 1, member_revision: 1 };
         let mut discovery = Discovery::new(1, 0, now);
         discovery.take_ring(Arc::new(Ring { version, ..Ring::default() }));
         discovery.observe_version(node, RingVersion::default(), now);

@@ -2,19 +2,25 @@
 //!
 //! Silence is counted in ticks of the connection's thread, which stop while the client is paused.
 
+mod request;
+mod request_table;
+mod targets;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::message::{Request, ReservationId};
+use kvfence_core::message::{Request, ReservationId, ReserveOutcome};
 use kvfence_core::ring::{Epoch, Member};
 use kvfence_core::time::Timestamp;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+pub(super) use request::{Answer, AwaitedBlocks, Get, Pending, RequestKind, Reserve, SentRequest, Upload};
+use request_table::RequestTable;
+pub use targets::Targets;
 
 use super::action::{Action, CallId, ConnectionId, NodeId, Settings, TICK};
-use super::request::{Pending, Upload};
-use super::request_table::RequestTable;
+use super::timers::{Timer, Timers};
 use crate::outcome::Reason;
 
 /// The most connections to one node that are used by default, and at all.
@@ -67,8 +73,6 @@ struct Node {
     /// The consecutive failed connections, and the earliest time of one that no call waits for.
     failure_count: u32,
     next_connect_at: Timestamp,
-    /// The time of its latest entry in `connect_times`.
-    scheduled_at: Timestamp,
     min_round_trip: Option<Duration>,
     /// Until then, it is expected to reject reserves for lack of CPU time.
     shedding_until: Timestamp,
@@ -92,8 +96,6 @@ pub(super) struct ConnectionPool {
     nodes: BTreeMap<NodeId, Node>,
     connections: BTreeMap<ConnectionId, Connection>,
     last_connection_id: u64,
-    /// When each node is checked for a connection with the current credential, which carries its announcements.
-    connect_times: BTreeSet<(Timestamp, NodeId)>,
     /// The nodes whose upload windows may have more room than before.
     writable_nodes: BTreeSet<NodeId>,
     actions: VecDeque<Action>,
@@ -107,7 +109,6 @@ impl ConnectionPool {
             nodes: BTreeMap::new(),
             connections: BTreeMap::new(),
             last_connection_id: 0,
-            connect_times: BTreeSet::new(),
             writable_nodes: BTreeSet::new(),
             actions: VecDeque::new(),
         }
@@ -121,29 +122,22 @@ impl ConnectionPool {
         self.writable_nodes.pop_first()
     }
 
-    pub(super) fn poll_timeout(&self) -> Option<Timestamp> {
-        self.connect_times.first().map(|&(time, _)| time)
+    /// Has the runs that wait for the node's upload windows checked.
+    pub(super) fn mark_writable(&mut self, id: NodeId) {
+        self.writable_nodes.insert(id);
     }
 
-    /// Opens the connections that are due.
-    pub(super) fn handle_timeout(&mut self, now: Timestamp) {
-        while self.poll_timeout().is_some_and(|time| time <= now)
-            && let Some((_, id)) = self.connect_times.pop_first()
-        {
-            let is_retiring = |id: &ConnectionId| self.connections[id].is_retiring;
-            if self.nodes[&id].connections.iter().all(is_retiring) {
-                self.open_connection(id);
-            }
+    /// Handles [`Timer::Connect`].
+    pub(super) fn handle_timeout(&mut self, id: NodeId) {
+        if self.nodes[&id].connections.iter().all(|id| self.connections[id].is_retiring) {
+            self.open_connection(id);
         }
     }
 
-    /// Replaces the node's entry in `connect_times`.
-    fn schedule_connection(&mut self, id: NodeId, member_count: usize, now: Timestamp) {
+    fn schedule_connection(&mut self, id: NodeId, member_count: usize, timers: &mut Timers, now: Timestamp) {
         let window = CONNECT_WINDOW_FACTOR * (member_count as u32).saturating_pow(2);
-        let node = self.nodes.get_mut(&id).expect("the node exists");
-        self.connect_times.remove(&(node.scheduled_at, id));
-        node.scheduled_at = now.max(node.next_connect_at) + window.mul_f64(self.random.random());
-        self.connect_times.insert((node.scheduled_at, id));
+        let time = now.max(self.nodes[&id].next_connect_at) + window.mul_f64(self.random.random());
+        timers.set_time(Timer::Connect(id), Some(time));
     }
 
     /// Adds the member at `index` of a ring with `member_count` members.
@@ -153,6 +147,7 @@ impl ConnectionPool {
         member: Arc<Member>,
         index: usize,
         member_count: usize,
+        timers: &mut Timers,
         now: Timestamp,
     ) {
         // The offset spreads the connections of clients that share a runtime over its threads.
@@ -164,28 +159,27 @@ impl ConnectionPool {
             first_thread_index,
             failure_count: 0,
             next_connect_at: Timestamp::ZERO,
-            scheduled_at: Timestamp::ZERO,
             min_round_trip: None,
             shedding_until: Timestamp::ZERO,
             progress_count: 0,
         };
         self.nodes.insert(id, node);
-        self.schedule_connection(id, member_count, now);
+        self.schedule_connection(id, member_count, timers, now);
     }
 
-    pub(super) fn remove_node(&mut self, id: NodeId, reason: Reason) {
-        self.close_node_connections(id, reason);
-        if let Some(node) = self.nodes.remove(&id) {
-            self.connect_times.remove(&(node.scheduled_at, id));
-        }
+    pub(super) fn remove_node(&mut self, id: NodeId, timers: &mut Timers) {
+        self.close_node_connections(id, Reason::EpochRemoved);
+        self.nodes.remove(&id);
+        self.writable_nodes.insert(id);
+        timers.set_time(Timer::Connect(id), None);
     }
 
     /// Replaces all connections if the credential has changed, before nodes close them with its secret's removal.
-    pub(super) fn set_credential_version(&mut self, version: u64, now: Timestamp) {
+    pub(super) fn set_credential_version(&mut self, version: u64, timers: &mut Timers, now: Timestamp) {
         if std::mem::replace(&mut self.settings.credential_version, version) != version {
             self.connections.values_mut().for_each(|connection| connection.is_retiring = true);
             for id in Vec::from_iter(self.nodes.keys().copied()) {
-                self.schedule_connection(id, self.nodes.len(), now);
+                self.schedule_connection(id, self.nodes.len(), timers, now);
             }
         }
     }
@@ -228,6 +222,12 @@ impl ConnectionPool {
 
     pub(super) fn is_queue_full(&self, node: NodeId) -> bool {
         self.iter_tables(node).any(|table| table.count_requests() >= MAX_REQUEST_COUNT)
+    }
+
+    /// Whether a request to the node may have to wait behind payload.
+    pub(super) fn has_writes(&self, node: NodeId) -> bool {
+        let is_commit = |pending: &Pending| matches!(pending, Pending::Commit { .. });
+        self.iter_tables(node).any(|table| table.upload_bytes() > 0 || table.has_request(is_commit))
     }
 
     /// Whether the node has all its connections, and each expects payload.
@@ -371,7 +371,7 @@ impl ConnectionPool {
     /// Stops waiting for the node, and returns the blocks that may go to another one now. A get could still write to a
     /// caller's memory, so its blocks follow with [`Self::finish_abandonment`]. The connections stay open, because an
     /// overloaded node also stalls, and handshakes would keep it overloaded.
-    pub(super) fn abandon_calls(&mut self, node: NodeId, reason: Reason) -> Vec<(CallId, Vec<usize>)> {
+    pub(super) fn abandon_calls(&mut self, node: NodeId, reason: Reason) -> Vec<AwaitedBlocks> {
         self.writable_nodes.insert(node);
         let mut blocks = Vec::new();
         for connection in self.nodes[&node].connections.clone() {
@@ -405,15 +405,19 @@ impl ConnectionPool {
         }
     }
 
-    /// Cancels a withdrawn get and returns its blocks. A get that has begun continues, unless its node has failed. Only
+    /// Cancels a withdrawn get, and returns its node and its blocks.
+    ///
+    /// A get that has begun continues, unless its node has failed. Only
     /// the end of the connection then stops its payload, and the blocks follow with `handle_closed`.
     pub(super) fn finish_abandonment(
         &mut self,
         (id, request_id): (ConnectionId, u64),
         reason: Reason,
         is_withdrawn: bool,
-    ) -> Option<(CallId, Vec<usize>)> {
-        let blocks = self.connections.get(&id)?.table.find_request(request_id)?.pending.list_blocks();
+    ) -> Option<(NodeId, AwaitedBlocks)> {
+        let connection = self.connections.get(&id)?;
+        let blocks =
+            Some(connection.node).zip(connection.table.find_request(request_id)?.pending.list_blocks());
         if !is_withdrawn {
             if reason != Reason::Overloaded {
                 self.close_connection(id, reason);
@@ -506,18 +510,17 @@ impl ConnectionPool {
         }
     }
 
-    /// Sends the payload of `upload`, which is block `slice_index` of the caller's memory.
+    /// Sends the payload of `upload`.
     pub(super) fn start_upload(
         &mut self,
         connection: ConnectionId,
         reservation: ReservationId,
         upload: Upload,
-        slice_index: usize,
     ) {
         self.actions.push_back(Action::Upload {
             connection,
             call: upload.call,
-            index: slice_index,
+            index: upload.index,
             reservation,
         });
         if !self.get_table(connection).insert_upload(reservation, upload) {
@@ -531,6 +534,20 @@ impl ConnectionPool {
         let (node, _) = self.find_open(id)?;
         self.writable_nodes.insert(node);
         self.get_table(id).take_upload(reservation)
+    }
+
+    /// Ends an upload without a commit.
+    pub(super) fn abort_upload(&mut self, id: ConnectionId, reservation: ReservationId) {
+        if self.take_upload(id, reservation).is_some() {
+            self.send_message(id, Request::Abort { reservation });
+        }
+    }
+
+    /// Releases a reservation that no call needs, if `outcome` has one.
+    pub(super) fn abort_reservation(&mut self, id: ConnectionId, outcome: ReserveOutcome) {
+        if let ReserveOutcome::Granted(reservation) = outcome {
+            self.send_message(id, Request::Abort { reservation });
+        }
     }
 
     pub(super) fn record_reply(&mut self, id: ConnectionId, request_id: u64) {
@@ -607,6 +624,7 @@ impl ConnectionPool {
         &mut self,
         id: ConnectionId,
         reason: Reason,
+        timers: &mut Timers,
         now: Timestamp,
     ) -> Option<ClosedConnection> {
         let Connection { node: node_id, phase, opened_at, table, .. } = self.connections.remove(&id)?;
@@ -622,7 +640,7 @@ impl ConnectionPool {
                 node.next_connect_at = now + backoff.mul_f64(self.random.random_range(0.5..1.0));
                 self.writable_nodes.insert(node_id);
                 is_node_unreachable = node.connections.is_empty() && opened_at.is_none();
-                self.schedule_connection(node_id, self.nodes.len(), now);
+                self.schedule_connection(node_id, self.nodes.len(), timers, now);
             }
         }
         Some(ClosedConnection { node: node_id, reason, table, is_node_unreachable })

@@ -6,12 +6,12 @@ use std::time::Duration;
 use kvfence_core::message::ReservationId;
 use kvfence_core::time::Timestamp;
 
-use super::action::CallId;
-use super::request::{Pending, SentRequest, Upload};
+use super::request::{AwaitedBlocks, Pending, RequestKind, SentRequest, Upload};
+use crate::state::action::CallId;
 
 /// Keeps the byte counts equal to the sums over its requests and uploads.
 #[derive(Default)]
-pub(super) struct RequestTable {
+pub(in crate::state) struct RequestTable {
     last_request_id: u64,
     /// The highest id that a reply had.
     last_answered_id: u64,
@@ -24,54 +24,54 @@ pub(super) struct RequestTable {
 }
 
 impl RequestTable {
-    pub(super) fn is_idle(&self) -> bool {
+    pub(in crate::state) fn is_idle(&self) -> bool {
         self.requests.is_empty() && self.uploads.is_empty()
     }
 
     /// Whether a frame is due. A node also answers a request that was cancelled.
-    pub(super) fn awaits_reply(&self) -> bool {
+    pub(in crate::state) fn awaits_reply(&self) -> bool {
         !self.is_idle() || self.last_answered_id < self.last_request_id
     }
 
-    pub(super) fn record_reply(&mut self, request_id: u64) {
+    pub(in crate::state) fn record_reply(&mut self, request_id: u64) {
         self.last_answered_id = self.last_answered_id.max(request_id);
     }
 
-    pub(super) fn count_requests(&self) -> usize {
+    pub(in crate::state) fn count_requests(&self) -> usize {
         self.requests.len()
     }
 
-    pub(super) fn download_bytes(&self) -> usize {
+    pub(in crate::state) fn download_bytes(&self) -> usize {
         self.download_bytes
     }
 
-    pub(super) fn upload_bytes(&self) -> usize {
+    pub(in crate::state) fn upload_bytes(&self) -> usize {
         self.upload_bytes
     }
 
-    pub(super) fn count_load_bytes(&self) -> usize {
+    pub(in crate::state) fn count_load_bytes(&self) -> usize {
         self.download_bytes + self.upload_bytes
     }
 
-    pub(super) fn has_issued(&self, request_id: u64) -> bool {
+    pub(in crate::state) fn has_issued(&self, request_id: u64) -> bool {
         request_id <= self.last_request_id
     }
 
-    pub(super) fn find_request(&self, request_id: u64) -> Option<&SentRequest> {
+    pub(in crate::state) fn find_request(&self, request_id: u64) -> Option<&SentRequest> {
         self.requests.get(&request_id)
     }
 
     /// Returns the requests with their ids, oldest first.
-    pub(super) fn iter_requests(&self) -> impl Iterator<Item = (u64, &SentRequest)> {
+    pub(in crate::state) fn iter_requests(&self) -> impl Iterator<Item = (u64, &SentRequest)> {
         self.requests.iter().map(|(&request_id, request)| (request_id, request))
     }
 
-    pub(super) fn has_request(&self, is_match: impl Fn(&Pending) -> bool) -> bool {
+    pub(in crate::state) fn has_request(&self, is_match: impl Fn(&Pending) -> bool) -> bool {
         self.requests.values().any(|request| is_match(&request.pending))
     }
 
     /// Returns the id of the new request.
-    pub(super) fn insert_request(&mut self, pending: Pending, sent_at: Timestamp) -> u64 {
+    pub(in crate::state) fn insert_request(&mut self, pending: Pending, sent_at: Timestamp) -> u64 {
         let (download_bytes, upload_bytes) = pending.count_load_bytes();
         self.download_bytes += download_bytes;
         self.upload_bytes += upload_bytes;
@@ -80,7 +80,7 @@ impl RequestTable {
         self.last_request_id
     }
 
-    pub(super) fn take_request(&mut self, request_id: u64) -> Option<Pending> {
+    pub(in crate::state) fn take_request(&mut self, request_id: u64) -> Option<Pending> {
         let pending = self.requests.remove(&request_id)?.pending;
         let (download_bytes, upload_bytes) = pending.count_load_bytes();
         self.download_bytes -= download_bytes;
@@ -89,12 +89,12 @@ impl RequestTable {
     }
 
     /// Removes the breaker's ping, and returns whether there was one.
-    pub(super) fn remove_ping(&mut self) -> bool {
+    pub(in crate::state) fn remove_ping(&mut self) -> bool {
         self.requests.extract_if(.., |_, request| matches!(request.pending, Pending::Ping)).count() > 0
     }
 
     /// Records that the node queued `block_count` blocks of a get. Returns its call and the block of each key.
-    pub(super) fn admit_get(
+    pub(in crate::state) fn admit_get(
         &mut self,
         request_id: u64,
         wait: Duration,
@@ -106,7 +106,11 @@ impl RequestTable {
     }
 
     /// Marks block `position` of a get as answered, and returns its call and its index there.
-    pub(super) fn take_block(&mut self, request_id: u64, position: usize) -> Option<(CallId, usize)> {
+    pub(in crate::state) fn take_block(
+        &mut self,
+        request_id: u64,
+        position: usize,
+    ) -> Option<(CallId, usize)> {
         let Pending::Get(get) = &mut self.requests.get_mut(&request_id)?.pending else { return None };
         let block = (get.call, get.indexes.get_mut(position)?.take()?);
         get.unanswered_count -= 1;
@@ -118,24 +122,28 @@ impl RequestTable {
     }
 
     /// Returns whether the reservation id is new.
-    pub(super) fn insert_upload(&mut self, reservation: ReservationId, upload: Upload) -> bool {
+    pub(in crate::state) fn insert_upload(&mut self, reservation: ReservationId, upload: Upload) -> bool {
         self.upload_bytes += upload.charge;
         self.uploads.insert(reservation.0, upload).is_none()
     }
 
-    pub(super) fn take_upload(&mut self, reservation: ReservationId) -> Option<Upload> {
+    pub(in crate::state) fn find_upload(&self, reservation: ReservationId) -> Option<&Upload> {
+        self.uploads.get(&reservation.0)
+    }
+
+    pub(in crate::state) fn take_upload(&mut self, reservation: ReservationId) -> Option<Upload> {
         self.uploads.remove(&reservation.0).inspect(|upload| self.upload_bytes -= upload.charge)
     }
 
     /// Returns the blocks that wait for this connection, by call.
-    pub(super) fn list_blocks(&self) -> Vec<(CallId, Vec<usize>)> {
+    pub(in crate::state) fn list_blocks(&self) -> Vec<AwaitedBlocks> {
         let uploads = self.iter_upload_blocks();
         self.requests.values().filter_map(|request| request.pending.list_blocks()).chain(uploads).collect()
     }
 
     /// Removes the requests of calls other than gets. Returns the blocks that were waiting for them or for an upload,
     /// and the ids of the gets. Uploads stay until they end.
-    pub(super) fn abandon_calls(&mut self) -> (Vec<(CallId, Vec<usize>)>, Vec<u64>) {
+    pub(in crate::state) fn abandon_calls(&mut self) -> (Vec<AwaitedBlocks>, Vec<u64>) {
         let (mut blocks, mut get_ids) = (Vec::new(), Vec::new());
         for request_id in Vec::from_iter(self.requests.keys().copied()) {
             let pending = &self.requests[&request_id].pending;
@@ -150,7 +158,11 @@ impl RequestTable {
         (blocks, get_ids)
     }
 
-    fn iter_upload_blocks(&self) -> impl Iterator<Item = (CallId, Vec<usize>)> {
-        self.uploads.values().map(|upload| (upload.call, vec![upload.index]))
+    fn iter_upload_blocks(&self) -> impl Iterator<Item = AwaitedBlocks> {
+        self.uploads.values().map(|upload| AwaitedBlocks {
+            call: upload.call,
+            kind: RequestKind::Upload,
+            indexes: vec![upload.index],
+        })
     }
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 
-use super::action::NodeId;
 use super::baseline::Baseline;
+use crate::state::action::NodeId;
 
 /// A node is delayed if a request waited for the stall timeout divided by this, 100 ms by default.
 const DELAY_DIVISOR: u32 = 2;
@@ -23,7 +23,6 @@ pub(super) struct OverloadDetector {
     delay_seconds: Baseline,
     /// The last [`MIN_DELAYED_COUNT`] nodes that have stalled, each with its last stall, newest first.
     stalls: VecDeque<(NodeId, Timestamp)>,
-    last_overload_at: Option<Timestamp>,
 }
 
 impl OverloadDetector {
@@ -32,16 +31,12 @@ impl OverloadDetector {
             max_delay: stall_timeout / DELAY_DIVISOR,
             delay_seconds: Baseline::default(),
             stalls: VecDeque::new(),
-            last_overload_at: None,
         }
     }
 
     /// Records that a request has waited `delay` longer than the node's shortest round trip.
     pub(super) fn record_delay(&mut self, node: NodeId, delay: Duration, now: Timestamp) {
         self.delay_seconds.record_cost(node, delay.as_secs_f64(), now);
-        if self.is_overloaded(now) {
-            self.last_overload_at = Some(now);
-        }
     }
 
     /// Records that the node has been silent for the stall timeout.
@@ -52,9 +47,13 @@ impl OverloadDetector {
         self.record_delay(node, self.max_delay * DELAY_DIVISOR, now);
     }
 
-    /// Whether [`Self::is_overloaded`] may have held at any time since `start`.
-    pub(super) fn was_overloaded_since(&self, start: Timestamp) -> bool {
-        self.last_overload_at.is_some_and(|time| start < time + MAX_DELAY_AGE)
+    /// Whether `node` may get the stores of another one. In an overload, it must have answered without a delay.
+    pub(super) fn may_substitute(&self, node: NodeId, now: Timestamp) -> bool {
+        !self.is_overloaded(now)
+            || self
+                .delay_seconds
+                .find_recent_cost(node, MAX_DELAY_AGE, now)
+                .is_some_and(|seconds| seconds < self.max_delay.as_secs_f64())
     }
 
     /// Whether several nodes have stalled recently, and over half of the nodes that were asked last are delayed.
@@ -91,11 +90,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "stores get no substitute")]
-    fn pause_of_four_of_seven_nodes_is_no_overload() {
+    fn stores_get_a_substitute_during_a_pause_of_four_of_seven_nodes() {
         let (mut detector, now) = (OverloadDetector::new(STALL_TIMEOUT), Timestamp::ZERO);
         (0..4).for_each(|index| detector.record_stall(NodeId(index), now));
         (4..7).for_each(|index| detector.record_delay(NodeId(index), Duration::ZERO, now));
-        assert!(!detector.is_overloaded(now), "stores get no substitute");
+        let substitutes = (0..8).filter(|&index| detector.may_substitute(NodeId(index), now));
+        assert_eq!(Vec::from_iter(substitutes), [4, 5, 6]);
     }
 }

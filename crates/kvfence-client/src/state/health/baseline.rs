@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
 
-use super::action::NodeId;
+use crate::state::action::NodeId;
 
 /// About the number of nodes that one restore asks, so that the baseline follows a change at once.
 const WINDOW_LENGTH: usize = 16;
@@ -32,6 +32,14 @@ impl Baseline {
         now: Timestamp,
     ) -> impl Iterator<Item = f64> + Clone {
         self.0.iter().filter(move |entry| now.duration_since(entry.2) <= max_age).map(|entry| entry.1)
+    }
+
+    /// Returns the cost of `node`, if it is at most `max_age` old.
+    pub(super) fn find_recent_cost(&self, node: NodeId, max_age: Duration, now: Timestamp) -> Option<f64> {
+        self.0
+            .iter()
+            .find(|entry| entry.0 == node && now.duration_since(entry.2) <= max_age)
+            .map(|entry| entry.1)
     }
 
     /// Returns the upper median without `node`. It is high if `node` and half of the others are slow.

@@ -11,7 +11,6 @@
 //!
 //! A late reply or a long wait only prompts a ping. `journal/circuit-breaker.md` has the measurements.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use kvfence_core::time::Timestamp;
@@ -34,7 +33,7 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
 
 /// What a ping showed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(in crate::state) enum Verdict {
     Passed,
     /// The reply took much longer than those of the other nodes.
     Late,
@@ -46,14 +45,14 @@ pub(super) enum Verdict {
 
 /// Why a breaker is open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Cause {
+pub(in crate::state) enum Cause {
     Unreachable(Reason),
     /// The node answers. It has failed its last ping, or its hold time has not passed.
     Degraded(Verdict),
 }
 
 impl Cause {
-    pub(super) fn to_reason(self) -> Reason {
+    pub(in crate::state) fn to_reason(self) -> Reason {
         match self {
             Self::Unreachable(reason) => reason,
             Self::Degraded(Verdict::NoLease) => Reason::NoLease,
@@ -64,7 +63,7 @@ impl Cause {
 
 /// What a breaker's timer asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum BreakerAction {
+pub(in crate::state) enum BreakerAction {
     SendPing {
         asks_for_rate: bool,
     },
@@ -83,7 +82,7 @@ enum Ping {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct CircuitBreaker {
+pub(in crate::state) struct CircuitBreaker {
     cause: Option<Cause>,
     ping: Ping,
     /// Whether the next ping asks for the link's rate.
@@ -94,40 +93,17 @@ pub(super) struct CircuitBreaker {
     /// Since when all pings have spoken for a change of state, and their number.
     contradictions: Option<(Timestamp, u32)>,
     hold_time: Duration,
-    opened_at: Timestamp,
     closed_at: Option<Timestamp>,
-    /// When the node first reported that it had no lease, since the breaker last opened.
-    lease_lost_at: Option<Timestamp>,
 }
 
 impl CircuitBreaker {
     /// `None` while the breaker is closed.
-    pub(super) fn cause(&self) -> Option<Cause> {
+    pub(in crate::state) fn cause(&self) -> Option<Cause> {
         self.cause
     }
 
-    /// Whether the node reported that it had no lease, and has since refused a connection.
-    pub(super) fn has_exited(&self) -> bool {
-        self.cause == Some(Cause::Unreachable(Reason::ConnectionFailed)) && self.lease_lost_at.is_some()
-    }
-
-    /// When the breaker last closed.
-    pub(super) fn closed_at(&self) -> Option<Timestamp> {
-        self.closed_at
-    }
-
-    /// Returns the last interval in which the closed breaker was open.
-    pub(super) fn get_open_interval(&self) -> Option<Range<Timestamp>> {
-        Some(self.opened_at..self.closed_at?)
-    }
-
-    /// Returns the last interval in which the closed breaker was open, if its node lacked a lease then.
-    pub(super) fn get_lease_gap(&self) -> Option<Range<Timestamp>> {
-        Some(self.lease_lost_at?..self.closed_at?)
-    }
-
     /// While the node counts as reachable, the stall timeout covers a ping, and `ping_timeout` does not.
-    pub(super) fn poll_timeout(&self, ping_timeout: Duration) -> Option<Timestamp> {
+    pub(in crate::state) fn poll_timeout(&self, ping_timeout: Duration) -> Option<Timestamp> {
         match (self.ping, self.cause) {
             (Ping::Due(time), _) => Some(time),
             (Ping::Sent(time), Some(Cause::Unreachable(_))) => {
@@ -138,7 +114,7 @@ impl CircuitBreaker {
     }
 
     /// Call this at the time of [`Self::poll_timeout`].
-    pub(super) fn handle_timeout(&mut self, now: Timestamp) -> BreakerAction {
+    pub(in crate::state) fn handle_timeout(&mut self, now: Timestamp) -> BreakerAction {
         if let Ping::Due(_) = self.ping {
             self.ping = Ping::Sent(now);
             BreakerAction::SendPing { asks_for_rate: self.asks_for_rate }
@@ -149,7 +125,7 @@ impl CircuitBreaker {
     }
 
     /// Schedules a ping, unless one is outstanding.
-    pub(super) fn request_ping(&mut self, asks_for_rate: bool, now: Timestamp) {
+    pub(in crate::state) fn request_ping(&mut self, asks_for_rate: bool, now: Timestamp) {
         self.asks_for_rate |= asks_for_rate;
         if self.ping == Ping::Unneeded {
             self.ping = Ping::Due(self.next_ping_at.max(now));
@@ -157,7 +133,12 @@ impl CircuitBreaker {
     }
 
     /// Opens the breaker at once. The node is not pinged before `retry_at`.
-    pub(super) fn handle_unreachable(&mut self, reason: Reason, retry_at: Timestamp, now: Timestamp) {
+    pub(in crate::state) fn handle_unreachable(
+        &mut self,
+        reason: Reason,
+        retry_at: Timestamp,
+        now: Timestamp,
+    ) {
         self.open(Cause::Unreachable(reason), now);
         if matches!(self.ping, Ping::Unneeded | Ping::Due(_)) {
             self.ping = Ping::Due(retry_at);
@@ -165,11 +146,7 @@ impl CircuitBreaker {
     }
 
     /// Opens the breaker at once.
-    pub(super) fn handle_no_lease(&mut self, now: Timestamp) {
-        if self.cause.is_none() {
-            self.opened_at = now;
-        }
-        self.lease_lost_at = self.cause.and(self.lease_lost_at).or(Some(now));
+    pub(in crate::state) fn handle_no_lease(&mut self, now: Timestamp) {
         // A lease proves the recovery, so this neither has a hold time nor raises the next one.
         (self.cause, self.contradictions) = (Some(Cause::Degraded(Verdict::NoLease)), None);
         // The reply with the rate does not show a lease.
@@ -180,15 +157,15 @@ impl CircuitBreaker {
     }
 
     /// Closes the breaker if it opened for silence that was no fault of its node. That leaves no hold time.
-    pub(super) fn forget_stall(&mut self, now: Timestamp) {
+    pub(in crate::state) fn forget_stall(&mut self, now: Timestamp) {
         if self.cause == Some(Cause::Unreachable(Reason::NodeStalled)) {
             (self.cause, self.closed_at, self.hold_time) = (None, Some(now), MIN_HOLD_TIME / 4);
         }
     }
 
-    /// Handles the loss of the ping's connection. The next one can be opened at `retry_at`. A node that does not
-    /// know the request for its rate closes the connection, so it then gets a plain ping.
-    pub(super) fn handle_lost_ping(&mut self, reason: Reason, retry_at: Timestamp) {
+    /// Handles the loss of the ping's connection. The next one can be opened at `retry_at`. The process may have been
+    /// replaced, and only a plain ping shows its lease.
+    pub(in crate::state) fn handle_lost_ping(&mut self, reason: Reason, retry_at: Timestamp) {
         self.contradictions = None;
         self.asks_for_rate &= reason == Reason::NodeStalled;
         self.ping = if self.cause.is_some() { Ping::Due(retry_at) } else { Ping::Unneeded };
@@ -196,7 +173,7 @@ impl CircuitBreaker {
 
     /// Handles the reply to the ping. The breaker closes only if `may_close` is set. While it is closed, the next ping
     /// waits for `ping_interval`, unless this one was late and so has waited by itself.
-    pub(super) fn handle_pong(
+    pub(in crate::state) fn handle_pong(
         &mut self,
         verdict: Verdict,
         may_close: bool,
@@ -250,7 +227,6 @@ impl CircuitBreaker {
         self.asks_for_rate |= matches!(cause, Cause::Degraded(_) | Cause::Unreachable(Reason::NodeStalled));
         self.contradictions = None;
         if self.cause.replace(cause).is_none() {
-            (self.opened_at, self.lease_lost_at) = (now, None);
             let is_repeated = self.closed_at.is_some_and(|time| now < time + MAX_HOLD_TIME);
             self.hold_time =
                 if is_repeated { (self.hold_time * 4).min(MAX_HOLD_TIME) } else { MIN_HOLD_TIME };
@@ -348,7 +324,7 @@ mod tests {
         (0..50).for_each(|_| _ = answer_ping(&mut breaker, Verdict::Passed, false));
         assert_eq!(breaker.cause(), Some(Cause::Degraded(Verdict::Passed)));
         let now = answer_ping(&mut breaker, Verdict::Passed, true);
-        assert_eq!((breaker.cause(), breaker.closed_at()), (None, Some(now)));
+        assert_eq!((breaker.cause(), breaker.closed_at), (None, Some(now)));
     }
 
     #[test]

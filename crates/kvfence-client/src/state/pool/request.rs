@@ -8,11 +8,11 @@ use kvfence_core::keys::BlockKey;
 use kvfence_core::message::{Commit, Reply};
 use kvfence_core::time::Timestamp;
 
-use super::action::CallId;
 use crate::outcome::Reason;
+use crate::state::action::CallId;
 
 /// What a node said about one block, before the final check.
-pub(super) enum Answer {
+pub(in crate::state) enum Answer {
     /// A restored block.
     Block(Box<ReceivedBlock>),
     /// A lookup found the block.
@@ -21,27 +21,27 @@ pub(super) enum Answer {
     Result(Reason),
 }
 
-pub(super) struct Get {
-    pub(super) call: CallId,
+pub(in crate::state) struct Get {
+    pub(in crate::state) call: CallId,
     /// The call's block for each key of the request; `None` once it is answered.
-    pub(super) indexes: Vec<Option<usize>>,
-    pub(super) unanswered_count: usize,
-    pub(super) block_bytes: usize,
+    pub(in crate::state) indexes: Vec<Option<usize>>,
+    pub(in crate::state) unanswered_count: usize,
+    pub(in crate::state) block_bytes: usize,
     /// The wait that the node announced when it admitted the get, and the bytes that it queued.
-    pub(super) admission: Option<(Duration, usize)>,
+    pub(in crate::state) admission: Option<(Duration, usize)>,
 }
 
-pub(super) struct Reserve {
-    pub(super) call: CallId,
+pub(in crate::state) struct Reserve {
+    pub(in crate::state) call: CallId,
     /// The blocks to reserve, which follow `context_count` other keys.
-    pub(super) indexes: Vec<usize>,
-    pub(super) context_count: usize,
+    pub(in crate::state) indexes: Vec<usize>,
+    pub(in crate::state) context_count: usize,
     /// What each block takes of the upload window.
-    pub(super) charge: usize,
+    pub(in crate::state) charge: usize,
 }
 
 /// What a request was sent for.
-pub(super) enum Pending {
+pub(in crate::state) enum Pending {
     Probe {
         call: CallId,
         indexes: Vec<usize>,
@@ -51,6 +51,10 @@ pub(super) enum Pending {
     Commit {
         call: CallId,
         index: usize,
+    },
+    Ages {
+        call: CallId,
+        indexes: Vec<usize>,
     },
     Renewal {
         call: CallId,
@@ -70,21 +74,41 @@ pub(super) enum Pending {
     },
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::state) enum RequestKind {
+    Probe,
+    Get,
+    Renewal,
+    Reserve,
+    Ages,
+    Upload,
+    Commit,
+}
+
+/// The blocks of one call that wait for a request.
+pub(in crate::state) struct AwaitedBlocks {
+    pub(in crate::state) call: CallId,
+    pub(in crate::state) kind: RequestKind,
+    pub(in crate::state) indexes: Vec<usize>,
+}
+
 impl Pending {
-    /// Returns the call and its blocks that wait for the reply.
-    pub(super) fn list_blocks(&self) -> Option<(CallId, Vec<usize>)> {
-        match self {
-            Self::Probe { call, indexes } | Self::Reserve(Reserve { call, indexes, .. }) => {
-                Some((*call, indexes.clone()))
-            }
-            Self::Get(get) => Some((get.call, get.indexes.iter().flatten().copied().collect())),
-            Self::Commit { call, index } | Self::Renewal { call, index, .. } => Some((*call, vec![*index])),
-            Self::Recheck { .. } | Self::Ping | Self::RingVersion | Self::Ring { .. } => None,
-        }
+    /// Returns the blocks that wait for the reply.
+    pub(in crate::state) fn list_blocks(&self) -> Option<AwaitedBlocks> {
+        let (call, kind, indexes) = match self {
+            Self::Probe { call, indexes } => (call, RequestKind::Probe, indexes.clone()),
+            Self::Get(get) => (&get.call, RequestKind::Get, get.indexes.iter().flatten().copied().collect()),
+            Self::Renewal { call, index, .. } => (call, RequestKind::Renewal, vec![*index]),
+            Self::Reserve(reserve) => (&reserve.call, RequestKind::Reserve, reserve.indexes.clone()),
+            Self::Ages { call, indexes } => (call, RequestKind::Ages, indexes.clone()),
+            Self::Commit { call, index } => (call, RequestKind::Commit, vec![*index]),
+            Self::Recheck { .. } | Self::Ping | Self::RingVersion | Self::Ring { .. } => return None,
+        };
+        Some(AwaitedBlocks { call: *call, kind, indexes })
     }
 
     /// Returns what the request adds to its connection's download and upload bytes.
-    pub(super) fn count_load_bytes(&self) -> (usize, usize) {
+    pub(in crate::state) fn count_load_bytes(&self) -> (usize, usize) {
         match self {
             Self::Get(get) => (get.unanswered_count * get.block_bytes, 0),
             Self::Reserve(reserve) => (0, reserve.indexes.len() * reserve.charge),
@@ -94,7 +118,7 @@ impl Pending {
 
     /// Whether the stall timeout applies. A store's requests can wait behind its own payload, unseen in the
     /// socket's buffer.
-    pub(super) fn is_read(&self) -> bool {
+    pub(in crate::state) fn is_read(&self) -> bool {
         match self {
             Self::Renewal { answer, .. } => !matches!(answer, Answer::Result(_)),
             _ => matches!(self, Self::Probe { .. } | Self::Get(_) | Self::Ping),
@@ -102,9 +126,10 @@ impl Pending {
     }
 
     /// Whether `reply` has the type and the lengths that the request calls for.
-    pub(super) fn is_answered_by(&self, reply: &Reply) -> bool {
+    pub(in crate::state) fn is_answered_by(&self, reply: &Reply) -> bool {
         match (self, reply) {
             (Self::Probe { indexes, .. }, Reply::Probed { commits, .. }) => commits.len() == indexes.len(),
+            (Self::Ages { indexes, .. }, Reply::Ages(ages)) => ages.len() == indexes.len(),
             (Self::Recheck { keys, .. }, Reply::Probed { commits, .. }) => commits.len() == keys.len(),
             (Self::Renewal { .. }, Reply::Probed { commits, .. }) => commits.len() == 1,
             (Self::Get(get), Reply::Admitted { admissions, .. }) => {
@@ -125,14 +150,16 @@ impl Pending {
     }
 }
 
-pub(super) struct SentRequest {
-    pub(super) sent_at: Timestamp,
-    pub(super) pending: Pending,
+pub(in crate::state) struct SentRequest {
+    pub(in crate::state) sent_at: Timestamp,
+    pub(in crate::state) pending: Pending,
 }
 
 /// A reserved block whose payload is being sent.
-pub(super) struct Upload {
-    pub(super) call: CallId,
-    pub(super) index: usize,
-    pub(super) charge: usize,
+pub(in crate::state) struct Upload {
+    pub(in crate::state) call: CallId,
+    pub(in crate::state) index: usize,
+    pub(in crate::state) charge: usize,
+    /// When the reply to its reserve arrived.
+    pub(in crate::state) reserved_at: Timestamp,
 }

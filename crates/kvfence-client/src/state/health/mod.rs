@@ -1,0 +1,272 @@
+//! Judges each node by this client's own requests. That orders a block's targets and candidates, and never changes them.
+
+mod balance;
+mod baseline;
+mod breaker;
+mod overload;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use balance::CacheWeight;
+use balance::MeanDemand;
+use baseline::Baseline;
+pub(super) use breaker::{BreakerAction, Cause, CircuitBreaker, Verdict};
+use kvfence_core::message::Commit;
+use kvfence_core::time::Timestamp;
+use overload::OverloadDetector;
+
+use super::action::{NodeId, Settings};
+use super::timers::{Timer, Timers};
+use crate::outcome::Reason;
+
+/// A reply is late if it takes the stall timeout divided by this, 40 ms by default, longer than the baseline.
+const LATE_DIVISOR: u32 = 5;
+/// The round trips in which TCP opens its window for a get. That time says nothing about the link's rate.
+const SLOW_START_ROUND_TRIPS: u32 = 4;
+/// A link is slow if the baseline is this many times as fast. A get cannot be faster than its node's link, so a
+/// healthy link is at least as fast as the baseline, however busy it is.
+const SLOW_LINK_FACTOR: f64 = 2.0;
+/// The baseline of an open breaker while no other node has sent a block: 2 MiB in the default stall timeout.
+const ASSUMED_RATE: f64 = 10e6;
+/// A traffic shaper lets an idle link send about this much at once, so a short get can be faster than its link.
+const BURST_TIME: Duration = Duration::from_millis(2);
+/// Only gets within this time of the latest one can open a breaker. A client that seldom gets would otherwise compare
+/// a node with what the others delivered before all links became slower.
+const MAX_GET_AGE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+struct Node {
+    breaker: CircuitBreaker,
+    /// The wait that it last announced, and the round trip of that reply.
+    wait: Duration,
+    round_trip: Duration,
+    cache_weight: CacheWeight,
+}
+
+pub(super) struct Health {
+    late_threshold: Duration,
+    ping_timeout: Duration,
+    nodes: BTreeMap<NodeId, Node>,
+    round_trip_seconds: Baseline,
+    seconds_per_byte: Baseline,
+    demand: MeanDemand,
+    overload: OverloadDetector,
+}
+
+impl Health {
+    pub(super) fn new(settings: &Settings) -> Self {
+        Self {
+            late_threshold: settings.stall_timeout / LATE_DIVISOR,
+            ping_timeout: settings.get_connection_timeout(),
+            nodes: BTreeMap::new(),
+            round_trip_seconds: Baseline::default(),
+            seconds_per_byte: Baseline::default(),
+            demand: MeanDemand::default(),
+            overload: OverloadDetector::new(settings.stall_timeout),
+        }
+    }
+
+    pub(super) fn add_node(&mut self, id: NodeId) {
+        self.nodes.insert(id, Node::default());
+    }
+
+    pub(super) fn remove_node(&mut self, id: NodeId, timers: &mut Timers) {
+        timers.set_time(Timer::Breaker(id), None);
+        self.nodes.remove(&id);
+        self.round_trip_seconds.remove_node(id);
+        self.seconds_per_byte.remove_node(id);
+    }
+
+    pub(super) fn is_closed(&self, id: NodeId) -> bool {
+        self.find_cause(id).is_none()
+    }
+
+    /// Returns why the node's breaker is open, or `None` if it is closed. A removed node is unreachable.
+    pub(super) fn find_cause(&self, id: NodeId) -> Option<Cause> {
+        self.nodes
+            .get(&id)
+            .map_or(Some(Cause::Unreachable(Reason::EpochRemoved)), |node| node.breaker.cause())
+    }
+
+    /// Whether any member's breaker is closed.
+    pub(super) fn has_closed_breaker(&self) -> bool {
+        self.nodes.values().any(|node| node.breaker.cause().is_none())
+    }
+
+    /// Returns why no request may go to the node.
+    pub(super) fn find_failure(&self, id: NodeId) -> Option<Reason> {
+        match self.find_cause(id)? {
+            Cause::Unreachable(reason) => Some(reason),
+            Cause::Degraded(_) => None,
+        }
+    }
+
+    /// See [`OverloadDetector::is_overloaded`].
+    pub(super) fn is_overloaded(&self, now: Timestamp) -> bool {
+        self.overload.is_overloaded(now)
+    }
+
+    /// See [`OverloadDetector::may_substitute`].
+    pub(super) fn may_substitute(&self, id: NodeId, now: Timestamp) -> bool {
+        self.overload.may_substitute(id, now)
+    }
+
+    /// See [`OverloadDetector::record_delay`].
+    pub(super) fn record_delay(&mut self, id: NodeId, delay: Duration, now: Timestamp) {
+        self.overload.record_delay(id, delay, now);
+    }
+
+    /// See [`OverloadDetector::record_stall`].
+    pub(super) fn record_stall(&mut self, id: NodeId, now: Timestamp) {
+        self.overload.record_stall(id, now);
+    }
+
+    pub(super) fn get_wait(&self, id: NodeId) -> Duration {
+        self.nodes.get(&id).map_or(Duration::ZERO, |node| node.wait)
+    }
+
+    pub(super) fn get_cache_weight(&self, id: NodeId) -> CacheWeight {
+        self.nodes[&id].cache_weight
+    }
+
+    /// Records that a get has taken, or is announced to wait, `duration`. A long one prompts a ping, which shows that
+    /// the node is running and how fast its link is.
+    pub(super) fn record_get_delay(
+        &mut self,
+        id: NodeId,
+        duration: Duration,
+        timers: &mut Timers,
+        now: Timestamp,
+    ) {
+        if let Some(excess) = duration.checked_sub(self.late_threshold) {
+            let asks_for_rate = excess > self.nodes[&id].round_trip * SLOW_START_ROUND_TRIPS;
+            self.update_breaker(id, timers, |breaker| breaker.request_ping(asks_for_rate, now));
+        }
+    }
+
+    /// Records the `demand` in a probe's reply for each unit of the node's weight,
+    /// and scales the popularity of its `commits` for the host cache.
+    pub(super) fn record_demand(
+        &mut self,
+        id: NodeId,
+        demand: f64,
+        commits: &mut [Option<Commit>],
+        now: Timestamp,
+    ) {
+        let node = self.nodes.get_mut(&id).expect("an open connection has a node");
+        node.cache_weight = self.demand.record_demand(demand, now);
+        commits.iter_mut().flatten().for_each(|commit| *commit = node.cache_weight.scale_popularity(*commit));
+    }
+
+    /// Records the round trip of a probe or an admission, and the wait that it announced.
+    pub(super) fn record_reply(
+        &mut self,
+        id: NodeId,
+        round_trip: Duration,
+        wait: Duration,
+        timers: &mut Timers,
+        now: Timestamp,
+    ) {
+        let node = self.nodes.get_mut(&id).expect("an open connection has a node");
+        (node.round_trip, node.wait) = (round_trip, wait);
+        self.record_get_delay(id, wait, timers, now);
+        self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
+        if self.is_late(id, round_trip) && !self.overload.is_overloaded(now) {
+            self.update_breaker(id, timers, |breaker| breaker.request_ping(false, now));
+        }
+    }
+
+    /// Records that a get of `byte_count` bytes was complete `elapsed` after it was sent.
+    pub(super) fn record_get(&mut self, id: NodeId, byte_count: usize, elapsed: Duration, now: Timestamp) {
+        self.seconds_per_byte.record_cost(id, (elapsed + BURST_TIME).as_secs_f64() / byte_count as f64, now);
+    }
+
+    fn is_late(&self, id: NodeId, round_trip: Duration) -> bool {
+        let Some(excess) = round_trip.checked_sub(self.late_threshold) else { return false };
+        self.round_trip_seconds.compute_median(id).is_some_and(|usual| excess.as_secs_f64() > usual)
+    }
+
+    /// Returns what a ping shows. `bytes_per_second` is the rate of the node's link, if that has been saturated.
+    pub(super) fn judge_ping(
+        &mut self,
+        id: NodeId,
+        round_trip: Duration,
+        bytes_per_second: Option<u64>,
+        now: Timestamp,
+    ) -> Verdict {
+        // The pings of open breakers would soon be all of the baseline.
+        let is_open = self.find_cause(id).is_some();
+        if !is_open {
+            self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
+        }
+        let usual_cost = if is_open {
+            self.seconds_per_byte.compute_median(id).or(Some(1.0 / ASSUMED_RATE))
+        } else {
+            self.seconds_per_byte.compute_recent_median(id, MAX_GET_AGE)
+        };
+        let rates = bytes_per_second.zip(usual_cost);
+        if rates.is_some_and(|(rate, usual_cost)| rate as f64 * usual_cost * SLOW_LINK_FACTOR < 1.0) {
+            Verdict::SlowLink
+        } else if self.is_late(id, round_trip) && !self.overload.is_overloaded(now) {
+            Verdict::Late
+        } else {
+            Verdict::Passed
+        }
+    }
+
+    /// Changes the node's breaker, unless the node was removed.
+    pub(super) fn update_breaker<T>(
+        &mut self,
+        id: NodeId,
+        timers: &mut Timers,
+        update: impl FnOnce(&mut CircuitBreaker) -> T,
+    ) -> Option<T> {
+        let breaker = &mut self.nodes.get_mut(&id)?.breaker;
+        let result = update(breaker);
+        timers.set_time(Timer::Breaker(id), breaker.poll_timeout(self.ping_timeout));
+        Some(result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Timestamp = Timestamp::ZERO;
+    const IDS: [NodeId; 4] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3)];
+
+    fn create_health() -> Health {
+        let mut health = Health::new(&Settings {
+            seed_count: 1,
+            thread_count: 1,
+            connections_per_node: None,
+            stall_timeout: Duration::from_millis(200),
+            has_host_cache: false,
+            credential_version: 0,
+            random_seed: 0,
+        });
+        IDS.into_iter().for_each(|id| health.add_node(id));
+        health
+    }
+
+    #[test]
+    fn link_is_compared_only_with_the_latest_gets() {
+        let mut health = create_health();
+        let (byte_count, second) = (1_000_000, Duration::from_secs(1));
+        IDS.iter().for_each(|&id| health.record_get(id, byte_count, second / 100, START));
+        for (now, expected) in [(START + second, Verdict::SlowLink), (START + 3 * second, Verdict::Passed)] {
+            health.record_get(IDS[0], byte_count, second, now);
+            assert_eq!(health.judge_ping(IDS[0], Duration::ZERO, Some(byte_count as u64), now), expected);
+        }
+    }
+
+    #[test]
+    fn gets_within_a_burst_do_not_make_an_equal_link_look_slow() {
+        let mut health = create_health();
+        IDS.iter().for_each(|&id| health.record_get(id, 100_000, Duration::from_micros(200), START));
+        for (rate, expected) in [(50_000_000, Verdict::Passed), (5_000_000, Verdict::SlowLink)] {
+            assert_eq!(health.judge_ping(IDS[0], Duration::ZERO, Some(rate), START), expected);
+        }
+    }
+}

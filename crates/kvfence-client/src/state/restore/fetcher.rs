@@ -1,0 +1,233 @@
+//! Gets located blocks from their nodes, in chain order and within the call's window.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kvfence_core::limits::MAX_REQUEST_BLOCKS;
+use kvfence_core::message::Request;
+use kvfence_core::time::Timestamp;
+
+use super::locator::Locator;
+use super::steps::{ReadBlocks, ReadStep};
+use crate::outcome::Reason;
+use crate::state::action::{Action, ConnectionId, NodeId};
+use crate::state::blocks::Blocks;
+use crate::state::context::Context;
+use crate::state::pool::{Get, Pending};
+
+/// A restore gives up on a node that announces a longer wait than its timeout divided by this.
+const WAIT_DIVISOR: u32 = 4;
+/// An announced wait is only an estimate. A restore gives up on a busy node that has begun no block by this share
+/// of its timeout.
+const START_SHARE: f64 = 0.29;
+/// A node counts as idle if its last wait was at most the timeout divided by this.
+const IDLE_WAIT_DIVISOR: u32 = 32;
+/// The window of an unpaced restore. It covers a usual prompt, so that its waits at the nodes overlap.
+const WINDOW_BYTES: usize = 512 << 20;
+const MAX_WINDOW_BLOCKS: usize = 4096;
+/// A paced restore starts with this many blocks, and then requests what it can expect, at its rate so far, within
+/// this share of its remaining time. At its deadline, few blocks have then arrived behind a gap.
+const PACED_WINDOW_BLOCKS: usize = 4;
+const PACED_WINDOW_SHARE: f64 = 0.25;
+/// A get is split over a further connection for each this many bytes.
+const MIN_PART_BYTES: usize = 1 << 20;
+/// The same while every connection to the node is receiving, so that more parts bring no more threads to work.
+const MIN_BUSY_PART_BYTES: usize = 8 << 20;
+
+/// The indexes of the blocks to ask each node about.
+#[derive(Default)]
+pub(super) struct Groups(BTreeMap<NodeId, Vec<usize>>);
+
+impl Groups {
+    pub(super) fn add_blocks(&mut self, node: NodeId, indexes: &[usize]) {
+        self.0.entry(node).or_default().extend(indexes);
+    }
+
+    /// Returns the groups, each in chain order, in the order of their first blocks.
+    pub(super) fn into_chain_order(self) -> Vec<(NodeId, Vec<usize>)> {
+        let mut groups = Vec::from_iter(self.0);
+        groups.iter_mut().for_each(|(_, indexes)| indexes.sort_unstable());
+        groups.sort_by_key(|(_, indexes)| indexes[0]);
+        groups
+    }
+}
+
+/// Whether a node that announces `wait` counts as idle for the call.
+pub(super) fn is_idle(wait: Duration, blocks: &Blocks) -> bool {
+    wait <= blocks.request().timeout / IDLE_WAIT_DIVISOR
+}
+
+/// Whether a busy node has left `get` waiting for so long that the prefix should end at it.
+pub(super) fn is_get_overdue(get: &Get, sent_at: Timestamp, blocks: &Blocks, now: Timestamp) -> bool {
+    let (Some((wait, _)), Some(&index)) = (get.admission, get.indexes.iter().flatten().next()) else {
+        return false;
+    };
+    // A get that the window has held back gets the full time, unless the node is clearly busy.
+    let start = if is_idle(wait, blocks) { sent_at } else { blocks.request().started_at };
+    !wait.is_zero()
+        && now >= start + blocks.request().timeout.mul_f64(START_SHARE)
+        && !blocks.has_block_from(blocks.get_node(index))
+}
+
+struct SentGet {
+    first_index: usize,
+    node: NodeId,
+    connection: ConnectionId,
+    request_id: u64,
+}
+
+pub(super) struct Fetcher {
+    /// Whether the window starts small.
+    is_paced: bool,
+    /// By index, the wait that the node of a located block has announced.
+    waits: Vec<Duration>,
+    gets: Vec<SentGet>,
+    fetched_count: usize,
+}
+
+impl Fetcher {
+    pub(super) fn new(is_paced: bool) -> Self {
+        Self { is_paced, waits: Vec::new(), gets: Vec::new(), fetched_count: 0 }
+    }
+
+    pub(super) fn is_paced(&self) -> bool {
+        self.is_paced
+    }
+
+    pub(super) fn record_wait(&mut self, index: usize, wait: Duration) {
+        self.waits.resize(self.waits.len().max(index + 1), Duration::ZERO);
+        self.waits[index] = wait;
+    }
+
+    pub(super) fn count_fetched_block(&mut self) {
+        self.fetched_count += 1;
+    }
+
+    pub(super) fn remove_get(&mut self, id: (ConnectionId, u64)) {
+        self.gets.retain(|get| (get.connection, get.request_id) != id);
+    }
+
+    pub(super) fn compute_window_blocks(&self, blocks: &Blocks, now: Timestamp) -> usize {
+        let limit = (WINDOW_BYTES / blocks.block_bytes()).min(MAX_WINDOW_BLOCKS);
+        if !self.is_paced {
+            return limit;
+        }
+        let elapsed = now.duration_since(blocks.request().started_at);
+        let horizon = blocks.deadline().duration_since(now).mul_f64(PACED_WINDOW_SHARE);
+        ((self.fetched_count as f64 * horizon.div_duration_f64(elapsed)) as usize)
+            .clamp(PACED_WINDOW_BLOCKS, limit)
+    }
+
+    /// Requests the located blocks that fit the window, and cancels the gets that are behind a hole.
+    pub(super) fn fetch_blocks(
+        &mut self,
+        blocks: &mut ReadBlocks,
+        locator: &mut Locator,
+        context: &mut Context,
+    ) {
+        for get in self.gets.extract_if(.., |get| !blocks.is_needed(get.first_index)) {
+            context.pool.cancel_get(get.connection, get.request_id);
+        }
+        let window_blocks = self.compute_window_blocks(blocks, context.now);
+        let end = if blocks.stops_at_hole() { blocks.count_located_blocks() } else { blocks.len() };
+        // Refilling only a half-empty window keeps the gets large. The first gap never waits for the window,
+        // which blocks behind a hole may occupy.
+        let first_gap = blocks.count_settled_blocks();
+        if blocks.fetching_count() > window_blocks / 2 && blocks.find_first_located() != Some(first_gap) {
+            return;
+        }
+        let remaining_time = blocks.deadline().duration_since(context.now);
+        let max_wait = (blocks.request().timeout / WAIT_DIVISOR).min(remaining_time);
+        let mut gets = Groups::default();
+        while let Some(index) = blocks.find_first_located()
+            && index < end
+            && blocks.is_needed(index)
+            && (blocks.fetching_count() < window_blocks || index == first_gap)
+        {
+            match context.find_failure(blocks.get_node(index)) {
+                Some(Reason::QueueFull) => blocks.settle(index, Reason::QueueFull),
+                Some(_) => locator.relocate_block(index, blocks),
+                None if self.waits.get(index).is_some_and(|&wait| wait > max_wait) => {
+                    blocks.settle(index, Reason::Overloaded)
+                }
+                None => {
+                    blocks.set_step(index, ReadStep::Fetching);
+                    gets.add_blocks(blocks.get_node(index), &[index]);
+                }
+            }
+        }
+        self.send_gets(gets, true, blocks, context);
+    }
+
+    pub(super) fn send_gets(
+        &mut self,
+        gets: Groups,
+        is_probed: bool,
+        blocks: &Blocks,
+        context: &mut Context,
+    ) {
+        for (node, indexes) in gets.into_chain_order() {
+            self.send_node_gets(node, &indexes, is_probed, blocks, context);
+        }
+    }
+
+    /// Splits `indexes` over the node's least busy connections. A busy link serves the parts in their order.
+    fn send_node_gets(
+        &mut self,
+        node: NodeId,
+        indexes: &[usize],
+        is_probed: bool,
+        blocks: &Blocks,
+        context: &mut Context,
+    ) {
+        let (call, now, block_bytes, timeout) =
+            (blocks.call(), context.now, blocks.block_bytes(), blocks.request().timeout);
+        let part_bytes =
+            if context.pool.are_all_receiving(node) { MIN_BUSY_PART_BYTES } else { MIN_PART_BYTES };
+        let part_count = (indexes.len() * block_bytes / part_bytes).clamp(1, indexes.len());
+        let connections = context.pool.choose_connections(node, part_count, now);
+        // The node cannot tell that a get waits for the same call's other gets, which is no overload.
+        let is_only_get = connections.len() == 1
+            && indexes.len() <= MAX_REQUEST_BLOCKS
+            && self.gets.iter().all(|get| blocks.get_node(get.first_index) != node);
+        let max_wait = if is_only_get { timeout.mul_f64(START_SHARE) } else { timeout };
+        let (cache_weight, epoch) = (context.health.get_cache_weight(node), context.pool.get_epoch(node));
+        let get_boundary = |part_index: usize| part_index * indexes.len() / connections.len();
+        for (part_index, &connection) in connections.iter().enumerate() {
+            for part in
+                indexes[get_boundary(part_index)..get_boundary(part_index + 1)].chunks(MAX_REQUEST_BLOCKS)
+            {
+                let request =
+                    Request::Get { batch: blocks.create_batch(epoch, part, now), max_wait, is_probed };
+                let get = Get {
+                    call,
+                    indexes: part.iter().copied().map(Some).collect(),
+                    unanswered_count: part.len(),
+                    block_bytes,
+                    admission: None,
+                };
+                let request_id =
+                    context.pool.send_with(connection, Pending::Get(get), now, |request_id| Action::Fetch {
+                        connection,
+                        request_id,
+                        request,
+                        call,
+                        indexes: part.to_vec(),
+                        cache_weight,
+                    });
+                self.gets.push(SentGet { first_index: part[0], node, connection, request_id });
+            }
+        }
+    }
+
+    /// Cancels the gets. A cancelled get no longer counts towards the stall timeout, so with `pings_silent_nodes` a
+    /// ping replaces each one that stands in for a probe and has no reply.
+    pub(super) fn cancel_gets(&self, pings_silent_nodes: bool, blocks: &ReadBlocks, context: &mut Context) {
+        for get in &self.gets {
+            context.pool.cancel_get(get.connection, get.request_id);
+            if pings_silent_nodes && blocks.get_step(get.first_index) == ReadStep::Requested {
+                context.request_ping(get.node);
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The progress of each block of a restore or lookup.
+
+use std::collections::BTreeSet;
+use std::ops::{Deref, DerefMut};
+
+use crate::outcome::Reason;
+use crate::state::blocks::Blocks;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ReadStep {
+    /// No node is known to have the block. Probes may be outstanding, but nothing can write to its memory.
+    Unlocated,
+    /// A get that stands in for a probe, or the host cache check before it, awaits its reply.
+    Requested,
+    /// A node has the block, and the host cache is being searched.
+    Searching,
+    /// A node has the block. Its get waits for the earlier blocks' locations and for the window.
+    Located,
+    Fetching,
+    /// The block is being copied from the host cache.
+    Copying,
+    /// The answer outlasted its lease evidence.
+    Renewing,
+    Settled,
+}
+
+pub(super) struct ReadBlocks {
+    blocks: Blocks,
+    steps: Vec<ReadStep>,
+    /// The blocks in [`ReadStep::Located`].
+    located_indexes: BTreeSet<usize>,
+    fetching_count: usize,
+}
+
+impl Deref for ReadBlocks {
+    type Target = Blocks;
+
+    fn deref(&self) -> &Blocks {
+        &self.blocks
+    }
+}
+
+impl DerefMut for ReadBlocks {
+    fn deref_mut(&mut self) -> &mut Blocks {
+        &mut self.blocks
+    }
+}
+
+impl ReadBlocks {
+    pub(super) fn new(blocks: Blocks) -> Self {
+        let steps = vec![ReadStep::Unlocated; blocks.len()];
+        Self { blocks, steps, located_indexes: BTreeSet::new(), fetching_count: 0 }
+    }
+
+    pub(super) fn fetching_count(&self) -> usize {
+        self.fetching_count
+    }
+
+    pub(super) fn find_first_located(&self) -> Option<usize> {
+        self.located_indexes.first().copied()
+    }
+
+    pub(super) fn get_step(&self, index: usize) -> ReadStep {
+        self.steps[index]
+    }
+
+    /// Returns the run's needed blocks that are in `step`.
+    pub(super) fn list_blocks_in(&self, run_index: usize, step: ReadStep) -> impl Iterator<Item = usize> {
+        self.get_run(run_index).filter(move |&index| self.steps[index] == step && self.is_needed(index))
+    }
+
+    /// Moves block `index` to `step`, unless it is settled.
+    pub(super) fn set_step(&mut self, index: usize, step: ReadStep) {
+        match self.steps[index] {
+            ReadStep::Settled => return,
+            ReadStep::Located => _ = self.located_indexes.remove(&index),
+            ReadStep::Fetching => self.fetching_count -= 1,
+            _ => {}
+        }
+        self.steps[index] = step;
+        match step {
+            // The block was unlocated, and its run now waits.
+            ReadStep::Requested => return,
+            ReadStep::Located => _ = self.located_indexes.insert(index),
+            ReadStep::Fetching => self.fetching_count += 1,
+            _ => {}
+        }
+        self.blocks.set_located(index, !matches!(step, ReadStep::Unlocated | ReadStep::Searching));
+    }
+
+    pub(super) fn settle(&mut self, index: usize, reason: Reason) {
+        self.set_step(index, ReadStep::Settled);
+        self.blocks.record_result(index, reason.to_read_status(), reason);
+    }
+}

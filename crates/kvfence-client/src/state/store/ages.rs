@@ -1,0 +1,152 @@
+//! Finds the oldest copy of each block whose tenant has a maximum age, so that a duplicate does not extend its life.
+//!
+//! The candidates hold every copy. They are asked once for each run, during its upload.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kvfence_core::limits::MAX_REQUEST_BLOCKS;
+use kvfence_core::message::Request;
+use kvfence_core::time::Timestamp;
+
+use crate::state::action::NodeId;
+use crate::state::blocks::Blocks;
+use crate::state::context::{Context, Responder};
+use crate::state::pool::Pending;
+use crate::state::ring::ViewId;
+use crate::state::timers::Timer;
+
+/// The requests for the blocks of one run.
+struct Inquiry {
+    /// The first block that it is about, and the node that has granted that one.
+    first_index: usize,
+    reserving_node: NodeId,
+    /// From that block on, the age that the oldest known copy had at the call's start.
+    ages: Vec<Duration>,
+    /// The ring whose candidates were asked, and whether a node has a newer one.
+    view_id: Option<ViewId>,
+    has_newer_ring: bool,
+    /// One entry for each unanswered request.
+    silent_nodes: Vec<NodeId>,
+    is_complete: bool,
+}
+
+#[derive(Default)]
+pub(super) struct AgeInquiries {
+    /// By run.
+    inquiries: BTreeMap<usize, Inquiry>,
+    /// When each run stops waiting for answers, in that order.
+    deadlines: VecDeque<(Timestamp, usize)>,
+}
+
+impl AgeInquiries {
+    /// Records that `responder` has granted block `index` of a tenant with a maximum age.
+    pub(super) fn add_block(
+        &mut self,
+        index: usize,
+        responder: Responder,
+        blocks: &Blocks,
+        context: &mut Context,
+    ) {
+        let run_index = blocks.find_run(index);
+        self.inquiries.entry(run_index).or_insert_with(|| {
+            // The commits need time too.
+            let timeout =
+                context.settings.stall_timeout.min(blocks.deadline().duration_since(context.now) / 2);
+            self.deadlines.push_back((context.now + timeout, run_index));
+            context.timers.set_time(Timer::Ages(blocks.call()), Some(self.deadlines[0].0));
+            // Another piece of the run may be granted later, but its earlier settled blocks need no age.
+            let run = blocks.get_run(run_index);
+            let first_index =
+                (run.start..index).find(|&earlier| !blocks.is_located(earlier)).unwrap_or(index);
+            Inquiry {
+                first_index,
+                reserving_node: responder.node,
+                ages: vec![Duration::ZERO; run.end - first_index],
+                view_id: None,
+                has_newer_ring: responder.has_newer_ring,
+                silent_nodes: Vec::new(),
+                is_complete: false,
+            }
+        });
+    }
+
+    /// Asks the candidates of the current ring, unless they have been asked.
+    pub(super) fn advance_run(&mut self, run_index: usize, blocks: &Blocks, context: &mut Context) {
+        let is_due = |inquiry: &&mut Inquiry| !inquiry.is_complete && inquiry.silent_nodes.is_empty();
+        let Some(inquiry) = self.inquiries.get_mut(&run_index).filter(is_due) else { return };
+        if inquiry.view_id != Some(context.view.id()) {
+            let is_first_round = inquiry.view_id.replace(context.view.id()).is_none();
+            inquiry.has_newer_ring &= is_first_round;
+            let indexes = Vec::from_iter(inquiry.first_index..blocks.get_run(run_index).end);
+            // A node that had a copy of the run's last block would not have granted it.
+            let is_asked = |node| indexes.len() > 1 || node != inquiry.reserving_node;
+            for node in context.view.list_candidates(blocks.get_run_keys(indexes[indexes.len() - 1])) {
+                if !is_asked(node) || context.find_failure(node).is_some() {
+                    continue;
+                }
+                for indexes in indexes.chunks(MAX_REQUEST_BLOCKS) {
+                    let batch = blocks.create_batch(context.pool.get_epoch(node), indexes, context.now);
+                    let pending = Pending::Ages { call: blocks.call(), indexes: indexes.to_vec() };
+                    context.send_request(node, Request::GetAges(batch), pending);
+                    inquiry.silent_nodes.push(node);
+                }
+            }
+        }
+        inquiry.is_complete = inquiry.silent_nodes.is_empty()
+            && !(inquiry.has_newer_ring && context.wait_for_ring((blocks.call(), run_index)));
+    }
+
+    /// Handles the end of a request about the blocks from `first_index` on, which was sent `delay` after the call's
+    /// start. A failed one has no `ages`.
+    pub(super) fn record_ages(
+        &mut self,
+        first_index: usize,
+        ages: &[Option<Duration>],
+        delay: Duration,
+        responder: Responder,
+        blocks: &mut Blocks,
+    ) {
+        let run_index = blocks.find_run(first_index);
+        let Some(inquiry) = self.inquiries.get_mut(&run_index) else { return };
+        for (oldest_age, age) in inquiry.ages[first_index - inquiry.first_index..].iter_mut().zip(ages) {
+            *oldest_age = age.unwrap_or_default().saturating_sub(delay).max(*oldest_age);
+        }
+        inquiry.has_newer_ring |= responder.has_newer_ring;
+        if let Some(position) = inquiry.silent_nodes.iter().position(|&node| node == responder.node) {
+            inquiry.silent_nodes.swap_remove(position);
+        }
+        blocks.mark_run_changed(run_index);
+    }
+
+    /// Ends the inquiries that are due.
+    pub(super) fn handle_timeout(&mut self, blocks: &mut Blocks, context: &mut Context) {
+        while let Some(&(deadline, run_index)) = self.deadlines.front()
+            && deadline <= context.now
+        {
+            self.deadlines.pop_front();
+            let Some(inquiry) = self.inquiries.get_mut(&run_index) else { continue };
+            inquiry.is_complete = true;
+            blocks.mark_run_changed(run_index);
+            // An open breaker spares later stores this wait. A ping behind payload would look like a stall.
+            for node in inquiry.silent_nodes.drain(..) {
+                if context.find_failure(node).is_none() && !context.pool.has_writes(node) {
+                    context.request_ping(node);
+                }
+            }
+        }
+        context.timers.set_time(Timer::Ages(blocks.call()), self.deadlines.front().map(|entry| entry.0));
+    }
+
+    /// Returns the age that block `index` had at the call's start, or `None` while its candidates are being asked.
+    pub(super) fn find_age(&self, index: usize, blocks: &Blocks) -> Option<Duration> {
+        let Some(inquiry) = self.inquiries.get(&blocks.find_run(index)) else { return Some(Duration::ZERO) };
+        let age =
+            index.checked_sub(inquiry.first_index).map_or(Duration::ZERO, |offset| inquiry.ages[offset]);
+        inquiry.is_complete.then_some(age)
+    }
+
+    pub(super) fn remove_settled_runs(&mut self, blocks: &mut Blocks) {
+        blocks.remove_settled_runs(&mut self.inquiries);
+    }
+}

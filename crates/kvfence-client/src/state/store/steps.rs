@@ -1,0 +1,93 @@
+//! The progress of each block of a store.
+
+use std::ops::{Deref, DerefMut};
+
+use crate::outcome::{Outcome, Reason, Status};
+use crate::state::answers::Decision;
+use crate::state::blocks::Blocks;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum WriteStep {
+    Unreserved,
+    Reserving,
+    /// The answer to the reserve outlasted its lease evidence.
+    Renewing,
+    /// The payload is being sent, or its commit waits for the ages of other copies.
+    Uploading,
+    /// The attempt can no longer be reported as aborted.
+    CommitSent,
+    Settled,
+}
+
+pub(super) struct WriteBlocks {
+    blocks: Blocks,
+    steps: Vec<WriteStep>,
+}
+
+impl Deref for WriteBlocks {
+    type Target = Blocks;
+
+    fn deref(&self) -> &Blocks {
+        &self.blocks
+    }
+}
+
+impl DerefMut for WriteBlocks {
+    fn deref_mut(&mut self) -> &mut Blocks {
+        &mut self.blocks
+    }
+}
+
+impl WriteBlocks {
+    pub(super) fn new(blocks: Blocks) -> Self {
+        Self { steps: vec![WriteStep::Unreserved; blocks.len()], blocks }
+    }
+
+    pub(super) fn get_step(&self, index: usize) -> WriteStep {
+        self.steps[index]
+    }
+
+    pub(super) fn list_blocks_in(&self, run_index: usize, step: WriteStep) -> impl Iterator<Item = usize> {
+        self.get_run(run_index).filter(move |&index| self.steps[index] == step)
+    }
+
+    /// Moves block `index` to `step`, unless it is settled.
+    pub(super) fn set_step(&mut self, index: usize, step: WriteStep) {
+        if self.steps[index] != WriteStep::Settled {
+            self.steps[index] = step;
+            if step != WriteStep::Reserving {
+                self.blocks.set_located(index, step != WriteStep::Unreserved);
+            }
+        }
+    }
+
+    /// Settles block `index` with its node's answer.
+    pub(super) fn settle(&mut self, index: usize, reason: Reason) {
+        self.blocks.record_result(index, reason.to_store_status(), reason);
+        self.steps[index] = WriteStep::Settled;
+    }
+
+    /// Settles block `index`, which got no acceptable answer.
+    pub(super) fn fail(&mut self, index: usize, reason: Reason) {
+        self.blocks.record_result(index, self.get_failure_status(index, reason), reason);
+        self.steps[index] = WriteStep::Settled;
+    }
+
+    fn get_failure_status(&self, index: usize, reason: Reason) -> Status {
+        if self.steps[index] == WriteStep::CommitSent { Status::Unknown } else { reason.to_store_status() }
+    }
+
+    pub(super) fn apply_decision(&mut self, index: usize, decision: Decision) {
+        match decision {
+            Decision::Accepted(reason) => self.settle(index, reason),
+            Decision::Rejected(reason) => self.fail(index, reason),
+            Decision::Renewing if self.steps[index] == WriteStep::CommitSent => {}
+            Decision::Renewing => self.set_step(index, WriteStep::Renewing),
+        }
+    }
+
+    /// Returns the outcome in which the unsettled blocks have failed with `reason`.
+    pub(super) fn into_outcome(self, reason: Reason) -> Outcome {
+        self.create_outcome(reason, |index| self.get_failure_status(index, reason))
+    }
+}
