@@ -7,10 +7,13 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::credential::{Claims, Rights, Secrets};
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::location::{Placement, list_targets};
+use kvfence_core::message::purge::{PurgeReply, PurgeRequest};
 use kvfence_core::message::{
-    Batch, CommitOutcome, Purpose, Refusal, Reply, Request, ReserveOutcome, Response,
+    Batch, CommitOutcome, Purpose, Refusal, Reply, Request, ReserveOutcome, ReserveRequest, Response,
 };
-use kvfence_core::ring::Ring;
+use kvfence_core::rendezvous::Ranking;
+use kvfence_core::ring::{MemberState, Ring};
 use kvfence_membership::{CoordinatorOptions, run_coordinator};
 use kvfence_net::{ClientSecurity, Connection, NetError, ServerSecurity, bind_listener};
 use kvfence_node::{NodeConfig, run_node};
@@ -87,6 +90,8 @@ async fn nodes_join_purge_rotate_their_secret_and_leave() {
     let first = start_node(&format!("{flags} --name=first")).await;
     let second = start_node(&format!("{flags} --name=second --weight=3")).await;
     let mut writer = connect(&second, OLD_SECRET).await.unwrap();
+    let is_active = |ring: Ring| ring.members.iter().all(|member| member.state == MemberState::Active);
+    wait_until(async || is_active(fetch_ring(&mut writer).await)).await;
     let ring = fetch_ring(&mut writer).await;
     assert_eq!(ring.members.iter().map(|member| member.weight).collect::<Vec<_>>(), [1, 3]);
 
@@ -99,23 +104,40 @@ async fn nodes_join_purge_rotate_their_secret_and_leave() {
         context_count: 0,
         timeout: Duration::from_secs(60),
     };
-    let reply =
-        call(&mut writer, Request::Reserve { batch: batch.clone(), first_position: None, store_id: 1 }).await;
+    let mut placements = (0..=u8::MAX).map(|value| Placement::from_run_key(&BlockKey([value; 32])));
+    let placement =
+        placements.find(|&placement| list_targets(&Ranking::new(&ring), placement)[0] == 1).unwrap();
+    let request = ReserveRequest {
+        batch: batch.clone(),
+        placement,
+        first_position: None,
+        store_id: 1,
+        may_split: true,
+    };
+    let reply = call(&mut writer, Request::Reserve(request)).await;
     let Reply::Reserved { outcomes, .. } = reply else { panic!("expected outcomes, not {reply:?}") };
     let mut commits = Vec::new();
     for (key, outcome) in keys.iter().zip(outcomes) {
         let ReserveOutcome::Granted(reservation) = outcome else { panic!("expected a reservation") };
         writer.sender.queue(0, &Request::Data { reservation }, 3);
         writer.sender.send_payload(&[b"abc"]).await.unwrap();
-        commits.push(Request::Commit { reservation, checksum: Checksum::compute(key, b"abc") });
+        commits.push(Request::Commit {
+            reservation,
+            checksum: Checksum::compute(key, b"abc"),
+            age: Duration::ZERO,
+        });
     }
     let reply = call(&mut writer, commits.remove(0)).await;
     assert!(matches!(reply, Reply::Committed { outcome: CommitOutcome::Committed, .. }), "{reply:?}");
-    let purge = Request::Purge { tenant: "acme".into(), model_version: None };
-    assert_eq!(
-        call(&mut connect(&first, OLD_SECRET).await.unwrap(), purge).await,
-        Reply::Purged { block_count: 1 }
-    );
+    let purge = PurgeRequest {
+        tenant: "acme".into(),
+        model_version: None,
+        call_id: 1,
+        are_old_nodes_stopped: false,
+        ring_version: ring.version,
+    };
+    let reply = call(&mut connect(&first, OLD_SECRET).await.unwrap(), Request::Purge(purge)).await;
+    assert!(matches!(reply, Reply::Purge(PurgeReply::Complete { copy_count: 1, .. })), "{reply:?}");
     let reply = call(&mut writer, commits.remove(0)).await;
     let expected = CommitOutcome::Refused(Refusal::UnknownReservation);
     assert!(matches!(reply, Reply::Committed { outcome, .. } if outcome == expected), "{reply:?}");

@@ -15,6 +15,7 @@ use kvfence_core::frame::{HEADER_BYTES, encode_frame, seal_header};
 use kvfence_core::identity::Namespace;
 use kvfence_core::lease::Lease;
 use kvfence_core::limits::{MAX_BLOCK_BYTES, MAX_REQUEST_BLOCKS, MAX_REQUEST_BYTES};
+use kvfence_core::message::purge::PurgeRequest;
 use kvfence_core::message::{
     Admission, Batch, CommitOutcome, Purpose, Refusal, Rejection, Reply, Request, ReservationId,
     ReserveOutcome, Response,
@@ -62,6 +63,7 @@ impl TestNode {
         tokio::spawn(timeout(TEST_TIMEOUT, serve_admin(admin_listener, node.clone())));
         let started = Self { node, address, admin_address };
         started.node.begin_epoch(EPOCH, Default::default());
+        started.node.set_ring(create_ring(EPOCH));
         started.grant_lease(EPOCH, Duration::from_secs(3600));
         started
     }
@@ -115,7 +117,7 @@ fn create_lookup(batch: Batch) -> Request {
 }
 
 fn create_reserve(batch: Batch) -> Request {
-    Request::Reserve { batch, first_position: None, store_id: 1 }
+    Request::Reserve(create_reserve_request(&batch, None, 1))
 }
 
 struct TestClient(Connection);
@@ -207,7 +209,11 @@ impl TestClient {
         for piece in bytes.chunks(256 << 10) {
             self.send(&Request::Data { reservation }, piece).await;
         }
-        Request::Commit { reservation, checksum: Checksum::compute(&create_key(number), &bytes) }
+        Request::Commit {
+            reservation,
+            checksum: Checksum::compute(&create_key(number), &bytes),
+            age: Duration::ZERO,
+        }
     }
 
     async fn begin_put(&mut self, namespace: &Namespace, number: u64) -> Request {
@@ -301,10 +307,19 @@ async fn a_credential_reaches_only_its_tenants_and_rights() {
     owner.put(&own, 1).await;
     owner.put(&other, 1).await;
     let create_claims = |rights| Claims { tenants: Some(vec!["acme".into()]), rights };
-    let create_purge = |tenant: &str| Request::Purge { tenant: tenant.into(), model_version: None };
+    let create_purge = |tenant: &str| {
+        let request = PurgeRequest {
+            tenant: tenant.into(),
+            model_version: None,
+            call_id: 1,
+            are_old_nodes_stopped: false,
+            ring_version: RingVersion::default(),
+        };
+        Request::Purge(request)
+    };
 
     let mut admin = node.try_connect(create_claims(Rights::Admin)).await.unwrap();
-    for create_request in [create_get, create_lookup, create_reserve] {
+    for create_request in [create_get, create_lookup, create_reserve, Request::GetAges] {
         admin.expect_rejection(create_request(create_batch(&other, &[1])), Rejection::Denied).await;
     }
     admin.expect_rejection(create_purge("other"), Rejection::Denied).await;
@@ -341,7 +356,7 @@ async fn requests_outside_the_limits_are_rejected_and_the_connection_continues()
         (create_batch(&create_namespace("acme", usize::MAX), &[1]), "block_bytes"),
         (create_batch(&create_namespace("", 100), &[1]), "tenant"),
     ] {
-        for create_request in [create_get, create_lookup, create_reserve] {
+        for create_request in [create_get, create_lookup, create_reserve, Request::GetAges] {
             let reply = client.call(create_request(batch.clone())).await;
             assert!(
                 matches!(&reply, Reply::Rejected(Rejection::Invalid(cause)) if cause.contains(field_name)),
@@ -349,7 +364,7 @@ async fn requests_outside_the_limits_are_rejected_and_the_connection_continues()
             );
         }
     }
-    for create_request in [create_get, create_lookup, create_reserve] {
+    for create_request in [create_get, create_lookup, create_reserve, Request::GetAges] {
         let batch = Batch { timeout: Duration::ZERO, ..create_batch(&namespace, &[1]) };
         client.expect_rejection(create_request(batch), Rejection::Expired).await;
     }
@@ -460,7 +475,7 @@ async fn connections_are_bounded_and_notified_of_ring_changes() {
     }
     assert!(node.try_connect(Claims::UNRESTRICTED).await.is_err());
     assert_eq!(node.node.state.metrics.collect_connection_errors()["connection_limit"], 1);
-    let ring_version = RingVersion { generation: EPOCH.generation, revision: 7 };
+    let ring_version = RingVersion { generation: EPOCH.generation, revision: 7, member_revision: 7 };
     node.node.set_ring(Arc::new(Ring { version: ring_version, ..Ring::default() }));
     for client in &mut clients {
         let frame = client.0.receiver.receive::<Response>().await.unwrap();
@@ -483,7 +498,7 @@ async fn a_ring_change_during_the_handshake_is_announced() {
         tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut node_writer).await });
         // The node's challenge has arrived, and the client cannot have answered it.
         node_reader.peek(&mut [0]).await.unwrap();
-        let version = RingVersion { generation: EPOCH.generation, revision: 7 };
+        let version = RingVersion { generation: EPOCH.generation, revision: 7, member_revision: 7 };
         node.node.set_ring(Arc::new(Ring { version, ..Ring::default() }));
         tokio::io::copy(&mut node_reader, &mut client_writer).await
     });

@@ -1,8 +1,7 @@
 //! Drives a session on a virtual clock, as a thread with a fixed CPU time for each request.
 
 use kvfence_core::lease::Lease;
-use kvfence_core::message::moves::{MoveRequest, Receipt};
-use kvfence_core::ring::{Member, Ring};
+use kvfence_core::ring::{MemberState, Ring};
 
 use super::*;
 use crate::store::Policies;
@@ -39,13 +38,14 @@ fn create_probe(purpose: Purpose) -> Request {
 }
 
 fn create_reserve() -> Request {
-    Request::Reserve { batch: create_batch(), first_position: None, store_id: 1 }
+    Request::Reserve(create_reserve_request(&create_batch(), None, 1))
 }
 
 impl VirtualThread {
     fn new() -> Self {
         let node = NodeState::new(create_context(2 * MIB, Policies::default()), 1, None);
-        node.begin_epoch(EPOCH, Default::default(), Timestamp::ZERO);
+        node.begin_epoch(EPOCH, Arc::default());
+        node.set_ring(create_ring(EPOCH));
         node.set_lease(Some(Lease { epoch: EPOCH, expires_at: Timestamp::ZERO + Duration::from_secs(3600) }));
         let route =
             Route { thread_index: 0, host: [10, 0, 0, 1].into(), is_same_host: false, segment_bytes: 1448 };
@@ -167,6 +167,7 @@ fn writes_are_shed_first_and_admitted_work_is_never_shed() {
     let commit = Request::Commit {
         reservation: ReservationId(1),
         checksum: kvfence_core::checksum::Checksum::compute(&create_key(1), &[]),
+        age: Duration::ZERO,
     };
     for (request, expected) in [
         (create_reserve(), [false, true, true]),
@@ -174,6 +175,7 @@ fn writes_are_shed_first_and_admitted_work_is_never_shed() {
         (create_probe(Purpose::Restore), [false, false, true]),
         (create_probe(Purpose::Lookup), [false, false, true]),
         (create_probe(Purpose::Recheck), [false; 3]),
+        (Request::GetAges(create_batch()), [false; 3]),
         (create_get(true), [false; 3]),
         (commit, [false; 3]),
         (Request::Ping { payload_bytes: 0 }, [false; 3]),
@@ -199,71 +201,42 @@ fn a_timeout_counts_from_the_arrival_in_the_socket() {
 }
 
 #[test]
-fn fenced_node_answers_only_a_probe_for_ages_and_grants_no_lease_time() {
-    let mut thread = VirtualThread::new();
-    thread.session.node.set_lease(None);
-    assert_eq!(
-        thread.find_rejection(create_probe(Purpose::Recheck), Duration::ZERO),
-        Some(Rejection::NoLease)
-    );
-    let message =
-        Request::Probe { batch: Batch { context_count: 1, ..create_batch() }, purpose: Purpose::Recheck };
-    let action = thread.session.handle_request(
-        Frame { request_id: 1, message, payload_bytes: 0 },
-        Duration::ZERO,
-        Timestamp::ZERO,
-    );
-    let Ok(Action::Respond(Response { reply: Reply::Probed { grant, .. }, .. })) = action else {
-        panic!("expected Probed")
-    };
-    assert_eq!(grant.remaining, Duration::ZERO);
-}
-
-#[test]
-fn only_a_clients_request_completes_the_evidence_of_one_address_check() {
-    let epochs = [EPOCH, Epoch { revision: EPOCH.revision + 1, ..EPOCH }];
-    let members =
-        epochs.map(|epoch| Member { name: epoch.to_string().into(), address: "".into(), epoch, weight: 1 });
-    let ring = Arc::new(Ring { members: members.into(), ..Ring::default() });
-    for (request, receipt) in [
-        (create_probe(Purpose::Lookup), Some(Receipt::REACHED)),
-        (create_get(false), Some(Receipt::REACHED)),
-        (create_reserve(), Some(Receipt::REACHED)),
-        (create_probe(Purpose::Recheck), None),
+fn node_reserves_only_as_a_target_of_its_own_ring() {
+    for (state, expected) in [
+        (Some(MemberState::Active), None),
+        (Some(MemberState::Transit), None),
+        (Some(MemberState::Standby), Some(Rejection::NotTarget)),
+        (None, Some(Rejection::NotTarget)),
     ] {
-        let mut thread = VirtualThread::new();
-        let rebalancer = thread.session.node.get_rebalancer().unwrap();
-        rebalancer.record_address_check(EPOCH.incarnation);
-        thread.find_rejection(request, Duration::ZERO);
-        let list = rebalancer.poll(&ring, Timestamp::ZERO).remove(0).poll_request(Timestamp::ZERO);
-        assert_eq!(
-            list,
-            Some(Request::Move(MoveRequest::List { sender: epochs[1], receiver: EPOCH, receipt }))
-        );
+        let (mut thread, mut ring) = (VirtualThread::new(), Ring::clone(&create_ring(EPOCH)));
+        ring.members.retain_mut(|member| state.inspect(|&state| member.state = state).is_some());
+        thread.session.node.set_ring(Arc::new(ring));
+        assert_eq!(thread.find_rejection(create_reserve(), Duration::ZERO), expected, "{state:?}");
+        assert_eq!(thread.find_rejection(create_get(false), Duration::ZERO), None);
     }
 }
 
 #[test]
-fn fill_notice_is_repeated_until_40_seconds_after_a_stalled_move() {
-    let epochs = [EPOCH, Epoch { revision: EPOCH.revision + 1, ..EPOCH }];
-    let members =
-        epochs.map(|epoch| Member { name: epoch.to_string().into(), address: "".into(), epoch, weight: 1 });
+fn writer_learns_of_the_maximum_age_and_of_the_ages_of_open_reservations() {
     let mut thread = VirtualThread::new();
-    let rebalancer = thread.session.node.get_rebalancer().unwrap();
-    let notice_seconds = (0..100).filter(|&second| {
-        let now = Timestamp::ZERO + Duration::from_secs(second);
-        let member_count = if (1..40).contains(&second) { 2 } else { 1 };
-        let ring = Arc::new(Ring { members: members[..member_count].into(), ..Ring::default() });
-        rebalancer.poll(&ring, now).into_iter().for_each(|pull| pull.finish(now));
-        let announcement = MoveRequest::Announce { sender: epochs[1], receiver: EPOCH, block_count: 1 };
-        thread.free_at = now;
-        assert_eq!(thread.find_rejection(Request::Move(announcement), Duration::ZERO), None);
-        assert_eq!(
-            thread.session.create_fill_notice(now).is_some(),
-            (4..79).contains(&second),
-            "at {second} s"
+    let mut policies = Policies::default();
+    policies.max_ages.tenants.insert("acme".into(), Duration::from_secs(60));
+    thread.session.node.store_context.set_policies(policies);
+    let mut call = |message, seconds| {
+        let (frame, now) = (
+            Frame { request_id: 1, message, payload_bytes: 0 },
+            Timestamp::ZERO + Duration::from_secs(seconds),
         );
-        thread.session.take_repeated_fill_notice(now).is_some()
-    });
-    assert_eq!(Vec::from_iter(notice_seconds), [4, 14, 24, 34, 44, 54, 64, 74]);
+        match thread.session.handle_request(frame, Duration::ZERO, now).unwrap() {
+            Action::Respond(response) => response.reply,
+            action => panic!("expected a response, not {action:?}"),
+        }
+    };
+    for (tenant, expected) in [("acme", true), ("other", false)] {
+        let batch = Batch { namespace: create_namespace(tenant, 100), ..create_batch() };
+        let reply = call(Request::Reserve(create_reserve_request(&batch, None, 1)), 1);
+        assert!(matches!(reply, Reply::Reserved { has_max_age, .. } if has_max_age == expected), "{reply:?}");
+    }
+    let batch = Batch { keys: [1, 2, 1].map(create_key).into(), context_count: 1, ..create_batch() };
+    assert_eq!(call(Request::GetAges(batch), 3), Reply::Ages(vec![None, Some(Duration::from_secs(2))]));
 }

@@ -13,6 +13,7 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::eviction::PutContext;
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::location::Placement;
 use kvfence_core::message::{Batch, CommitOutcome, Purpose, Refusal};
 use kvfence_core::time::Timestamp;
 use rand::rngs::StdRng;
@@ -25,7 +26,7 @@ const START: Timestamp = Timestamp::ZERO;
 const REVOKED: CommitOutcome = CommitOutcome::Refused(Refusal::UnknownReservation);
 
 fn create_store(memory_bytes: usize) -> Arc<BlockStore> {
-    BlockStore::new(EPOCH, create_context(memory_bytes, Policies::default()))
+    create_store_with_policies(memory_bytes, Policies::default())
 }
 
 fn create_quota_policies(default: Option<u64>, tenant_mebibytes: &[(&str, u64)]) -> Policies {
@@ -79,6 +80,22 @@ impl BlockStore {
         block.memory.write(0, &[!first_byte]);
         index.insert(id, block, super::index::Insertion::Put(PutContext::default()));
     }
+
+    /// Removes a copy as an eviction would, and returns whether it was there.
+    pub(crate) fn evict_block(&self, namespace: &Namespace, key: &BlockKey) -> bool {
+        let id = self.create_name(namespace, key).id;
+        self.state.lock().index.remove(id).is_some()
+    }
+}
+
+fn list_copies(store: &BlockStore) -> Vec<BlockHandle> {
+    store.select_copies(|handle, _| Some(handle))
+}
+
+/// Returns the copies of the run that begins with the key of `number`.
+fn list_run_copies(store: &BlockStore, number: u64) -> Vec<BlockHandle> {
+    let placement = Placement::from_run_key(&create_key(number));
+    store.select_copies(|handle, _| (handle.placement == placement).then_some(handle))
 }
 
 fn assert_empty(store: &BlockStore) {
@@ -146,7 +163,7 @@ fn stalled_writers_at_a_memory_limit_block_their_key_for_less_than_a_second() {
         [(256 * MIB, 64 * MIB, None), (4 * MIB, 4 * MIB, None), (8 * MIB, MIB, Some(MIB as u64))]
     {
         let quotas = create_quota_policies(default_bytes, &[]);
-        let store = BlockStore::new(EPOCH, create_context(memory_bytes, quotas));
+        let store = create_store_with_policies(memory_bytes, quotas);
         let namespace = create_namespace("acme", block_bytes);
         let reserve = |milliseconds| store.reserve(&namespace, &create_key(1), get_time(milliseconds));
         let mut stalled_puts = [reserve(0).unwrap(), reserve(600).unwrap()];
@@ -178,7 +195,7 @@ fn an_active_writer_and_a_stalled_writer_of_another_key_keep_their_memory() {
 fn a_purge_releases_the_memory_of_a_stalled_writer() {
     let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 2 * MIB));
     let _stalled = store.reserve(&namespace, &create_key(1), START).unwrap();
-    store.purge("acme", None, START);
+    purge_store(&store, "acme", None);
     put_block(&store, &namespace, 1);
 }
 
@@ -243,7 +260,7 @@ fn an_aborted_put_counts_toward_the_minimum_rate_only_up_to_its_size() {
     let [aborted_id, _] = ["purged", "acme"].map(|tenant| {
         table.insert(store.reserve(&create_namespace(tenant, 2 * MIB), &create_key(1), START).unwrap())
     });
-    store.purge("purged", None, START);
+    purge_store(&store, "purged", None);
     store.run_maintenance(START);
     let expiry_second = (1..=60).find(|&second| {
         let now = get_time(second * 1000);
@@ -259,7 +276,7 @@ fn a_pinned_block_keeps_its_bytes_after_eviction() {
     let (store, namespace) = (create_store(4 * MIB), create_namespace("acme", 2 * MIB));
     put_block(&store, &namespace, 0);
     let pinned = store.get(&namespace, &create_key(0), START).unwrap().0;
-    store.purge("acme", None, START);
+    purge_store(&store, "acme", None);
     (1..10).for_each(|number| put_block(&store, &namespace, number));
     let _also_pinned = store.get(&namespace, &create_key(9), START).unwrap();
     let outcome = store.reserve(&namespace, &create_key(10), START);
@@ -336,7 +353,7 @@ fn large_blocks_are_stored_while_small_blocks_take_all_released_memory() {
 #[test]
 fn a_tenant_at_its_quota_evicts_only_its_own_blocks() {
     let quotas = create_quota_policies(Some(2 * MIB as u64), &[("large", 4)]);
-    let store = BlockStore::new(EPOCH, create_context(8 * MIB, quotas));
+    let store = create_store_with_policies(8 * MIB, quotas);
     for (tenant, block_count) in [("quiet", 2), ("large", 20), ("small", 20)] {
         (0..block_count).for_each(|number| put_block(&store, &create_namespace(tenant, MIB), number));
     }
@@ -359,14 +376,14 @@ fn a_purge_removes_matching_blocks_and_open_puts() {
         put_block(&store, namespace, number);
         store.reserve(namespace, &create_key(number + 1), START).unwrap()
     });
-    assert_eq!(store.purge("acme", Some("v1"), START), 1);
+    assert_eq!(purge_store(&store, "acme", Some("v1")), 1);
     for ((namespace, number, is_kept), reservation) in cases.into_iter().zip(reservations) {
         let expected = if is_kept { CommitOutcome::Committed } else { REVOKED };
         assert_eq!(write_and_commit(reservation, namespace, number + 1), expected);
         assert_eq!([number, number + 1].map(|number| read_block(&store, namespace, number)), [is_kept; 2]);
     }
     put_block(&store, &purged, 1);
-    assert_eq!(store.purge("acme", None, START), 3);
+    assert_eq!(purge_store(&store, "acme", None), 3);
 }
 
 #[test]
@@ -383,7 +400,7 @@ fn a_closed_store_releases_its_memory_and_takes_nothing() {
 #[test]
 fn concurrent_puts_gets_and_purges_of_mixed_sizes_keep_bytes_and_accounts_exact() {
     let quotas = create_quota_policies(None, &[("limited", 8)]);
-    let store = BlockStore::new(EPOCH, create_context(48 * MIB, quotas));
+    let store = create_store_with_policies(48 * MIB, quotas);
     let run_operations = |seed| {
         let mut random = StdRng::seed_from_u64(seed);
         let mut hit_count = 0;
@@ -398,7 +415,7 @@ fn concurrent_puts_gets_and_purges_of_mixed_sizes_keep_bytes_and_accounts_exact(
                 write_and_commit(reservation, &namespace, number);
             }
             if step % 1500 == 700 {
-                store.purge(&namespace.tenant, None, START);
+                purge_store(&store, &namespace.tenant, None);
             } else if step % 100 == 0 {
                 store.run_maintenance(START);
             }

@@ -1,7 +1,6 @@
-//! What clients report to a node: advice about other nodes, and prefix lengths.
+//! What clients report to a node about their prefix lengths.
 
-use kvfence_core::message::{Advice, PrefixCounts, Symptom};
-use kvfence_core::ring::Member;
+use kvfence_core::message::PrefixCounts;
 
 use super::*;
 use crate::metrics::usage::MAX_ROW_COUNT;
@@ -10,20 +9,6 @@ fn create_report(namespace: &Namespace, purpose: Purpose, counts: [u64; 3]) -> R
     let [requested_blocks, prefix_blocks, host_cache_blocks] = counts;
     let counts = PrefixCounts { requested_blocks, prefix_blocks, host_cache_blocks };
     Request::ReportPrefixes { namespace: namespace.clone(), purpose, counts }
-}
-
-#[tokio::test]
-async fn advice_is_accepted_and_not_relayed() {
-    let node = TestNode::start(2 * MIB).await;
-    let member =
-        Member { name: "cache-0".into(), address: node.address.as_str().into(), weight: 1, epoch: EPOCH };
-    node.node.set_ring(Arc::new(Ring { members: vec![member], ..Ring::default() }));
-    let (mut reporter, mut listener) = (node.connect().await, node.connect().await);
-    reporter.send(&Request::Advise(Advice { epoch: EPOCH, symptom: Symptom::Delay }), &[]).await;
-    for client in [&mut reporter, &mut listener] {
-        client.send(&PING, &[]).await;
-        assert!(matches!(client.receive().await, Reply::Pong { .. }));
-    }
 }
 
 #[tokio::test]

@@ -3,22 +3,28 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfence_core::membership::{PurgePosition, PurgeScope};
+use kvfence_core::membership::{PurgeHistory, PurgePosition};
 use kvfence_core::message::Reply;
+use kvfence_core::ring::MemberState;
 
 use super::cluster::{Cluster, LEASE_DURATION};
-use crate::rebalance::Exchange;
-use crate::rebalance::outgoing::GRACE_PERIOD;
+use crate::handover::Exchange;
+use crate::test_support::{create_key, create_purge_scope};
 
 pub const SENDER: usize = 0;
 pub const RECEIVER: usize = 1;
 
-/// Returns a cluster in which the sender drains one block, and the receiver's pull before its first request.
+/// Returns a cluster in which the sender has one block as a substitute, and the receiver's pull before its first request.
 pub fn start_pull() -> (Cluster, Exchange) {
     let mut cluster = Cluster::new(2);
+    // The receiver is then the first target of all blocks that a test uses, and the sender is the second.
+    Arc::make_mut(&mut cluster.ring).members[RECEIVER].weight = u32::MAX;
+    for state in [MemberState::Standby, MemberState::Active] {
+        cluster.write_state(RECEIVER, Some(state));
+        cluster.read_rings();
+    }
     cluster.put_block(SENDER, 0);
     cluster.now += Duration::from_secs(100);
-    cluster.start_drain(SENDER);
     cluster.run_exchange(SENDER, cluster.poll_node(SENDER).remove(0));
     let pull = cluster.poll_node(RECEIVER).remove(0);
     (cluster, pull)
@@ -33,12 +39,6 @@ fn is_moved_despite(interfere: impl FnOnce(&mut Cluster, &mut Vec<(Reply, Vec<u8
     interfere(&mut cluster, &mut replies);
     cluster.deliver_replies(&mut pull, replies, Some(cluster.get_lease(RECEIVER)));
     cluster.count_blocks(RECEIVER) == 1
-}
-
-/// Applies the first purge of a log.
-fn apply_purge(cluster: &Cluster, index: usize, nonce: u64, model_version: Option<&str>) {
-    let scope = PurgeScope { tenant: "acme".into(), model_version: model_version.map(Into::into) };
-    cluster.nodes[index].rebalancer.apply_purge(PurgePosition { sequence: 1, nonce }, &scope, cluster.now);
 }
 
 #[test]
@@ -67,8 +67,8 @@ fn block_must_match_the_writers_checksum() {
 
 #[test]
 fn purge_during_the_transfer_covers_the_block() {
-    assert!(!is_moved_despite(|cluster, _| apply_purge(cluster, RECEIVER, 1, None)));
-    assert!(is_moved_despite(|cluster, _| apply_purge(cluster, RECEIVER, 1, Some("other"))));
+    assert!(!is_moved_despite(|cluster, _| _ = cluster.apply_purge(RECEIVER, 1, None)));
+    assert!(is_moved_despite(|cluster, _| _ = cluster.apply_purge(RECEIVER, 1, Some("other"))));
 }
 
 #[test]
@@ -82,10 +82,10 @@ fn receiver_refuses_a_block_whose_sender_may_have_missed_a_purge() {
         (Some(2), Some((1, None)), 0),
         (Some(2), None, 0),
     ] {
-        let (cluster, mut pull) = start_pull();
-        sender_nonce.inspect(|&nonce| apply_purge(&cluster, SENDER, nonce, Some("other")));
+        let (mut cluster, mut pull) = start_pull();
+        sender_nonce.inspect(|&nonce| _ = cluster.apply_purge(SENDER, nonce, Some("other")));
         receiver_purge
-            .inspect(|&(nonce, model_version)| apply_purge(&cluster, RECEIVER, nonce, model_version));
+            .inspect(|&(nonce, model_version)| _ = cluster.apply_purge(RECEIVER, nonce, model_version));
         while cluster.run_request(RECEIVER, &mut pull) {}
         assert_eq!(cluster.count_blocks(RECEIVER), expected_count, "{sender_nonce:?}, {receiver_purge:?}");
     }
@@ -99,31 +99,37 @@ fn age_includes_the_time_that_the_offer_was_on_its_way() {
     cluster.now += Duration::from_secs(20);
     cluster.deliver_replies(&mut pull, replies, None);
     cluster.run_request(RECEIVER, &mut pull);
-    let store = &cluster.nodes[RECEIVER].store;
-    let (_, metadata) = store.export_block(store.list_blocks(|_| true)[0], cluster.now).unwrap();
-    assert_eq!(metadata.age, Duration::from_secs(120));
+    assert_eq!(cluster.find_age(RECEIVER, 0), Some(Duration::from_secs(120)));
 }
 
 #[test]
 fn offer_does_not_describe_a_later_commit_of_its_key() {
     let (cluster, mut pull) = start_pull();
     cluster.run_request(RECEIVER, &mut pull);
-    let store = &cluster.nodes[SENDER].store;
-    assert!(store.remove_block(store.list_blocks(|_| true)[0]));
+    assert!(cluster.nodes[SENDER].store.evict_block(&cluster.namespace, &create_key(0)));
     cluster.put_block(SENDER, 0);
     cluster.run_request(RECEIVER, &mut pull);
     assert_eq!(cluster.count_blocks(RECEIVER), 0);
 }
 
 #[test]
-fn drain_does_not_count_a_declined_block_as_lost_once_it_is_purged() {
+fn declined_block_does_not_count_as_lost_once_it_is_purged() {
     let (mut cluster, pull) = start_pull();
-    cluster.now += GRACE_PERIOD;
-    apply_purge(&cluster, RECEIVER, 1, None);
+    cluster.apply_purge(RECEIVER, 1, None);
     cluster.run_exchange(RECEIVER, pull);
-    cluster.run_for(GRACE_PERIOD / 2);
-    let count_declined_blocks = || cluster.nodes[SENDER].rebalancer.count_declined_blocks(cluster.now);
-    assert_eq!((count_declined_blocks(), cluster.get_progress(SENDER).is_drained), (1, false));
-    apply_purge(&cluster, SENDER, 1, None);
-    assert_eq!((count_declined_blocks(), cluster.counters.declined_blocks.get()), (0, 1));
+    let handover = cluster.nodes[SENDER].handover.clone();
+    assert_eq!(handover.count_declined_blocks(), 1);
+    cluster.apply_purge(SENDER, 1, None);
+    assert_eq!((handover.count_declined_blocks(), cluster.counters.declined_blocks.get()), (0, 1));
+}
+
+#[test]
+fn receiver_waits_until_it_has_applied_a_purge_that_is_in_its_history() {
+    let (mut cluster, pull) = start_pull();
+    cluster.apply_purge(SENDER, 1, Some("other"));
+    let mut history = PurgeHistory::default();
+    history.append_purge(PurgePosition { sequence: 1, nonce: 1 }, create_purge_scope("acme"), cluster.now);
+    cluster.nodes[RECEIVER].store.set_purge_history(Arc::new(history));
+    cluster.run_exchange(RECEIVER, pull);
+    assert_eq!((cluster.count_blocks(RECEIVER), cluster.get_progress(SENDER).outgoing_count), (0, 1));
 }

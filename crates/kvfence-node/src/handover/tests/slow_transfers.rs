@@ -1,13 +1,11 @@
 //! A block whose transfer outlasts the timeout of its get and the sender's lease grant.
 
-use kvfence_core::membership::PurgePosition;
 use kvfence_core::message::{Rejection, Reply};
 
 use super::SECOND;
 use super::cluster::{Cluster, LEASE_DURATION};
 use super::safety::{RECEIVER, SENDER, start_pull};
-use crate::rebalance::Exchange;
-use crate::test_support::create_purge_scope;
+use crate::handover::Exchange;
 
 /// Delivers the first of two blocks in 16 s. The sender then drops the second one.
 fn receive_slow_block() -> (Cluster, Exchange) {
@@ -48,10 +46,9 @@ fn slow_block_is_committed_after_a_probe() {
 
 #[test]
 fn slow_block_is_not_committed_after_a_purge_or_another_commit_of_its_key() {
-    let (position, scope) = (PurgePosition { sequence: 1, nonce: 1 }, create_purge_scope("acme"));
     for (purged_index, is_stored_again) in [(RECEIVER, false), (SENDER, false), (SENDER, true)] {
         let (mut cluster, pull) = receive_slow_block();
-        cluster.nodes[purged_index].rebalancer.apply_purge(position, &scope, cluster.now);
+        cluster.apply_purge(purged_index, 1, None);
         cluster.now += SECOND;
         if is_stored_again {
             (0..2).for_each(|number| cluster.put_block(SENDER, number));

@@ -1,152 +1,178 @@
-//! A drain beside a member that clients cannot use must leave its blocks on that member's substitutes.
-
-use kvfence_core::placement::Placement;
+//! Copies on a later target: from a writer that avoids the first one, or from a drain that cannot reach it.
 
 use super::SECOND;
 use super::cluster::{BLOCK_COUNT, Cluster};
-use super::interruptions::count_purged_blocks;
-use crate::rebalance::POLL_INTERVAL;
-use crate::rebalance::outgoing::SUBSTITUTE_IDLE_TIME;
-use crate::test_support::create_key;
+use super::drains::finish_drain;
+use crate::handover::sender::{ANNOUNCEMENT_INTERVAL, MAX_ENTRIES_PER_LOCK};
+use crate::handover::{DrainEnd, POLL_INTERVAL};
+use crate::test_support::{MIB, create_key};
 
 const SENDER: usize = 0;
 
-/// Counts the hits among the first `block_count` blocks for a client that uses neither the sender nor `avoided_index`.
-fn count_hits(cluster: &Cluster, avoided_index: usize, block_count: usize) -> usize {
-    let placement = Placement::new(&cluster.ring);
-    let keys = (0..block_count as u64).map(create_key);
-    keys.filter(|key| {
-        let mut ranking = placement.rank_members(key.to_short_hash());
-        let index = ranking.find(|index| ![SENDER, avoided_index].contains(index)).unwrap();
-        cluster.nodes[index].store.get(&cluster.namespace, key, cluster.now).is_some()
-    })
-    .count()
+/// Returns a cluster whose blocks are all on their second targets.
+fn create_cluster_with_substitutes(node_count: usize) -> Cluster {
+    let cluster = Cluster::new(node_count);
+    (0..BLOCK_COUNT as u64).for_each(|number| cluster.put_block(cluster.list_targets(number)[1], number));
+    cluster
 }
 
-/// Drains the sender until it is drained or 20 s have passed, and disconnects it. Returns whether it is drained.
-fn run_drain(cluster: &mut Cluster) -> bool {
+/// Drains the sender and removes it. Asserts that the drain is complete.
+fn run_drain(cluster: &mut Cluster) {
     cluster.start_drain(SENDER);
-    let deadline = cluster.now + 20 * SECOND;
-    while !cluster.get_progress(SENDER).is_drained && cluster.now < deadline {
-        cluster.run_for(POLL_INTERVAL);
-    }
-    cluster.nodes[SENDER].is_silent = true;
-    cluster.get_progress(SENDER).is_drained
+    let (end, duration) = finish_drain(cluster, SENDER);
+    assert!(end == DrainEnd::Complete && duration < 20 * SECOND, "{end:?} after {duration:?}");
+    cluster.remove_node(SENDER);
 }
 
 #[test]
-fn drain_beside_a_disconnected_member_gives_its_blocks_and_later_commits_to_substitutes() {
+fn substitute_offers_each_copy_to_the_first_target_once() {
+    let mut cluster = create_cluster_with_substitutes(3);
+    cluster.run_for(2 * POLL_INTERVAL);
+    assert_eq!((cluster.count_owned_blocks(), cluster.count_copies()), (BLOCK_COUNT, 2 * BLOCK_COUNT));
+    // The receipts outlast a join, except those of the blocks that get another first target.
+    let joiner = cluster.add_node();
+    cluster.run_for(5 * SECOND);
+    let offer_count = cluster.counters.delivered_blocks.get() as usize - BLOCK_COUNT;
+    let displaced_count =
+        (0..BLOCK_COUNT as u64).filter(|&number| cluster.list_targets(number)[1] == joiner).count();
+    assert_eq!(offer_count, 2 * cluster.count_blocks(joiner) + displaced_count);
+}
+
+#[test]
+fn substitute_that_keeps_getting_blocks_announces_them_once_in_each_interval() {
+    let mut cluster = Cluster::new(2);
+    for number in Vec::from_iter((0..).filter(|&number| cluster.list_targets(number)[0] == 1).take(100)) {
+        cluster.put_block(0, number);
+        cluster.run_for(ANNOUNCEMENT_INTERVAL / 20);
+    }
+    assert!(cluster.exchange_count <= 2 * 5, "{}", cluster.exchange_count);
+    cluster.run_for(ANNOUNCEMENT_INTERVAL);
+    assert_eq!(cluster.count_blocks(1), 100);
+}
+
+#[test]
+fn queue_of_a_silent_target_is_bounded_by_the_number_of_blocks() {
+    let mut cluster = Cluster::new(2);
+    cluster.nodes[1].is_silent = true;
+    for number in 0..6 * MAX_ENTRIES_PER_LOCK as u64 {
+        cluster.put_block(0, number);
+        assert!(cluster.nodes[0].store.evict_block(&cluster.namespace, &create_key(number)));
+        if number % 100 == 0 {
+            cluster.run_for(POLL_INTERVAL);
+            assert!(cluster.get_progress(0).outgoing_count <= MAX_ENTRIES_PER_LOCK as u64 + 100);
+        }
+    }
+}
+
+#[test]
+fn copies_of_a_lost_members_blocks_are_no_longer_evicted_first() {
+    for is_lost in [false, true] {
+        let mut cluster = Cluster::new(1);
+        cluster.memory_bytes = 2 * MIB;
+        let substitute = cluster.add_node();
+        cluster.run_for(SECOND);
+        let (foreign, owned): (Vec<_>, Vec<_>) =
+            (0..2000).partition(|&number| cluster.list_targets(number)[0] == 0);
+        owned[..500].iter().chain(&foreign[..12]).for_each(|&number| cluster.put_block(substitute, number));
+        cluster.run_for(SECOND);
+        if is_lost {
+            cluster.remove_node(0);
+            cluster.run_for(SECOND);
+        }
+        owned[500..512].iter().for_each(|&number| cluster.put_block(substitute, number));
+        let kept_count =
+            foreign[..12].iter().filter(|&&number| cluster.has_block(substitute, number)).count();
+        assert_eq!(kept_count, if is_lost { 12 } else { 0 });
+    }
+}
+
+#[test]
+fn substitutes_copies_go_to_the_next_first_target_if_theirs_drains_or_is_lost() {
+    for is_lost in [false, true] {
+        let mut cluster = create_cluster_with_substitutes(3);
+        cluster.nodes[SENDER].is_silent = true;
+        cluster.run_for(SECOND);
+        let lost_count = cluster.count_blocks(SENDER);
+        if is_lost {
+            cluster.remove_node(SENDER);
+        } else {
+            cluster.nodes[SENDER].is_silent = false;
+            run_drain(&mut cluster);
+        }
+        cluster.run_for(2 * SECOND);
+        assert_eq!(cluster.count_owned_blocks(), BLOCK_COUNT - if is_lost { lost_count } else { 0 });
+    }
+}
+
+#[test]
+fn drain_beside_a_disconnected_joiner_gives_its_blocks_to_the_next_targets() {
     let mut cluster = Cluster::with_blocks(3);
     let joiner = cluster.add_node();
     cluster.nodes[joiner].is_silent = true;
     cluster.run_for(10 * SECOND);
-    cluster.start_drain(SENDER);
-    cluster.run_for(10 * SECOND);
-    let block_count = BLOCK_COUNT + 50;
-    (BLOCK_COUNT..block_count).for_each(|number| cluster.put_block(SENDER, number as u64));
     run_drain(&mut cluster);
-    assert_eq!(count_hits(&cluster, joiner, block_count), block_count);
-    let progress = cluster.get_progress(SENDER);
-    assert_eq!(progress.outgoing_count, progress.substituted_count);
+    assert_eq!(cluster.count_hits(&[joiner]), BLOCK_COUNT);
     cluster.nodes[joiner].is_silent = false;
-    cluster.run_for(SUBSTITUTE_IDLE_TIME);
-    assert_eq!(cluster.count_owned_blocks(), BLOCK_COUNT);
+    cluster.run_for(4 * SECOND);
+    assert!(cluster.is_ready(joiner) && cluster.count_owned_blocks() == BLOCK_COUNT);
 }
 
 #[test]
-fn drain_beside_a_joiner_that_one_member_reaches_gives_its_blocks_to_substitutes() {
-    for blocked_indexes in [0..3, 1..4] {
+fn drain_beside_a_member_without_inbound_or_outbound_connections_gives_its_blocks_to_the_next_targets() {
+    for is_inbound in [false, true] {
+        let mut cluster = Cluster::new(4);
+        let numbers = (0..BLOCK_COUNT as u64).filter(|&number| cluster.list_targets(number)[0] == SENDER);
+        numbers.for_each(|number| cluster.put_block(SENDER, number));
+        let block_count = cluster.count_copies();
+        match is_inbound {
+            true => cluster.nodes[1].blocked_indexes = 0..4,
+            false => cluster.nodes.iter_mut().for_each(|node| node.blocked_indexes = 1..2),
+        }
+        run_drain(&mut cluster);
+        assert_eq!(cluster.count_hits(&[1]), block_count);
+        cluster.nodes.iter_mut().for_each(|node| node.blocked_indexes = 0..0);
+        cluster.run_for(4 * SECOND);
+        assert_eq!(cluster.count_owned_blocks(), block_count);
+    }
+}
+
+#[test]
+fn drain_uses_a_second_target_that_recovers_before_the_first() {
+    let mut cluster = Cluster::with_blocks(3);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.is_silent = true);
+    let expected_count = cluster.count_blocks(SENDER) + cluster.count_blocks(2);
+    cluster.start_drain(SENDER);
+    cluster.run_for(10 * SECOND);
+    cluster.nodes[2].is_silent = false;
+    assert_eq!(
+        (finish_drain(&mut cluster, SENDER).0, cluster.count_blocks(2)),
+        (DrainEnd::Complete, expected_count)
+    );
+}
+
+#[test]
+fn drain_makes_no_extra_copy_after_one_failed_announcement_or_three_seconds_of_failed_pulls() {
+    for (blocked_node, blocked_indexes, duration) in [(1, 0..1, SECOND / 5), (SENDER, 1..2, 3 * SECOND)] {
         let mut cluster = Cluster::with_blocks(4);
-        let joiner = cluster.add_node();
-        cluster.nodes[joiner].blocked_indexes = blocked_indexes;
+        let sender_count = cluster.count_blocks(SENDER);
+        cluster.nodes[blocked_node].blocked_indexes = blocked_indexes;
+        cluster.start_drain(SENDER);
+        cluster.run_for(duration);
+        cluster.nodes[blocked_node].blocked_indexes = 0..0;
         cluster.run_for(10 * SECOND);
-        assert!(run_drain(&mut cluster));
-        assert_eq!(count_hits(&cluster, joiner, BLOCK_COUNT), BLOCK_COUNT);
+        assert_eq!(
+            (cluster.count_owned_blocks(), cluster.count_copies()),
+            (BLOCK_COUNT, BLOCK_COUNT + sender_count)
+        );
     }
 }
 
 #[test]
-fn drain_beside_a_member_that_has_become_unreachable_gives_its_blocks_to_substitutes() {
-    let mut cluster = Cluster::new(4);
-    (0..BLOCK_COUNT as u64).for_each(|number| cluster.put_block(SENDER, number));
-    cluster.nodes[1].is_unreachable = true;
-    assert!(run_drain(&mut cluster));
-    assert_eq!(
-        (count_hits(&cluster, 1, BLOCK_COUNT), cluster.count_owned_blocks()),
-        (BLOCK_COUNT, BLOCK_COUNT)
-    );
-}
-
-#[test]
-fn member_without_outbound_connections_gets_its_share_of_a_drain_from_substitutes_after_the_repair() {
-    let mut cluster = Cluster::with_blocks(4);
-    cluster.nodes.iter_mut().for_each(|node| node.blocked_indexes = 1..2);
-    run_drain(&mut cluster);
-    cluster.nodes.iter_mut().for_each(|node| node.blocked_indexes = 0..0);
-    cluster.run_for(2 * SUBSTITUTE_IDLE_TIME);
-    assert_eq!(cluster.count_owned_blocks(), BLOCK_COUNT);
-}
-
-#[test]
-fn drain_makes_no_extra_copy_if_a_member_cannot_connect_for_three_seconds() {
-    let mut cluster = Cluster::with_blocks(4);
-    let sender_count = cluster.count_blocks(SENDER);
-    cluster.nodes[SENDER].blocked_indexes = 1..2;
-    cluster.start_drain(SENDER);
-    cluster.run_for(3 * SECOND);
-    cluster.nodes[SENDER].blocked_indexes = 0..0;
-    cluster.run_for(10 * SECOND);
-    assert_eq!(
-        (cluster.count_owned_blocks(), cluster.count_copies()),
-        (BLOCK_COUNT, BLOCK_COUNT + sender_count)
-    );
-}
-
-#[test]
-fn drain_makes_no_extra_copy_after_one_failed_announcement_or_beside_a_reachable_joiner() {
-    let mut cluster = Cluster::with_blocks(5);
-    let sender_count = cluster.count_blocks(SENDER);
-    let joiner = cluster.add_node();
-    cluster.nodes[joiner].blocked_indexes = 1..5;
-    cluster.nodes[1].blocked_indexes = 0..1;
-    cluster.start_drain(SENDER);
-    cluster.run_for(SECOND);
-    cluster.nodes.iter_mut().for_each(|node| node.blocked_indexes = 0..0);
-    cluster.run_for(10 * SECOND);
-    assert_eq!(
-        (cluster.count_owned_blocks(), cluster.count_copies()),
-        (BLOCK_COUNT, BLOCK_COUNT + sender_count)
-    );
-}
-
-/// Returns a cluster and the index of its joiner, which only one member reaches.
-fn create_cluster_with_unconfirmed_joiner() -> (Cluster, usize) {
-    let mut cluster = Cluster::with_blocks(4);
-    let joiner = cluster.add_node();
-    cluster.nodes[joiner].blocked_indexes = 0..3;
-    cluster.run_for(10 * SECOND);
-    (cluster, joiner)
-}
-
-#[test]
-fn drain_counts_a_block_as_lost_once_and_only_if_its_owner_and_its_substitute_decline_it() {
-    for do_substitutes_decline in [false, true] {
-        let (mut cluster, joiner) = create_cluster_with_unconfirmed_joiner();
-        let (first_declining_index, expected_count) =
-            if do_substitutes_decline { (SENDER + 1, cluster.count_blocks(SENDER)) } else { (joiner, 0) };
-        cluster.nodes[first_declining_index..].iter().for_each(|node| node.store.refuse_puts(cluster.now));
-        assert!(run_drain(&mut cluster));
-        assert_eq!(cluster.nodes[SENDER].rebalancer.count_declined_blocks(cluster.now), expected_count);
-        assert_eq!(count_purged_blocks(&cluster), BLOCK_COUNT);
+fn purge_counts_each_copy_whether_or_not_it_has_a_receipt() {
+    for (duration, expected_count) in [(SECOND * 0, BLOCK_COUNT), (SECOND, 2 * BLOCK_COUNT)] {
+        let mut cluster = create_cluster_with_substitutes(3);
+        cluster.run_for(duration);
+        assert_eq!((0..3).map(|index| cluster.apply_purge(index, 1, None)).sum::<usize>(), expected_count);
+        assert_eq!(cluster.count_copies(), 0);
     }
-}
-
-/// A known issue: a substitute that cannot reach the owner does not learn of the owner's copy.
-#[test]
-#[should_panic(expected = "the purge counts copies")]
-fn purge_counts_a_block_once_that_a_drain_gave_to_its_owner_and_a_substitute() {
-    let (mut cluster, _) = create_cluster_with_unconfirmed_joiner();
-    assert!(run_drain(&mut cluster));
-    cluster.run_for(2 * SUBSTITUTE_IDLE_TIME);
-    assert_eq!(count_purged_blocks(&cluster), BLOCK_COUNT, "the purge counts copies");
 }

@@ -18,7 +18,8 @@ fn reserve_run(
     let numbers = run.clone().map(|position| first_number + u64::from(position));
     let batch = create_batch(&create_namespace("acme", BLOCK_BYTES), numbers, 0);
     store
-        .reserve_run(&batch, RunOptions::new(Some(run.start), first_number), now, || true)
+        .reserve_run(&create_reserve_request(&batch, Some(run.start), first_number), now, || true)
+        .unwrap()
         .results
         .into_iter()
         .map(Result::unwrap)

@@ -14,7 +14,7 @@ fn put_filled_block(store: &Arc<BlockStore>, namespace: &Namespace, number: u64,
 
 fn create_marked_store() -> Arc<BlockStore> {
     let max_ages = TenantLimits { default: None, tenants: [("acme".into(), Duration::from_secs(1))].into() };
-    let store = BlockStore::new(EPOCH, create_context(8 * MIB, Policies { max_ages, ..Policies::default() }));
+    let store = create_store_with_policies(8 * MIB, Policies { max_ages, ..Policies::default() });
     for block_bytes in BLOCK_SIZES {
         put_filled_block(&store, &create_namespace("acme", block_bytes), 0, MARKER);
         put_filled_block(&store, &create_namespace("other", 1000), block_bytes as u64, 1);
@@ -31,7 +31,7 @@ fn the_maintenance_erases_expired_and_purged_blocks_and_no_others() {
         if is_purged {
             let mut open_put = store.reserve(&create_namespace("acme", 100), &create_key(1), START).unwrap();
             open_put.write(&[MARKER; 50]);
-            store.purge("acme", None, START);
+            purge_store(&store, "acme", None);
             store.run_maintenance(START);
         } else {
             store.run_maintenance(get_time(1000));

@@ -1,10 +1,5 @@
 //! Purges, the maximum age and changes of the policies.
 
-use kvfence_core::membership::{PurgeCompletion, PurgeDelay, PurgeHistory};
-use kvfence_core::message::StateOrigin;
-use kvfence_core::ring::RingVersion;
-
-use super::super::purge_log::MAX_SCOPE_COUNT;
 use super::*;
 
 pub(super) fn create_age_policies(milliseconds: u64) -> Policies {
@@ -16,8 +11,8 @@ pub(super) fn create_age_policies(milliseconds: u64) -> Policies {
 fn a_purge_visits_no_block_and_the_maintenance_releases_them() {
     let (store, namespace) = (create_store(8 * MIB), create_namespace("acme", 4096));
     (0..2048).for_each(|number| put_block(&store, &namespace, number));
-    assert_eq!(store.purge("acme", None, START), 2048);
-    assert_eq!(store.purge("acme", None, START), 0);
+    assert_eq!(purge_store(&store, "acme", None), 2048);
+    assert_eq!(purge_store(&store, "acme", None), 0);
     assert_eq!(store.get_usage(), Usage { purged_bytes: 8 * MIB, ..Usage::default() });
     assert!((0..2048).all(|number| !read_block(&store, &namespace, number)));
     put_block(&store, &namespace, 2047);
@@ -29,13 +24,13 @@ fn a_purge_visits_no_block_and_the_maintenance_releases_them() {
 #[test]
 fn purged_blocks_are_evicted_before_any_other() {
     for quota in [None, Some(MIB as u64)] {
-        let store = BlockStore::new(EPOCH, create_context(2 * MIB, create_quota_policies(quota, &[])));
+        let store = create_store_with_policies(2 * MIB, create_quota_policies(quota, &[]));
         let (other, purged) = (create_namespace("other", 4096), create_namespace("acme", 4096));
         let kept = Namespace { model_version: "v2".into(), ..purged.clone() };
         (0..256).for_each(|number| put_block(&store, &other, number));
         (0..128).for_each(|number| put_block(&store, &kept, number));
         (0..128).for_each(|number| put_block(&store, &purged, number));
-        store.purge("acme", Some("v1"), START);
+        purge_store(&store, "acme", Some("v1"));
         (128..256).for_each(|number| put_block(&store, &kept, number));
         assert!(
             (0..256).all(|number| read_block(&store, &other, number) && read_block(&store, &kept, number))
@@ -44,98 +39,32 @@ fn purged_blocks_are_evicted_before_any_other() {
 }
 
 #[test]
-fn state_is_refused_for_longer_after_a_purge_in_a_mixed_ring() {
-    let delay = Duration::from_secs(6);
-    let state = StateOrigin { age: Duration::ZERO, ring_versions: Vec::new() };
-    for (revision, milliseconds, expected) in [(9, 11_000, true), (9, 13_000, false), (8, 11_000, false)] {
-        let (store, now) = (create_store(2 * MIB), get_time(milliseconds));
-        store.purge("acme", None, get_time(0));
-        let mixed_ring_delay = PurgeDelay { revision, duration: 2 * delay };
-        store.context.set_purge_history(&PurgeHistory {
-            revision: 9,
-            mixed_ring_delay,
-            ..PurgeHistory::default()
-        });
-        let reservation = store.reserve(&create_namespace("acme", 1), &create_key(1), now).unwrap();
-        assert_eq!(reservation.may_be_purged(&state, delay, now), expected);
+fn age_counts_from_the_grant_and_includes_the_age_of_the_commit() {
+    let (store, namespace) =
+        (create_store_with_policies(2 * MIB, create_age_policies(2400)), create_namespace("acme", 100));
+    let find_age =
+        |number, milliseconds| store.find_age(&namespace, &create_key(number), get_time(milliseconds));
+    // Blocks expire at 2200 ms. The writers pause for 500 ms between their grants and their commits.
+    for (number, inherited_milliseconds, expected_milliseconds) in
+        [(1, 0, Some(500)), (2, 1000, Some(1500)), (3, 1700, None)]
+    {
+        let mut reservation = store.reserve(&namespace, &create_key(number), get_time(5000)).unwrap();
+        assert_eq!(find_age(number, 5100), Some(Duration::from_millis(100)), "a reservation has an age");
+        reservation.raise_age(Duration::from_millis(inherited_milliseconds));
+        reservation.record_progress(get_time(5500));
+        assert_eq!(
+            write_and_commit(reservation, &namespace, number) == REVOKED,
+            expected_milliseconds.is_none()
+        );
+        assert_eq!(find_age(number, 5500), expected_milliseconds.map(Duration::from_millis));
     }
-}
-
-#[test]
-fn end_of_a_mixed_ring_admits_later_state_and_no_earlier_state() {
-    let delay = Duration::from_secs(6);
-    let mixed_ring_delay = PurgeDelay { revision: 9, duration: Duration::from_secs(70) };
-    let mixed_ring_end = Some(get_time(20_000));
-    for (state_seconds, expected) in [(10, true), (25, true), (27, false)] {
-        let (store, now) = (create_store(2 * MIB), get_time(30_000));
-        store.purge("acme", None, get_time(0));
-        store.context.set_purge_history(&PurgeHistory {
-            revision: 9,
-            mixed_ring_delay,
-            mixed_ring_end,
-            ..PurgeHistory::default()
-        });
-        let version = RingVersion { generation: EPOCH.generation, revision: 9 };
-        let ring_versions = vec![(Duration::from_secs(state_seconds), version)];
-        let state = StateOrigin { age: Duration::from_secs(30 - state_seconds), ring_versions };
-        let reservation = store.reserve(&create_namespace("acme", 1), &create_key(1), now).unwrap();
-        assert_eq!(reservation.may_be_purged(&state, delay, now), expected, "state_seconds: {state_seconds}");
-    }
-}
-
-#[test]
-fn completion_admits_only_later_state_and_covers_no_later_purge_or_epoch() {
-    let completion = Some(PurgeCompletion { sequence: 1, revision: 12, time: get_time(8000) });
-    for (sequence, is_new_epoch, state_seconds, revision, expected) in [
-        (1, false, 7, 11, true),
-        (1, false, 7, 12, false),
-        (1, false, 9, 11, false),
-        (2, false, 9, 12, true),
-        (1, true, 9, 12, true),
-    ] {
-        let (store, now) = (create_store(2 * MIB), get_time(10_000));
-        store.purge("acme", None, get_time(0));
-        let history = PurgeHistory { revision: 9, sequence, ..PurgeHistory::default() };
-        store.context.set_purge_history(&PurgeHistory { completion, ..history.clone() });
-        if is_new_epoch {
-            store.context.record_unknown_purge(get_time(0));
-            store.context.set_purge_history(&history);
-        }
-        let ring_versions = vec![(Duration::ZERO, RingVersion { generation: EPOCH.generation, revision })];
-        let state = StateOrigin { age: Duration::from_secs(10 - state_seconds), ring_versions };
-        let reservation = store.reserve(&create_namespace("acme", 1), &create_key(1), now).unwrap();
-        assert_eq!(reservation.may_be_purged(&state, Duration::from_secs(42), now), expected, "{state:?}");
-    }
-}
-
-#[test]
-fn the_time_since_a_purge_covers_only_its_scope_and_outlives_the_epoch() {
-    let first_store = create_store(2 * MIB);
-    first_store.purge("acme", Some("v1"), get_time(100));
-    first_store.purge("whole", None, get_time(300));
-    (0..2 * MAX_SCOPE_COUNT).for_each(|_| _ = first_store.purge("repeated", None, get_time(400)));
-    let store = BlockStore::new(EPOCH, first_store.context.clone());
-    let get_milliseconds = |tenant, model_version: &str| {
-        let namespace = Namespace { model_version: model_version.into(), ..create_namespace(tenant, 1) };
-        store.get_time_since_purge(&namespace, get_time(1000)).map(|duration| duration.as_millis())
-    };
-    let scopes = [("acme", "v1"), ("acme", "v2"), ("whole", "v2"), ("other", "v1")];
-    assert_eq!(
-        scopes.map(|(tenant, version)| get_milliseconds(tenant, version)),
-        [Some(900), None, Some(700), None]
-    );
-
-    // The log forgets only the oldest purge, which then stands for every scope.
-    (2..MAX_SCOPE_COUNT).for_each(|index| _ = store.purge(&index.to_string(), None, get_time(500)));
-    assert_eq!(
-        scopes.map(|(tenant, version)| get_milliseconds(tenant, version).unwrap()),
-        [900, 900, 700, 900]
-    );
+    let _stalled = store.reserve(&namespace, &create_key(4), get_time(5000)).unwrap();
+    assert_eq!([1, 4].map(|number| find_age(number, 7200)), [None; 2], "an expired copy passes on its age");
 }
 
 #[test]
 fn a_block_expires_at_its_maximum_age_despite_reads_and_duplicate_puts() {
-    let store = BlockStore::new(EPOCH, create_context(2 * MIB, create_age_policies(2400)));
+    let store = create_store_with_policies(2 * MIB, create_age_policies(2400));
     let (namespace, other, key) =
         (create_namespace("acme", 100), create_namespace("other", 100), create_key(1));
     [&namespace, &other].iter().for_each(|namespace| put_block(&store, namespace, 1));

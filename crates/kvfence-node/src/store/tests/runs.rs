@@ -1,6 +1,6 @@
 //! The first-child rule, commit ids and popularity.
 
-use kvfence_core::message::{POPULARITY_HALF_LIFE, POPULARITY_PER_USE};
+use kvfence_core::message::{POPULARITY_HALF_LIFE, POPULARITY_PER_USE, ReserveRequest};
 
 use super::*;
 
@@ -8,7 +8,7 @@ const OVERLOADED: NotReserved = NotReserved::Refused(Refusal::Overloaded);
 
 fn reserve_run(store: &Arc<BlockStore>, numbers: &[u64], context_count: u32) -> ReservedRun {
     let batch = create_batch(&create_namespace("acme", 100), numbers.iter().copied(), context_count);
-    store.reserve_run(&batch, RunOptions::new(Some(0), 0), START, || true)
+    store.reserve_run(&create_reserve_request(&batch, Some(0), 0), START, || true).unwrap()
 }
 
 /// Commits the accepted keys, and returns their number with the context keys.
@@ -39,18 +39,18 @@ fn a_run_splits_at_the_second_child_of_a_reserved_or_committed_parent() {
 }
 
 #[test]
-fn unsplit_reserves_succeed_in_any_order_and_keep_the_placement_hash_of_the_run() {
+fn unsplit_reserves_succeed_in_any_order_and_keep_the_placement_of_the_run() {
     let (store, namespace) = (create_store(2 * MIB), create_namespace("acme", 100));
     assert_eq!(put_run(&store, &[1], 0), 1);
     assert_eq!(reserve_run(&store, &[1, 2, 3, 4], 3).accepted_count, 1);
     for number in [4, 2, 3] {
         let batch = create_batch(&namespace, 1..number + 1, number as u32 - 1);
-        let options = RunOptions { may_split: false, ..RunOptions::new(Some(0), 0) };
-        let mut run = store.reserve_run(&batch, options, START, || true);
+        let request = ReserveRequest { may_split: false, ..create_reserve_request(&batch, Some(0), 0) };
+        let mut run = store.reserve_run(&request, START, || true).unwrap();
         assert_eq!((run.accepted_count, run.results.len()), (number as u32, 1));
         write_and_commit(run.results.remove(0).unwrap(), &namespace, number);
     }
-    assert_eq!(store.list_blocks(|hash| hash == create_key(1).to_short_hash()).len(), 4);
+    assert_eq!(list_run_copies(&store, 1).len(), 4);
     assert_eq!(put_run(&store, &[1, 2, 3, 4], 0), 4);
     assert_eq!(put_run(&store, &[1, 2, 13], 0), 2);
 }
@@ -87,7 +87,9 @@ fn the_keys_after_a_refusal_are_accepted_and_refused_unless_present() {
     put_run(&store, &[4, 15], 0);
     let mut permissions = [true, false].into_iter();
     let batch = create_batch(&namespace, 1..=5, 0);
-    let run = store.reserve_run(&batch, RunOptions::new(None, 0), START, || permissions.next().unwrap());
+    let run = store
+        .reserve_run(&create_reserve_request(&batch, None, 0), START, || permissions.next().unwrap())
+        .unwrap();
     let errors: Vec<_> = run.results.into_iter().map(Result::err).collect();
     let expected =
         [None, Some(OVERLOADED), Some(OVERLOADED), Some(NotReserved::AlreadyPresent), Some(OVERLOADED)];
@@ -101,7 +103,7 @@ fn a_key_that_is_stored_again_has_another_commit_id() {
     put_block(&store, &namespace, 1);
     let commit = probe().unwrap();
     assert_eq!(store.get(&namespace, &create_key(1), START).unwrap().1, commit);
-    store.purge("acme", None, START);
+    purge_store(&store, "acme", None);
     assert_eq!(probe(), None);
     put_block(&store, &namespace, 1);
     assert_ne!(probe().unwrap().id, commit.id);

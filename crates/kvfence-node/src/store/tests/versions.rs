@@ -41,5 +41,7 @@ fn burst_of_a_second_version_keeps_one_with_regular_restores() {
 
 #[test]
 fn burst_of_a_second_version_keeps_one_with_regular_duplicate_puts() {
-    check_bursts(|store, batch, now| _ = store.reserve_run(batch, RunOptions::new(None, 0), now, || true));
+    check_bursts(|store, batch, now| {
+        _ = store.reserve_run(&create_reserve_request(batch, None, 0), now, || true).unwrap()
+    });
 }
