@@ -8,7 +8,7 @@ use kvfence_client::state::{Action, CallRequest, RingOffer, Settings, State};
 use kvfence_client::{Identity, Member, Operation, Reason, Ring};
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Admission, Rejection, Reply, Request, Response};
-use kvfence_core::ring::{Epoch, Generation};
+use kvfence_core::ring::{Epoch, Generation, MemberState};
 use kvfence_core::time::Timestamp;
 
 const START: Timestamp = Timestamp::ZERO;
@@ -37,6 +37,7 @@ fn create_state_with_ring(member_count: u64) -> State {
         address: format!("cache-{index}:7401").into(),
         epoch: Epoch { generation: Generation::default(), revision: index, incarnation: index },
         weight: 1,
+        state: MemberState::Active,
     });
     let ring = Arc::new(Ring { members: members.collect(), ..Ring::default() });
     let confirming_epoch = Some(ring.members[0].epoch);

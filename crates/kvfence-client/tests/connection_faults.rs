@@ -11,7 +11,7 @@ use kvfence_client::{ClientConfig, Identity, Member, Operation, Outcome, Reason,
 use kvfence_core::checksum::Checksum;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Admission, Commit, CommitId, Reply, Request, Response};
-use kvfence_core::ring::{Epoch, Generation};
+use kvfence_core::ring::{Epoch, Generation, MemberState};
 use kvfence_core::time::Timestamp;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -49,8 +49,13 @@ impl Driver {
             credential_version: 0,
             random_seed: 1,
         };
-        let member =
-            Member { name: "cache-0".into(), address: "cache-0:7401".into(), epoch: EPOCH, weight: 1 };
+        let member = Member {
+            name: "cache-0".into(),
+            address: "cache-0:7401".into(),
+            epoch: EPOCH,
+            weight: 1,
+            state: MemberState::Active,
+        };
         Self {
             state: State::new(settings, Timestamp::ZERO),
             now: Timestamp::ZERO,

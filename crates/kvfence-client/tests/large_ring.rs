@@ -10,9 +10,13 @@ use kvfence_client::state::{
 };
 use kvfence_client::{Identity, Member, Operation, Reason, Ring};
 use kvfence_core::lease::LeaseGrant;
-use kvfence_core::message::{Batch, Rejection, Reply, Request, ReservationId, ReserveOutcome, Response};
-use kvfence_core::ring::{Epoch, Generation};
+use kvfence_core::location::Placement;
+use kvfence_core::message::{
+    Batch, Rejection, Reply, Request, ReservationId, ReserveOutcome, ReserveRequest, Response,
+};
+use kvfence_core::ring::{Epoch, Generation, MemberState};
 use kvfence_core::time::Timestamp;
+use kvfence_core::write_admission::LastPurge;
 
 const MEMBER_COUNT: u64 = 480;
 const NOW: Timestamp = Timestamp::ZERO;
@@ -41,6 +45,7 @@ fn create_state_with_connections(connections_per_node: Option<usize>) -> State {
         address: format!("cache-{index:03}:7401").into(),
         epoch: Epoch { generation: Generation::default(), revision: index, incarnation: index },
         weight: 1,
+        state: MemberState::Active,
     });
     let ring = Ring { members: members.collect(), ..Ring::default() };
     let offer = RingOffer { confirming_epoch: Some(ring.members[0].epoch), ring: Arc::new(ring) };
@@ -329,20 +334,20 @@ fn list_reserves_after(outcome: ReserveOutcome) -> Vec<(bool, u32)> {
         match action {
             Action::Connect { connection, .. } => state.handle_connected(NOW, connection),
             Action::Send { connection, request_id, request } => {
-                let is_unsplit = matches!(request, Request::ReserveUnsplit { .. });
-                let (Request::Reserve { batch, .. } | Request::ReserveUnsplit { batch, .. }) = request else {
+                let Request::Reserve(ReserveRequest { batch, placement, may_split, .. }) = request else {
                     continue;
                 };
-                assert_eq!(batch.keys[0], first_key, "the node takes the placement hash from keys[0]");
+                assert_eq!(placement, Placement::from_run_key(&first_key));
                 let Some(outcome) = outcome.take() else {
-                    reserves.push((is_unsplit, batch.context_count));
+                    reserves.push((!may_split, batch.context_count));
                     continue;
                 };
                 let reply = Reply::Reserved {
                     grant: LeaseGrant { epoch: batch.epoch, remaining: Duration::from_secs(1) },
                     accepted_count: batch.keys.len() as u32,
                     outcomes: vec![outcome; batch.keys.len()],
-                    time_since_purge: None,
+                    last_purge: LastPurge { age: Duration::from_secs(1), completion: None },
+                    has_max_age: false,
                 };
                 state.handle_response(NOW, connection, request_id, Response { ring_version, reply });
             }

@@ -40,14 +40,14 @@ impl Call {
     }
 
     /// Makes every decision that has become possible, and returns whether the outcome is settled. A serial call asks
-    /// about one run at a time. If more than [`HORIZON_BLOCKS`] blocks fail without a request, the remaining runs
+    /// one node about one run at a time. If more than [`HORIZON_BLOCKS`] blocks fail without a request, the remaining runs
     /// stay changed for a later event.
     pub(super) fn advance(&mut self, is_serial: bool, context: &mut Context) -> bool {
         let max_settled_count = self.blocks_mut().count_settled_blocks() + HORIZON_BLOCKS;
         self.blocks_mut().start_runs(is_serial);
         while !self.blocks_mut().is_complete() {
             match self {
-                Self::Restore(restore) => restore.advance(context),
+                Self::Restore(restore) => restore.advance(is_serial, context),
                 Self::Store(store) => store.advance(context),
             }
             if !self.blocks_mut().start_runs(is_serial)

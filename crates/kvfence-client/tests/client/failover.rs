@@ -1,11 +1,11 @@
-//! Calls continue at the next candidate, and ask the previous owner.
+//! Calls continue at the next candidate, and report the failure of one.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kvfence_client::{Client, Outcome, Reason, Status};
-use kvfence_core::message::{Admission, Purpose, Rejection, Reply, Request};
+use kvfence_core::message::{Admission, Rejection, Reply, Request};
 
 use crate::mock::*;
 
@@ -101,22 +101,20 @@ fn substitute_whose_connections_keep_closing_is_no_miss() {
 }
 
 #[test]
-fn draining_member_serves_what_the_owner_lacks_and_its_failure_is_a_miss() {
+fn draining_member_serves_what_the_owner_lacks_and_its_failure_is_no_miss() {
     let (owner, draining) = (MockNode::start(serve_misses), MockNode::start(serve_hits));
-    let outcome = restore_blocks(&connect_to_ring(&[(&draining, 0), (&owner, 1)]), 1);
-    let is_previous_owner = count_reads(&draining) > 0;
-    assert!(is_previous_owner, "the test's first key must select the first member");
+    let outcome = restore_blocks(&connect_to_ring(&[(&draining, STANDBY), (&owner, 1)]), 1);
     assert_eq!((outcome.prefix_blocks, count_blocks_of(&outcome, &draining)), (1, 1));
 
     let fenced = MockNode::start(|_| vec![Reply::Rejected(Rejection::NoLease)]);
-    let outcome = restore_blocks(&connect_to_ring(&[(&fenced, 0), (&owner, 1)]), 1);
-    assert_eq!((list_results(&outcome), count_reads(&fenced)), (vec![(Status::Miss, Reason::NotFound)], 1));
+    let outcome = restore_blocks(&connect_to_ring(&[(&fenced, STANDBY), (&owner, 1)]), 1);
+    assert_eq!((list_results(&outcome), count_reads(&fenced)), (vec![(Status::Fenced, Reason::NoLease)], 1));
 }
 
 #[test]
 fn draining_member_that_keeps_closing_its_connection_is_no_miss() {
     let (owner, exiting) = (MockNode::start(serve_misses), MockNode::start(|_| vec![Reply::RingChanged]));
-    let outcome = restore_blocks(&connect_to_ring(&[(&exiting, 0), (&owner, 1)]), 1);
+    let outcome = restore_blocks(&connect_to_ring(&[(&exiting, STANDBY), (&owner, 1)]), 1);
     assert_eq!(list_results(&outcome), [(Status::Unavailable, Reason::ConnectionFailed)]);
     assert!(count_reads(&exiting) > 1);
 }
@@ -127,8 +125,8 @@ fn search_continues_after_a_fallback_member_that_keeps_closing_its_connection() 
     let exiting = MockNode::start(|_| vec![Reply::RingChanged]);
     // Equal names have equal ranks, so in one of these rings `exiting` precedes `holder`.
     for [first, others] in [[&exiting, &holder], [&holder, &exiting]] {
-        let mut nodes = vec![(first, 0), (&owner, 1)];
-        nodes.extend([(others, 0); 8]);
+        let mut nodes = vec![(first, STANDBY), (&owner, 1)];
+        nodes.extend([(others, STANDBY); 8]);
         assert_eq!(restore_blocks(&connect_to_ring(&nodes), 1).prefix_blocks, 1);
     }
     assert!(count_reads(&exiting) > 1);
@@ -144,7 +142,7 @@ fn fallback_member_that_rejects_its_probe_is_no_miss() {
     ] {
         let (owner, expected_reason) = (MockNode::start(serve_misses), Reason::from(&rejection));
         let fallback = MockNode::start(move |_| vec![Reply::Rejected(rejection.clone())]);
-        let nodes = [(&fallback, 0), (&owner, 1)];
+        let nodes = [(&fallback, STANDBY), (&owner, 1)];
         nodes.iter().for_each(|(node, _)| node.offer_nodes(&nodes));
         let outcome = restore_blocks(&owner.connect(), 1);
         assert_eq!((outcome.blocks[0].reason, count_blocks_of(&outcome, &fallback)), (expected_reason, 1));
@@ -154,7 +152,7 @@ fn fallback_member_that_rejects_its_probe_is_no_miss() {
 #[test]
 fn silent_fallback_member_is_no_miss_before_or_after_its_breaker_opens() {
     let (owner, fallback) = (MockNode::start(serve_misses), MockNode::start(|_| Vec::new()));
-    let client = connect_to_ring(&[(&fallback, 0), (&owner, 1)]);
+    let client = connect_to_ring(&[(&fallback, STANDBY), (&owner, 1)]);
     for _ in 0..2 {
         let outcome = restore_blocks(&client, 1);
         assert_eq!(
@@ -183,17 +181,9 @@ fn block_that_moves_between_its_probe_and_its_get_is_found_on_its_owner() {
             }
             _ => serve_hits(request),
         });
-        let outcome = restore_blocks(&connect_to_ring(&[(&previous_owner, 0), (&owner, 1)]), 1);
+        let outcome = restore_blocks(&connect_to_ring(&[(&previous_owner, STANDBY), (&owner, 1)]), 1);
         assert_eq!((outcome.prefix_blocks, count_blocks_of(&outcome, &owner)), (1, 1));
     }
-}
-
-#[test]
-fn miss_in_a_stable_ring_asks_only_the_owner() {
-    let nodes = [MockNode::start(serve_misses), MockNode::start(serve_misses)];
-    let outcome = restore_blocks(&connect_to_ring(&[(&nodes[0], 1), (&nodes[1], 1)]), 1);
-    assert_eq!(list_results(&outcome), [(Status::Miss, Reason::NotFound)]);
-    assert_eq!(nodes.iter().map(count_reads).sum::<usize>(), 1);
 }
 
 #[test]
@@ -226,34 +216,17 @@ fn breaker_opens_although_each_get_ends_before_the_stall_timeout() {
 }
 
 #[test]
-fn miss_inside_a_run_names_an_earlier_keys_owner_that_failed_or_is_silent() {
-    for (scan_replies, timeout, expected_reason) in [
+fn miss_names_a_later_candidate_that_failed_or_is_silent() {
+    for (replies, timeout, expected_reason) in [
         (vec![Reply::Rejected(Rejection::Expired)], LONG_TIMEOUT, Reason::from(&Rejection::Expired)),
         (Vec::new(), 2 * STALL_TIMEOUT, Reason::Deadline),
     ] {
-        let keys = create_keys(BLOCK_COUNT);
-        let present_keys: Vec<_> = keys.keys().chunks(8).flat_map(|run| &run[..7]).copied().collect();
-        let holder = MockNode::start(move |request| match request {
-            Request::Probe { batch, .. } => serve_probe(batch, Duration::ZERO, |key| {
-                present_keys.contains(key).then(|| create_commit(key))
-            }),
-            request => serve_misses(request),
-        });
-        let is_scan = |request: &Request| matches!(request, Request::Probe { purpose: Purpose::Recheck, .. });
-        let other =
-            MockNode::start(
-                move |request| if is_scan(request) { scan_replies.clone() } else { serve_misses(request) },
-            );
-        holder.offer_nodes(&[(&holder, 1), (&other, 1)]);
-        other.offer_nodes(&[(&holder, 1), (&other, 1)]);
-        let client = holder.connect_with(LONG_TIMEOUT);
-        let outcome = (7..144).step_by(8).find_map(|index| {
-            let outcome = client.restore(&keys.slice(index..=index), &mut [0; BLOCK_BYTES], timeout).unwrap();
-            (outcome.blocks[0].reason != Reason::NotFound).then_some(outcome)
-        });
-        let outcome = outcome.expect("a failed probe does not count as not_found");
+        let (owner, other) = (MockNode::start(serve_misses), MockNode::start(move |_| replies.clone()));
+        owner.offer_nodes(&[(&owner, u32::MAX), (&other, 1)]);
+        let client = owner.connect_with(LONG_TIMEOUT);
+        let outcome = client.restore(&create_keys(8).slice(7..), &mut [0; BLOCK_BYTES], timeout).unwrap();
         assert_eq!((outcome.blocks[0].reason, count_blocks_of(&outcome, &other)), (expected_reason, 1));
-        assert_eq!(other.count_requests(is_scan), 1);
+        assert_eq!(count_reads(&other), 1);
     }
 }
 
@@ -297,7 +270,6 @@ fn owner_that_has_its_lease_again_serves_before_its_breaker_closes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn draining_member_that_regains_its_lease_was_no_miss() {
     static HAS_LEASE: AtomicBool = AtomicBool::new(false);
     let owner = MockNode::start(serve_misses);
@@ -307,9 +279,9 @@ fn draining_member_that_regains_its_lease_was_no_miss() {
         }
         request => serve_hits(request),
     });
-    let client = connect_to_ring(&[(&draining, 0), (&owner, 1)]);
+    let client = connect_to_ring(&[(&draining, STANDBY), (&owner, 1)]);
     let reason = restore_blocks(&client, 1).blocks[0].reason;
     HAS_LEASE.store(true, Ordering::SeqCst);
     wait_until(|| restore_blocks(&client, 1).prefix_blocks == 1);
-    assert_ne!(reason, Reason::NotFound, "known issue: a lease gap counts as the end of the drain");
+    assert_eq!(reason, Reason::NoLease);
 }

@@ -11,7 +11,8 @@ use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Admission, Batch, Commit, CommitId, Reply, Request, Response};
-use kvfence_core::ring::{Epoch, Generation, RingVersion};
+use kvfence_core::ring::{Epoch, Generation, MemberState, RingVersion};
+use kvfence_core::write_admission::LastPurge;
 use kvfence_net::{Connection, Frame, NetError, ServerSecurity, WorkerPool, accept, bind_listener};
 use socket2::{SockFilter, SockRef, Socket};
 use tokio::net::{TcpListener, TcpStream};
@@ -21,6 +22,9 @@ pub const BLOCK_BYTES: usize = 4096;
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(20);
 pub const EPOCH: Epoch = Epoch { generation: Generation([1; 16]), revision: 1, incarnation: 1 };
 pub const GRANT: LeaseGrant = LeaseGrant { epoch: EPOCH, remaining: LONG_TIMEOUT };
+pub const LAST_PURGE: LastPurge = LastPurge { age: Duration::from_secs(3600), completion: None };
+/// For [`MockNode::offer_nodes`]: a member that takes no blocks.
+pub const STANDBY: u32 = 0;
 
 /// The replies to one request. A [`Reply::Block`] gets the payload of [`generate_block`], in two frames,
 /// and [`Reply::RingChanged`] closes the connection.
@@ -100,14 +104,15 @@ impl MockNode {
         Arc::make_mut(ring).members = (0..member_count).map(create_member).collect();
     }
 
-    /// Makes the node offer a ring of `nodes`, with their weights.
+    /// Makes the node offer a ring of `nodes`, each with its weight or [`STANDBY`].
     pub fn offer_nodes(&self, nodes: &[(&MockNode, u32)]) {
         let ring = &mut self.state.offer.lock().unwrap().0;
         let create_member = |(index, (node, weight)): (usize, &(&MockNode, u32))| Member {
             name: format!("mock-{index}").into(),
             address: node.address.as_str().into(),
             epoch: EPOCH,
-            weight: *weight,
+            weight: (*weight).max(1),
+            state: if *weight == STANDBY { MemberState::Standby } else { MemberState::Active },
         };
         Arc::make_mut(ring).members = nodes.iter().enumerate().map(create_member).collect();
     }
@@ -159,8 +164,18 @@ pub fn create_config<'a>(seeds: impl IntoIterator<Item = &'a String>) -> ClientC
 
 fn create_ring(address: &str, epoch: Epoch) -> Arc<Ring> {
     Arc::new(Ring {
-        version: RingVersion { generation: epoch.generation, revision: epoch.revision },
-        members: vec![Member { name: "mock".into(), address: address.into(), epoch, weight: 1 }],
+        version: RingVersion {
+            generation: epoch.generation,
+            revision: epoch.revision,
+            member_revision: epoch.revision,
+        },
+        members: vec![Member {
+            name: "mock".into(),
+            address: address.into(),
+            epoch,
+            weight: 1,
+            state: MemberState::Active,
+        }],
         ..Ring::default()
     })
 }

@@ -123,10 +123,14 @@ fn rejection_of_a_cancelled_get_withholds_stores() {
 fn connection_that_drops_only_gets_of_ended_calls_is_replaced() {
     let node = MockNode::start(|request| match request {
         Request::Get { .. } => Vec::new(),
+        Request::Probe { batch, .. } => {
+            serve_probe(batch, STALL_TIMEOUT / 100, |key| Some(create_commit(key)))
+        }
         request => serve_hits(request),
     });
-    let (client, keys) = (node.connect_with(STALL_TIMEOUT), create_keys(2).slice(1..));
-    // A slice that starts inside a run is probed, so no ping follows its get.
+    let (client, keys) = (node.connect_with(STALL_TIMEOUT), create_keys(1));
+    // A node that has announced a wait is probed, so no ping follows its get.
+    wait_until(|| client.lookup(&keys, LONG_TIMEOUT).prefix_blocks == 1);
     wait_until(|| {
         client.restore(&keys, &mut [0; BLOCK_BYTES], STALL_TIMEOUT / 4).unwrap();
         node.count_requests(|request| matches!(request, Request::Get { .. })) > 0

@@ -14,7 +14,13 @@ use crate::mock::*;
 
 fn create_reservation(block_count: u64) -> Reply {
     let outcomes = (0..block_count).map(|id| ReserveOutcome::Granted(ReservationId(id))).collect();
-    Reply::Reserved { grant: GRANT, accepted_count: block_count as u32, outcomes, time_since_purge: None }
+    Reply::Reserved {
+        grant: GRANT,
+        accepted_count: block_count as u32,
+        outcomes,
+        last_purge: LAST_PURGE,
+        has_max_age: false,
+    }
 }
 
 #[test]
@@ -101,7 +107,7 @@ fn probe_reply_of_the_wrong_length_is_not_a_hit() {
 fn commit_is_unknown_without_a_reply_and_aborted_after_a_rejection() {
     let cases = [
         (None, (Status::Unknown, Reason::Cancelled)),
-        (Some(Reply::Purged { block_count: 0 }), (Status::Unknown, Reason::BadFrame)),
+        (Some(Reply::Ages(Vec::new())), (Status::Unknown, Reason::BadFrame)),
         (Some(Reply::RingChanged), (Status::Unknown, Reason::ConnectionFailed)),
         (Some(Reply::Rejected(Rejection::NoLease)), (Status::Aborted, Reason::NoLease)),
     ];
@@ -263,81 +269,4 @@ fn block_with_a_wrong_checksum_is_reported_to_its_node() {
     let expected =
         Request::ReportCorruption { namespace: keys.identity().namespace().clone(), key: keys.keys()[0] };
     wait_until(|| node.count_requests(|request| *request == expected) == 1);
-}
-
-#[test]
-fn earlier_release_gets_no_state_from_a_whole_lease_after_a_purge() {
-    // A third of the node's lease has passed.
-    let time_since_purge = Some(GRANT.remaining * 3 / 2);
-    let node = MockNode::start(move |request| match request {
-        Request::Reserve { .. } => {
-            let outcomes = vec![ReserveOutcome::Granted(ReservationId(1))];
-            vec![Reply::Reserved { grant: GRANT, accepted_count: 1, outcomes, time_since_purge }]
-        }
-        _ => Vec::new(),
-    });
-    let keys = create_keys(1).with_state_time(kvfence_net::clock::read_clock());
-    let outcome = node.connect().store(&keys, &[0; BLOCK_BYTES], LONG_TIMEOUT).unwrap();
-    assert_eq!(outcome.blocks[0].reason, Reason::ReservationExpired);
-}
-
-#[test]
-fn earlier_release_that_reports_no_purge_time_gets_no_state_with_a_state_time() {
-    let node = MockNode::start(|request| match request {
-        Request::Reserve { .. } => vec![create_reservation(1)],
-        Request::Commit { .. } => vec![Reply::Committed { grant: GRANT, outcome: CommitOutcome::Committed }],
-        _ => Vec::new(),
-    });
-    let (client, keys) = (node.connect(), create_keys(1));
-    let statuses = [keys.with_state_time(kvfence_net::clock::read_clock()), keys]
-        .map(|keys| client.store(&keys, &[0; BLOCK_BYTES], LONG_TIMEOUT).unwrap().blocks[0].status);
-    assert_eq!(statuses, [Status::Refused, Status::Committed]);
-}
-
-/// Returns whether the client refuses to give current state to a node of the previous release. The node answers a lookup
-/// with a lease of `first_remaining`, and the reserve with one of 1 s.
-fn is_state_withheld(first_remaining: Duration, time_since_purge: Duration) -> bool {
-    let node = MockNode::start(move |request| match request {
-        Request::Reserve { .. } => vec![Reply::Reserved {
-            grant: LeaseGrant { remaining: Duration::from_secs(1), ..GRANT },
-            accepted_count: 1,
-            outcomes: vec![ReserveOutcome::Granted(ReservationId(1))],
-            time_since_purge: Some(time_since_purge),
-        }],
-        Request::Probe { batch, .. } => vec![Reply::Probed {
-            grant: LeaseGrant { remaining: first_remaining, ..GRANT },
-            wait: Duration::ZERO,
-            demand_bytes: 0,
-            commits: vec![None; batch.keys.len()],
-        }],
-        Request::Commit { .. } => vec![Reply::Rejected(Rejection::Denied)],
-        _ => Vec::new(),
-    });
-    node.set_remaining_lease(Duration::from_secs(1));
-    let client = node.connect();
-    assert_eq!(client.lookup(&create_keys(1), LONG_TIMEOUT).blocks[0].reason, Reason::NotFound);
-    let keys = create_keys(1).with_state_time(kvfence_net::clock::read_clock());
-    let outcome = client.store(&keys, &[0; BLOCK_BYTES], LONG_TIMEOUT).unwrap();
-    outcome.blocks[0].reason == Reason::ReservationExpired
-}
-
-#[test]
-fn earlier_release_with_late_heartbeats_gets_no_state_from_two_leases_after_a_purge() {
-    for (lease_seconds, purge_seconds, expected) in [(1, 11, true), (1, 60, false), (55, 110, true)] {
-        let [remaining, time_since_purge] = [lease_seconds, purge_seconds].map(Duration::from_secs);
-        assert_eq!(is_state_withheld(remaining, time_since_purge), expected, "{time_since_purge:?}");
-    }
-}
-
-#[test]
-fn earlier_release_gets_no_state_from_a_purge_that_waits_for_members_on_promises() {
-    assert!(is_state_withheld(Duration::from_secs(5), Duration::from_secs(37)));
-}
-
-/// Such a node does not state its member timeout.
-#[test]
-#[should_panic(expected = "known issue")]
-fn earlier_release_gets_no_state_from_a_purge_that_outlasts_seven_known_leases() {
-    let is_withheld = is_state_withheld(Duration::from_secs(1), Duration::from_secs(60));
-    assert!(is_withheld, "known issue: the client sends the state");
 }

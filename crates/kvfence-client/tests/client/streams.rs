@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use kvfence_client::stream::{Direction, Event, SlotRing};
 use kvfence_client::{Reason, Status};
 use kvfence_core::message::{CommitOutcome, Reply, Request, ReservationId, ReserveOutcome};
+use kvfence_core::write_admission::LastPurge;
 
 use crate::mock::*;
 
@@ -18,7 +19,11 @@ fn stream_that_began_before_a_purge_commits_nothing_after_it() {
             grant: GRANT,
             accepted_count: 1,
             outcomes: vec![ReserveOutcome::Granted(ReservationId(1))],
-            time_since_purge: node_purged_at.get().map(Instant::elapsed),
+            last_purge: LastPurge {
+                age: node_purged_at.get().map_or(LAST_PURGE.age, Instant::elapsed),
+                ..LAST_PURGE
+            },
+            has_max_age: false,
         }],
         Request::Commit { .. } => vec![Reply::Committed { grant: GRANT, outcome: CommitOutcome::Committed }],
         request => serve_hits(request),

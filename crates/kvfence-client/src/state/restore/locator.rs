@@ -165,10 +165,8 @@ impl Locator {
             && !answers.absences.is_empty()
             && first == blocks.get_run(run_index).start
             && first.checked_sub(1).is_some_and(|previous| !blocks.is_located(previous));
-        if may_follow_hole
-            || !probe_counts.is_empty()
-            || blocks.list_blocks_in(run_index, ReadStep::Requested).next().is_some()
-        {
+        let has_gets = blocks.list_blocks_in(run_index, ReadStep::Requested).next().is_some();
+        if may_follow_hole || !probe_counts.is_empty() || has_gets && answers.view_id != context.view.id() {
             return None;
         }
         // No request is outstanding, so all answers to those under an earlier ring are discarded.
@@ -188,7 +186,8 @@ impl Locator {
             return None;
         }
         answers.count_losses();
-        answers.choose_query(&indexes, blocks, context).map(|query| (query, indexes))
+        // The blocks that the gets do not find will share the next requests.
+        answers.choose_query(&indexes, blocks, context).filter(|_| !has_gets).map(|query| (query, indexes))
     }
 
     fn get_search(&mut self, index: usize, blocks: &mut ReadBlocks) -> &mut Search {

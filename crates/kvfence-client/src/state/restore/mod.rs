@@ -57,8 +57,8 @@ impl Restore {
     }
 
     /// Sends the requests that have become possible.
-    pub(super) fn advance(&mut self, context: &mut Context) {
-        self.locate_blocks(context);
+    pub(super) fn advance(&mut self, is_serial: bool, context: &mut Context) {
+        self.locate_blocks(is_serial, context);
         self.fetcher.fetch_blocks(&mut self.blocks, &mut self.locator, context);
         self.locator.remove_settled_runs(&mut self.blocks);
     }
@@ -73,8 +73,8 @@ impl Restore {
         self.blocks.create_outcome(reason, |_| reason.to_read_status())
     }
 
-    /// Sends the locator's next requests for each changed run.
-    fn locate_blocks(&mut self, context: &mut Context) {
+    /// Sends the locator's next requests for each changed run, with `is_serial` to one candidate at a time.
+    fn locate_blocks(&mut self, is_serial: bool, context: &mut Context) {
         let (mut probes, mut target_queries) = (Groups::default(), Vec::new());
         while let Some(run_index) = self.blocks.pop_changed_run() {
             match self.locator.choose_query(run_index, &mut self.blocks, context) {
@@ -91,7 +91,7 @@ impl Restore {
                     target_queries.push((node, indexes));
                 }
                 Some((Query::Candidates(nodes), indexes)) => {
-                    for node in nodes {
+                    for node in nodes.into_iter().take(if is_serial { 1 } else { usize::MAX }) {
                         self.blocks.add_member(node, &context.view);
                         self.add_probe(node, &indexes, &mut probes);
                     }
