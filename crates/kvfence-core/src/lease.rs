@@ -32,3 +32,9 @@ pub struct LeaseGrant {
     /// The lease time that was left at the check.
     pub remaining: Duration,
 }
+
+/// Returns the part of `duration` that a lease may use. The rest covers clocks that each run up to 4%
+/// fast or slow.
+pub fn subtract_drift_margin(duration: Duration) -> Duration {
+    duration - duration / 12
+}

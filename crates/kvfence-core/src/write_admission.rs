@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::membership::subtract_drift_margin;
+use crate::lease::subtract_drift_margin;
 
 /// What a node knows about the last purge of a namespace. The start of its epoch counts as a purge of all
 /// namespaces, because it cannot know those that an earlier history of the membership store had.

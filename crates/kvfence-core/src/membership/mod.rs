@@ -3,27 +3,36 @@
 //! A driver feeds a [`Machine`] with clock readings, store results and peer messages, and carries
 //! out its [`Output`]s in order.
 
-mod admission;
-mod handover;
+mod directory;
+mod interface;
+mod keys;
+mod lease_keeper;
 mod machine;
+mod member_state;
 mod monitor;
+mod neighbors;
+mod peer;
 mod promise;
-mod purge;
+mod purge_calls;
+mod purge_completion;
 mod purge_history;
 mod purge_log;
 mod reachability;
 pub mod records;
-mod registration;
+mod ring_cache;
+mod rollback;
+mod snapshot;
 pub mod store;
-#[cfg(test)]
-mod tests;
 mod timing;
+mod witness;
 
-pub use admission::{Fingerprint, ProbeResult};
-pub use machine::{Config, Machine, Output, Phase, Statistics};
-pub use promise::{PeerCall, PeerReply, PeerRequest, find_quorum_time, get_vote_quorum};
-pub use purge::{PurgeCall, PurgeError};
+pub use interface::{Config, Output, Phase, PurgeError, Statistics};
+pub use machine::Machine;
+pub use peer::{PeerCall, PeerReply, PeerRequest};
+pub use promise::{find_quorum_time, get_vote_quorum};
 pub use purge_history::{MAX_RETAINED_PURGE_COUNT, PurgeHistory};
-pub use purge_log::{PurgeCompletion, PurgeDelay, PurgePosition, PurgeScope};
-pub use reachability::AddressReport;
-pub use timing::{MIN_MEMBER_TIMEOUT, Timing, subtract_drift_margin};
+pub use records::{AddressReport, Fingerprint, PurgePosition, PurgeScope};
+pub use ring_cache::read_rings;
+pub use timing::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT, MIN_MEMBER_TIMEOUT, Timing};
+
+pub use crate::lease::subtract_drift_margin;

@@ -1,233 +1,254 @@
-//! Decides when another registration may be removed.
+//! Times the heartbeats of other nodes, and decides when a record may be removed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use super::promise::{PeerCall, PeerRequest, get_vote_quorum};
-use super::records::{MemberRecord, StoredMember, find_longest_timing};
-use super::timing::Timing;
+use super::keys;
+use super::promise::{PromiseLedger, get_vote_quorum};
+use super::records::{
+    Heartbeat, LostRegistration, Stage, Stored, bump_member_version, delete_key, put_value, require_absence,
+};
+use super::ring_cache::{Record, RingCache, delete_incarnation};
+use super::store::Transaction;
+use super::witness::GapFreeRun;
 use crate::time::Timestamp;
 
-/// What this node knows about one registration.
+/// The heartbeats that a transaction reads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum HeartbeatSelection {
+    All,
+    Incarnations(BTreeSet<u64>),
+}
+
+/// What this node knows about the heartbeats of one record.
 #[derive(Clone, Debug)]
 struct Peer {
-    member: StoredMember,
-    /// A time after the store applied the heartbeat in `member`.
+    /// `None` if an operator has deleted the key.
+    heartbeat: Option<Stored<Heartbeat>>,
+    /// A time after the store applied `heartbeat`.
     silent_since: Timestamp,
-    /// Whether the registration has sent a heartbeat since this node first read it.
-    has_sent_heartbeat: bool,
-    /// A time after the process stopped using the registration, if a probe showed that.
-    absent_since: Option<Timestamp>,
-    next_probe_at: Timestamp,
-    /// This node casts no vote before this time.
-    promised_until: Timestamp,
+    /// The revision of the heartbeat that this node read before `heartbeat`, or 0.
+    previous_revision: u64,
+    /// Whether the last result had the key.
+    is_current: bool,
 }
 
-/// A vote that this node has sent, and that may have counted toward a removal.
-#[derive(Clone, Copy, Debug, Default)]
-struct Vote {
-    /// After this time the outage limit keeps promises from extending the lease that the vote was against.
-    expires_at: Timestamp,
-    /// Whether the store may have been restored since the vote. A later heartbeat then does not clear it.
-    is_final: bool,
+/// A member that can vote.
+pub(super) struct Voter<'a> {
+    pub incarnation: u64,
+    pub run: GapFreeRun,
+    pub ledger: &'a mut PromiseLedger,
 }
 
-/// A conditional change to a silent member's key.
+/// A step toward the removal of a silent record.
 #[derive(Clone, Debug)]
 pub(super) struct Removal {
-    pub name: Arc<str>,
-    pub expected: MemberRecord,
-    /// The record with this node's vote, or `None` to delete the key.
-    pub replacement: Option<MemberRecord>,
+    pub transaction: Transaction,
+    pub is_deletion: bool,
 }
 
-/// The last record read of every member, with its timers.
+/// The timers of the records whose heartbeats this node reads, and of all lost records.
+///
+/// A timer never spans an interruption of the store, which could be a restore that has undone later heartbeats.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Monitor {
-    peers: BTreeMap<Arc<str>, Peer>,
-    /// The votes by incarnation. They outlive the entry in `peers`, because a restore can bring a key back.
-    votes: BTreeMap<u64, Vote>,
-    /// The incarnations that have left and can give no promise. Each counts as a vote wherever it is a remover.
-    pub departures: BTreeSet<u64>,
-    /// The end of the last promise that this node gave.
-    pub promises_end_at: Timestamp,
+    peers: BTreeMap<u64, Peer>,
+    /// A time after each lost record's last heartbeat. Such a record needs no reads, because it has no later one.
+    lost_since: BTreeMap<u64, Timestamp>,
 }
 
 impl Monitor {
-    /// Records what a read of `name`'s key returned. `now` is after the receipt of the result.
-    pub fn observe_member(&mut self, name: &Arc<str>, member: Option<&StoredMember>, now: Timestamp) {
-        let Some(member) = member else {
-            self.peers.remove(name);
-            return;
+    /// Records the `heartbeats` that a read of `selection` has returned. `cache` has had the same result.
+    pub fn observe_heartbeats(
+        &mut self,
+        cache: &RingCache,
+        selection: &HeartbeatSelection,
+        heartbeats: &BTreeMap<u64, Stored<Heartbeat>>,
+        now: Timestamp,
+    ) {
+        let lost = cache.iterate_lost().map(|record| record.registration.incarnation);
+        self.lost_since =
+            lost.map(|each| (each, self.lost_since.get(&each).copied().unwrap_or(now))).collect();
+        self.peers.retain(|incarnation, peer| {
+            peer.is_current = false;
+            cache.find_record(*incarnation).is_some()
+        });
+        let incarnations = match selection {
+            HeartbeatSelection::All => {
+                cache.iterate_records().map(|record| record.registration.incarnation).collect()
+            }
+            HeartbeatSelection::Incarnations(incarnations) => incarnations.clone(),
         };
-        match self.peers.get_mut(name) {
-            Some(peer) if peer.member.record.incarnation == member.record.incarnation => {
-                if peer.member.record.sequence != member.record.sequence {
-                    peer.silent_since = now;
-                    peer.has_sent_heartbeat = true;
-                    // The heartbeat cleared any vote, and a vote still in flight will fail its condition.
-                    if self.votes.get(&member.record.incarnation).is_some_and(|vote| !vote.is_final) {
-                        self.votes.remove(&member.record.incarnation);
-                    }
-                }
-                peer.member = member.clone();
+        for incarnation in incarnations {
+            let heartbeat = heartbeats.get(&incarnation);
+            let new_peer =
+                Peer { heartbeat: None, silent_since: now, previous_revision: 0, is_current: true };
+            let peer = self.peers.entry(incarnation).or_insert(new_peer);
+            let get_sequence = |heartbeat: &Stored<Heartbeat>| heartbeat.value.sequence;
+            if peer.heartbeat.as_ref().map(get_sequence) != heartbeat.map(get_sequence) {
+                peer.silent_since = now;
+                peer.previous_revision = peer.heartbeat.as_ref().map_or(0, get_write_revision);
             }
-            _ => {
-                let peer = Peer {
-                    member: member.clone(),
-                    silent_since: now,
-                    has_sent_heartbeat: false,
-                    absent_since: None,
-                    next_probe_at: now,
-                    promised_until: now,
-                };
-                self.peers.insert(name.clone(), peer);
-            }
+            (peer.heartbeat, peer.is_current) = (heartbeat.cloned(), true);
         }
     }
 
-    /// Records a read of all members.
-    pub fn observe_all(&mut self, members: &BTreeMap<Arc<str>, StoredMember>, now: Timestamp) {
-        self.peers.retain(|name, _| members.contains_key(name));
-        members.iter().for_each(|(name, member)| self.observe_member(name, Some(member), now));
-    }
-
-    /// Gives every member a full timeout again. The store may have been down for them too, or may have
-    /// been restored from a snapshot that lacks their last heartbeats.
+    /// Gives every record a full timeout again.
     pub fn restart_timers(&mut self, now: Timestamp) {
         self.peers.values_mut().for_each(|peer| peer.silent_since = now);
+        self.lost_since.values_mut().for_each(|since| *since = now);
     }
 
-    /// Records that the store may have been restored, and so may have lost the outcome of the votes.
-    pub fn make_votes_final(&mut self) {
-        self.votes.values_mut().for_each(|vote| vote.is_final = true);
+    /// Returns the last heartbeat of `incarnation` that this node has read.
+    pub fn find_heartbeat(&self, incarnation: u64) -> Option<&Heartbeat> {
+        Some(&self.peers.get(&incarnation)?.heartbeat.as_ref()?.value)
     }
 
-    /// Whether `member` has sent a heartbeat since the last read of `name`'s key.
-    pub fn has_new_heartbeat(&self, name: &str, member: &StoredMember) -> bool {
-        self.peers.get(name).is_some_and(|peer| peer.member.record.sequence != member.record.sequence)
-    }
-
-    /// Whether `name` has sent a heartbeat since this node first read its registration.
-    pub fn has_sent_heartbeat(&self, name: &str) -> bool {
-        self.peers.get(name).is_some_and(|peer| peer.has_sent_heartbeat)
-    }
-
-    pub fn contains_member(&self, name: &str) -> bool {
-        self.peers.contains_key(name)
-    }
-
-    /// Returns the record of `name`, if it changed less than `max_silence` before `now`.
-    pub fn find_live_record(
-        &self,
-        name: &str,
-        max_silence: Duration,
-        now: Timestamp,
-    ) -> Option<&MemberRecord> {
+    /// Whether the last result showed `incarnation` without a heartbeat for at least `duration`.
+    pub fn is_silent(&self, incarnation: u64, duration: Duration, now: Timestamp) -> bool {
         self.peers
-            .get(name)
-            .filter(|peer| now < peer.silent_since + max_silence)
-            .map(|peer| &peer.member.record)
+            .get(&incarnation)
+            .is_some_and(|peer| peer.is_current && now >= peer.silent_since + duration)
     }
 
-    pub fn find_longest_timing(&self) -> Timing {
-        find_longest_timing(self.peers.values().map(|peer| &peer.member.record))
+    /// Returns the records whose last heartbeat names `remover`.
+    pub fn iterate_dependents(&self, remover: u64) -> impl Iterator<Item = u64> {
+        let names_remover = move |each: &u64| {
+            self.find_heartbeat(*each).is_some_and(|heartbeat| heartbeat.removers.contains(&remover))
+        };
+        self.peers.keys().copied().filter(names_remover)
     }
 
-    pub fn find_removers(&self, name: &str) -> Option<&[u64]> {
-        self.peers.get(name).map(|peer| peer.member.record.removers.as_slice())
+    /// Returns the highest revision after which a witness has sent a heartbeat, if the last result had one.
+    ///
+    /// It is the revision of that witness's previous heartbeat, on which the later one was conditional. The later one's
+    /// own revision would not do, because a transaction can be delayed for any time.
+    pub fn find_witness_revision(&self) -> Option<u64> {
+        let is_witness =
+            |peer: &&Peer| peer.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.value.is_witness);
+        self.peers
+            .values()
+            .filter(|peer| peer.is_current)
+            .filter(is_witness)
+            .map(|peer| peer.previous_revision)
+            .max()
     }
 
-    /// Returns the members whose last record names `incarnation` as a remover.
-    pub fn list_dependents(&self, incarnation: u64) -> impl Iterator<Item = &Arc<str>> {
-        let peers = self.peers.iter();
-        peers
-            .filter(move |(_, peer)| peer.member.record.removers.contains(&incarnation))
-            .map(|(name, _)| name)
+    /// Returns the time from which the lost `record` can be deleted without votes.
+    pub fn find_expiry_time(&self, record: Record<'_>) -> Option<Timestamp> {
+        Some(*self.lost_since.get(&record.registration.incarnation)? + record.registration.outage_limit)
     }
 
-    /// Returns the departures that no member's last record names as a remover.
-    pub fn list_unused_departures(&self) -> impl Iterator<Item = u64> {
-        self.departures
-            .iter()
-            .copied()
-            .filter(|incarnation| self.list_dependents(*incarnation).next().is_none())
-    }
-
-    /// Promises to cast no vote against `incarnation` for `duration`, unless a vote may still count.
-    pub fn grant_promise(
-        &mut self,
-        name: &str,
-        incarnation: u64,
-        duration: Duration,
+    /// Returns the steps that are safe at `now` for the records in the last result. `nonce` must be random.
+    pub fn plan_removals(
+        &self,
+        cache: &RingCache,
+        mut voter: Option<Voter<'_>>,
+        nonce: u64,
         now: Timestamp,
-    ) -> bool {
-        let has_voted = self.votes.get(&incarnation).is_some_and(|vote| now < vote.expires_at);
-        let peer = self.find_peer(name, incarnation).filter(|_| !has_voted);
-        let Some(peer) = peer else { return false };
-        peer.promised_until = peer.promised_until.max(now + duration);
-        self.promises_end_at = self.promises_end_at.max(now + duration);
-        true
-    }
-
-    /// Records that no process uses `incarnation` any more.
-    pub fn mark_absent(&mut self, name: &str, incarnation: u64, now: Timestamp) {
-        if let Some(peer) = self.find_peer(name, incarnation) {
-            peer.absent_since.get_or_insert(now);
-        }
-    }
-
-    /// Returns a probe for `name` if it has missed heartbeats and votes might not suffice to remove it.
-    pub fn plan_probe(&mut self, name: &Arc<str>, now: Timestamp) -> Option<PeerCall> {
-        let peer = self.peers.get_mut(name)?;
-        let MemberRecord { address, incarnation, member_timeout, removers, .. } = &peer.member.record;
-        if now < peer.silent_since + *member_timeout / 3 {
-            // A member that sends heartbeats is not absent, whatever a probe returned.
-            peer.absent_since = None;
-            return None;
-        }
-        if removers.is_empty() || peer.absent_since.is_some() || now < peer.next_probe_at {
-            return None;
-        }
-        peer.next_probe_at = now + *member_timeout / 6;
-        let request = PeerRequest::Probe { name: name.clone(), incarnation: *incarnation };
-        Some(PeerCall { address: address.clone(), request, sent_at: now })
-    }
-
-    /// Returns the vote against `name`, or its deletion, if one is safe at `now`. `voter` is this
-    /// node's incarnation.
-    pub fn plan_removal(&mut self, name: &Arc<str>, voter: Option<u64>, now: Timestamp) -> Option<Removal> {
-        let peer = self.peers.get(name)?;
-        let record = &peer.member.record;
-        let silence = now.duration_since(peer.silent_since);
-        if silence < record.member_timeout {
-            return None;
-        }
-        let has_voted = |remover: &&u64| record.votes.contains(remover) || self.departures.contains(remover);
-        let missing_vote_count = get_vote_quorum(record.removers.len())
-            .saturating_sub(record.removers.iter().filter(has_voted).count());
-        let cannot_hold_promises = record.removers.is_empty()
-            || missing_vote_count == 0
-            || silence >= record.outage_limit
-            || peer.absent_since.is_some_and(|since| now >= since + record.member_timeout);
-        let mut replacement = None;
-        if !cannot_hold_promises {
-            let voter = voter.filter(|voter| record.removers.contains(voter))?;
-            if record.votes.contains(&voter) || now < peer.promised_until {
-                return None;
+    ) -> Vec<Removal> {
+        let mut removals = Vec::new();
+        for (incarnation, peer) in self.peers.iter().filter(|(_, peer)| peer.is_current) {
+            let Some(record) = cache.find_record(*incarnation) else { continue };
+            let (silence, timeout) =
+                (now.duration_since(peer.silent_since), record.registration.member_timeout);
+            if silence < timeout {
+                continue;
             }
-            self.votes.retain(|_, vote| now < vote.expires_at);
-            self.votes.entry(record.incarnation).or_default().expires_at = now + record.outage_limit;
-            if missing_vote_count > 1 {
-                let votes = [record.votes.as_slice(), &[voter]].concat();
-                replacement = Some(MemberRecord { votes, ..record.clone() });
+            let step = SilentRecord { cache, record, silence, nonce: nonce ^ incarnation };
+            removals.extend(match &peer.heartbeat {
+                Some(heartbeat) => step.plan_removal(heartbeat, voter.as_mut(), now),
+                None => Some(step.build_deletion(None)),
+            });
+            // The member would be lost by now if it still had its registration.
+            if silence >= timeout * 2 && !record.is_lost {
+                removals.push(step.build_repair());
             }
         }
-        Some(Removal { name: name.clone(), expected: record.clone(), replacement })
+        removals
+    }
+}
+
+/// Returns the revision at which the node itself wrote `heartbeat`.
+fn get_write_revision(heartbeat: &Stored<Heartbeat>) -> u64 {
+    heartbeat.value.write_revision.unwrap_or(heartbeat.entry.modify_revision)
+}
+
+/// A record whose last heartbeat's lease has ended.
+struct SilentRecord<'a> {
+    cache: &'a RingCache,
+    record: Record<'a>,
+    silence: Duration,
+    nonce: u64,
+}
+
+impl SilentRecord<'_> {
+    fn plan_removal(
+        &self,
+        heartbeat: &Stored<Heartbeat>,
+        voter: Option<&mut Voter<'_>>,
+        now: Timestamp,
+    ) -> Option<Removal> {
+        let (registration, Heartbeat { removers, votes, .. }) = (self.record.registration, &heartbeat.value);
+        let is_store_restorable = self.cache.get_settings().stage != Stage::Complete;
+        if self.silence >= registration.outage_limit || (removers.is_empty() && !is_store_restorable) {
+            return Some(self.build_deletion(Some(heartbeat)));
+        }
+        let write_revision = get_write_revision(heartbeat);
+        if let Some(voter) = voter
+            && removers.contains(&voter.incarnation)
+            && !votes.contains(&voter.incarnation)
+            // Across a gap, a restore may have brought back a list that the node no longer asks for promises.
+            && (voter.run.contains_revision(write_revision) || !is_store_restorable)
+            && voter.ledger.cast_vote(registration.incarnation, registration.outage_limit, now)
+        {
+            let votes = [votes.as_slice(), &[voter.incarnation]].concat();
+            if votes.len() >= get_vote_quorum(removers.len()) {
+                return Some(self.build_deletion(Some(heartbeat)));
+            }
+            let voted = Heartbeat { votes, write_revision: Some(write_revision), ..heartbeat.value.clone() };
+            let (conditions, writes) =
+                (vec![heartbeat.require_unchanged()], vec![put_value(heartbeat.entry.key.clone(), &voted)]);
+            return Some(Removal {
+                transaction: Transaction { conditions, writes, reads: Vec::new() },
+                is_deletion: false,
+            });
+        }
+        (!self.record.is_lost && self.silence >= registration.member_timeout * 4 / 3)
+            .then(|| self.build_move_to_lost(heartbeat))
     }
 
-    fn find_peer(&mut self, name: &str, incarnation: u64) -> Option<&mut Peer> {
-        self.peers.get_mut(name).filter(|peer| peer.member.record.incarnation == incarnation)
+    fn build_deletion(&self, heartbeat: Option<&Stored<Heartbeat>>) -> Removal {
+        let mut transaction = self.record.build_deletion(&self.cache.keys, self.nonce);
+        transaction.conditions.push(
+            heartbeat.map_or_else(
+                || require_absence(self.format_key(keys::HEARTBEATS)),
+                Stored::require_unchanged,
+            ),
+        );
+        Removal { transaction, is_deletion: true }
+    }
+
+    fn build_move_to_lost(&self, heartbeat: &Stored<Heartbeat>) -> Removal {
+        let Record { registration, entry, .. } = self.record;
+        let lost =
+            LostRegistration { epoch_revision: entry.create_revision, registration: registration.clone() };
+        let mut writes = vec![delete_key(entry.key.clone()), put_value(self.format_key(keys::LOST), &lost)];
+        writes.extend(bump_member_version(&self.cache.keys, self.nonce));
+        let conditions = vec![self.record.require_unchanged(), heartbeat.require_unchanged()];
+        Removal { transaction: Transaction { conditions, writes, reads: Vec::new() }, is_deletion: false }
+    }
+
+    /// Completes an operator's deletion of the registration, which no cache would otherwise learn of.
+    fn build_repair(&self) -> Removal {
+        let mut writes = delete_incarnation(&self.cache.keys, self.record.registration.incarnation);
+        writes.extend(bump_member_version(&self.cache.keys, self.nonce));
+        let conditions =
+            [self.record.entry.key.clone(), self.format_key(keys::LOST)].map(require_absence).into();
+        Removal { transaction: Transaction { conditions, writes, reads: Vec::new() }, is_deletion: false }
+    }
+
+    fn format_key(&self, kind: &str) -> String {
+        self.cache.keys.format_numbered_key(kind, self.record.registration.incarnation)
     }
 }

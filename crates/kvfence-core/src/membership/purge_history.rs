@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use super::{PurgePosition, PurgeScope};
+use super::records::{PurgePosition, PurgeScope};
 use crate::identity::Namespace;
 use crate::time::Timestamp;
 use crate::write_admission::{Completion, LastPurge};
@@ -12,7 +12,7 @@ use crate::write_admission::{Completion, LastPurge};
 pub const MAX_RETAINED_PURGE_COUNT: usize = 4096;
 
 /// When a node learned of a purge and of its completion.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct PurgeTimes {
     position: PurgePosition,
     read_at: Timestamp,
@@ -21,7 +21,7 @@ struct PurgeTimes {
 }
 
 /// The purge log as one epoch has read it.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PurgeHistory {
     /// Stands for all purges before `purges`, and for those of other histories of the store. It covers every scope.
     base: PurgeTimes,

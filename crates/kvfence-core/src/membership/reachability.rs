@@ -2,18 +2,17 @@
 //!
 //! Each node checks the addresses of its predecessors, and reports lasting failures through the store. A
 //! node leaves only if a peer reports it and no check from any peer has arrived. One peer with a broken
-//! link therefore removes nobody, and neither do peers of another protocol version, which send no reports.
-//! A peer reports only while it has contact with some node, so a cluster whose nodes all block each other
-//! keeps its members.
+//! link therefore removes nobody. A peer reports only while it has contact with some node, so a cluster whose nodes
+//! all block each other keeps its members. A joiner takes blocks only after most of its successors have reached it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
-use super::promise::{PeerCall, PeerRequest};
+use super::peer::{PeerCall, PeerRequest};
+use super::records::AddressReport;
 use super::timing::Timing;
-use crate::ring::Member;
+use crate::limits::MAX_MEMBER_COUNT;
+use crate::ring::{Member, MemberState};
 use crate::time::Timestamp;
 
 /// A peer reports an address after this many consecutive checks have failed.
@@ -24,23 +23,9 @@ const SILENT_INTERVAL_COUNT: u32 = 3;
 const MAX_CAUSE_CHARACTERS: usize = 256;
 const TIMEOUT_CAUSE: &str = "no answer";
 
-/// A peer's statement that a member's address does not lead to that member.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AddressReport {
-    /// The reported member's incarnation.
-    pub incarnation: u64,
-    /// The reported member's heartbeat number, which makes each later report a different value.
-    pub sequence: u64,
-    /// The name of the peer.
-    pub reporter: Arc<str>,
-    /// The error of the peer's last check.
-    pub cause: Arc<str>,
-}
-
 /// A member whose last check has not succeeded.
 #[derive(Clone, Debug)]
 struct Target {
-    name: Arc<str>,
     /// The send time of the last check.
     sent_at: Timestamp,
     failure_count: u32,
@@ -58,11 +43,45 @@ pub(super) struct AddressChecks {
     next_round_at: Option<Timestamp>,
     /// The last time that a check to or from any peer succeeded.
     last_contact_at: Timestamp,
+    /// For each `Standby` predecessor, the time of its next check, or `None` once one has reached it.
+    joiners: BTreeMap<u64, Option<Timestamp>>,
 }
 
 impl AddressChecks {
+    /// Returns the checks that are due for those `members` that wait for one in order to join.
+    pub fn plan_joiner_checks(
+        &mut self,
+        members: &[Member],
+        checker: u64,
+        timing: &Timing,
+        now: Timestamp,
+    ) -> Vec<PeerCall> {
+        let previous = std::mem::take(&mut self.joiners);
+        let mut calls = Vec::new();
+        for member in members.iter().filter(|member| member.state == MemberState::Standby) {
+            let mut check_time = previous.get(&member.epoch.incarnation).copied().unwrap_or(Some(now));
+            if check_time.is_some_and(|time| time <= now) {
+                check_time = Some(now + timing.heartbeat_interval());
+                calls.push(build_check(member, checker, now));
+            }
+            self.joiners.insert(member.epoch.incarnation, check_time);
+        }
+        calls
+    }
+
+    /// Records that the member with `incarnation` has answered a check itself.
+    pub fn record_arrival(&mut self, incarnation: u64) {
+        self.joiners.entry(incarnation).and_modify(|check_time| *check_time = None);
+    }
+
     /// Counts the unanswered checks as failures and returns new ones for `members`, if a round is due.
-    pub fn plan_round(&mut self, members: &[Member], timing: &Timing, now: Timestamp) -> Vec<PeerCall> {
+    pub fn plan_round(
+        &mut self,
+        members: &[Member],
+        checker: u64,
+        timing: &Timing,
+        now: Timestamp,
+    ) -> Vec<PeerCall> {
         let interval = timing.address_check_interval();
         // Nodes that start together first check each other once their ring has settled.
         if now < *self.next_round_at.get_or_insert(now + timing.heartbeat_interval()) {
@@ -72,13 +91,7 @@ impl AddressChecks {
         let mut previous = std::mem::take(&mut self.targets);
         let plan_check = |member: &Member| {
             let incarnation = member.epoch.incarnation;
-            let mut target = Target {
-                name: member.name.clone(),
-                sent_at: now,
-                failure_count: 0,
-                cause: None,
-                unreported_cause: None,
-            };
+            let mut target = Target { sent_at: now, failure_count: 0, cause: None, unreported_cause: None };
             if let Some(Target { sent_at, failure_count, cause, .. }) = previous.remove(&incarnation) {
                 target.failure_count = failure_count.saturating_add(1);
                 if target.failure_count >= REPORT_FAILURE_COUNT && self.last_contact_at >= sent_at {
@@ -86,8 +99,7 @@ impl AddressChecks {
                 }
             }
             self.targets.insert(incarnation, target);
-            let request = PeerRequest::CheckAddress { incarnation };
-            PeerCall { address: member.address.clone(), request, sent_at: now }
+            build_check(member, checker, now)
         };
         members.iter().map(plan_check).collect()
     }
@@ -111,12 +123,17 @@ impl AddressChecks {
         }
     }
 
-    /// Returns the name, the incarnation and the cause for a report that is due. It then counts as sent.
-    pub fn take_report(&mut self) -> Option<(Arc<str>, u64, Arc<str>)> {
-        self.targets.iter_mut().find_map(|(incarnation, target)| {
-            target.unreported_cause.take().map(|cause| (target.name.clone(), *incarnation, cause))
-        })
+    /// Returns the incarnation and the cause for each report that is due. They then count as sent.
+    pub fn take_reports(&mut self) -> impl Iterator<Item = (u64, Arc<str>)> {
+        self.targets
+            .iter_mut()
+            .filter_map(|(incarnation, target)| Some((*incarnation, target.unreported_cause.take()?)))
     }
+}
+
+fn build_check(member: &Member, checker: u64, now: Timestamp) -> PeerCall {
+    let request = PeerRequest::CheckAddress { incarnation: member.epoch.incarnation, checker };
+    PeerCall { address: member.address.clone(), request, sent_at: now }
 }
 
 /// What a node knows about its own address.
@@ -128,6 +145,8 @@ pub(super) struct OwnAddress {
     last_report: Option<AddressReport>,
     /// Set from the decision to leave until a check arrives.
     exclusion: Option<Exclusion>,
+    /// The incarnations whose checks have reached the node's last registration, up to [`MAX_MEMBER_COUNT`].
+    checkers: BTreeSet<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -140,6 +159,25 @@ struct Exclusion {
 impl OwnAddress {
     pub fn restart_timer(&mut self, now: Timestamp) {
         self.unchecked_since = now;
+    }
+
+    /// Forgets the checks of an earlier registration.
+    pub fn clear_checkers(&mut self) {
+        self.checkers.clear();
+    }
+
+    pub fn record_check(&mut self, checker: u64, now: Timestamp) {
+        self.restart_timer(now);
+        if self.checkers.len() >= MAX_MEMBER_COUNT {
+            self.checkers.pop_first();
+        }
+        self.checkers.insert(checker);
+    }
+
+    /// Whether more than half of `successors` have reached the node, or there are none.
+    pub fn is_reached_by_most(&self, successors: &[Member]) -> bool {
+        let reached = successors.iter().filter(|member| self.checkers.contains(&member.epoch.incarnation));
+        successors.is_empty() || reached.count() * 2 > successors.len()
     }
 
     /// Records a read of the report key. Returns whether the member with `incarnation` must leave.
@@ -165,10 +203,6 @@ impl OwnAddress {
 
     pub fn is_excluded(&self) -> bool {
         self.exclusion.is_some()
-    }
-
-    pub fn is_excluded_as(&self, incarnation: u64) -> bool {
-        self.exclusion.as_ref().is_some_and(|exclusion| exclusion.incarnation == incarnation)
     }
 
     pub fn end_exclusion(&mut self) {

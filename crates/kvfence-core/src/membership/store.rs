@@ -2,23 +2,16 @@
 //!
 //! A store executes each [`Transaction`] atomically and linearizably, at most once. A transaction
 //! whose result was lost may still take effect at any later time. A store that is restored from a
-//! snapshot must fail at least one transaction of each client before it executes another, and the
-//! client must report later results under another [`HistoryId`].
+//! snapshot must fail at least one transaction of each client before it executes another.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 
 /// Largest number of conditions, and of writes and reads together, in a transaction. It is etcd's
 /// default limit less one, which the etcd driver needs.
 pub const MAX_OPERATION_COUNT: usize = 127;
-
-/// A store client's evidence that the store was not restored between two results: their ids are equal.
-///
-/// It must not be derived from anything that a snapshot or a copy of the store's disk contains. A client
-/// that cannot exclude a restore changes the id, and never uses an earlier one again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct HistoryId(pub u64);
 
 /// Holds if `key` has the value `expected`; `None` stands for an absent key.
 ///
@@ -37,6 +30,28 @@ pub enum Selector {
     Key(String),
     /// All keys that start with the string.
     Prefix(String),
+    /// The keys from the first string up to the second, which is excluded.
+    Range(String, String),
+    /// The keys that start with the string and whose last put has a higher revision. It is for reads only.
+    ModifiedAfter(String, u64),
+}
+
+impl Selector {
+    /// Returns the lowest key that the selector can contain.
+    pub fn get_start(&self) -> &str {
+        let (Self::Key(start) | Self::Prefix(start) | Self::Range(start, _) | Self::ModifiedAfter(start, _)) =
+            self;
+        start
+    }
+
+    /// Whether `key` is in the selector's range, whatever its revision.
+    pub fn contains_key(&self, key: &str) -> bool {
+        match self {
+            Self::Key(selected) => key == selected,
+            Self::Prefix(prefix) | Self::ModifiedAfter(prefix, _) => key.starts_with(prefix),
+            Self::Range(start, end) => (start.as_str()..end.as_str()).contains(&key),
+        }
+    }
 }
 
 /// A change. The writes of one transaction must not overlap.
@@ -104,13 +119,10 @@ impl MemoryStore {
 
     /// Returns the entries that `selector` names, sorted by key.
     pub fn select_entries<'a>(&'a self, selector: &'a Selector) -> impl Iterator<Item = &'a Entry> {
-        let (Selector::Key(start) | Selector::Prefix(start)) = selector;
-        self.entries.range::<String, _>(start..).map(|(_, entry)| entry).take_while(move |entry| {
-            match selector {
-                Selector::Key(key) => entry.key == *key,
-                Selector::Prefix(prefix) => entry.key.starts_with(prefix),
-            }
-        })
+        let revision = if let Selector::ModifiedAfter(_, revision) = selector { *revision } else { 0 };
+        let entries = self.entries.range::<str, _>((Bound::Included(selector.get_start()), Bound::Unbounded));
+        let entries = entries.map(|(_, entry)| entry).take_while(|entry| selector.contains_key(&entry.key));
+        entries.filter(move |entry| entry.modify_revision > revision)
     }
 
     /// Returns the number of keys.

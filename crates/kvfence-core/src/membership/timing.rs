@@ -4,6 +4,11 @@ use std::time::Duration;
 
 /// The shortest member timeout that a node accepts.
 pub const MIN_MEMBER_TIMEOUT: Duration = Duration::from_millis(300);
+/// The longest member timeout. It bounds the lease of a node that the store has forgotten, so every wait for such a
+/// node uses it in place of the configured timeout.
+pub const MAX_MEMBER_TIMEOUT: Duration = Duration::from_secs(6);
+/// The default of [`Timing::outage_limit`], and the least that a new generation assumes of nodes that it does not list.
+pub const DEFAULT_OUTAGE_LIMIT: Duration = Duration::from_secs(300);
 
 /// The two configured durations. All others derive from them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,7 +22,7 @@ pub struct Timing {
 
 impl Default for Timing {
     fn default() -> Self {
-        Self { member_timeout: Duration::from_secs(6), outage_limit: Duration::ZERO }
+        Self { member_timeout: MAX_MEMBER_TIMEOUT, outage_limit: DEFAULT_OUTAGE_LIMIT }
     }
 }
 
@@ -37,28 +42,14 @@ impl Timing {
         self.member_timeout / 2
     }
 
-    /// The time for which working connections to the store wait for a proof that the store was not restored. After a
-    /// partition of `partition_duration`, TCP can take as long again to retransmit the proof, but at most 2 minutes.
-    pub fn proof_timeout(&self, partition_duration: Duration) -> Duration {
-        self.request_timeout() * 15 + partition_duration.min(Duration::from_secs(120))
-    }
-
-    /// The time for which a member can serve a purge's blocks after it was recorded: a lease on a slow clock, as a fast
-    /// clock measures it. It is below the purge's own wait, so state from after a purge has returned is accepted.
-    ///
-    /// On promises, a member can serve them for as long as a purge can take: 5 member timeouts, its wait, and drift.
-    pub fn purge_delay(&self) -> Duration {
-        self.member_timeout * if self.outage_limit.is_zero() { 1 } else { 7 }
+    /// The shortest time between two heartbeats. It limits a ring of `member_count` to 1,024 for each heartbeat
+    /// interval, or to one for each member if that is more.
+    pub fn heartbeat_spacing(&self, member_count: usize) -> Duration {
+        self.heartbeat_interval() / 1024 * member_count.clamp(4, 1024) as u32
     }
 
     /// The time between attempts after an error, and between reads while waiting to join.
     pub fn retry_interval(&self) -> Duration {
         self.member_timeout / 30
     }
-}
-
-/// Returns the part of `duration` that a lease may use. The rest covers clocks that each run up to 4%
-/// fast or slow.
-pub fn subtract_drift_margin(duration: Duration) -> Duration {
-    duration - duration / 12
 }

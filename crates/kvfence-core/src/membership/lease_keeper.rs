@@ -1,0 +1,136 @@
+//! The lease that heartbeats and promises give one epoch.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::peer::{PeerCall, PeerRequest};
+use super::promise::find_quorum_time;
+use super::timing::{MAX_MEMBER_TIMEOUT, Timing};
+use crate::lease::subtract_drift_margin;
+use crate::ring::{Epoch, Member};
+use crate::time::Timestamp;
+
+/// A remover list that the store has, or that a restore could bring back while its removers may still vote.
+#[derive(Clone, Debug)]
+struct RemoverList {
+    /// `None` stands for the store before the join. No promise satisfies it.
+    removers: Option<Vec<u64>>,
+    /// A time after the store had replaced the list.
+    replaced_at: Option<Timestamp>,
+}
+
+/// Computes a time before which no history of the store removes the epoch.
+///
+/// The owner ends the epoch at [`LeaseKeeper::get_end_time`], so a lease is only ever extended while it runs.
+#[derive(Clone, Debug)]
+pub(super) struct LeaseKeeper {
+    timing: Timing,
+    /// Whether the store can be restored, and so can forget a remover list or the epoch.
+    is_store_restorable: bool,
+    /// The send time of the last acknowledged heartbeat.
+    renewed_at: Timestamp,
+    end_time: Timestamp,
+    lists: Vec<RemoverList>,
+    /// For each remover in `lists`, its address and the send time of the last request that it granted.
+    removers: BTreeMap<u64, (Arc<str>, Option<Timestamp>)>,
+    next_round_at: Timestamp,
+}
+
+impl LeaseKeeper {
+    /// Begins with the join that is sent at `sent_at`.
+    pub fn new(timing: Timing, is_store_restorable: bool, sent_at: Timestamp) -> Self {
+        Self {
+            timing,
+            is_store_restorable,
+            renewed_at: sent_at,
+            end_time: sent_at + subtract_drift_margin(timing.member_timeout),
+            lists: vec![RemoverList { removers: None, replaced_at: None }],
+            removers: BTreeMap::new(),
+            next_round_at: sent_at,
+        }
+    }
+
+    pub fn get_end_time(&self) -> Timestamp {
+        self.end_time
+    }
+
+    /// Returns the end of the last heartbeat's lease. If no other one is acknowledged before it, the node has a gap.
+    pub fn get_gap_time(&self) -> Timestamp {
+        self.renewed_at + subtract_drift_margin(self.timing.member_timeout)
+    }
+
+    /// Records that a heartbeat with `members` as the removers is sent, and returns their incarnations.
+    pub fn propose_removers(&mut self, members: &[Member]) -> Vec<u64> {
+        let removers = Vec::from_iter(members.iter().map(|member| member.epoch.incarnation));
+        for member in members {
+            self.removers.entry(member.epoch.incarnation).or_insert((member.address.clone(), None));
+        }
+        self.lists.retain(|list| list.removers.as_ref() != Some(&removers));
+        self.lists.push(RemoverList { removers: Some(removers.clone()), replaced_at: None });
+        removers
+    }
+
+    /// Extends the lease after the store has applied the heartbeat with the last proposed removers.
+    pub fn renew_by_heartbeat(&mut self, sent_at: Timestamp, now: Timestamp) {
+        assert!(now < self.end_time, "a lease that has ended is not renewed");
+        self.renewed_at = sent_at;
+        self.end_time = self.end_time.max(self.get_gap_time());
+        // A restore of an older list then gives every other node a gap, and a remover with a gap does not vote.
+        let current = self.lists.pop();
+        self.lists.retain_mut(|list| {
+            self.is_store_restorable && sent_at < *list.replaced_at.get_or_insert(now) + MAX_MEMBER_TIMEOUT
+        });
+        self.lists.extend(current);
+        let lists = self.lists.iter().filter_map(|list| list.removers.as_ref());
+        self.removers.retain(|remover, _| lists.clone().any(|list| list.contains(remover)));
+    }
+
+    /// Records that every member has read the join in an acknowledged heartbeat. A restore that hides the epoch then
+    /// ends all of theirs, so it leaves no witness.
+    pub fn confirm_join(&mut self) {
+        self.lists.retain(|list| list.removers.is_some());
+    }
+
+    /// Returns the time of the next promise requests, unless a heartbeat renews the lease before it.
+    pub fn get_round_time(&self) -> Option<Timestamp> {
+        let first_round_at = self.renewed_at + self.timing.heartbeat_interval() * 2;
+        (!self.timing.outage_limit.is_zero()).then_some(first_round_at.max(self.next_round_at))
+    }
+
+    /// Returns the promise requests that are due. A node without removers extends its lease in their place.
+    pub fn plan_round(&mut self, epoch: Epoch, now: Timestamp) -> Vec<PeerCall> {
+        if self.get_round_time().is_none_or(|time| now < time) {
+            return Vec::new();
+        }
+        self.next_round_at = now + self.timing.heartbeat_interval();
+        self.extend_by_promises(now);
+        let duration = self.timing.member_timeout;
+        let build_call = |(&remover, (address, _)): (&u64, &(Arc<str>, _))| {
+            let request = PeerRequest::Promise { remover, epoch, duration };
+            PeerCall { address: address.clone(), request, sent_at: now }
+        };
+        self.removers.iter().map(build_call).collect()
+    }
+
+    /// Records a promise that was requested at `sent_at`.
+    pub fn record_promise(&mut self, remover: u64, sent_at: Timestamp, now: Timestamp) {
+        if let Some((_, promise_time)) = self.removers.get_mut(&remover) {
+            *promise_time = Some(sent_at).max(*promise_time);
+            self.extend_by_promises(now);
+        }
+    }
+
+    fn extend_by_promises(&mut self, now: Timestamp) {
+        assert!(now < self.end_time, "a lease that has ended is not renewed");
+        let find_time = |list: &RemoverList| match list.removers.as_deref()? {
+            // Nobody can vote. A store that cannot be restored removes such a record without a vote instead.
+            [] => self.is_store_restorable.then_some(now),
+            removers => find_quorum_time(removers, |remover| self.removers.get(&remover)?.1),
+        };
+        if let Some(quorum_time) = self.lists.iter().map(find_time).min().flatten() {
+            let limit = self.renewed_at + subtract_drift_margin(self.timing.outage_limit);
+            let end_time = quorum_time + subtract_drift_margin(self.timing.member_timeout);
+            self.end_time = self.end_time.max(end_time.min(limit));
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! A member's heartbeats: when they are due, what they write, and what their results mean.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::{EpochEnd, HeartbeatReads, Member, OwnRecord, Standing};
+use crate::membership::interface::Output;
+use crate::membership::keys;
+use crate::membership::machine::process::{Goal, Process};
+use crate::membership::member_state::{StepInputs, find_lowest_progress, find_next_state};
+use crate::membership::monitor::HeartbeatSelection;
+use crate::membership::purge_completion::FinalWaits;
+use crate::membership::purge_log::PurgeLog;
+use crate::membership::records::{
+    Heartbeat, Progress, Registration, bump_member_version, bump_version, put_value,
+};
+use crate::membership::snapshot::Snapshot;
+use crate::membership::store::{Selector, Transaction, TransactionResult, Write};
+use crate::membership::witness::GapFreeRun;
+use crate::ring::MemberState;
+use crate::time::Timestamp;
+
+/// The largest number of records that a member monitors only because they name it as a remover.
+const MAX_DEPENDENT_COUNT: usize = 32;
+/// The number of oldest members that rewrite the ring's summary.
+const SUMMARY_WRITER_COUNT: usize = 8;
+
+impl Member {
+    /// Returns the time of the next heartbeat if nothing is urgent.
+    pub fn get_regular_heartbeat_time(&self, process: &Process) -> Timestamp {
+        self.schedule.sent_at + process.config.timing.heartbeat_interval()
+    }
+
+    pub fn get_heartbeat_time(&self, process: &Process) -> Timestamp {
+        let timing = process.config.timing;
+        let earliest = self.schedule.sent_at + timing.heartbeat_spacing(self.view.count_members());
+        if self.schedule.is_urgent || self.has_news(process) {
+            return earliest;
+        }
+        let is_waiting =
+            self.is_joining(process) || self.aggregates_progress() || self.awaits_acknowledgements();
+        let interval = if is_waiting {
+            self.schedule.interval.min(timing.retry_interval())
+        } else {
+            self.schedule.interval
+        };
+        let time = self.schedule.sent_at + interval;
+        self.final_waits.get_next_end_time().map_or(time, |end_time| end_time.min(time)).max(earliest)
+    }
+
+    /// Brings the next heartbeat forward.
+    pub fn request_heartbeat(&mut self) {
+        self.schedule.is_urgent = true;
+    }
+
+    /// Whether the next heartbeat has something to write or to read that others wait for.
+    fn has_news(&self, process: &Process) -> bool {
+        let (stored, registration) = (&self.record.heartbeat.value, &self.record.registration.value);
+        let removers = self.view.neighbors.successors.iter().map(|member| member.epoch.incarnation);
+        !self.view.cache.is_current()
+            || stored.last_purge != self.log.get_last_sequence()
+            || (self.standing.has_transition && stored.progress != self.get_own_progress())
+            // An outage can be survived only with the removers that the store has.
+            || !removers.eq(stored.removers.iter().copied())
+            || registration.state != self.choose_state(process)
+            || registration.fingerprints != process.fingerprints
+            || self.find_new_progress().is_some()
+    }
+
+    fn is_joining(&self, process: &Process) -> bool {
+        process.goal == Goal::Serve && self.get_state(process) != MemberState::Active
+    }
+
+    /// The oldest member reads all heartbeats for the joiners, which then read one key each.
+    fn aggregates_progress(&self) -> bool {
+        self.standing.age_rank == 0 && self.standing.has_transition
+    }
+
+    fn find_new_progress(&self) -> Option<Progress> {
+        self.computed_progress.filter(|progress| *progress != self.stored_progress)
+    }
+
+    fn get_own_progress(&self) -> Progress {
+        Progress {
+            ring_read: self.view.cache.get_ring().version.member_revision,
+            handed_over: self.handed_over_revision,
+        }
+    }
+
+    fn choose_state(&self, process: &Process) -> MemberState {
+        let (state, stored_state) = (self.get_state(process), self.record.registration.value.state);
+        if state != stored_state {
+            return stored_state;
+        }
+        find_next_state(StepInputs {
+            state,
+            state_revision: self.standing.state_revision,
+            progress: self.stored_progress,
+            is_reachable: process.own_address.is_reached_by_most(&self.view.neighbors.successors),
+            is_draining: process.goal != Goal::Serve,
+        })
+    }
+
+    pub fn plan_heartbeat(&mut self, process: &mut Process, now: Timestamp) -> (Transaction, HeartbeatReads) {
+        (self.schedule.sent_at, self.schedule.is_urgent) = (now, false);
+        let (keys, incarnation) = (self.view.get_keys().clone(), self.epoch.incarnation);
+        let (last_purge, mut writes) = self.log.plan_acknowledgement(&keys, incarnation);
+        self.last_sequence += 1;
+        let heartbeat = Heartbeat {
+            sequence: self.last_sequence,
+            last_purge,
+            progress: self.get_own_progress(),
+            is_witness: self.is_witness(now),
+            removers: self.lease.propose_removers(&self.view.neighbors.successors),
+            ..Heartbeat::default()
+        };
+        writes.push(put_value(self.record.heartbeat.entry.key.clone(), &heartbeat));
+        let registration_writes = self.plan_registration(process);
+        if self.standing.age_rank < SUMMARY_WRITER_COUNT {
+            writes.push(put_value(keys.format_summary_key(), &self.view.build_summary()));
+        }
+        writes.extend(
+            self.find_new_progress().map(|progress| put_value(keys.format_key(keys::PROGRESS), &progress)),
+        );
+
+        let dependents = self.view.monitor.iterate_dependents(incarnation).take(MAX_DEPENDENT_COUNT);
+        let reads_all = self.aggregates_progress() || self.needs_all_heartbeats();
+        let mut view = self.view.plan_reads(
+            BTreeSet::from_iter(dependents.chain([incarnation])),
+            reads_all,
+            process,
+            now,
+        );
+        if !registration_writes.is_empty() {
+            view.ring = Some(self.view.cache.select_changes());
+        }
+        writes.extend(registration_writes);
+        let counted_purges = self.calls.list_uncounted();
+        let mut reads = self.view.list_selectors(&view);
+        let own_keys = [
+            self.record.registration.entry.key.clone(),
+            keys.format_numbered_key(keys::REPORTS, incarnation),
+        ];
+        reads.extend(own_keys.into_iter().chain([keys.format_key(keys::PROGRESS)]).map(Selector::Key));
+        reads.extend(PurgeLog::list_reads(Some(&self.log), &keys));
+        reads.extend(
+            counted_purges
+                .iter()
+                .map(|each| Selector::Prefix(keys.format_numbered_key(keys::PURGE_COUNTS, *each))),
+        );
+        let conditions =
+            vec![self.record.registration.require_unchanged(), self.record.heartbeat.require_unchanged()];
+        (Transaction { conditions, writes, reads }, HeartbeatReads { view, counted_purges })
+    }
+
+    /// Returns the writes that change the member's state or fingerprints.
+    fn plan_registration(&self, process: &mut Process) -> Vec<Write> {
+        let (keys, stored) = (self.view.get_keys(), &self.record.registration);
+        let registration = Registration {
+            state: self.choose_state(process),
+            fingerprints: process.fingerprints.clone(),
+            ..stored.value.clone()
+        };
+        if registration == stored.value {
+            return Vec::new();
+        }
+        let (mut writes, nonce) =
+            (vec![put_value(stored.entry.key.clone(), &registration)], process.random.generate_nonce());
+        match registration.state == stored.value.state {
+            true => writes.push(bump_version(keys, nonce)),
+            false => writes.extend(bump_member_version(keys, nonce)),
+        }
+        writes
+    }
+
+    /// Applies the result of a heartbeat. If it has failed only for a vote or for an earlier one whose result was lost, the
+    /// member learns nothing else from it, and sends another.
+    pub fn handle_heartbeat(
+        &mut self,
+        reads: &HeartbeatReads,
+        result: &TransactionResult,
+        snapshot: &Snapshot,
+        process: &mut Process,
+        now: Timestamp,
+    ) -> Result<(), EpochEnd> {
+        self.adopt_record(snapshot, result.revision, process)?;
+        if !result.succeeded {
+            self.request_heartbeat();
+            return Ok(());
+        }
+        let sent_at = self.schedule.sent_at;
+        if now >= self.lease.get_gap_time() {
+            (self.run, self.final_waits) = (GapFreeRun::new(result.revision, now), FinalWaits::default());
+        }
+        self.lease.renew_by_heartbeat(sent_at, now);
+        self.apply_purges(snapshot, process, now)?;
+        self.schedule.interval =
+            (self.schedule.interval * 3 / 2).min(process.config.timing.heartbeat_interval());
+        if self.view.apply_snapshot(&reads.view, snapshot, process, now) {
+            self.adopt_ring(process);
+        }
+        self.stored_progress = snapshot.progress;
+        if self.stored_progress.ring_read >= self.epoch.revision {
+            self.lease.confirm_join();
+        }
+        let has_all_heartbeats =
+            reads.view.heartbeats == HeartbeatSelection::All && self.view.cache.is_current();
+        self.computed_progress =
+            (has_all_heartbeats && self.aggregates_progress()).then(|| self.compute_progress()).flatten();
+        self.calls.record_counts(&reads.counted_purges, &snapshot.purge_counts);
+        self.advance_purges(has_all_heartbeats, process, now);
+        self.complete_renewal(sent_at, process, now);
+        self.check_own_standing(snapshot, process, now)
+    }
+
+    /// Reads the member's own keys. The epoch ends if they are absent, lost or outdated.
+    fn adopt_record(
+        &mut self,
+        snapshot: &Snapshot,
+        store_revision: u64,
+        process: &mut Process,
+    ) -> Result<(), EpochEnd> {
+        let (generation, version) = (self.epoch.generation, snapshot.version.as_ref().ok_or(EpochEnd)?);
+        let stored = snapshot.heartbeats.get(&self.epoch.incarnation);
+        if stored.is_some_and(|stored| stored.value.sequence < self.record.heartbeat.value.sequence) {
+            process.rollbacks.record_rollback(generation);
+        }
+        if process.rollbacks.observe_revisions(generation, store_revision, version.entry.modify_revision) {
+            return Err(EpochEnd);
+        }
+        self.record =
+            OwnRecord::find(snapshot, &process.config.name, self.epoch.incarnation).ok_or(EpochEnd)?;
+        Ok(())
+    }
+
+    /// Publishes the ring that the cache has just built.
+    pub(super) fn adopt_ring(&mut self, process: &mut Process) {
+        let ring = Arc::clone(self.view.cache.get_ring());
+        self.standing = Standing {
+            age_rank: ring
+                .members
+                .iter()
+                .filter(|member| member.epoch.revision < self.epoch.revision)
+                .count(),
+            has_transition: ring.members.iter().any(|member| member.state != MemberState::Active),
+            // A change of the fingerprints raises the first value, but no member revision.
+            state_revision: self.record.registration.entry.modify_revision.min(ring.version.member_revision),
+        };
+        self.schedule.interval = process.config.timing.heartbeat_spacing(ring.members.len().max(8) * 4);
+        self.view.publish_ring(process);
+    }
+
+    fn compute_progress(&self) -> Option<Progress> {
+        find_lowest_progress(self.view.cache.get_ring().members.iter().map(|member| {
+            let heartbeat = self.view.monitor.find_heartbeat(member.epoch.incarnation);
+            (member.epoch.revision, heartbeat.map(|heartbeat| heartbeat.progress).unwrap_or_default())
+        }))
+    }
+
+    /// Publishes the lease of an acknowledged join or heartbeat. The outputs before it apply the purges that it has read.
+    pub(super) fn complete_renewal(&mut self, sent_at: Timestamp, process: &mut Process, now: Timestamp) {
+        process.heartbeat_at = now;
+        process.counters.heartbeat_count += 1;
+        process.ledger.drop_old_votes(|incarnation| self.view.cache.find_record(incarnation).is_some(), now);
+        self.update_witness(sent_at, process);
+        let is_linked = |fingerprint: &_| process.directory.is_linked(fingerprint, self.epoch.generation);
+        let linked = Vec::from_iter(process.fingerprints.iter().copied().filter(is_linked));
+        if linked != self.linked_fingerprints {
+            self.linked_fingerprints.clone_from(&linked);
+            process.outputs.push_back(Output::SetLinkedFingerprints(linked));
+        }
+        self.publish_lease(process);
+    }
+
+    /// Ends the epoch if no peer reaches the node, or if all of its secrets belong to other rings.
+    fn check_own_standing(
+        &self,
+        snapshot: &Snapshot,
+        process: &mut Process,
+        now: Timestamp,
+    ) -> Result<(), EpochEnd> {
+        let report = snapshot.address_report.as_ref().filter(|_| process.goal != Goal::Leave);
+        if process.own_address.observe_report(report, self.epoch.incarnation, &process.config.timing, now) {
+            process.outputs.extend(report.cloned().map(Output::ReportUnreachable));
+            return Err(EpochEnd);
+        }
+        let has_conflict = |fingerprint| process.directory.has_conflict(fingerprint, self.epoch.generation);
+        if process.fingerprints.iter().all(has_conflict) { Err(EpochEnd) } else { Ok(()) }
+    }
+}

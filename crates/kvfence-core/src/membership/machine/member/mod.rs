@@ -1,0 +1,265 @@
+//! A node with an epoch.
+//!
+//! Each heartbeat is conditional on the one before, and only acknowledged heartbeats update what the member knows. A
+//! restore that undoes any of that knowledge thus also undoes a heartbeat, and the next one ends the epoch.
+
+mod duties;
+mod heartbeat;
+mod purges;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::joiner::JoinAttempt;
+use super::process::{Goal, Process};
+use super::view::{View, ViewReads};
+use crate::lease::Lease;
+use crate::membership::interface::{Output, Phase, Statistics};
+use crate::membership::lease_keeper::LeaseKeeper;
+use crate::membership::peer::{PeerCall, PeerReply, PeerRequest};
+use crate::membership::purge_calls::PurgeCalls;
+use crate::membership::purge_completion::FinalWaits;
+use crate::membership::purge_log::PurgeLog;
+use crate::membership::reachability::AddressChecks;
+use crate::membership::records::{Fingerprint, Heartbeat, Progress, Registration, Stored};
+use crate::membership::snapshot::Snapshot;
+use crate::membership::witness::GapFreeRun;
+use crate::ring::{Epoch, Generation, MemberState};
+use crate::time::Timestamp;
+
+/// The result of a heartbeat shows that the epoch must end.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct EpochEnd;
+
+/// The optional reads of a heartbeat.
+#[derive(Clone, Debug)]
+pub(super) struct HeartbeatReads {
+    view: ViewReads,
+    /// The sequence numbers of the purges whose counts it reads.
+    counted_purges: BTreeSet<u64>,
+}
+
+/// The member's two keys as it has last read them. Its next heartbeat is conditional on both.
+#[derive(Clone, Debug)]
+struct OwnRecord {
+    registration: Stored<Registration>,
+    heartbeat: Stored<Heartbeat>,
+}
+
+impl OwnRecord {
+    fn find(snapshot: &Snapshot, name: &str, incarnation: u64) -> Option<Self> {
+        let registration =
+            snapshot.members.get(name).filter(|stored| stored.value.incarnation == incarnation)?;
+        Some(Self {
+            registration: registration.clone(),
+            heartbeat: snapshot.heartbeats.get(&incarnation)?.clone(),
+        })
+    }
+}
+
+/// The times of the heartbeats.
+#[derive(Clone, Copy, Debug)]
+struct Schedule {
+    sent_at: Timestamp,
+    /// The time from `sent_at` to the next heartbeat. It is short after a change of the ring, and then grows.
+    interval: Duration,
+    /// Whether the next heartbeat should follow as soon as the ring's size allows.
+    is_urgent: bool,
+}
+
+/// What the member derives from each ring.
+#[derive(Clone, Copy, Debug, Default)]
+struct Standing {
+    /// The number of older members.
+    age_rank: usize,
+    /// Whether a member is not `Active`, and so may be waiting for the others' progress.
+    has_transition: bool,
+    /// A member revision at which the member already had its state.
+    state_revision: u64,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Member {
+    pub epoch: Epoch,
+    pub view: View,
+    record: OwnRecord,
+    last_sequence: u64,
+    standing: Standing,
+    schedule: Schedule,
+    lease: LeaseKeeper,
+    /// The end of the last lease in an [`Output::SetLease`].
+    published_end: Timestamp,
+    run: GapFreeRun,
+    final_waits: FinalWaits,
+    log: PurgeLog,
+    calls: PurgeCalls,
+    handed_over_revision: u64,
+    /// The lowest progress of all members: as the store has it, and as this member has last computed it.
+    stored_progress: Progress,
+    computed_progress: Option<Progress>,
+    linked_fingerprints: Vec<Fingerprint>,
+    address_checks: AddressChecks,
+}
+
+impl Member {
+    /// Begins the epoch that `attempt` has registered in `generation`, unless its lease has already ended.
+    pub fn begin_epoch(
+        generation: Generation,
+        attempt: JoinAttempt,
+        snapshot: &Snapshot,
+        process: &mut Process,
+        now: Timestamp,
+    ) -> Option<Self> {
+        let JoinAttempt { incarnation, sent_at, mut lease, reads } = attempt;
+        let mut view = View::new(generation);
+        let record = OwnRecord::find(snapshot, &process.config.name, incarnation)
+            .filter(|_| now < lease.get_end_time())?;
+        let epoch = Epoch { generation, revision: record.registration.entry.create_revision, incarnation };
+        if process.rollbacks.observe_revisions(generation, epoch.revision, epoch.revision) {
+            return None;
+        }
+        let mut log = PurgeLog::new(snapshot, now);
+        log.apply_snapshot(snapshot, now).ok()?;
+        view.apply_snapshot(&reads, snapshot, process, now);
+        lease.renew_by_heartbeat(sent_at, now);
+        process.own_address.restart_timer(now);
+        process.counters.epoch_count += 1;
+        process.outputs.push_back(Output::BeginEpoch(epoch, log.get_history().clone()));
+        let mut member = Self {
+            epoch,
+            view,
+            record,
+            last_sequence: 0,
+            standing: Standing::default(),
+            schedule: Schedule { sent_at, interval: Duration::ZERO, is_urgent: true },
+            lease,
+            published_end: Timestamp::ZERO,
+            run: GapFreeRun::new(epoch.revision, now),
+            final_waits: FinalWaits::default(),
+            log,
+            calls: PurgeCalls::new(process.config.timing.member_timeout),
+            handed_over_revision: 0,
+            stored_progress: Progress::default(),
+            computed_progress: None,
+            linked_fingerprints: Vec::new(),
+            address_checks: AddressChecks::default(),
+        };
+        member.adopt_ring(process);
+        member.complete_renewal(sent_at, process, now);
+        Some(member)
+    }
+
+    /// Drops the blocks. The process deletes the record once clients accept no more replies of the epoch.
+    pub fn end_epoch(self, process: &mut Process) {
+        // The margin covers clients whose clocks are slower than this node's.
+        process.grants_end_at =
+            process.grants_end_at.max(self.published_end + process.config.timing.member_timeout / 12);
+        process.outputs.extend([Output::SetLease(None), Output::EndEpoch]);
+        process.outputs.extend(self.calls.fail_calls());
+    }
+
+    /// Returns the time at which the epoch ends without a renewal. A leaving member publishes none.
+    pub fn get_end_time(&self) -> Timestamp {
+        self.published_end
+    }
+
+    fn publish_lease(&mut self, process: &mut Process) {
+        if process.goal != Goal::Leave && self.published_end < self.lease.get_end_time() {
+            self.published_end = self.lease.get_end_time();
+            process.outputs.push_back(Output::SetLease(Some(Lease {
+                epoch: self.epoch,
+                expires_at: self.published_end,
+            })));
+        }
+    }
+
+    pub fn set_handed_over_revision(&mut self, revision: u64) {
+        self.handed_over_revision = revision.min(self.view.cache.get_ring().version.member_revision);
+    }
+
+    /// Starts the peer calls, and answers the purge calls, that are due.
+    pub fn poll(&mut self, is_store_reachable: bool, process: &mut Process, now: Timestamp) {
+        let (timing, predecessors) = (process.config.timing, &self.view.neighbors.predecessors);
+        let mut calls = self.lease.plan_round(self.epoch, now);
+        calls.extend(self.address_checks.plan_joiner_checks(
+            predecessors,
+            self.epoch.incarnation,
+            &timing,
+            now,
+        ));
+        calls.extend(self.address_checks.plan_round(predecessors, self.epoch.incarnation, &timing, now));
+        process.outputs.extend(calls.into_iter().map(Output::CallPeer));
+        self.publish_lease(process);
+        if !self.calls.is_empty() {
+            let wait = is_store_reachable.then(|| self.estimate_purge_wait(process, now));
+            process.outputs.extend(self.calls.take_answers(wait, now));
+        }
+    }
+
+    /// Returns the next time at which [`Member::poll`] has work, or the epoch ends.
+    pub fn get_wake_time(&self) -> Timestamp {
+        let times =
+            [self.lease.get_round_time(), self.address_checks.get_round_time(), self.calls.get_wake_time()];
+        times.into_iter().flatten().fold(self.get_end_time(), Timestamp::min)
+    }
+
+    pub fn handle_peer_reply(
+        &mut self,
+        call: &PeerCall,
+        reply: PeerReply,
+        process: &mut Process,
+        now: Timestamp,
+    ) {
+        match (&call.request, reply) {
+            (PeerRequest::Promise { remover, epoch, .. }, PeerReply::Promised) if *epoch == self.epoch => {
+                self.lease.record_promise(*remover, call.sent_at, now);
+                self.publish_lease(process);
+            }
+            (PeerRequest::CheckAddress { incarnation, .. }, PeerReply::Absent) => {
+                self.address_checks.record_cause(*incarnation, "another process answers at the address");
+            }
+            (PeerRequest::CheckAddress { incarnation, .. }, _) => {
+                self.address_checks.record_success(*incarnation, now);
+                if reply == PeerReply::Reached {
+                    self.address_checks.record_arrival(*incarnation);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_peer_error(&mut self, call: &PeerCall, cause: &str) {
+        if let PeerRequest::CheckAddress { incarnation, .. } = call.request {
+            self.address_checks.record_cause(incarnation, cause);
+        }
+    }
+
+    pub fn record_contact(&mut self, now: Timestamp) {
+        self.address_checks.record_contact(now);
+    }
+
+    /// Returns the member's state in the ring that it has published.
+    fn get_state(&self, process: &Process) -> MemberState {
+        self.view.cache.find_member(&process.config.name).map_or(MemberState::Standby, |own| own.state)
+    }
+
+    fn is_witness(&self, now: Timestamp) -> bool {
+        self.run.is_witness() && now < self.lease.get_gap_time()
+    }
+
+    /// Sets the fields of `statistics` that depend on the epoch.
+    pub fn add_statistics(&self, statistics: &mut Statistics, process: &Process, now: Timestamp) {
+        statistics.phase = match process.goal {
+            Goal::Leave => Phase::Leaving,
+            _ if now >= self.get_end_time() => Phase::Fenced,
+            Goal::Drain => Phase::Draining,
+            Goal::Serve if now < self.lease.get_gap_time() => Phase::Serving,
+            Goal::Serve => Phase::ServingOnPromises,
+        };
+        statistics.member_state = Some(self.get_state(process));
+        statistics.is_witness = self.is_witness(now);
+        statistics.pending_purge_count =
+            self.log.get_last_sequence().saturating_sub(self.log.get_completed_sequence());
+        statistics.purge_wait = self.find_long_wait(u64::MAX, process, now);
+    }
+}

@@ -1,0 +1,184 @@
+//! A member's part in purges. Every member applies them. The oldest one, and any with a caller, also completes them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{EpochEnd, Member};
+use crate::membership::interface::{Output, PurgeError};
+use crate::membership::machine::process::{Goal, Process};
+use crate::membership::purge_completion::FinalWaits;
+use crate::membership::records::{PurgePosition, Stage};
+use crate::membership::ring_cache::Record;
+use crate::membership::snapshot::Snapshot;
+use crate::membership::store::Transaction;
+use crate::membership::timing::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT};
+use crate::message::purge::{PurgeRequest, PurgeWait, PurgeWaitCause};
+use crate::time::Timestamp;
+
+impl Member {
+    pub fn start_purge(
+        &mut self,
+        id: u64,
+        request: PurgeRequest,
+        process: &Process,
+        now: Timestamp,
+    ) -> Result<(), PurgeError> {
+        if process.goal != Goal::Serve {
+            return Err(PurgeError::NotMember);
+        }
+        self.calls.start_call(id, request, self.epoch.generation, now)?;
+        self.request_heartbeat();
+        Ok(())
+    }
+
+    pub fn record_purge_count(&mut self, position: PurgePosition, block_count: u64) {
+        self.log.record_count(position.sequence, block_count);
+    }
+
+    /// Outputs the purges and completions in the result of an acknowledged heartbeat.
+    pub(super) fn apply_purges(
+        &mut self,
+        snapshot: &Snapshot,
+        process: &mut Process,
+        now: Timestamp,
+    ) -> Result<(), EpochEnd> {
+        self.log.confirm_acknowledgement(self.record.heartbeat.value.last_purge);
+        if snapshot.purges.is_empty() && snapshot.completions.is_empty() {
+            return Ok(());
+        }
+        let purges = self.log.apply_snapshot(snapshot, now).map_err(|_| EpochEnd)?;
+        process.counters.purge_count += purges.len() as u64;
+        process.outputs.push_back(Output::SetPurgeHistory(Arc::clone(self.log.get_history())));
+        process
+            .outputs
+            .extend(purges.into_iter().map(|purge| Output::ApplyPurge(purge.position, purge.scope)));
+        Ok(())
+    }
+
+    pub(super) fn completes_purges(&self) -> bool {
+        self.standing.age_rank == 0 || !self.calls.is_empty()
+    }
+
+    /// Whether the member waits for the records to acknowledge a purge, or for a witness among them.
+    pub(super) fn needs_all_heartbeats(&self) -> bool {
+        let last = self.log.get_last_sequence();
+        self.completes_purges()
+            && last > self.log.get_completed_sequence()
+            && (last > self.final_waits.get_acknowledged_sequence() || !self.run.is_witness())
+    }
+
+    /// Whether the member waits for acknowledgements that follow within a heartbeat interval.
+    pub(super) fn awaits_acknowledgements(&self) -> bool {
+        self.needs_all_heartbeats()
+            && self.log.get_last_sequence() > self.final_waits.get_acknowledged_sequence()
+            && self.view.cache.get_ring().lost_epochs.is_empty()
+    }
+
+    /// Advances the final waits and the calls after an acknowledged heartbeat.
+    pub(super) fn advance_purges(&mut self, has_all_heartbeats: bool, process: &mut Process, now: Timestamp) {
+        self.final_waits.record_heartbeat(self.schedule.sent_at);
+        let records = self.view.cache.iterate_records().filter(|_| has_all_heartbeats);
+        if let Some(sequence) = records.map(|record| self.find_acknowledged_sequence(record)).min() {
+            self.final_waits.record_acknowledgement(sequence, self.find_longest_lease(sequence), now);
+        }
+        if !self.calls.is_empty() {
+            let read_delay = self.view.cache.find_longest_member_timeout() / 3;
+            process.outputs.extend(self.calls.observe_log(&self.log, read_delay, now));
+            self.schedule.is_urgent |= !self.calls.list_uncounted().is_empty();
+        }
+    }
+
+    fn find_acknowledged_sequence(&self, record: Record<'_>) -> u64 {
+        self.view
+            .monitor
+            .find_heartbeat(record.registration.incarnation)
+            .map_or(0, |heartbeat| heartbeat.last_purge)
+    }
+
+    /// Returns the longest member timeout of any node that can have had blocks of the purge with `sequence`.
+    fn find_longest_lease(&self, sequence: u64) -> Duration {
+        match self.view.is_store_restorable() && !self.log.has_assurance(sequence) {
+            true => MAX_MEMBER_TIMEOUT,
+            false => self.view.cache.find_longest_member_timeout(),
+        }
+    }
+
+    /// Returns the longest time for which a node can serve after a wipe or restore has hidden it.
+    fn find_hidden_duration(&self, process: &Process) -> Duration {
+        let listed = process.longest_outage_limit.max(MAX_MEMBER_TIMEOUT);
+        match self.view.cache.get_settings().stage {
+            Stage::Quarantine | Stage::Open => listed.max(DEFAULT_OUTAGE_LIMIT),
+            Stage::Witnessed => listed,
+            Stage::Complete => Duration::ZERO,
+        }
+    }
+
+    pub(super) fn update_witness(&mut self, sent_at: Timestamp, process: &mut Process) {
+        let confirmed_revision =
+            self.view.monitor.find_witness_revision().unwrap_or(0).max(self.log.get_assurance_revision());
+        self.run.record_heartbeat(sent_at, self.find_hidden_duration(process), confirmed_revision);
+        if self.run.is_witness() {
+            process.longest_outage_limit = self.view.cache.get_settings().longest_outage_limit;
+        }
+    }
+
+    /// Returns the append of the unrecorded calls, and the completion of the purges whose wait has ended.
+    pub(super) fn plan_purge_writes(
+        &self,
+        process: &mut Process,
+    ) -> impl Iterator<Item = Transaction> + use<> {
+        let (keys, random) = (self.view.get_keys(), &mut process.random);
+        let append = self.log.plan_append(self.calls.iterate_unrecorded(), keys, random.generate_nonce());
+        let complete_sequence =
+            if self.run.is_witness() { self.final_waits.get_elapsed_sequence() } else { 0 };
+        append.into_iter().chain(self.log.plan_completion(complete_sequence, keys, random.generate_nonce()))
+    }
+
+    /// Returns the time from which the lost `record` can be deleted without votes.
+    pub(super) fn find_expiry_time(&self, record: Record<'_>) -> Option<Timestamp> {
+        let has_stopped = record.entry.modify_revision < self.log.get_assurance_revision();
+        if has_stopped { Some(Timestamp::ZERO) } else { self.view.monitor.find_expiry_time(record) }
+    }
+
+    /// Returns what the purge with `sequence` waits for beyond the leases, if anything.
+    pub(super) fn find_long_wait(
+        &self,
+        sequence: u64,
+        process: &Process,
+        now: Timestamp,
+    ) -> Option<PurgeWait> {
+        let blocking = self
+            .view
+            .cache
+            .iterate_lost()
+            .filter(|record| self.find_acknowledged_sequence(*record) < sequence);
+        let expiry_times = Vec::from_iter(
+            blocking.filter_map(|record| self.find_expiry_time(record)).filter(|time| now < *time),
+        );
+        let lost_wait = expiry_times.iter().max().map(|time| PurgeWait {
+            cause: PurgeWaitCause::LostMembers { member_count: expiry_times.len() as u32 },
+            remaining: time.duration_since(now) + FinalWaits::compute_duration(MAX_MEMBER_TIMEOUT),
+        });
+        // A gap that has begun restarts the run.
+        let run_wait = match now < self.lease.get_gap_time() {
+            true => self.run.get_witness_time(self.find_hidden_duration(process)).duration_since(now),
+            false => self.find_hidden_duration(process),
+        };
+        let has_witness = self.is_witness(now)
+            || (now < self.lease.get_gap_time() && self.view.monitor.find_witness_revision().is_some());
+        let witness_wait = (!has_witness && !run_wait.is_zero())
+            .then_some(PurgeWait { cause: PurgeWaitCause::HiddenNodes, remaining: run_wait });
+        lost_wait.into_iter().chain(witness_wait).max_by_key(|wait| wait.remaining)
+    }
+
+    /// Returns what the last recorded purge waits for.
+    pub(super) fn estimate_purge_wait(&self, process: &Process, now: Timestamp) -> PurgeWait {
+        let sequence = self.log.get_last_sequence();
+        let remaining = match self.final_waits.get_next_end_time() {
+            Some(end_time) => end_time.duration_since(now),
+            None => FinalWaits::compute_duration(self.find_longest_lease(sequence)),
+        };
+        let long_wait = self.find_long_wait(sequence, process, now).filter(|wait| wait.remaining > remaining);
+        long_wait.unwrap_or(PurgeWait { cause: PurgeWaitCause::Leases, remaining })
+    }
+}

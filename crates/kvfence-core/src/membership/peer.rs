@@ -1,0 +1,63 @@
+//! The membership messages between nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ring::Epoch;
+use crate::time::Timestamp;
+
+/// A message from one node to another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerRequest {
+    /// Asks a remover not to vote against the sender.
+    Promise {
+        /// The incarnation that the sender named as a remover.
+        remover: u64,
+        /// The sender's epoch.
+        epoch: Epoch,
+        /// The length of the promise, from its receipt.
+        duration: Duration,
+    },
+    /// Tests that a member's address leads to it. It is sent on a new connection, because a firewall may
+    /// let only established ones pass. The member answers [`PeerReply::Reached`].
+    CheckAddress {
+        /// The member's incarnation.
+        incarnation: u64,
+        /// The sender's incarnation.
+        checker: u64,
+    },
+    /// Asks a peer to send a [`PeerRequest::CheckAddress`] to a node that has left as unreachable.
+    RequestCheck {
+        /// The sender's advertised address.
+        address: Arc<str>,
+        /// The incarnation under which the sender left.
+        incarnation: u64,
+    },
+}
+
+/// The answer to a [`PeerRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerReply {
+    /// The remover gives the promise.
+    Promised,
+    /// The remover gives no promise. A driver also reports this when the peer refuses the handshake of an address
+    /// check, as it may during a rotation of credentials.
+    Declined,
+    /// The process at the checked address does not have the incarnation.
+    Absent,
+    /// The checked address leads to the member.
+    Reached,
+}
+
+/// A request that the driver sends and then passes back with its reply.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerCall {
+    /// The receiver's address.
+    pub address: Arc<str>,
+    /// The message.
+    pub request: PeerRequest,
+    /// A time at or before the sending.
+    pub sent_at: Timestamp,
+}

@@ -1,0 +1,234 @@
+//! A node's copy of the keys that define the ring, which it updates by reading only the modified ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::keys::{self, RingKeys};
+use super::records::{
+    FormatError, LostRegistration, Registration, Settings, Stored, bump_member_version, bump_version,
+    delete_key, put_value,
+};
+use super::snapshot::Snapshot;
+use super::store::{Condition, Entry, Selector, Transaction, Write};
+use crate::ring::{Epoch, Member, Ring, RingVersion};
+
+/// The keys under [`keys::REMOVED`] are deleted once there are more than this, and more than members. Every node then
+/// reads the whole ring, which thus costs one record for each removal.
+const MIN_COMPACTED_COUNT: usize = 64;
+
+/// The record of a member or of a lost node.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Record<'a> {
+    pub registration: &'a Registration,
+    pub entry: &'a Entry,
+    pub is_lost: bool,
+}
+
+impl Record<'_> {
+    pub fn require_unchanged(&self) -> Condition {
+        Condition { key: self.entry.key.clone(), expected: Some(self.entry.value.clone()) }
+    }
+
+    /// Returns the transaction that deletes all keys of the record, if it is unchanged.
+    pub fn build_deletion(&self, keys: &RingKeys, nonce: u64) -> Transaction {
+        let mut writes = delete_incarnation(keys, self.registration.incarnation);
+        writes.push(delete_key(self.entry.key.clone()));
+        match self.is_lost {
+            true => writes.push(bump_version(keys, nonce)),
+            false => writes.extend(bump_member_version(keys, nonce)),
+        }
+        Transaction { conditions: vec![self.require_unchanged()], writes, reads: Vec::new() }
+    }
+}
+
+/// Returns the writes that delete the keys of `incarnation` outside the ring, and tell the caches of its removal.
+pub(super) fn delete_incarnation(keys: &RingKeys, incarnation: u64) -> Vec<Write> {
+    let format_key = |kind| keys.format_numbered_key(kind, incarnation);
+    let deletes = [keys::HEARTBEATS, keys::REPORTS].map(|kind| delete_key(format_key(kind)));
+    deletes.into_iter().chain([put_value(format_key(keys::REMOVED), &())]).collect()
+}
+
+/// The keys under [`keys::RING`] at one revision.
+///
+/// All results that update a cache must come from one history of the store. Its owner calls
+/// [`RingCache::require_full_read`] if it cannot be sure of that.
+#[derive(Clone, Debug)]
+pub(super) struct RingCache {
+    pub keys: RingKeys,
+    /// The version key at that revision, or `None` if the next read must be a full one.
+    version: Option<Stored<u64>>,
+    settings: Option<Stored<Settings>>,
+    /// By incarnation, with the name.
+    members: BTreeMap<u64, (Arc<str>, Stored<Registration>)>,
+    lost: BTreeMap<u64, Stored<LostRegistration>>,
+    removed_count: usize,
+    ring: Arc<Ring>,
+    /// Whether the last result had `version`.
+    is_current: bool,
+}
+
+impl RingCache {
+    pub fn new(keys: RingKeys) -> Self {
+        let (members, lost, ring) = Default::default();
+        Self { keys, version: None, settings: None, members, lost, removed_count: 0, ring, is_current: false }
+    }
+
+    pub fn require_full_read(&mut self) {
+        (self.version, self.is_current) = (None, false);
+    }
+
+    /// Returns the read that updates the cache.
+    pub fn select_changes(&self) -> Selector {
+        let prefix = self.keys.format_key(keys::RING);
+        match &self.version {
+            Some(version) => Selector::ModifiedAfter(prefix, version.entry.modify_revision),
+            None => Selector::Prefix(prefix),
+        }
+    }
+
+    /// Applies a result that has read the version key and, if any, the `changes` that [`RingCache::select_changes`] had
+    /// returned. Returns whether it has built a ring.
+    pub fn apply_snapshot(&mut self, snapshot: &Snapshot, changes: Option<&Selector>) -> bool {
+        let get_entry = |version: &Option<Stored<u64>>| version.as_ref().map(|version| version.entry.clone());
+        self.is_current = self.version.is_some() && get_entry(&self.version) == get_entry(&snapshot.version);
+        let Some(version) = snapshot.version.as_ref().filter(|_| !self.is_current) else { return false };
+        let mut member_revision = self.ring.version.member_revision;
+        match changes {
+            Some(Selector::Prefix(_)) => (*self, member_revision) = (Self::new(self.keys.clone()), 0),
+            Some(changes) if *changes == self.select_changes() && !snapshot.has_compaction => {}
+            Some(_) => {
+                self.require_full_read();
+                return false;
+            }
+            None => return false,
+        }
+        self.settings = snapshot.settings.clone().or(self.settings.take());
+        self.members.retain(|_, (name, _)| !snapshot.members.contains_key(name));
+        for (name, member) in &snapshot.members {
+            self.members.insert(member.value.incarnation, (name.clone(), member.clone()));
+        }
+        for lost in &snapshot.lost {
+            self.members.remove(&lost.value.registration.incarnation);
+            self.lost.insert(lost.value.registration.incarnation, lost.clone());
+        }
+        for incarnation in &snapshot.removed {
+            self.members.remove(incarnation);
+            self.lost.remove(incarnation);
+        }
+        self.removed_count += snapshot.removed.len();
+        self.ring = Arc::new(self.build_ring(RingVersion {
+            generation: self.keys.generation,
+            revision: version.entry.modify_revision,
+            member_revision: snapshot.member_revision.unwrap_or(member_revision),
+        }));
+        (self.version, self.is_current) = (Some(version.clone()), true);
+        true
+    }
+
+    fn build_ring(&self, version: RingVersion) -> Ring {
+        let build_epoch =
+            |revision, incarnation| Epoch { generation: version.generation, revision, incarnation };
+        let mut members =
+            Vec::from_iter(self.members.values().map(|(name, Stored { value, entry })| Member {
+                name: name.clone(),
+                address: value.address.clone(),
+                epoch: build_epoch(entry.create_revision, value.incarnation),
+                weight: value.weight.max(1),
+                state: value.state,
+            }));
+        members.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        let lost =
+            self.lost.iter().map(|(incarnation, lost)| build_epoch(lost.value.epoch_revision, *incarnation));
+        Ring { version, members, lost_epochs: lost.collect(), run_layout: self.get_settings().run_layout }
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.is_current
+    }
+
+    pub fn get_ring(&self) -> &Arc<Ring> {
+        &self.ring
+    }
+
+    pub fn get_settings(&self) -> Settings {
+        self.settings.as_ref().map(|settings| settings.value).unwrap_or_default()
+    }
+
+    /// Returns the revision that created the generation.
+    pub fn get_create_revision(&self) -> u64 {
+        self.settings.as_ref().map_or(0, |settings| settings.entry.create_revision)
+    }
+
+    /// Returns the condition that the settings are unchanged.
+    pub fn require_settings(&self) -> Option<Condition> {
+        self.settings.as_ref().map(Stored::require_unchanged)
+    }
+
+    /// Returns the condition that nothing in the cache has changed.
+    pub fn require_version(&self) -> Option<Condition> {
+        self.version.as_ref().map(Stored::require_unchanged)
+    }
+
+    pub fn find_record(&self, incarnation: u64) -> Option<Record<'_>> {
+        let member = self.members.get(&incarnation).map(|(_, member)| view_member(member));
+        member.or_else(|| self.lost.get(&incarnation).map(view_lost))
+    }
+
+    pub fn find_member(&self, name: &str) -> Option<&Member> {
+        let index = self.ring.members.binary_search_by(|member| (*member.name).cmp(name)).ok()?;
+        Some(&self.ring.members[index])
+    }
+
+    pub fn iterate_members(&self) -> impl Iterator<Item = Record<'_>> {
+        self.members.values().map(|(_, member)| view_member(member))
+    }
+
+    pub fn iterate_lost(&self) -> impl Iterator<Item = Record<'_>> {
+        self.lost.values().map(view_lost)
+    }
+
+    pub fn iterate_records(&self) -> impl Iterator<Item = Record<'_>> {
+        self.iterate_members().chain(self.iterate_lost())
+    }
+
+    pub fn find_longest_member_timeout(&self) -> Duration {
+        self.iterate_records().map(|record| record.registration.member_timeout).max().unwrap_or_default()
+    }
+
+    /// Returns the transaction that deletes the keys under [`keys::REMOVED`], if there are enough of them.
+    pub fn plan_compaction(&self, nonce: u64) -> Option<Transaction> {
+        (self.removed_count > MIN_COMPACTED_COUNT.max(self.members.len())).then(|| Transaction {
+            writes: vec![
+                Write::Delete(Selector::Prefix(self.keys.format_key(keys::REMOVED))),
+                put_value(self.keys.format_key(keys::COMPACTION), &()),
+                bump_version(&self.keys, nonce),
+            ],
+            ..Transaction::default()
+        })
+    }
+}
+
+fn view_member(member: &Stored<Registration>) -> Record<'_> {
+    Record { registration: &member.value, entry: &member.entry, is_lost: false }
+}
+
+fn view_lost(lost: &Stored<LostRegistration>) -> Record<'_> {
+    Record { registration: &lost.value.registration, entry: &lost.entry, is_lost: true }
+}
+
+/// Returns the ring of each generation that a secret is linked to. `entries` are all keys under
+/// [`KEY_PREFIX`](keys::KEY_PREFIX).
+pub fn read_rings<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Result<Vec<Ring>, FormatError> {
+    let entries = Vec::from_iter(entries);
+    let links = Snapshot::decode(None, entries.iter().copied())?.links;
+    let mut rings = Vec::new();
+    for generation in BTreeSet::from_iter(links.values().map(|link| link.value)) {
+        let mut cache = RingCache::new(RingKeys::new(generation));
+        let snapshot = Snapshot::decode(Some(&cache.keys), entries.iter().copied())?;
+        if cache.apply_snapshot(&snapshot, Some(&cache.select_changes())) {
+            rings.push(Arc::unwrap_or_clone(cache.ring));
+        }
+    }
+    Ok(rings)
+}
