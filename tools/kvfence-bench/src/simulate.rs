@@ -44,9 +44,10 @@ pub struct SimulateOptions {
     // Off by default, because a plain client does not. It changed no hit rate; see journal/eviction.md.
     #[arg(long)]
     lookup_first: bool,
-    /// Lengths of up to four leading runs, then of the later runs [default: those of a cluster]
-    #[arg(long, value_name = "N,...", value_delimiter = ',', value_parser = clap::value_parser!(u8).range(1..))]
-    run_lengths: Vec<u8>,
+    /// The nodes' --run-length
+    #[arg(long, alias = "run-lengths", value_name = "COUNT", default_value_t = RunLayout::default().run_length)]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..))]
+    run_length: u8,
     /// Print one JSON object for each node count and memory size
     #[arg(long)]
     json: bool,
@@ -99,22 +100,6 @@ pub struct SimulationResult {
     pub usable_prefix_after_worst_loss: f64,
     /// The keys that move when one node joins or leaves, over the keys that it owns.
     pub moved_key_ratio: f64,
-}
-
-impl SimulateOptions {
-    fn get_run_layout(&self) -> anyhow::Result<RunLayout> {
-        let Some((&run_length, leading)) = self.run_lengths.split_last() else {
-            return Ok(RunLayout::default());
-        };
-        let mut leading_run_lengths = [0; 4];
-        leading_run_lengths
-            .get_mut(..leading.len())
-            .with_context(|| {
-                format!("--run-lengths has {} values; expected at most 5", self.run_lengths.len())
-            })?
-            .copy_from_slice(leading);
-        Ok(RunLayout { leading_run_lengths, run_length })
-    }
 }
 
 impl StreamOptions {
@@ -223,7 +208,7 @@ fn compare_policies(scenario: &Scenario, moved_key_ratio: f64) -> SimulationResu
 
 /// Returns one result for each node count and memory size.
 pub fn simulate_clusters(options: &SimulateOptions) -> anyhow::Result<Vec<SimulationResult>> {
-    let run_layout = options.get_run_layout()?;
+    let run_layout = RunLayout { run_length: options.run_length };
     let (chains, warmup_chain_count) = options.stream.load_chains(&options.memory)?;
     let mut results = Vec::new();
     for &node_count in &options.nodes {

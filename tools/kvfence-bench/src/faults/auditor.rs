@@ -1,13 +1,15 @@
-//! Reads and writes blocks on any node, whichever owns them. That shows the copies which no client asks for now,
-//! and stands for a client that disagrees about an owner.
+//! Reads blocks on any node, and writes them on any of their targets. That shows the copies which no client asks for
+//! now, and stands for a client that avoids a first target.
 
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use kvfence_core::checksum::Checksum;
+use kvfence_core::keys::KeyChain;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Admission, CommitOutcome, Reply, Request, ReserveOutcome};
+use kvfence_core::ring::RunLayout;
 
 use super::content::Prompt;
 use super::history::{
@@ -67,49 +69,34 @@ impl Auditor {
         Ok(())
     }
 
-    /// Puts the blocks of `prompt` that the node accepts as one run. The connection must pass the node's proxy.
-    /// The put ignores purges.
-    pub fn put_copies(&mut self, (node, client): &mut NodeConnection, prompt: &Prompt) -> Result<()> {
-        let Some(LeaseGrant { epoch, .. }) = client.fetch_grant()? else { return Ok(()) };
+    /// Puts the blocks of each run of `prompt` that node `index` accepts, with the ages of their copies on all `nodes`.
+    /// The connections must pass the nodes' proxies. The put ignores purges.
+    pub fn put_copies(&mut self, nodes: &mut [NodeConnection], index: usize, prompt: &Prompt) -> Result<()> {
+        let Some(LeaseGrant { epoch, .. }) = nodes[index].1.fetch_grant()? else { return Ok(()) };
         self.attempt_count += 1;
         let attempt = AttemptId { process_id: AUDITOR_ID, sequence: self.attempt_count };
         let (bytes, start) = (prompt.generate_blocks(attempt), read_time());
-        let Reply::Reserved { outcomes, .. } =
-            client.call(&create_reserve(create_batch(epoch, &prompt.keys)))?
-        else {
-            return Ok(());
-        };
-        let mut results = Vec::new();
-        for ((outcome, key), block) in
-            outcomes.iter().zip(prompt.keys.keys()).zip(bytes.chunks(prompt.get_block_bytes()))
-        {
-            let mut status = Status::Refused;
-            if let &ReserveOutcome::Granted(reservation) = outcome {
-                client.send(&Request::Data { reservation }, block)?;
-                let sent_at = read_time();
-                status = match client
-                    .call(&Request::Commit { reservation, checksum: Checksum::compute(key, block) })?
-                {
-                    Reply::Committed { outcome: CommitOutcome::Committed, grant } => {
-                        if read_time() < sent_at + to_micros(grant.remaining) {
-                            Status::Committed
-                        } else {
-                            Status::Unknown
-                        }
-                    }
-                    Reply::Committed { .. } | Reply::Rejected(_) => Status::Refused,
-                    reply => bail!("a commit was answered with {reply:?}"),
-                };
+        let blocks = Vec::from_iter(bytes.chunks(prompt.get_block_bytes()));
+        let mut results = vec![(Status::Refused, Content::Attempt(attempt)); prompt.keys.len()];
+        for run in RunLayout::default().split_chain(&prompt.keys) {
+            let keys = prompt.keys.slice(run.clone());
+            let Reply::Reserved { outcomes, .. } =
+                nodes[index].1.call(&create_reserve(create_batch(epoch, &keys)))?
+            else {
+                continue;
+            };
+            for ((position, outcome), age) in run.zip(outcomes).zip(fetch_oldest_ages(nodes, &keys)?) {
+                if let ReserveOutcome::Granted(reservation) = outcome {
+                    let (client, block) = (&mut nodes[index].1, blocks[position]);
+                    client.send(&Request::Data { reservation }, block)?;
+                    let checksum = Checksum::compute(&prompt.keys.keys()[position], block);
+                    results[position].0 =
+                        commit_block(client, &Request::Commit { reservation, checksum, age })?;
+                }
             }
-            results.push((status, Content::Attempt(attempt)));
         }
-        self.record_call(
-            Operation::Store,
-            Span::until_now(start),
-            prompt,
-            (node, &epoch.to_string()),
-            &results,
-        );
+        let holder = (nodes[index].0.as_str(), &*epoch.to_string());
+        self.record_call(Operation::Store, Span::until_now(start), prompt, holder, &results);
         Ok(())
     }
 
@@ -146,4 +133,35 @@ impl Auditor {
     pub fn finish(&self) -> Result<()> {
         self.history.finish()
     }
+}
+
+/// Returns the age of each key's oldest copy on `nodes`, or zero.
+fn fetch_oldest_ages(nodes: &mut [NodeConnection], keys: &KeyChain) -> Result<Vec<Duration>> {
+    let mut oldest_ages = vec![Duration::ZERO; keys.len()];
+    for (_, client) in nodes {
+        if let Some(LeaseGrant { epoch, .. }) = client.fetch_grant()?
+            && let Reply::Ages(ages) = client.call(&Request::GetAges(create_batch(epoch, keys)))?
+        {
+            oldest_ages
+                .iter_mut()
+                .zip(ages)
+                .for_each(|(oldest, age)| *oldest = age.unwrap_or_default().max(*oldest));
+        }
+    }
+    Ok(oldest_ages)
+}
+
+fn commit_block(client: &mut RawClient, commit: &Request) -> Result<Status> {
+    let sent_at = read_time();
+    Ok(match client.call(commit)? {
+        Reply::Committed { outcome: CommitOutcome::Committed, grant } => {
+            if read_time() < sent_at + to_micros(grant.remaining) {
+                Status::Committed
+            } else {
+                Status::Unknown
+            }
+        }
+        Reply::Committed { .. } | Reply::Rejected(_) => Status::Refused,
+        reply => bail!("a commit was answered with {reply:?}"),
+    })
 }

@@ -183,7 +183,7 @@ pub struct RingObservation {
     pub time: Micros,
     pub generation: String,
     pub revision: u64,
-    /// The name and the epoch of each member.
+    /// The name and the epoch of each member, also of a lost one.
     pub members: Vec<(String, String)>,
 }
 

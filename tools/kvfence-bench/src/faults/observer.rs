@@ -1,12 +1,12 @@
 //! Polls nodes for their rings, independently of the clients under test.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use kvfence_core::message::{Reply, Request, Response};
-use kvfence_core::ring::{Generation, Ring, RingVersion};
+use kvfence_core::ring::{Epoch, Generation, Ring, RingVersion};
 use kvfence_net::ClientSecurity;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -21,6 +21,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 struct State {
     versions: HashSet<RingVersion>,
     generations: HashSet<Generation>,
+    names: HashMap<Epoch, Arc<str>>,
     latest: Arc<Ring>,
 }
 
@@ -78,8 +79,12 @@ impl Observer {
         if !state.versions.insert(ring.version) {
             return;
         }
-        let RingVersion { generation, revision } = ring.version;
-        let members = ring.members.iter().map(|member| (member.name.to_string(), member.epoch.to_string()));
+        let RingVersion { generation, revision, .. } = ring.version;
+        state.names.extend(ring.members.iter().map(|member| (member.epoch, member.name.clone())));
+        // A lost epoch has not been removed yet.
+        let epochs = ring.members.iter().map(|member| &member.epoch).chain(&ring.lost_epochs);
+        let members =
+            epochs.filter_map(|epoch| Some((state.names.get(epoch)?.to_string(), epoch.to_string())));
         self.history.append(&Record::Ring(RingObservation {
             time: read_time(),
             generation: generation.to_string(),

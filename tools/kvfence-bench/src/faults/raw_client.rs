@@ -7,8 +7,9 @@ use anyhow::{Context, Result, bail};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::KeyChain;
 use kvfence_core::lease::LeaseGrant;
+use kvfence_core::location::Placement;
 use kvfence_core::message::{
-    Admission, Batch, Purpose, Reply, Request, ReservationId, ReserveOutcome, Response,
+    Admission, Batch, Purpose, Reply, Request, ReservationId, ReserveOutcome, ReserveRequest, Response,
 };
 use kvfence_core::ring::Epoch;
 use kvfence_net::{ClientSecurity, Connection};
@@ -33,8 +34,10 @@ pub fn create_lookup(batch: Batch) -> Request {
     Request::Probe { batch, purpose: Purpose::Lookup }
 }
 
+/// Returns a reserve for the keys of `batch` as a run of their own.
 pub fn create_reserve(batch: Batch) -> Request {
-    Request::Reserve { batch, first_position: None, store_id: 0 }
+    let placement = Placement::from_run_key(&batch.keys[0]);
+    Request::Reserve(ReserveRequest { batch, placement, first_position: None, store_id: 0, may_split: true })
 }
 
 fn block_on<T, E: Into<anyhow::Error>>(
@@ -153,6 +156,10 @@ impl RawClient {
     /// Sends the one block of `keys` and returns the commit that would complete the put.
     pub fn prepare_commit(&mut self, epoch: Epoch, keys: &KeyChain, block: &[u8]) -> Result<Request> {
         let reservation = self.begin_put(epoch, keys, block)?;
-        Ok(Request::Commit { reservation, checksum: Checksum::compute(&keys.keys()[0], block) })
+        Ok(Request::Commit {
+            reservation,
+            checksum: Checksum::compute(&keys.keys()[0], block),
+            age: Duration::ZERO,
+        })
     }
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use kvfence_client::{ClientConfig, ClientTls};
 use kvfence_core::credential::{Claims, Secrets};
-use kvfence_core::ring::Epoch;
+use kvfence_core::ring::{Epoch, MemberState};
 use kvfence_local::{
     ClusterConfig, EtcdCluster, EtcdConfig, LocalCluster, allocate_address, find_kvfence_executable,
 };
@@ -281,10 +281,13 @@ impl Testbed {
 
     pub fn wait_for_removal(&self, epoch: Option<Epoch>) -> Result<()> {
         let epoch = epoch.context("the node was not in the ring")?;
-        wait_until("the ring removes an epoch", || Ok(!self.observer.get_ring().contains_epoch(&epoch)))
+        wait_until("the ring removes an epoch", || {
+            let ring = self.observer.get_ring();
+            Ok(!ring.contains_epoch(&epoch) && !ring.lost_epochs.contains(&epoch))
+        })
     }
 
-    /// Waits until the ring has exactly the running nodes, and each of them has that ring and a lease.
+    /// Waits until the ring has exactly the running nodes, all active, and each of them has that ring and a lease.
     pub fn wait_for_full_ring(&mut self) -> Result<()> {
         let indexes = self.list_running_nodes();
         wait_until("the ring has exactly the running nodes", || {
@@ -303,7 +306,9 @@ impl Testbed {
                     },
                 )
             };
-            let is_full = ring.members.len() == indexes.len() && indexes.iter().all(is_serving);
+            let is_full = ring.members.len() == indexes.len()
+                && ring.members.iter().all(|member| member.state == MemberState::Active)
+                && indexes.iter().all(is_serving);
             if !is_full {
                 thread::sleep(OBSERVER_INTERVAL);
             }

@@ -2,14 +2,15 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::ensure;
 use kvfence_core::eviction::{BlockId, VersionId};
 use kvfence_core::identity::Identity;
 use kvfence_core::keys::{BlockKey, HashOrder, KeyChain};
-use kvfence_core::placement::{Placement, Run, RunLayout};
-use kvfence_core::ring::{Epoch, Generation, Member, Ring};
+use kvfence_core::rendezvous::Ranking;
+use kvfence_core::ring::{Epoch, Generation, Member, MemberState, Ring, RunLayout};
 use kvfence_node::arena::compute_footprint;
 use kvfence_standin::{BLOCK_TOKENS, Request, RequestStream};
 
@@ -100,10 +101,17 @@ pub fn build_chains(requests: RequestStream, block_sizes: &[u64]) -> anyhow::Res
     Ok(chains)
 }
 
+/// Consecutive blocks that start on the node `owner`.
+pub struct Run {
+    pub positions: Range<usize>,
+    pub owner: usize,
+}
+
 /// The production placement over numbered nodes. Its results are indexes into the list of numbers.
 pub struct Router {
     pub node_count: usize,
-    placement: Placement,
+    ranking: Ranking,
+    run_layout: RunLayout,
     identity: Identity,
 }
 
@@ -111,21 +119,28 @@ impl Router {
     /// `node_numbers` is not empty.
     pub fn new(node_numbers: impl Iterator<Item = u16>, run_layout: RunLayout) -> Self {
         let epoch = Epoch { generation: Generation::default(), revision: 0, incarnation: 0 };
-        let create_member =
-            |number| Member { name: format!("cache-{number}").into(), address: "".into(), epoch, weight: 1 };
+        let create_member = |number| Member {
+            name: format!("cache-{number}").into(),
+            address: "".into(),
+            epoch,
+            weight: 1,
+            state: MemberState::Active,
+        };
         let ring = Ring { members: node_numbers.map(create_member).collect(), run_layout, ..Ring::default() };
         let identity = Identity::builder("tenant", "model", "layout").build().expect("the fields are valid");
-        Self { node_count: ring.members.len(), placement: Placement::new(&ring), identity }
+        Self { node_count: ring.members.len(), ranking: Ranking::new(&ring), run_layout, identity }
     }
 
     pub fn find_runs(&self, chain: &Chain) -> Vec<Run> {
         let keys = chain.references.iter().map(|reference| reference.to_key()).collect();
         let keys = KeyChain::from_parts(self.identity.clone(), keys, HashOrder::FromFirstBlock);
-        self.placement.find_runs(&keys).expect("the ring has a member")
+        let create_run =
+            |positions: Range<usize>| Run { owner: self.find_owner(chain, positions.start), positions };
+        self.run_layout.split_chain(&keys).into_iter().map(create_run).collect()
     }
 
     /// Returns the node of a block at which its run splits.
     pub fn find_owner(&self, chain: &Chain, position: usize) -> usize {
-        self.placement.find_owner(chain.references[position].id).expect("the ring has a member")
+        self.ranking.find_owner(chain.references[position].id).expect("the ring has a member")
     }
 }

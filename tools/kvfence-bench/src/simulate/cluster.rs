@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use kvfence_core::eviction::UseKind;
-use kvfence_core::placement::Run;
 
-use super::chains::{Chain, Router};
+use super::chains::{Chain, Router, Run};
 use super::host_cache::HostCache;
 use super::node::{Node, PolicyName};
 

@@ -143,7 +143,7 @@ fn recommend_clusters(options: &SizeOptions) -> anyhow::Result<(f64, Vec<Recomme
         }
         eprintln!("simulating a node count of {node_count}");
         let run_length = options.run_length;
-        let router = Router::new(0..node_count, RunLayout { run_length, ..RunLayout::default() });
+        let router = Router::new(0..node_count, RunLayout { run_length });
         let counts = Scenario { router: &router, ..scenario }.replay(PolicyName::Default);
         for recommendation in pending {
             let index = host_cache_sizes.iter().position(|&size| size == recommendation.host_cache_bytes);

@@ -7,7 +7,7 @@ use kvfence_client::{Client, ClientConfig};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::lease::LeaseGrant;
 use kvfence_core::message::{Admission, Commit, CommitId, Reply, Request, Response};
-use kvfence_core::ring::{Epoch, Generation, Member, Ring, RingVersion};
+use kvfence_core::ring::{Epoch, Generation, Member, MemberState, Ring, RingVersion};
 use kvfence_net::{NetError, ServerSecurity, accept, bind_listener};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
@@ -72,8 +72,18 @@ pub struct MockNode {
 }
 
 fn create_ring(address: &str, epoch: Epoch) -> Arc<Ring> {
-    let members = vec![Member { name: "mock".into(), address: address.into(), epoch, weight: 1 }];
-    let version = RingVersion { generation: epoch.generation, revision: epoch.revision };
+    let members = vec![Member {
+        name: "mock".into(),
+        address: address.into(),
+        epoch,
+        weight: 1,
+        state: MemberState::Active,
+    }];
+    let version = RingVersion {
+        generation: epoch.generation,
+        revision: epoch.revision,
+        member_revision: epoch.revision,
+    };
     Arc::new(Ring { version, members, ..Ring::default() })
 }
 

@@ -95,7 +95,9 @@ fn paused_writer_neither_blocks_nor_damages_the_next_one() {
     let checksum = Checksum::compute(&first.prompt.keys.keys()[0], &first.bytes);
     writer.send(&Request::Data { reservation: reservations[0] }, &first.bytes[50_000..]).unwrap();
     writer.send(&Request::Abort { reservation: reservations[1] }, &[]).unwrap();
-    let reply = writer.call(&Request::Commit { reservation: reservations[0], checksum }).unwrap();
+    let reply = writer
+        .call(&Request::Commit { reservation: reservations[0], checksum, age: Duration::ZERO })
+        .unwrap();
     assert_commit_outcome(reply, CommitOutcome::Refused(Refusal::UnknownReservation));
     attempts.iter().for_each(|[_, second]| assert_eq!(second.restore(&client).prefix_blocks, 1));
 }

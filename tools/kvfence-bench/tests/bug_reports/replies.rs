@@ -12,6 +12,7 @@ use kvfence_core::message::{
     CommitId, CommitOutcome, Purpose, Rejection, Reply, Request, ReservationId, ReserveOutcome,
 };
 use kvfence_core::ring::Epoch;
+use kvfence_core::write_admission::LastPurge;
 
 use crate::fixture::{Blocks, Fixture, LONG_TIMEOUT};
 use crate::mock_node::{Answer, EPOCH, GRANT, MockNode};
@@ -116,11 +117,18 @@ fn call_mock(grant: LeaseGrant, renewal: Renewal, change: fn(Answer) -> Answer) 
                 Request::Commit { .. } => {
                     Reply::Committed { grant, outcome: CommitOutcome::Committed }.into()
                 }
-                Request::Reserve { .. } => {
+                Request::Reserve(_) => {
+                    let last_purge = LastPurge { age: Duration::MAX, completion: None };
                     let outcomes = vec![ReserveOutcome::Granted(ReservationId(1))];
                     return vec![
-                        Reply::Reserved { grant: GRANT, accepted_count: 1, outcomes, time_since_purge: None }
-                            .into(),
+                        Reply::Reserved {
+                            grant: GRANT,
+                            accepted_count: 1,
+                            outcomes,
+                            last_purge,
+                            has_max_age: false,
+                        }
+                        .into(),
                     ];
                 }
                 Request::Probe { purpose: Purpose::Recheck, .. } => {

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use anyhow::Result;
 use kvfence_core::frame::{HEADER_BYTES, Header, seal_header};
 use kvfence_core::limits::MAX_RESPONSE_BYTES;
-use kvfence_core::message::{Request, ReservationId};
+use kvfence_core::message::{Request, ReservationId, ReserveRequest};
 use kvfence_net::Handshake;
 use tokio::io::AsyncReadExt;
 
@@ -88,7 +88,7 @@ pub(super) async fn forward_frames(
             // Handshake messages do not decode as a part of a put.
             let request = header.decode_message(message).ok();
             request.iter().for_each(&observe_request);
-            if let Some(Request::Reserve { batch, .. } | Request::ReserveUnsplit { batch, .. }) = &request {
+            if let Some(Request::Reserve(ReserveRequest { batch, .. })) = &request {
                 reserve_epoch = Some(batch.epoch);
             }
             let put = request.and_then(|request| follow_put(&mut puts, &request, payload));

@@ -63,14 +63,15 @@ fn audit_for(
     Ok(())
 }
 
-/// Besides the load's own puts after splits, joins and restarts, the auditor puts random prompts on every node.
+/// Besides the load's own puts after splits, joins and restarts, the auditor puts random prompts on every target.
 pub fn put_duplicates(harness: &mut Harness) -> Result<()> {
     harness.history.append(&Record::MinDuplicateCount(100));
     start_tenants(harness)?;
     let workload = create_spec(harness, &[EXPIRING_TENANT]).workload;
     let put_duplicate = |harness: &mut Harness| {
-        harness.connect_to_nodes()?.iter_mut().try_for_each(|node| {
-            harness.auditor.put_copies(node, &workload.draw_prompt(&mut harness.random)?)
+        let mut nodes = harness.connect_to_nodes()?;
+        (0..nodes.len()).try_for_each(|index| {
+            harness.auditor.put_copies(&mut nodes, index, &workload.draw_prompt(&mut harness.random)?)
         })
     };
     audit_for(harness, &workload, MAX_AGE * harness.select_form(1, 4), put_duplicate)?;

@@ -80,10 +80,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario::new("corruption", network::corrupt_streams, "Flipped bits and cut frames in both directions"),
     Scenario::new("version-mismatch", network::mismatch_versions, "A node with another protocol version"),
     Scenario::new("store-outage", store::interrupt_store, "A membership outage, also with a paused node")
-        .configure_with(|config| {
-            config.node_count = 5;
-            config.node_arguments.push("--outage-limit=15m".into());
-        }),
+        .configure_with(|config| config.node_count = 5),
     Scenario::new("store-wipe", store::wipe_store, "A wiped or restored membership store"),
     Scenario::new(
         "cancellation-storm",

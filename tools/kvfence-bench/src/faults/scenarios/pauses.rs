@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kvfence_core::credential::Claims;
+use kvfence_core::location::{Placement, list_targets};
 use kvfence_core::message::{CommitOutcome, Reply, Request};
-use kvfence_core::ring::Epoch;
+use kvfence_core::rendezvous::Ranking;
+use kvfence_core::ring::{Epoch, Ring};
 use kvfence_standin::generate_tokens;
 
 use super::millis;
@@ -32,6 +34,22 @@ pub(super) struct Probe {
     sent_at: Micros,
 }
 
+/// Returns a prompt of two blocks, of each of which the member with `epoch` is the first target in a run of its own.
+fn find_prompt(model: &Model, ring: &Ring, epoch: Epoch, first_segment_id: u64) -> Result<Prompt> {
+    let ranking = Ranking::new(ring);
+    let is_first_target = |key| {
+        let targets = list_targets(&ranking, Placement::from_run_key(&key));
+        targets.first().is_some_and(|&index| ring.members[index].epoch == epoch)
+    };
+    for segment_id in (first_segment_id..).take(100_000) {
+        let prompt = model.create_prompt(&generate_tokens(segment_id, 2 * model.block_tokens))?;
+        if prompt.keys.keys().iter().copied().all(is_first_target) {
+            return Ok(prompt);
+        }
+    }
+    anyhow::bail!("epoch {epoch} is the first target of no block")
+}
+
 impl Probe {
     /// Commits one block on node `index`, and sends the next up to its commit.
     pub fn prepare(harness: &mut Harness, index: usize) -> Result<Self> {
@@ -39,7 +57,7 @@ impl Probe {
         let epoch = client.fetch_epoch()?;
         let sent_at = read_time();
         let model = Model::new(4096).derive_variant(|model| model.fields.tenant = "probe".into());
-        let prompt = model.create_prompt(&generate_tokens(sent_at, 2 * model.block_tokens))?;
+        let prompt = find_prompt(&model, &harness.testbed.observer.get_ring(), epoch, sent_at)?;
         let attempts = [(); 2].map(|()| AttemptId { process_id: 0, sequence: rand::random() });
         let mut prepare_commit = |position: usize| {
             let block = &prompt.generate_blocks(attempts[position])[position * model.block_bytes..];
