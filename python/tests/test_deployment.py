@@ -1,10 +1,6 @@
 """The shipped systemd files, and files that are incomplete when a node first reads them."""
 
-import contextlib
-import os
-import signal
 import subprocess
-import threading
 import time
 import tomllib
 from pathlib import Path
@@ -16,7 +12,10 @@ import kvfence
 from kvfence.testing import LocalCluster, find_executable
 
 SYSTEMD_DIRECTORY = Path(__file__).parents[2] / "deploy" / "systemd"
-OLD_SECRET, NEW_SECRET = "the-old-secret-of-this-test", "the-new-secret-of-this-test"
+
+
+def create_secret() -> str:
+    return subprocess.check_output([find_executable(), "secret"], text=True)
 
 
 def is_accepted(cluster, secret, identity):
@@ -37,12 +36,13 @@ def test_secret_that_is_removed_under_the_unit_stops_working(tmp_path, identity)
         (tmp_path / "secret").write_text(text)
         subprocess.run([SYSTEMD_DIRECTORY / "kvfence-copy-credentials", tmp_path, copies], check=True)
 
-    install_secrets(f"{NEW_SECRET}\n{OLD_SECRET}\n")
+    old_secret, new_secret = create_secret(), create_secret()
+    install_secrets(new_secret + old_secret)
     with LocalCluster(1, "64MiB", ["--secret-file", str(copies / "secret")]) as cluster:
-        assert is_accepted(cluster, OLD_SECRET, identity)
-        install_secrets(f"{NEW_SECRET}\n")
-        wait_until(lambda: not is_accepted(cluster, OLD_SECRET, identity))
-        assert is_accepted(cluster, NEW_SECRET, identity)
+        assert is_accepted(cluster, old_secret, identity)
+        install_secrets(new_secret)
+        wait_until(lambda: not is_accepted(cluster, old_secret, identity))
+        assert is_accepted(cluster, new_secret, identity)
 
 
 def test_copy_of_a_key_is_renamed_into_place(tmp_path):
@@ -64,77 +64,28 @@ def test_sample_configuration_shows_tenant_names_only_on_loopback():
     assert tomllib.loads((SYSTEMD_DIRECTORY / "node.toml").read_text())["admin_listen"] == "127.0.0.1:7501"
 
 
-def start_slow_write(path: Path, text: str, prefix_length: int) -> None:
-    """Write `prefix_length` characters of `text` now. Write the rest and close `path` after 1 s."""
-    writer = path.open("w")
-    print(text[:prefix_length], end="", file=writer, flush=True)
-
-    def finish_write() -> None:
-        with writer:
-            writer.write(text[prefix_length:])
-
-    threading.Timer(1, finish_write).start()
+def test_start_refuses_a_truncated_sample_configuration(tmp_path: Path) -> None:
+    text = (SYSTEMD_DIRECTORY / "node.toml").read_text()
+    (tmp_path / "node.toml").write_text(text[: text.index("memory")])
+    command = [find_executable(), "node", "--config", str(tmp_path / "node.toml")]
+    assert "has no `[end]`" in subprocess.run(command, capture_output=True, text=True, check=False).stderr
 
 
-def check_start_reads_last_key(path: Path, write_seconds: float, *command_prefix: str) -> None:
-    with path.open("w") as writer:
-        print("weight = 1", file=writer, flush=True)
-        command = [*command_prefix, str(find_executable()), "node", "--config", str(path)]
-        process = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(write_seconds)
-        print("last_key = 1", file=writer)
-    assert 'unknown key "last_key"' in process.communicate(timeout=LONG_TIMEOUT)[1]
-
-
-def test_start_waits_for_the_writer_of_the_configuration(tmp_path: Path) -> None:
-    check_start_reads_last_key(tmp_path / "node.toml", 1)
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change a file's owner")
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a read lease needs the file's owner or CAP_LEASE"
-)
-def test_start_waits_for_the_writer_of_another_users_configuration(tmp_path: Path) -> None:
-    (tmp_path / "node.toml").touch()
-    os.chown(tmp_path / "node.toml", 65534, 65534)
-    check_start_reads_last_key(
-        tmp_path / "node.toml", 8, "setpriv", "--bounding-set=-lease", "--inh-caps=-lease"
-    )
-
-
-@pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGTERM])
 @pytest.mark.parametrize(
-    "arguments", ["coordinator", "node --name cache-0 --memory 4MiB --membership embedded://127.0.0.1:1"]
+    ("length", "suffix", "expected_cause"),
+    [(32, "", "line 1 is incomplete"), (None, "rotated-in-January\n", "line 2 does not start with `kvfs1.`")],
 )
-def test_stop_signal_ends_the_wait_for_the_writer_of_a_secret(
-    tmp_path: Path, arguments: str, stop_signal: signal.Signals
+def test_generated_secret_is_refused_if_it_is_truncated_or_has_a_note(
+    length: int | None, suffix: str, expected_cause: str
 ) -> None:
-    path = tmp_path / "secret"
-    command = [find_executable(), *arguments.split(), "--secret-file", str(path)]
-    with path.open("w"), subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        wait_until(lambda: process.poll() is not None or is_waiting_for_writer(process.pid))
-        process.send_signal(stop_signal)
-        assert "ended the wait for its writer" in process.communicate(timeout=LONG_TIMEOUT)[1]
+    text = create_secret()[:length] + suffix
+    command = [find_executable(), "token", "--secret-file", "/dev/stdin", "--all-tenants"]
+    result = subprocess.run(command, input=text, capture_output=True, text=True, check=False)
+    assert (result.returncode, result.stdout) == (1, "")
+    assert expected_cause in result.stderr
 
 
-def is_waiting_for_writer(pid: int) -> bool:
-    """The wait blocks SIGTERM. So does the start of a thread, which also blocks SIGUSR2."""
-    mask = int(Path(f"/proc/{pid}/status").read_text().split("SigBlk:")[1].split()[0], 16)
-    return [mask >> (number - 1) & 1 for number in (signal.SIGTERM, signal.SIGUSR2)] == [1, 0]
-
-
-def test_first_read_waits_for_the_writer_of_an_incomplete_secret(tmp_path: Path) -> None:
-    command = [find_executable(), "token", "--all-tenants", "--secret-file"]
-    expected = subprocess.check_output([*command, "/dev/stdin"], input=NEW_SECRET, text=True)
-    start_slow_write(tmp_path / "secret", NEW_SECRET, 16)
-    assert subprocess.check_output([*command, tmp_path / "secret"], text=True) == expected
-    with (tmp_path / "secret").open("w") as writer:
-        print(NEW_SECRET, file=writer, flush=True)
-        assert subprocess.check_output([*command, tmp_path / "secret"], text=True) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a part of a valid file is a valid file")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file without `format` has no end marker")
 def test_configuration_that_is_truncated_at_the_start_keeps_its_maximum_age(tmp_path, identity):
     text = f"weight = 1\n[tenant_max_age]\n{identity.tenant} = '1s'\n"
     (tmp_path / "node.toml").write_text(text[: text.index("[")])
@@ -147,8 +98,8 @@ def test_configuration_that_is_truncated_at_the_start_keeps_its_maximum_age(tmp_
         assert client.lookup(keys, LONG_TIMEOUT) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a note without a space is a valid secret")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a note without a space is a plain secret")
 def test_note_without_a_space_is_not_a_secret(tmp_path, identity):
-    (tmp_path / "secret").write_text(f"{NEW_SECRET}\nrotated-in-January\n")
+    (tmp_path / "secret").write_text("the-plain-secret-of-this-test\nrotated-in-January\n")
     with LocalCluster(1, "64MiB", ["--secret-file", str(tmp_path / "secret")]) as cluster:
         assert not is_accepted(cluster, "rotated-in-January", identity)

@@ -16,6 +16,8 @@ pub const MIN_SECRET_BYTES: usize = 16;
 pub const MAX_SECRET_COUNT: usize = 2;
 
 const TOKEN_PREFIX: &str = "kvf1.";
+/// Starts a line with a key and its checksum. A line without it is a plain secret, from which the key is derived.
+const SECRET_PREFIX: &str = "kvfs1.";
 /// Marks the rest of a line as a secret, whatever it looks like.
 const LITERAL_PREFIX: &str = "literal:";
 
@@ -39,6 +41,13 @@ pub enum CredentialError {
         "line {0} contains a carriage return; end lines with LF or CRLF, or start such a secret with `{LITERAL_PREFIX}`"
     )]
     CarriageReturn(usize),
+    #[error("the secret in line {0} is incomplete or damaged; expected the output of `kvfence secret`")]
+    DamagedSecret(usize),
+    #[error(
+        "line {0} does not start with `{SECRET_PREFIX}`, but another line does; start a comment with `#`, and convert \
+         a file of plain secrets with `kvfence secret --convert` before you add one"
+    )]
+    MixedFormats(usize),
 }
 
 /// Returns the trimmed lines of a credential file with their numbers, without blank lines, comment
@@ -53,6 +62,20 @@ fn may_be_comment(line: &str, is_beside_other_line: bool) -> bool {
     let has_marker = !line.starts_with(char::is_alphanumeric);
     let has_words = line.contains(char::is_whitespace);
     !line.contains(char::is_alphanumeric) || (has_words && (has_marker || is_beside_other_line))
+}
+
+fn compute_secret_checksum(key: &[u8; 32]) -> [u8; 4] {
+    let [a, b, c, d, ..] = blake3::derive_key("kvfence v1 secret checksum", key);
+    [a, b, c, d]
+}
+
+/// Returns the key of a line of [`Secrets::encode`].
+fn decode_secret(line_number: usize, line: &str) -> Result<[u8; 32], CredentialError> {
+    let encoded = line.strip_prefix(SECRET_PREFIX).ok_or(CredentialError::MixedFormats(line_number))?;
+    match URL_SAFE_NO_PAD.decode(encoded).unwrap_or_default().split_first_chunk() {
+        Some((key, checksum)) if checksum == compute_secret_checksum(key) => Ok(*key),
+        _ => Err(CredentialError::DamagedSecret(line_number)),
+    }
 }
 
 /// What a credential may do. Each level includes the earlier ones.
@@ -99,7 +122,17 @@ impl FromStr for Secrets {
     /// order mark are ignored.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let lines = list_content_lines(text);
+        let has_checksums = lines.iter().any(|(_, line)| line.starts_with(SECRET_PREFIX));
+        // A comment would hide all lines of a file that has only carriage returns.
+        if (has_checksums || lines.is_empty())
+            && let Some(index) = text.lines().position(|line| line.trim().contains('\r'))
+        {
+            return Err(CredentialError::CarriageReturn(index + 1));
+        }
         let keys = lines.iter().map(|&(line_number, line)| {
+            if has_checksums {
+                return decode_secret(line_number, line);
+            }
             let secret = match line.strip_prefix(LITERAL_PREFIX) {
                 Some(secret) => secret.trim_start(),
                 None if line.contains('\r') => return Err(CredentialError::CarriageReturn(line_number)),
@@ -122,6 +155,18 @@ impl FromStr for Secrets {
 }
 
 impl Secrets {
+    /// Returns one secret with `key`, which must be random.
+    pub fn from_key(key: [u8; 32]) -> Self {
+        Self(vec![key])
+    }
+
+    /// Returns one line for each secret. No part of such a line is a secret.
+    pub fn encode(&self) -> Vec<String> {
+        let encode_key =
+            |key: [u8; 32]| URL_SAFE_NO_PAD.encode([&key[..], &compute_secret_checksum(&key)].concat());
+        self.0.iter().map(|&key| format!("{SECRET_PREFIX}{}", encode_key(key))).collect()
+    }
+
     /// Returns a client token for `claims`, signed by the first secret.
     pub fn issue_token(&self, claims: Claims) -> Token {
         let mut token = self.derive_token(claims);
@@ -134,11 +179,11 @@ impl Secrets {
         other.0.iter().any(|secret| self.0.contains(secret))
     }
 
-    /// Whether `text` ends in a secret that is not one of these and has no line end, so that it may be the
+    /// Whether `text` ends in a plain secret that is not one of these and has no line end, so that it may be the
     /// start of a longer one.
     pub fn may_be_truncated(&self, text: &str) -> bool {
         let (_, last_line) = text.rsplit_once('\n').unwrap_or(("", text));
-        !list_content_lines(last_line).is_empty()
+        list_content_lines(last_line).iter().any(|(_, line)| !line.starts_with(SECRET_PREFIX))
             && !last_line.parse().is_ok_and(|secrets| self.contains_any(&secrets))
     }
 
@@ -269,6 +314,7 @@ mod tests {
         let line = format!("{SECRET}\ranother-secret-of-this-test");
         let message = parse_keys(&format!("{line}\r")).unwrap_err().to_string();
         assert!(message.contains("line 1 contains a carriage return"), "{message}");
+        assert_eq!(parse_keys(&format!("# rotated\r{SECRET}\r")), Err(CredentialError::CarriageReturn(1)));
         let released_key = blake3::derive_key("kvfence v1 cluster secret", line.as_bytes());
         assert_eq!(parse_keys(&format!("literal:{line}\r")).unwrap(), [released_key]);
         assert_eq!(parse_keys(&format!("{SECRET}\r")).unwrap(), parse_keys(SECRET).unwrap());
@@ -318,6 +364,35 @@ mod tests {
             .issue_token(Claims { tenants: Some(vec!["acme".into()]), rights: Rights::Read })
             .encode();
         assert!((0..token.len()).all(|length| token[..length].parse::<Token>().is_err()));
+    }
+
+    #[test]
+    fn conversion_keeps_the_keys_in_their_order() {
+        let secrets: Secrets = format!("{SECRET}\nliteral: # rotated in January").parse().unwrap();
+        let lines = secrets.encode();
+        assert_eq!(lines[1], "kvfs1.w_MjKRV22zea0RjGJsxHdY6eSkJ8j8Am1sL_LH01r6-vJV8A");
+        assert_eq!(parse_keys(&format!("\u{feff}{}\r\n\r\n", lines.join(" \r\n# old\r\n"))), Ok(secrets.0));
+    }
+
+    #[test]
+    fn no_part_of_a_file_with_checksums_has_another_key() {
+        let secrets = Secrets(vec![[1; 32], [2; 32]]);
+        let text = format!("# rotated in January\n{}", secrets.encode().join("\n"));
+        assert!(!Secrets::from_key([3; 32]).may_be_truncated(&text));
+        for part in (0..text.len()).map(|length| &text[..length]) {
+            assert!(parse_keys(part).ok().is_none_or(|keys| keys == [[1; 32]]), "{part:?}");
+        }
+    }
+
+    #[test]
+    fn secret_with_a_checksum_is_refused_after_a_change_or_beside_another_format() {
+        let line = Secrets::from_key([1; 32]).encode().concat();
+        for index in SECRET_PREFIX.len()..line.len() {
+            let changed_line = format!("{}-{}", &line[..index], &line[index + 1..]);
+            assert_eq!(parse_keys(&changed_line), Err(CredentialError::DamagedSecret(1)), "{changed_line}");
+        }
+        assert_eq!(parse_keys(&format!("{line}\nrotated-in-January")), Err(CredentialError::MixedFormats(2)));
+        assert_eq!(parse_keys(&format!("literal:{SECRET}\n{line}")), Err(CredentialError::MixedFormats(1)));
     }
 
     #[test]

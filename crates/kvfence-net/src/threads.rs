@@ -32,41 +32,6 @@ pub(crate) fn block_signals() -> libc::sigset_t {
     }
 }
 
-/// Blocks SIGINT and SIGTERM on this thread. A pending one takes its usual action when this is dropped.
-pub(crate) struct BlockedStopSignals {
-    previous_mask: libc::sigset_t,
-}
-
-impl BlockedStopSignals {
-    const SIGNALS: [libc::c_int; 2] = [libc::SIGINT, libc::SIGTERM];
-
-    pub(crate) fn block_signals() -> Self {
-        let (mut signals, mut previous_mask) = (MaybeUninit::zeroed(), MaybeUninit::zeroed());
-        // SAFETY: zeros are a valid, empty set.
-        unsafe {
-            Self::SIGNALS.into_iter().for_each(|signal| _ = libc::sigaddset(signals.as_mut_ptr(), signal));
-            libc::pthread_sigmask(libc::SIG_BLOCK, signals.as_ptr(), previous_mask.as_mut_ptr());
-            Self { previous_mask: previous_mask.assume_init() }
-        }
-    }
-
-    pub(crate) fn has_pending_signal(&self) -> bool {
-        let mut pending = MaybeUninit::zeroed();
-        // SAFETY: zeros are a valid, empty set.
-        unsafe {
-            libc::sigpending(pending.as_mut_ptr());
-            Self::SIGNALS.into_iter().any(|signal| libc::sigismember(pending.as_ptr(), signal) == 1)
-        }
-    }
-}
-
-impl Drop for BlockedStopSignals {
-    fn drop(&mut self) {
-        // SAFETY: the call only reads `previous_mask`.
-        unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &self.previous_mask, std::ptr::null_mut()) };
-    }
-}
-
 /// Runs `start` with all signals blocked but faults and a profiler's. A thread that it starts inherits that mask.
 pub fn run_with_blocked_signals<T>(start: impl FnOnce() -> T) -> T {
     let previous_mask = block_signals();

@@ -12,7 +12,7 @@ use rustls::server::UnbufferedServerConnection;
 
 use crate::certificate_check::CertificateCheck;
 use crate::tls_endpoint::{Endpoint, Side};
-use crate::watched::{Watched, describe_truncation, read_file};
+use crate::watched::{Watched, read_file};
 
 fn describe_error(path: &Path, error: impl fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidInput, format!("cannot use TLS file {}: {error}", path.display()))
@@ -74,8 +74,12 @@ fn load_server_config(
     let chain = load_certificates(certificate_file)?;
     let chain_length = chain.len();
     if let Some(previous) = previous.filter(|previous| chain_length < previous.chain_length) {
-        let evidence = format!("its chain has {chain_length} certificates and had {}", previous.chain_length);
-        return Err(describe_error(certificate_file, describe_truncation(evidence)));
+        let evidence = format!(
+            "it may be incomplete, because its chain has {chain_length} certificates and had {}; with \
+             --tls-authority-file, a shorter chain is verified instead",
+            previous.chain_length
+        );
+        return Err(describe_error(certificate_file, evidence));
     }
     let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_file)?);
     let key = key.map_err(|error| describe_error(key_file, error))?;
@@ -94,6 +98,8 @@ fn create_checked_loader(
 ) -> impl Fn(&[PathBuf], Option<&ServerConfig>) -> io::Result<ServerConfig> {
     let (is_loaded, has_server_name) = (AtomicBool::new(false), AtomicBool::new(false));
     move |paths, previous| {
+        // A chain that reaches an authority is complete.
+        let previous = previous.filter(|_| check.authority_file.is_none());
         let config = load_server_config(&paths[0], &paths[1], previous)?;
         let chain = load_certificates(&paths[0])?;
         let name_result = check.verify_name(&chain[0]);
@@ -126,7 +132,7 @@ impl ClientTls {
     /// must be valid for `server_name` or, without one, for the host of its address.
     pub fn load(authority_file: &Path, server_name: Option<&str>) -> io::Result<Self> {
         // A file that ends after any certificate is accepted, because the removal of an authority must not wait.
-        let config = Watched::load_without_truncation_check(authority_file, load_client_config)?;
+        let config = Watched::load(&[authority_file], |paths, _| load_client_config(&paths[0]))?;
         Ok(Self { config, server_name: server_name.map(parse_server_name).transpose()? })
     }
 

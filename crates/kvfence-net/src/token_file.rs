@@ -15,7 +15,7 @@ impl TokenFile {
     /// Reads `path` and keeps following it.
     pub fn load(path: &Path) -> io::Result<Self> {
         // No part of a token is a token, so an incomplete file is invalid.
-        Watched::load_without_truncation_check(path, read_token).map(Self)
+        Watched::load(&[path], |paths, _| read_token(&paths[0])).map(Self)
     }
 }
 

@@ -3,22 +3,19 @@
 //! A thread compares the files' contents by path. That covers writes in place, renames, and the swap of a
 //! symbolic link with which Kubernetes updates a volume, on any file system.
 //!
-//! A write in place can stall or fail at any byte, and what it leaves may still be valid. The loader of such a file
-//! therefore gets the previous value, and refuses a change that a missing end could explain.
+//! A write can stall or fail at any byte, and a rename can publish what it leaves. So only the contents decide whether
+//! a file is complete. For a format without an end marker, the loader gets the previous value to compare with.
 
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak, mpsc};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use std::{fmt, thread};
 
 use arc_swap::ArcSwap;
 use tokio::sync::Notify;
-
-use crate::file_creations::FileCreations;
 
 /// Contents are used once two polls have seen them, so that a file in the middle of a write is not.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,16 +31,8 @@ pub fn count_unusable_files() -> u64 {
     UNUSABLE_FILE_COUNT.load(Relaxed)
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct FileState {
-    /// The device, the inode and the creation time. A file system may reuse an inode at once.
-    file_id: (u64, u64, Option<SystemTime>),
-    hash: blake3::Hash,
-    is_empty: bool,
-}
-
-/// The state of each file; `None` for one that is unreadable or not a regular file.
-type Fingerprint = Vec<Option<FileState>>;
+/// The hash of each file; `None` for one that is unreadable or not a regular file.
+type Fingerprint = Vec<Option<blake3::Hash>>;
 type Loader<T> = dyn Fn(&[PathBuf], Option<&T>) -> io::Result<T> + Send + Sync;
 
 /// Returns the bytes of a credential or settings file, without a byte order mark.
@@ -60,27 +49,10 @@ pub fn read_text_file(path: &Path) -> io::Result<String> {
     io::read_to_string(&read_file(path)?[..])
 }
 
-/// Returns the error for a file that was written in place and shows `evidence` of a missing end.
-pub fn describe_truncation(evidence: impl fmt::Display) -> io::Error {
-    io::Error::other(format!(
-        "it was written in place and may be incomplete, because {evidence}; if it is complete, write it \
-         under another name and rename it"
-    ))
-}
-
 fn compute_fingerprint(paths: &[PathBuf]) -> Fingerprint {
-    let read_state = |path: &PathBuf| {
-        // Reading a pipe would consume it, so a pipe is loaded once.
-        let metadata = path.metadata().ok().filter(Metadata::is_file)?;
-        let bytes = read_file(path).ok()?;
-        let file_id = (metadata.dev(), metadata.ino(), metadata.created().ok());
-        Some(FileState { file_id, hash: blake3::hash(&bytes), is_empty: bytes.is_empty() })
-    };
-    paths.iter().map(read_state).collect()
-}
-
-fn list_hashes(fingerprint: &Fingerprint) -> Vec<Option<blake3::Hash>> {
-    fingerprint.iter().map(|state| state.map(|state| state.hash)).collect()
+    // Reading a pipe would consume it, so a pipe is loaded once.
+    let hash_file = |path: &PathBuf| Some(blake3::hash(&path.is_file().then(|| read_file(path))?.ok()?));
+    paths.iter().map(hash_file).collect()
 }
 
 struct Snapshot<T> {
@@ -92,8 +64,6 @@ struct Snapshot<T> {
 struct Shared<T> {
     paths: Vec<PathBuf>,
     load: Box<Loader<T>>,
-    /// Whether `load` uses its second argument.
-    has_truncation_check: bool,
     current: ArcSwap<Snapshot<T>>,
     /// The process in which the polling thread runs, or 0. A forked child starts its own.
     polling_process_id: AtomicU32,
@@ -106,30 +76,17 @@ pub struct Watched<T>(Arc<Shared<T>>);
 
 impl<T: Send + Sync + 'static> Watched<T> {
     /// Calls `load` with the absolute `paths`, now and after each change of their contents. Its second
-    /// argument is the current value if a file may be incomplete, because no other file has replaced it.
+    /// argument is the current value, or `None` in the first call.
     pub fn load(
         paths: &[&Path],
         load: impl Fn(&[PathBuf], Option<&T>) -> io::Result<T> + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        Self::start(paths, Box::new(load), true)
-    }
-
-    /// Follows a file of which every valid part is acceptable. Keeps no descriptor open.
-    pub(crate) fn load_without_truncation_check(
-        path: &Path,
-        load: fn(&Path) -> io::Result<T>,
-    ) -> io::Result<Self> {
-        Self::start(&[path], Box::new(move |paths, _| load(&paths[0])), false)
-    }
-
-    fn start(paths: &[&Path], load: Box<Loader<T>>, has_truncation_check: bool) -> io::Result<Self> {
         let paths = paths.iter().map(std::path::absolute).collect::<io::Result<Vec<_>>>()?;
         let fingerprint = compute_fingerprint(&paths);
         let snapshot = Snapshot { value: Arc::new(load(&paths, None)?), fingerprint, version: 0 };
         let watched = Self(Arc::new(Shared {
             paths,
-            load,
-            has_truncation_check,
+            load: Box::new(load),
             current: ArcSwap::from_pointee(snapshot),
             polling_process_id: AtomicU32::new(0),
             changed: Notify::new(),
@@ -176,7 +133,7 @@ fn run_poller<T>(shared: &Weak<Shared<T>>, reload_sender: Option<mpsc::Sender<()
     let start_poller = |shared: Arc<Shared<T>>| {
         let mut poller = Poller::new(&shared);
         // An inherited value can have any age. Like the first load, this does not wait for a write to end.
-        if reload_sender.is_some() && !shared.has_truncation_check {
+        if reload_sender.is_some() {
             (0..2).for_each(|_| poller.poll_files(&shared));
         }
         poller
@@ -191,26 +148,12 @@ fn run_poller<T>(shared: &Weak<Shared<T>>, reload_sender: Option<mpsc::Sender<()
 
 struct Poller {
     previous_fingerprint: Fingerprint,
-    /// For each file, whether its last change since the current value was a write in place.
-    is_rewritten: Vec<bool>,
-    creations: Option<FileCreations>,
     reported_error: Option<String>,
 }
 
 impl Poller {
     fn new<T>(shared: &Shared<T>) -> Self {
-        let previous_fingerprint = shared.current.load().fingerprint.clone();
-        let creations = shared.has_truncation_check.then(|| FileCreations::start(&shared.paths)).transpose();
-        let creations = creations.unwrap_or_else(|error| {
-            tracing::warn!(%error, files = ?shared.paths, "without inotify, a recreated file counts as renamed");
-            None
-        });
-        Self {
-            previous_fingerprint,
-            is_rewritten: vec![false; shared.paths.len()],
-            creations,
-            reported_error: None,
-        }
+        Self { previous_fingerprint: shared.current.load().fingerprint.clone(), reported_error: None }
     }
 
     fn set_error(&mut self, error: Option<String>) {
@@ -224,24 +167,16 @@ impl Poller {
 
     fn poll_files<T>(&mut self, shared: &Shared<T>) {
         let (fingerprint, current) = (compute_fingerprint(&shared.paths), shared.current.load_full());
-        self.creations.iter_mut().for_each(|creations| creations.read_events(&shared.paths));
         if fingerprint != self.previous_fingerprint {
-            let changes = self.previous_fingerprint.iter().zip(&fingerprint).zip(&mut self.is_rewritten);
-            for ((old, new), is_rewritten) in changes.filter(|((old, new), _)| old != new) {
-                *is_rewritten =
-                    old.zip(*new).is_none_or(|(old, new)| old.file_id == new.file_id || new.is_empty);
-            }
             self.previous_fingerprint = fingerprint;
             self.set_error(None);
             return;
         }
-        if list_hashes(&fingerprint) == list_hashes(&current.fingerprint) {
+        if fingerprint == current.fingerprint {
             return;
         }
         // A failure is retried at each poll, because its cause may lie outside the files.
-        let may_be_incomplete = self.is_rewritten.contains(&true)
-            || self.creations.as_ref().is_some_and(FileCreations::has_created_file);
-        let result = (shared.load)(&shared.paths, may_be_incomplete.then_some(&current.value));
+        let result = (shared.load)(&shared.paths, Some(&current.value));
         if compute_fingerprint(&shared.paths) != fingerprint {
             return;
         }
@@ -249,8 +184,6 @@ impl Poller {
             Ok(value) => {
                 let snapshot = Snapshot { value: Arc::new(value), fingerprint, version: current.version + 1 };
                 shared.current.store(Arc::new(snapshot));
-                self.is_rewritten.fill(false);
-                self.creations.iter_mut().for_each(FileCreations::clear);
                 shared.changed.notify_one();
                 self.set_error(None);
                 tracing::info!(files = ?shared.paths, "reloaded changed files");
@@ -284,7 +217,7 @@ mod tests {
 
     use super::*;
 
-    /// Refuses a rewritten number that is the start of the previous one.
+    /// Refuses a number that is the start of the previous one.
     fn load_number(paths: &[PathBuf], previous: Option<&u32>) -> io::Result<u32> {
         let text = read_text_file(&paths[0])?;
         let is_truncated = previous.is_some_and(|previous| previous.to_string().starts_with(&text));
@@ -298,14 +231,7 @@ mod tests {
             (compute_fingerprint(&paths), Arc::new(load_number(&paths, None).unwrap()));
         let current = ArcSwap::from_pointee(Snapshot { value, fingerprint, version: 0 });
         let (load, polling_process_id) = (Box::new(load_number), AtomicU32::new(0));
-        Shared {
-            paths,
-            load,
-            has_truncation_check: true,
-            current,
-            polling_process_id,
-            changed: Notify::new(),
-        }
+        Shared { paths, load, current, polling_process_id, changed: Notify::new() }
     }
 
     #[test]
@@ -327,61 +253,6 @@ mod tests {
         assert_eq!((*current.value, current.version, poller.reported_error.is_some()), (4, 2, true));
     }
 
-    #[test]
-    fn only_a_file_that_replaced_the_previous_one_counts_as_complete() {
-        let directory = tempfile::tempdir().unwrap();
-        let [path, other_path] = ["value", "other"].map(|name| directory.path().join(name));
-        fs::write(&path, "1234").unwrap();
-        let shared = create_unpolled(&path);
-        let mut poller = Poller::new(&shared);
-        let mut poll_value = || {
-            (0..2).for_each(|_| poller.poll_files(&shared));
-            *shared.current.load().value
-        };
-        let replace_file = |text| fs::write(&other_path, text).and_then(|()| fs::rename(&other_path, &path));
-        fs::write(&path, "123").unwrap();
-        assert_eq!(poll_value(), 1234);
-        replace_file("123").unwrap();
-        assert_eq!(poll_value(), 123);
-        // A new file that is written after it got its name.
-        replace_file("").unwrap();
-        assert_eq!(poll_value(), 123);
-        fs::write(&path, "12").unwrap();
-        assert_eq!(poll_value(), 123);
-        fs::remove_file(&path).unwrap();
-        assert_eq!(poll_value(), 123);
-        fs::write(&path, "1").unwrap();
-        assert_eq!(poll_value(), 123);
-    }
-
-    #[test]
-    fn two_changes_between_polls_are_judged_by_the_last() {
-        let directory = tempfile::tempdir().unwrap();
-        let [path, other_path, link_path] =
-            ["value", "other", "link"].map(|name| directory.path().join(name));
-        fs::write(&path, "123456789").unwrap();
-        let shared = create_unpolled(&path);
-        let mut poller = Poller::new(&shared);
-        let mut poll_value = || {
-            (0..2).for_each(|_| poller.poll_files(&shared));
-            *shared.current.load().value
-        };
-        // The link keeps the inode, so that the new file has another.
-        fs::hard_link(&path, &link_path).unwrap();
-        fs::remove_file(&path).unwrap();
-        fs::write(&path, "12").unwrap();
-        assert_eq!(poll_value(), 123456789);
-        for expected in [12345678, 1234567, 123456, 12345, 1234] {
-            // Creation times have the resolution of the kernel's tick.
-            thread::sleep(Duration::from_millis(20));
-            for _ in 0..2 {
-                fs::write(&other_path, expected.to_string()).unwrap();
-                fs::rename(&other_path, &path).unwrap();
-            }
-            assert_eq!(poll_value(), expected);
-        }
-    }
-
     /// Renames an open file with `text` over the value 1234, polls `poll_count` times, and calls `modify_file`.
     /// Returns the value after two more polls.
     fn poll_renamed_file<R>(text: &str, poll_count: usize, modify_file: impl FnOnce(File) -> R) -> u32 {
@@ -401,23 +272,20 @@ mod tests {
 
     #[test]
     fn complete_file_takes_effect_if_it_is_renamed_before_it_is_closed() {
-        assert_eq!(poll_renamed_file("", 0, |mut writer| writer.write_all(b"123").unwrap()), 123);
-        assert_eq!(poll_renamed_file("123", 0, |writer| writer), 123, "the file is still open");
-        assert_eq!(poll_renamed_file("12", 2, |mut writer| writer.write_all(b"3").unwrap()), 123);
+        for (text, poll_count) in [("", 0), ("", 1), ("", 2), ("56", 2)] {
+            let complete_file = |mut writer: File| writer.write_all(&b"567"[text.len()..]).unwrap();
+            assert_eq!(
+                poll_renamed_file(text, poll_count, complete_file),
+                567,
+                "{text:?}, {poll_count} polls"
+            );
+        }
+        assert_eq!(poll_renamed_file("567", 0, |writer| writer), 567, "the file is still open");
     }
 
     #[test]
-    #[should_panic(expected = "the complete file is refused")]
-    fn renamed_file_takes_effect_if_its_writer_completes_it_after_a_poll() {
-        let value = poll_renamed_file("", 1, |mut writer| writer.write_all(b"123").unwrap());
-        assert_eq!(value, 123, "the complete file is refused");
-    }
-
-    #[test]
-    #[should_panic(expected = "the truncated file is accepted")]
     fn file_that_is_truncated_just_after_its_rename_is_refused() {
-        let value = poll_renamed_file("1235", 0, |writer| writer.set_len(2).unwrap());
-        assert_eq!(value, 1234, "the truncated file is accepted");
+        assert_eq!(poll_renamed_file("1235", 0, |writer| writer.set_len(2).unwrap()), 1234);
     }
 
     #[test]
@@ -425,8 +293,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, "1").unwrap();
         // A forked child also has the value without its thread.
-        let watched =
-            Watched(Arc::new(Shared { has_truncation_check: false, ..create_unpolled(file.path()) }));
+        let watched = Watched(Arc::new(create_unpolled(file.path())));
         fs::write(&file, "2").unwrap();
         watched.start_polling(Duration::from_secs(30)).unwrap();
         assert_eq!((*watched.get(), watched.get_version()), (2, 1));

@@ -10,7 +10,7 @@ use clap::builder::RangedU64ValueParser;
 use kvfence_core::credential::{Claims, Secrets};
 use kvfence_membership::MembershipOptions;
 use kvfence_net::{
-    CertificateCheck, ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, ReadLease, ServerSecurity, ServerTls,
+    CertificateCheck, ClientSecurity, ClientTls, DEFAULT_CLUSTER_NAME, ServerSecurity, ServerTls,
     read_text_file,
 };
 
@@ -164,19 +164,9 @@ impl SecurityOptions {
     }
 }
 
-/// Reads a secret file. Waits for a process that has it open for writing, unless its last line is complete.
+/// Reads a secret file.
 pub fn read_secrets(path: &Path) -> anyhow::Result<Secrets> {
-    let read = || {
-        if ReadLease::try_acquire(path).is_none()
-            && let text = read_text_file(path)?
-            && text.ends_with('\n')
-            && let Ok(secrets) = text.parse()
-        {
-            return Ok(secrets);
-        }
-        let _lease = ReadLease::acquire(path)?;
-        anyhow::Ok(read_text_file(path)?.parse()?)
-    };
+    let read = || anyhow::Ok(read_text_file(path)?.parse()?);
     read().with_context(|| format!("cannot use secret file {}", path.display()))
 }
 

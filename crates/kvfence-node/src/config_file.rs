@@ -1,4 +1,7 @@
 //! Turns a TOML file into default values of flags, so that one parser validates all three sources.
+//!
+//! A file of format 2 starts with `format = 2` and ends with `[end]`, and a file without a key is refused. So no proper
+//! prefix of such a file loads with other settings. A file without `format` can only be compared with its predecessor.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -7,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use clap::Command;
-use kvfence_net::{ReadLease, Watched, describe_truncation, read_text_file};
+use kvfence_net::{Watched, read_text_file};
 use toml::{Table, Value};
 
 use crate::config::NodeConfig;
@@ -17,6 +20,60 @@ use crate::store::{Policies, TenantLimits};
 /// A running node applies the keys with these endings.
 const RELOADABLE_FLAG_SUFFIXES: [&str; 2] = ["-quota", "-max-age"];
 
+/// A configuration file.
+struct ConfigFile {
+    text: String,
+    /// Without `format` and `end`.
+    table: Table,
+    has_end_marker: bool,
+}
+
+impl ConfigFile {
+    fn read(path: &Path) -> anyhow::Result<Self> {
+        Self::parse(read_text_file(path)?)
+    }
+
+    fn parse(text: String) -> anyhow::Result<Self> {
+        let mut table: Table = text.parse()?;
+        ensure!(
+            !table.is_empty(),
+            "it may be incomplete, because it has no key; a file without settings has the lines `format = 2` and `[end]`"
+        );
+        let (format, end) = (table.remove("format"), table.remove("end"));
+        let has_end_marker = format.is_some() || end.is_some();
+        if has_end_marker {
+            let lines =
+                || text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+            let has_key = |line: &str, key| line.parse::<Table>().is_ok_and(|table| table.contains_key(key));
+            ensure!(
+                format.is_some_and(|format| format == 2.into() || format == "2".into())
+                    && lines().next().is_some_and(|line| has_key(line, "format")),
+                "expected `format = 2` before all other keys"
+            );
+            ensure!(end.is_some(), "it is incomplete: it starts with `format = 2`, but has no `[end]`");
+            ensure!(
+                end == Some(Table::new().into())
+                    && lines().next_back().is_some_and(|line| line.starts_with('[') && has_key(line, "end")),
+                "expected `[end]` in the last line; move the keys that follow it"
+            );
+        }
+        Ok(Self { text, table, has_end_marker })
+    }
+
+    /// Fails if this file, which changes the policies from `old` to `new`, may be incomplete.
+    fn check_change(&self, old: &Policies, new: &Policies) -> anyhow::Result<()> {
+        if !self.has_end_marker
+            && let Some(evidence) = find_truncation(&self.text, old, new)
+        {
+            bail!(
+                "it may be incomplete, because {evidence}; if it is complete, start it with `format = 2` and end it \
+                 with `[end]`"
+            );
+        }
+        Ok(())
+    }
+}
+
 /// Returns policies that follow the configuration file of `config`, if it has one. `parse_config` reads the
 /// flags, the environment and the file again.
 pub fn watch_config_file(
@@ -25,16 +82,11 @@ pub fn watch_config_file(
 ) -> anyhow::Result<Option<Watched<Policies>>> {
     // A pipe cannot be read again.
     let Some(path) = config.config.as_deref().filter(|path| path.is_file()) else { return Ok(None) };
-    let _lease = ReadLease::acquire(path).with_context(|| describe_unusable_file(path))?;
-    let initial_table = read_table(path)?;
+    let initial_table = ConfigFile::read(path).with_context(|| describe_unusable_file(path))?.table;
     let load = move |path: &Path, previous: Option<&Policies>| {
-        let (policies, table) = (parse_config()?.policies.collect_policies()?, read_table(path)?);
-        if let Some(previous) = previous
-            && let Some(evidence) = find_truncation(&read_text_file(path)?, previous, &policies)
-        {
-            bail!(describe_truncation(evidence));
-        }
-        let keys = list_restart_keys(&initial_table, &table);
+        let (policies, file) = (parse_config()?.policies.collect_policies()?, ConfigFile::read(path)?);
+        previous.map_or(Ok(()), |previous| file.check_change(previous, &policies))?;
+        let keys = list_restart_keys(&initial_table, &file.table);
         if !keys.is_empty() {
             tracing::warn!(?keys, "these changed keys of the configuration file need a restart");
         }
@@ -73,10 +125,6 @@ fn list_restart_keys<'a>(old: &'a Table, new: &'a Table) -> BTreeSet<&'a String>
     old.keys().chain(new.keys()).filter(|&key| old.get(key) != new.get(key) && !is_reloadable(key)).collect()
 }
 
-fn read_table(path: &Path) -> anyhow::Result<Table> {
-    Ok(read_text_file(path)?.parse()?)
-}
-
 /// Returns `command` with the defaults from the file that `arguments` or the environment give as
 /// `--config` of `subcommand_name`. Without such a file, `command` is unchanged.
 pub fn apply_config_file(
@@ -91,16 +139,6 @@ pub fn apply_config_file(
     let subcommand =
         set_defaults(subcommand.clone(), &path).with_context(|| describe_unusable_file(&path))?;
     Ok(command.mut_subcommand(subcommand_name, |_| subcommand))
-}
-
-/// Waits until no process writes the file that [`apply_config_file`] reads with the same parameters.
-pub fn lease_config_file(
-    command: &Command,
-    subcommand_name: &str,
-    arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>,
-) -> anyhow::Result<Option<ReadLease>> {
-    let path = find_config_path(command, subcommand_name, arguments)?;
-    path.map(|path| ReadLease::acquire(&path).with_context(|| describe_unusable_file(&path))).transpose()
 }
 
 fn describe_unusable_file(path: &Path) -> String {
@@ -124,7 +162,7 @@ fn find_config_path(
 fn set_defaults(mut command: Command, path: &Path) -> anyhow::Result<Command> {
     // A key may occur once with hyphens and once with underscores.
     let mut defaults = BTreeMap::<clap::Id, Vec<String>>::new();
-    for (key, value) in read_table(path)? {
+    for (key, value) in ConfigFile::read(path)?.table {
         let Some(argument) = find_argument(&command, &key) else {
             bail!("unknown key {key:?}; the keys are the flags of `{}`", command.get_name());
         };
@@ -189,7 +227,7 @@ mod tests {
     }
 
     #[test]
-    fn no_part_of_a_rewritten_file_removes_or_shortens_a_limit() {
+    fn no_part_of_a_file_without_an_end_marker_removes_or_shortens_a_limit() {
         let text = "default_tenant_max_age = '1h'\n[tenant_max_age]\nacme = '10s'\nglobex = '20s'\n\
                     [tenant_quota]\nacme = 1048576 # One MiB";
         let old = parse_policies(text).unwrap();
@@ -201,5 +239,44 @@ mod tests {
         for (text, is_accepted) in [(text.replace("1h", "2h"), false), (text.replace("10s", "2h"), true)] {
             assert_eq!(find_truncation(&text, &old, &parse_policies(&text).unwrap()).is_none(), is_accepted);
         }
+    }
+
+    const SETTINGS: &str = "default_tenant_max_age = '7d'\n[tenant_max_age]\nacme = '24h'\n";
+
+    fn add_markers(settings: &str) -> String {
+        format!("# The limits of every node\nformat = 2\n{settings}[end]")
+    }
+
+    fn reload_policies(old_text: &str, new_text: &str) -> anyhow::Result<()> {
+        let file = ConfigFile::parse(new_text.to_owned())?;
+        file.check_change(&parse_policies(old_text).unwrap(), &parse_policies(new_text)?)
+    }
+
+    #[test]
+    fn no_part_of_a_file_of_format_2_loads() {
+        let text = add_markers(SETTINGS);
+        assert_eq!(parse_policies(&text).unwrap(), parse_policies(SETTINGS).unwrap());
+        for part in (0..text.len()).map(|length| &text[..length]) {
+            assert!(parse_policies(part).is_err(), "{part:?}");
+        }
+    }
+
+    #[test]
+    fn file_of_format_2_can_remove_every_limit() {
+        reload_policies(SETTINGS, &add_markers("")).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "the truncated file is accepted")]
+    fn file_without_an_end_marker_that_is_truncated_before_a_new_limit_is_refused() {
+        let complete_text = format!("{SETTINGS}globex = '1h'\n");
+        let result = reload_policies(SETTINGS, complete_text.split("globex").next().unwrap());
+        assert!(result.is_err(), "the truncated file is accepted");
+    }
+
+    #[test]
+    #[should_panic(expected = "the complete file is refused")]
+    fn file_without_an_end_marker_can_remove_a_limit() {
+        reload_policies(SETTINGS, "default_tenant_max_age = '7d'\n").expect("the complete file is refused");
     }
 }

@@ -37,7 +37,7 @@ mod test_support;
 mod watchdog;
 
 pub use config::{NodeConfig, SecurityOptions, read_secrets};
-pub use config_file::{apply_config_file, lease_config_file, watch_config_file};
+pub use config_file::{apply_config_file, watch_config_file};
 pub use node_state::NodeState;
 pub use policy_options::{PolicyOptions, list_max_age_tenants, parse_duration};
 pub use run::{NodeInfo, run_node, run_reloadable_node};

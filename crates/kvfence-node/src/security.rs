@@ -2,13 +2,12 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, ensure};
 use kvfence_core::credential::Secrets;
-use kvfence_net::{ServerSecurity, Watched, describe_truncation, read_text_file};
+use kvfence_net::{ServerSecurity, Watched, read_text_file};
 
-use crate::config::{SecurityOptions, read_secrets};
+use crate::config::SecurityOptions;
 
 /// The secret file changes independently of the TLS files, so a bad certificate cannot delay a revocation.
 pub struct SecurityFiles {
@@ -23,15 +22,8 @@ impl SecurityFiles {
         let without_secrets =
             SecurityOptions { secret_file: None, ..options.clone() }.load_server_security()?;
         let secrets = options.secret_file.as_deref().map(|path| {
-            // Only the first load waits for a writer.
-            let is_first_load = AtomicBool::new(true);
-            Watched::load(&[path], move |paths, previous| {
-                let result = if is_first_load.swap(false, Ordering::Relaxed) {
-                    read_secrets(&paths[0])
-                } else {
-                    reload_secrets(&paths[0], previous)
-                };
-                result.map_err(|error| io::Error::other(format!("{error:#}")))
+            Watched::load(&[path], |paths, previous| {
+                load_secrets(&paths[0], previous).map_err(|error| io::Error::other(format!("{error:#}")))
             })
         });
         Ok(Self { without_secrets, secrets: secrets.transpose()? })
@@ -54,27 +46,16 @@ impl SecurityFiles {
 }
 
 /// A file that ends after any whole secret is accepted, because a revocation must not wait.
-fn reload_secrets(path: &Path, previous: Option<&Secrets>) -> anyhow::Result<Secrets> {
+fn load_secrets(path: &Path, previous: Option<&Secrets>) -> anyhow::Result<Secrets> {
     let read = || {
         let text = read_text_file(path)?;
         let secrets = text.parse()?;
         ensure!(
             !previous.is_some_and(|previous| previous.may_be_truncated(&text)),
-            describe_truncation("its last line is a new secret without a line end")
+            "it may be incomplete, because its last line is a new secret without a line end; end that line, or \
+             convert the file with `kvfence secret --convert`"
         );
         Ok(secrets)
     };
     read().with_context(|| format!("cannot use secret file {}", path.display()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn reload_of_a_renamed_file_does_not_wait_for_its_writer() {
-        let open_file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&open_file, "a-secret-without-a-line-end").unwrap();
-        reload_secrets(open_file.path(), None).unwrap();
-    }
 }

@@ -33,9 +33,9 @@ fn the_file_supplies_values_and_flags_override_it() {
 }
 
 #[test]
-#[should_panic(expected = "the start refuses a writer")]
 fn start_does_not_refuse_a_nonblocking_writer_of_the_file() {
     let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    std::fs::write(&path, REQUIRED_KEYS).unwrap();
     let config = NodeConfig { config: Some(path.to_path_buf()), ..parse_config(REQUIRED_KEYS, &[]).unwrap() };
     let (parsed_config, writer_path) = (config.clone(), path.to_path_buf());
     // The callback runs while the start reads the file.
@@ -45,6 +45,25 @@ fn start_does_not_refuse_a_nonblocking_writer_of_the_file() {
         Ok(parsed_config.clone())
     };
     watch_config_file(&config, open_writer).unwrap();
+}
+
+#[test]
+fn markers_of_format_2_must_be_the_first_and_the_last_key() {
+    let text =
+        format!("\u{feff}# cache-0\r\n\r\n format=2 # x\r\n{REQUIRED_KEYS}\t[ end ] # y\r\n\r\n# z\r\n");
+    assert_eq!(parse_config(&text, &[]).unwrap().memory, ByteSize::mib(4));
+    for (text, expected_cause) in [
+        ("# No limit.\n", "it has no key"),
+        ("format = 2\nweight = 2\n", "has no `[end]`"),
+        ("format = 3\n[end]", "expected `format = 2`"),
+        ("weight = 2\n[end]", "expected `format = 2`"),
+        ("weight = 2\nformat = 2\n[end]", "before all other keys"),
+        ("format = 2\n[end]\nweight = 2", "in the last line"),
+        ("format = 2\n[end]\n[tenant_quota]\nend = 4096", "in the last line"),
+    ] {
+        let error = parse_config(text, &[]).unwrap_err();
+        assert!(format!("{error:#}").contains(expected_cause), "{text}: {error:#}");
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod log_queue;
 mod logging;
 mod output;
 mod purge;
+mod secret;
 mod serve;
 mod signals;
 mod snapshot;
@@ -53,6 +54,8 @@ enum Command {
     Explain(explain::ExplainOptions),
     /// Check that two engines share state through the cache and answer as one without it
     CheckEngine(check_engine::CheckEngineOptions),
+    /// Print a new cluster secret, or convert a file of plain secrets
+    Secret(secret::SecretOptions),
     /// Print a client token
     Token(token::TokenOptions),
     /// Remove the blocks of a tenant, or of one of its model versions
@@ -93,6 +96,7 @@ fn run_command(command: Command, log_queue: &LogQueue) -> Result<()> {
             Command::Top(options) => top::run_top(options).await,
             Command::Explain(options) => explain::explain_prompt(options).await,
             Command::CheckEngine(options) => check_engine::check_engines(&options),
+            Command::Secret(options) => secret::print_secrets(options),
             Command::Token(options) => token::print_token(options),
             Command::Purge(options) => purge::purge_blocks(options).await,
             Command::ClearHostCache(options) => clear_host_cache::clear_host_cache(options),
@@ -113,13 +117,6 @@ fn create_command() -> clap::Command {
 
 fn to_usage_error(error: anyhow::Error) -> clap::Error {
     clap::Error::raw(ErrorKind::InvalidValue, format!("{error:#}\n"))
-}
-
-/// A reload compares an unfinished configuration file with its previous value. The start has none, so it waits.
-fn parse_initial_arguments() -> Result<Arguments, clap::Error> {
-    let _lease = kvfence_node::lease_config_file(&create_command(), "node", std::env::args_os())
-        .map_err(to_usage_error)?;
-    parse_arguments()
 }
 
 fn parse_arguments() -> Result<Arguments, clap::Error> {
@@ -152,7 +149,7 @@ fn parse_node_config() -> Result<kvfence_node::NodeConfig> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command } = parse_initial_arguments().unwrap_or_else(|error| error.exit());
+    let Arguments { command } = parse_arguments().unwrap_or_else(|error| error.exit());
     let log_format = command.get_logging().map_or(LogFormat::Text, |(logging, _)| logging.log_format);
     let log_queue = LogQueue::start(std::io::stderr(), log_format).expect("the log thread starts");
     let error = run_command(command, &log_queue).err().filter(|error| !error.is::<output::OutputClosed>());

@@ -8,7 +8,7 @@ image:
 
 clusterName: default
 
-# A Secret whose key "secret" holds the cluster secret. Required.
+# A Secret whose key "secret" holds the output of `kvfence secret`. Required.
 secretName: ""
 
 # etcd://HOST:PORT,HOST:PORT. If empty, the chart runs one embedded coordinator.

@@ -311,7 +311,7 @@ fn bytes_that_change_on_their_way_to_the_node() {
 fn configuration_file_with_an_invalid_maximum_age() {
     let directory = tempfile::tempdir().unwrap();
     let write_config = |content| write_file(directory.path(), "node.toml", content);
-    let scenario = Scenario::start(1, &format!("--config {}", write_config("")));
+    let scenario = Scenario::start(1, &format!("--config {}", write_config("[tenant_quota]")));
     write_config("default_tenant_max_age = 'short'");
     scenario.expect_alerts_in(scenario.wait_for_sum("unusable_files", 1.0), &["KvfenceFileUnusable"]);
     write_config("default_tenant_max_age = '1h'");

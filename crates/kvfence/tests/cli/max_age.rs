@@ -200,9 +200,9 @@ fn add_node_with_flags(cluster: &mut LocalCluster, flags: &str) -> NodeConnectio
 #[test]
 fn a_maximum_age_that_is_set_later_counts_from_the_first_copy_even_if_that_expires_at_once() {
     let (mut cluster, directory) = (start_cluster(0), tempfile::tempdir().unwrap());
-    let path = write_file(directory.path(), "node.toml", "# No limit.\n");
+    let path = write_file(directory.path(), "node.toml", "format = 2\n[end]");
     let mut first = add_node_with_flags(&mut cluster, &format!("--config {path}"));
-    let second_path = write_file(directory.path(), "second.toml", "# No limit.\n");
+    let second_path = write_file(directory.path(), "second.toml", "format = 2\n[end]");
     let mut second = add_node_with_flags(&mut cluster, &format!("--config {second_path}"));
     let set_limit = |path: &str, limit: &str| {
         let text = format!("default_tenant_max_age = '{limit}'\n");
@@ -245,7 +245,7 @@ fn a_duplicate_that_moves_before_a_paused_node_answers_inherits_the_age() {
 #[test]
 fn an_exchange_of_ages_does_not_make_the_oldest_copy_older() {
     let (mut cluster, directory) = (start_cluster(0), tempfile::tempdir().unwrap());
-    let path = write_file(directory.path(), "node.toml", "# No limit.\n");
+    let path = write_file(directory.path(), "node.toml", "format = 2\n[end]");
     let [mut first, mut second] =
         [(); 2].map(|()| add_node_with_flags(&mut cluster, &format!("--config {path}")));
     let ([parent, single_key], [key]) = (first.list_owned_keys(), second.list_owned_keys());
@@ -355,7 +355,7 @@ fn queued_age_report_reaches_a_member_that_has_started_to_drain() {
     spec.arguments.extend(flags.split_whitespace().map(str::to_owned));
     cluster.add_nodes(vec![spec]).unwrap();
     let mut receiver = NodeConnection::open(&listen_address);
-    let path = write_file(directory.path(), "node.toml", "# No limit.\n");
+    let path = write_file(directory.path(), "node.toml", "format = 2\n[end]");
     let mut reporter = add_node_with_flags(&mut cluster, &format!("--config {path}"));
     add_node_with_flags(&mut cluster, "");
     let ([parent], keys) = (reporter.list_owned_keys(), receiver.list_owned_keys::<32>());

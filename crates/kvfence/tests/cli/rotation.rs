@@ -173,7 +173,7 @@ fn node_that_listens_on_a_host_name_checks_a_certificate_against_its_advertised_
 fn quotas_and_maximum_ages_follow_the_configuration_file() {
     let directory = tempfile::tempdir().unwrap();
     let write_config = |content| write_file(directory.path(), "node.toml", content);
-    write_config("");
+    write_config("format = 2\n[end]");
     let mut up = create_command(&format!("{UP} -- --config node.toml"));
     up.current_dir(&directory);
     let (_process, announcement) = spawn_server(up);
@@ -196,8 +196,12 @@ fn quotas_and_maximum_ages_follow_the_configuration_file() {
     wait_for_log(directory.path(), "it removes the quota of tenant");
     assert_eq!(fetch_quota(), Some(4 << 20));
 
-    let new_path = write_file(directory.path(), "new.toml", "default_tenant_max_age = '1s'");
+    let new_path = write_file(directory.path(), "new.toml", "format = 2\ndefault_tenant_max_age = '1s'\n");
     fs::rename(new_path, directory.path().join("node.toml")).unwrap();
+    wait_for_log(directory.path(), "has no `[end]`");
+    assert_eq!(fetch_quota(), Some(4 << 20));
+
+    write_config("format = 2\ndefault_tenant_max_age = '1s'\n[end]");
     wait_until("the blocks expire", || client.lookup(&keys, TIMEOUT).prefix_blocks == 0);
 }
 

@@ -28,6 +28,23 @@ fn secret_file_formats_give_the_same_token() {
 }
 
 #[test]
+fn secret_command_prints_random_secrets_and_its_conversion_keeps_the_tokens() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_with_file = |arguments, content: &str| {
+        expect_success(create_command(arguments).arg(write_file(directory.path(), "secret", content)))
+    };
+    let create_token = |content: &str| run_with_file("token --tenant acme --secret-file", content);
+    let [first, second] = [(); 2].map(|()| expect_success(&mut create_command("secret")));
+    assert_ne!(create_token(&first), create_token(&second));
+    assert_eq!(run_with_file("secret --convert", &first), first);
+
+    let converted = run_with_file("secret --convert", &format!("{SECRET}\n{SECRET}-2\n"));
+    assert!(converted.lines().all(|line| line.starts_with("kvfs1.")), "{converted}");
+    let tokens = Vec::from_iter(converted.lines().map(create_token));
+    assert_eq!(tokens, [create_token(SECRET), create_token(&format!("{SECRET}-2"))]);
+}
+
+#[test]
 fn tokens_limit_tenants_and_rights_and_purge_removes_only_matching_blocks() {
     let directory = tempfile::tempdir().unwrap();
     let secret_file = write_file(directory.path(), "secret", SECRET);

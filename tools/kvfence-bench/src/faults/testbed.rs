@@ -95,7 +95,7 @@ pub struct Testbed {
 impl Testbed {
     /// Starts the cluster. Its secret, certificate and logs go to `directory`.
     pub fn start(config: TestbedConfig, directory: &Path, history: HistoryWriter) -> Result<Self> {
-        let secret = format!("{:032x}", rand::random::<u128>());
+        let secret = Secrets::from_key(rand::random()).encode().concat();
         let secrets: Secrets = secret.parse()?;
         let secret_file = directory.join("secret");
         fs::write(&secret_file, secret)?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use kvfence_core::credential::{Claims, Rights};
+use kvfence_core::credential::{Claims, Rights, Secrets};
 
 use super::millis;
 use crate::faults::content::Model;
@@ -36,7 +36,7 @@ pub fn exceed_credentials(harness: &mut Harness) -> Result<()> {
     // The same connections carry permitted and denied calls for identical tokens.
     spec.claims = create_claims(OTHER_TENANT, Rights::ReadWrite);
     spec.workload.models.push(own_model.derive_variant(|model| model.fields.tenant = OTHER_TENANT.into()));
-    let secret = format!("{:032x}", rand::random::<u128>());
+    let secret = Secrets::from_key(rand::random()).encode().concat();
     harness.testbed.add_secret(&secret)?;
     spec.secrets = Some(secret.parse()?);
     let other = harness.start_load("other-tenant", &spec)?;
