@@ -5,7 +5,7 @@ A writer that opened the configuration file every millisecond got that error in 
 
 **Cause.** The start reads under a [read lease](bug-recreated-files.md), and that is how the kernel treats a lease.
 
-**Attempts.** The bug is open.
+**Attempts.** None of these worked. [End markers](file-formats.md) later replaced the lease.
 
 | Option | Verdict |
 |---|---|
@@ -13,4 +13,4 @@ A writer that opened the configuration file every millisecond got that error in 
 | Search `/proc` for writers | Misses writers of other users and containers. Not built. |
 | Take no lease | The node again starts with a part of a secret, or without a maximum age. That is worse than an error that the writer sees and can retry. |
 
-**Expected failure.** `start_does_not_refuse_a_nonblocking_writer_of_the_file`.
+**Test.** `start_does_not_refuse_a_nonblocking_writer_of_the_file`.

@@ -1,5 +1,7 @@
 # A renamed file was refused, and a recreated one trusted
 
+[End markers](file-formats.md) have replaced every mechanism below.
+
 Found by an independent tester (a model), and by reading. After two `sed -i` commands a lowered maximum age had no effect. A file that
 was deleted and partly written again could drop a limit or install a part of a secret.
 

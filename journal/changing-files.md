@@ -28,6 +28,8 @@ any old secret and its tokens. One case cannot be decided: an unmarked note besi
 
 ## Incomplete files
 
+[End markers](file-formats.md) have replaced this design.
+
 Two polls were not enough. A writer that stalls or fails leaves its part for as long as it likes: an empty configuration file dropped all maximum ages,
 and the first 16 bytes of a secret were a secret. No content proves that a file is complete, because the end of any valid file can be missing.
 

@@ -16,7 +16,7 @@ const MIN_VALIDITY: Duration = Duration::from_secs(30);
 pub struct CertificateCheck {
     /// The authorities that clients trust.
     pub authority_file: Option<PathBuf>,
-    /// The name that clients expect. A new certificate needs it only if the current one has it.
+    /// The name that clients expect. A new certificate needs it only if the one of the start had it.
     pub server_name: Option<String>,
 }
 

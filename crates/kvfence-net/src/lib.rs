@@ -2,6 +2,7 @@
 
 mod arrival;
 mod certificate_check;
+mod certificate_selection;
 pub mod clock;
 pub mod copy;
 mod dial;

@@ -1,16 +1,17 @@
 //! TLS settings, which follow their PEM files.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt, io};
 
 use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::UnbufferedServerConnection;
+use rustls::sign::CertifiedKey;
 
 use crate::certificate_check::CertificateCheck;
+use crate::certificate_selection::{Certificates, list_alpn_protocols};
 use crate::tls_endpoint::{Endpoint, Side};
 use crate::watched::{Watched, read_file};
 
@@ -62,61 +63,62 @@ fn load_client_config(authority_file: &Path) -> io::Result<rustls::ClientConfig>
 
 struct ServerConfig {
     config: Arc<rustls::ServerConfig>,
-    chain_length: usize,
+    certificates: Arc<Certificates>,
+    /// Whether the certificate of the start had the expected name. Otherwise its clients verify another one.
+    is_name_required: bool,
 }
 
-/// Fails if the key does not belong to the certificate, as between the updates of the two files.
-fn load_server_config(
-    certificate_file: &Path,
-    key_file: &Path,
-    previous: Option<&ServerConfig>,
-) -> io::Result<ServerConfig> {
-    let chain = load_certificates(certificate_file)?;
-    let chain_length = chain.len();
-    if let Some(previous) = previous.filter(|previous| chain_length < previous.chain_length) {
-        let evidence = format!(
-            "it may be incomplete, because its chain has {chain_length} certificates and had {}; with \
-             --tls-authority-file, a shorter chain is verified instead",
-            previous.chain_length
-        );
-        return Err(describe_error(certificate_file, evidence));
+impl ServerConfig {
+    /// Fails if the key does not belong to the certificate, as between the updates of the two files.
+    fn load(
+        [certificate_file, key_file]: [&Path; 2],
+        check: &CertificateCheck,
+        previous: Option<&Self>,
+    ) -> io::Result<Self> {
+        let (chain, provider) = (load_certificates(certificate_file)?, create_provider());
+        let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_file)?);
+        let key = key.map_err(|error| describe_error(key_file, error))?;
+        let key = CertifiedKey::from_der(chain, key, &provider);
+        let key = key.map_err(|error| describe_error(certificate_file, error))?;
+        let is_name_required = match previous {
+            Some(previous) => {
+                previous.check_replacement(certificate_file, &key.cert, check)?;
+                previous.is_name_required
+            }
+            None => check.verify_name(&key.cert[0]).is_ok(),
+        };
+        let certificates = Arc::new(Certificates::new(key, previous.map(|previous| &*previous.certificates)));
+        let config = rustls::ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .map_err(io::Error::other)?
+            .with_no_client_auth()
+            .with_cert_resolver(certificates.clone());
+        Ok(Self { config: Arc::new(config), certificates, is_name_required })
     }
-    let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_file)?);
-    let key = key.map_err(|error| describe_error(key_file, error))?;
-    let config = rustls::ServerConfig::builder_with_provider(create_provider())
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .map_err(io::Error::other)?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
-        .map_err(|error| describe_error(certificate_file, error))?;
-    Ok(ServerConfig { config: Arc::new(config), chain_length })
-}
 
-/// Returns a function that loads a certificate file and a key file, and applies `check` after its first call.
-fn create_checked_loader(
-    check: CertificateCheck,
-) -> impl Fn(&[PathBuf], Option<&ServerConfig>) -> io::Result<ServerConfig> {
-    let (is_loaded, has_server_name) = (AtomicBool::new(false), AtomicBool::new(false));
-    move |paths, previous| {
-        // A chain that reaches an authority is complete.
-        let previous = previous.filter(|_| check.authority_file.is_none());
-        let config = load_server_config(&paths[0], &paths[1], previous)?;
-        let chain = load_certificates(&paths[0])?;
-        let name_result = check.verify_name(&chain[0]);
-        let is_name_valid = name_result.is_ok();
-        if is_loaded.swap(true, Relaxed) {
-            let roots = check
-                .authority_file
-                .as_deref()
-                .map_or(Ok(rustls::RootCertStore::empty()), load_authorities)?;
-            // If the current certificate lacks the name, its clients verify another one.
-            let name_result = if has_server_name.load(Relaxed) { name_result } else { Ok(()) };
-            check.verify_chain(&chain, &roots).and(name_result).map_err(|error| {
-                describe_error(&paths[0], format_args!("clients would reject it: {error}"))
-            })?;
-        }
-        has_server_name.store(is_name_valid, Relaxed);
-        Ok(config)
+    /// Fails if `chain`, which is in the file `path`, must not replace the current one.
+    fn check_replacement(
+        &self,
+        path: &Path,
+        chain: &[CertificateDer<'_>],
+        check: &CertificateCheck,
+    ) -> io::Result<()> {
+        let (length, previous_length) = (chain.len(), self.certificates.get_current().cert.len());
+        let roots = match &check.authority_file {
+            // A chain that reaches an authority is complete.
+            Some(authority_file) => load_authorities(authority_file)?,
+            None if length < previous_length => {
+                let cause = format!(
+                    "it may be incomplete, because its chain has {length} certificates and had {previous_length}; \
+                     with --tls-authority-file, a shorter chain is verified instead"
+                );
+                return Err(describe_error(path, cause));
+            }
+            None => rustls::RootCertStore::empty(),
+        };
+        let name_result = if self.is_name_required { check.verify_name(&chain[0]) } else { Ok(()) };
+        let result = check.verify_chain(chain, &roots).and(name_result);
+        result.map_err(|error| describe_error(path, format_args!("clients would reject it: {error}")))
     }
 }
 
@@ -138,8 +140,9 @@ impl ClientTls {
 
     pub(crate) fn create_endpoint(&self, address: &str) -> io::Result<Endpoint> {
         let name = self.server_name.clone().map_or_else(|| parse_server_name(extract_host(address)), Ok)?;
-        let connection =
-            UnbufferedClientConnection::new(self.config.get(), name).map_err(io::Error::other)?;
+        let protocols = list_alpn_protocols(&name);
+        let connection = UnbufferedClientConnection::new_with_alpn(self.config.get(), name, protocols)
+            .map_err(io::Error::other)?;
         Ok(Endpoint::new(Side::Client(connection)))
     }
 }
@@ -171,7 +174,10 @@ impl ServerTls {
         key_file: &Path,
         check: CertificateCheck,
     ) -> io::Result<Self> {
-        Watched::load(&[certificate_file, key_file], create_checked_loader(check)).map(Self)
+        Watched::load(&[certificate_file, key_file], move |paths, previous| {
+            ServerConfig::load([&paths[0], &paths[1]], &check, previous)
+        })
+        .map(Self)
     }
 
     pub(crate) fn create_endpoint(&self) -> io::Result<Endpoint> {
@@ -188,54 +194,70 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn new_certificate_needs_the_expected_name_only_if_the_current_one_has_it() {
+    /// Starts a server that expects 127.0.0.1 with a certificate for the first of `names`, and reloads one for each
+    /// of the others. Returns whether each reload is accepted.
+    fn reload_certificates(names: &[&str]) -> Vec<bool> {
         let directory = tempfile::tempdir().unwrap();
-        let paths = ["chain", "key"].map(|name| directory.path().join(name));
+        let [chain_path, key_path] = ["chain", "key"].map(|name| directory.path().join(name));
         let key = rcgen::KeyPair::generate().unwrap();
-        fs::write(&paths[1], key.serialize_pem()).unwrap();
+        fs::write(&key_path, key.serialize_pem()).unwrap();
         let check = CertificateCheck { authority_file: None, server_name: Some("127.0.0.1".to_owned()) };
-        let load = create_checked_loader(check);
-        for (name, expected_acceptance) in [
-            ("localhost", true),
-            ("localhost", true),
-            ("127.0.0.1", true),
-            ("localhost", false),
-            ("localhost", false),
-        ] {
+        let load = |name: &str, previous: Option<&ServerConfig>| {
             let parameters = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
-            fs::write(&paths[0], parameters.self_signed(&key).unwrap().pem()).unwrap();
-            let error = load(&paths, None).err();
-            assert_eq!(error.is_none(), expected_acceptance, "{name}: {error:?}");
-        }
+            fs::write(&chain_path, parameters.self_signed(&key).unwrap().pem()).unwrap();
+            ServerConfig::load([&chain_path, &key_path], &check, previous)
+        };
+        let mut current = load(names[0], None).unwrap();
+        names[1..].iter().map(|name| load(name, Some(&current)).map(|new| current = new).is_ok()).collect()
     }
 
-    /// A known issue: the node expects its advertised address, while its clients verify `localhost`.
     #[test]
-    #[should_panic(expected = "the original certificate is refused")]
+    fn new_certificate_needs_the_expected_name_if_the_first_one_had_it() {
+        let names = ["127.0.0.1", "localhost", "localhost", "127.0.0.1", "localhost"];
+        assert_eq!(reload_certificates(&names), [false, false, true, false]);
+    }
+
+    #[test]
     fn original_certificate_is_accepted_after_one_for_the_advertised_address_only() {
+        assert_eq!(reload_certificates(&["localhost", "localhost", "127.0.0.1", "localhost"]), [true; 3]);
+    }
+
+    #[test]
+    fn shorter_chain_is_accepted_only_if_it_reaches_an_authority() {
         let directory = tempfile::tempdir().unwrap();
-        let paths = ["chain", "key"].map(|name| directory.path().join(name));
-        let key = rcgen::KeyPair::generate().unwrap();
-        fs::write(&paths[1], key.serialize_pem()).unwrap();
-        let check = CertificateCheck { authority_file: None, server_name: Some("127.0.0.1".to_owned()) };
-        let load = create_checked_loader(check);
-        let load_certificate = |name: &str| {
-            let parameters = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
-            fs::write(&paths[0], parameters.self_signed(&key).unwrap().pem()).unwrap();
-            load(&paths, None).map(drop)
+        let [chain_path, key_path, root_path] =
+            ["chain", "key", "root"].map(|name| directory.path().join(name));
+        let create_parameters = |name: &str| {
+            let mut parameters = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
+            parameters.distinguished_name.push(rcgen::DnType::CommonName, name);
+            if name != "leaf" {
+                parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+            }
+            parameters
         };
-        load_certificate("localhost").unwrap();
-        // A fix may refuse this certificate.
-        _ = load_certificate("127.0.0.1");
-        load_certificate("localhost").expect("the original certificate is refused");
+        let [root_key, intermediate_key, key] = [(); 3].map(|()| rcgen::KeyPair::generate().unwrap());
+        let root = rcgen::CertifiedIssuer::self_signed(create_parameters("root"), root_key).unwrap();
+        let intermediate =
+            rcgen::CertifiedIssuer::signed_by(create_parameters("intermediate"), intermediate_key, &root)
+                .unwrap();
+        let [leaf, renewed_leaf] = [&intermediate, &root]
+            .map(|issuer| create_parameters("leaf").signed_by(&key, issuer).unwrap().pem());
+        fs::write(&key_path, key.serialize_pem()).unwrap();
+        fs::write(&root_path, root.pem()).unwrap();
+        let check = CertificateCheck { authority_file: Some(root_path), server_name: None };
+        let load = |chain: &str, previous| {
+            fs::write(&chain_path, chain).unwrap();
+            ServerConfig::load([&chain_path, &key_path], &check, previous)
+        };
+        let previous = load(&format!("{leaf}{}", intermediate.pem()), None).unwrap();
+        assert_eq!([leaf, renewed_leaf].map(|chain| load(&chain, Some(&previous)).is_ok()), [false, true]);
     }
 
     #[test]
     fn no_part_of_a_rewritten_chain_or_key_is_accepted_and_an_authority_file_ends_with_a_certificate() {
         let directory = tempfile::tempdir().unwrap();
-        let request =
-            "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=a -keyout key -out chain";
+        let request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=a -addext basicConstraints=CA:FALSE \
+             -keyout key -out chain";
         let output =
             Command::new("openssl").args(request.split(' ')).current_dir(&directory).output().unwrap();
         assert!(output.status.success());
@@ -243,11 +265,13 @@ mod tests {
         let [certificate, key] = [&chain_path, &key_path].map(|path| fs::read_to_string(path).unwrap());
         let chain = certificate.repeat(2);
         fs::write(&chain_path, &chain).unwrap();
-        let previous = load_server_config(&chain_path, &key_path, None).unwrap();
+        let load =
+            |previous| ServerConfig::load([&chain_path, &key_path], &CertificateCheck::default(), previous);
+        let previous = load(None).unwrap();
         for (path, text) in [(&key_path, &key), (&chain_path, &chain)] {
             for length in 0..=text.len() {
                 fs::write(path, &text[..length]).unwrap();
-                let result = load_server_config(&chain_path, &key_path, Some(&previous));
+                let result = load(Some(&previous));
                 assert_eq!(result.is_ok(), length >= text.trim_end().len(), "{length} bytes of {path:?}");
                 let has_whole_certificates = text[..length].trim_end().ends_with("-----END CERTIFICATE-----");
                 assert_eq!(

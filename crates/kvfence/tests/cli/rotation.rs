@@ -234,13 +234,47 @@ fn check_coordinator_certificate_reload(name: &str) {
 }
 
 #[test]
-#[should_panic(expected = "the coordinator uses the misnamed certificate")]
 fn coordinator_refuses_a_certificate_without_any_of_its_names() {
     check_coordinator_certificate_reload("other");
 }
 
 #[test]
-#[should_panic(expected = "the coordinator uses the misnamed certificate")]
 fn coordinator_refuses_a_certificate_that_keeps_only_an_unused_name() {
     check_coordinator_certificate_reload("unused");
+}
+
+#[test]
+fn coordinator_keeps_its_certificate_for_an_address_that_the_new_one_lacks() {
+    check_coordinator_certificate_reload("127.0.0.2");
+}
+
+#[test]
+fn each_client_gets_the_newest_certificate_with_the_name_that_it_verifies() {
+    let (directory, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+    let write_pem = |name: &str, content: &str| write_file(directory.path(), name, content);
+    let (key, names) = (rcgen::KeyPair::generate().unwrap(), ["localhost", "127.0.0.1", "localhost"]);
+    let certificates = [0, 1, 2].map(|index| {
+        let mut parameters = rcgen::CertificateParams::new([names[index].to_owned()]).unwrap();
+        parameters.distinguished_name.push(rcgen::DnType::CommonName, index.to_string());
+        parameters.self_signed(&key).unwrap().pem()
+    });
+    write_pem("node.key", &key.serialize_pem());
+    write_pem("node.pem", &certificates[0]);
+    let mut command = create_command(
+        "coordinator --listen 127.0.0.1:0 --tls-certificate-file node.pem --tls-key-file node.key",
+    );
+    command.current_dir(&directory);
+    let (_process, announcement) = spawn_server(command);
+    // Each client trusts one certificate, and resumes no session.
+    let can_connect = |index: usize| {
+        let authority_file = write_pem(&format!("{index}.pem"), &certificates[index]);
+        let tls = Some(ClientTls::load(authority_file.as_ref(), Some(names[index])).unwrap());
+        let security = ClientSecurity { tls, ..ClientSecurity::default() };
+        runtime.block_on(connect(announcement["address"].as_str().unwrap(), &security)).is_ok()
+    };
+    for (index, expected) in [(1, [true, true, false]), (2, [false, true, true])] {
+        write_pem("node.pem", &certificates[index]);
+        wait_until("the server has the certificate", || can_connect(index));
+        assert_eq!([0, 1, 2].map(can_connect), expected, "after certificate {index}");
+    }
 }
