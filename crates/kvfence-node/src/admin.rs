@@ -3,8 +3,7 @@
 mod exposition;
 
 use std::convert::Infallible;
-use std::future::ready;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -15,8 +14,9 @@ use hyper_util::rt::TokioIo;
 use kvfence_core::credential::Claims;
 use kvfence_membership::NodeHooks;
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 
-use crate::listener::accept_stream;
+use crate::listener::{accept_stream, compute_admin_connection_limit};
 use crate::node::Node;
 use crate::status::NodeStatus;
 use crate::task_window::TaskWindow;
@@ -24,16 +24,28 @@ use kvfence_net::clock::read_clock;
 
 /// The time that a connection gets for its one request, however many others wait.
 const MIN_CONNECTION_TIME: Duration = Duration::from_millis(10);
+/// The most responses with metrics that are in memory. Further requests wait.
+const MAX_SCRAPE_COUNT: usize = 32;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Serves the admin address until the future is dropped.
 pub(crate) async fn serve_admin(listener: TcpListener, node: Arc<Node>) -> Infallible {
-    let mut connections = TaskWindow::new(MIN_CONNECTION_TIME);
+    let connection_limit = compute_admin_connection_limit(kvfence_net::raise_descriptor_limit());
+    let mut connections = TaskWindow::new(connection_limit, MIN_CONNECTION_TIME);
+    let scrape_permits = Arc::new(Semaphore::new(MAX_SCRAPE_COUNT));
     loop {
         let (stream, node) = (accept_stream(&listener, &node).await, node.clone());
+        // The service keeps its permit until the response has been sent.
+        let (permits, permit) = (scrape_permits.clone(), Arc::new(OnceLock::new()));
         let service = service_fn(move |request| {
-            ready(Ok::<_, Infallible>(create_response(&node, request.method(), request.uri().path())))
+            let (node, permits, permit) = (node.clone(), permits.clone(), permit.clone());
+            async move {
+                if request.uri().path() == "/metrics" {
+                    _ = permit.set(permits.acquire_owned().await);
+                }
+                Ok::<_, Infallible>(create_response(&node, request.method(), request.uri().path()))
+            }
         });
         let connection = http1::Builder::new()
             .keep_alive(false)

@@ -12,8 +12,10 @@ use crate::connection::serve_connection;
 use crate::node::Node;
 use crate::task_window::TaskWindow;
 
-/// Descriptors kept for membership, the admin address, refusals and files.
-const RESERVED_DESCRIPTOR_COUNT: usize = 128;
+/// Descriptors kept for membership, refusals and files.
+const RESERVED_DESCRIPTOR_COUNT: usize = 96;
+/// The most excess connections that are being refused.
+const MAX_REFUSAL_COUNT: usize = 32;
 /// Descriptors of one I/O thread: four of its event loop, and both ends of its four idle pipes.
 const DESCRIPTORS_PER_THREAD: usize = 12;
 /// A connection has its socket, and both ends of a pipe while a zero-copy send waits for the client.
@@ -34,10 +36,18 @@ pub(crate) fn raise_descriptor_limit(thread_count: usize) -> usize {
     connection_count - connection_count / PEER_RESERVE_DIVISOR
 }
 
+/// Returns the share of `descriptor_limit` that the admin address gets.
+pub(crate) fn compute_admin_connection_limit(descriptor_limit: usize) -> usize {
+    (descriptor_limit / 32).clamp(32, 1024)
+}
+
 fn compute_connection_capacity(thread_count: usize) -> usize {
     let limit = kvfence_net::raise_descriptor_limit();
-    let available_count =
-        limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_THREAD * thread_count);
+    let available_count = limit.saturating_sub(
+        RESERVED_DESCRIPTOR_COUNT
+            + compute_admin_connection_limit(limit)
+            + DESCRIPTORS_PER_THREAD * thread_count,
+    );
     (available_count / DESCRIPTORS_PER_CONNECTION).max(1)
 }
 
@@ -68,7 +78,7 @@ pub(crate) async fn serve_clients(
         let has_room = used_count < PEER_CONNECTIONS_PER_MEMBER * node.peers.borrow().len();
         has_room.then(|| peer_permits.clone().try_acquire_owned().ok())?
     };
-    let mut refusals = TaskWindow::new(MIN_REFUSAL_TIME);
+    let mut refusals = TaskWindow::new(MAX_REFUSAL_COUNT, MIN_REFUSAL_TIME);
     let mut thread_index = 0;
     loop {
         let stream = accept_stream(&listener, &node).await;

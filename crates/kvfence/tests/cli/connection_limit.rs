@@ -2,12 +2,13 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Command;
 use std::time::Instant;
 
 use kvfence_core::message::{Reply, Request, Response};
 use kvfence_net::{ClientSecurity, HandshakeRefusal, NetError, connect};
 
-use crate::support::{TIMEOUT, create_command, spawn_server, start_cluster};
+use crate::support::{EXECUTABLE, TIMEOUT, create_command, spawn_server, start_cluster};
 
 const IDLE_SOCKET_COUNT: usize = 200;
 
@@ -39,28 +40,53 @@ fn excess_connection_is_refused_by_name_and_open_ones_keep_working() {
     });
 }
 
-#[test]
-fn health_probe_does_not_wait_for_the_timeout_of_idle_admin_connections() {
-    let cluster = start_cluster(1);
-    let address = &cluster.nodes[0].admin_address;
-    let idle_sockets = open_idle_sockets(address);
-    let mut probe = TcpStream::connect(address).unwrap();
-    probe.write_all(b"GET /healthz HTTP/1.0\r\n\r\n").unwrap();
-    // Waiting for the timeouts of the idle connections, 32 at a time, would take 30 s.
-    probe.set_read_timeout(Some(TIMEOUT / 6)).unwrap();
-    assert!(std::io::read_to_string(probe).unwrap().starts_with("HTTP/1.0 200"));
-    assert!(!is_open(&idle_sockets[0]) && is_open(&idle_sockets[IDLE_SOCKET_COUNT - 1]));
+/// Calls `check` with the admin address of a node that has `descriptor_limit`.
+fn check_admin_address(descriptor_limit: usize, check: impl FnOnce(&str)) {
+    let store = start_cluster(0);
+    let mut command = Command::new("/bin/sh");
+    command.env_clear().args([
+        "-c",
+        &format!("ulimit -n {descriptor_limit} && exec \"$@\""),
+        "sh",
+        EXECUTABLE,
+    ]);
+    command.args("node --name a --listen 127.0.0.1:0 --admin-listen 127.0.0.1:0 --memory 16MiB".split(' '));
+    command.args(["--threads", "1", "--membership", &store.membership_url]);
+    let (_process, announcement) = spawn_server(command);
+    check(announcement["admin_address"].as_str().unwrap());
 }
 
 #[test]
-#[should_panic(expected = "the oldest admin connection was closed before its timeout")]
+fn health_probe_does_not_wait_for_the_timeout_of_idle_admin_connections() {
+    check_admin_address(1024, |address| {
+        let idle_sockets = open_idle_sockets(address);
+        let mut probe = TcpStream::connect(address).unwrap();
+        probe.write_all(b"GET /healthz HTTP/1.0\r\n\r\n").unwrap();
+        // Waiting for the timeouts of the idle connections, 32 at a time, would take 30 s.
+        probe.set_read_timeout(Some(TIMEOUT / 6)).unwrap();
+        assert!(std::io::read_to_string(probe).unwrap().starts_with("HTTP/1.0 200"));
+        assert!(!is_open(&idle_sockets[0]) && is_open(&idle_sockets[IDLE_SOCKET_COUNT - 1]));
+    });
+}
+
+#[test]
 fn excess_admin_connection_does_not_close_the_oldest_one() {
-    let cluster = start_cluster(1);
-    let started_at = Instant::now();
-    let mut sockets =
-        Vec::from_iter((0..33).map(|_| TcpStream::connect(&cluster.nodes[0].admin_address).unwrap()));
-    sockets[0].set_read_timeout(Some(TIMEOUT)).unwrap();
-    assert_eq!(sockets[0].read(&mut [0]).unwrap(), 0);
-    let elapsed = started_at.elapsed();
-    assert!(elapsed.as_secs() >= 5, "the oldest admin connection was closed before its timeout: {elapsed:?}");
+    // This permits 128 admin connections.
+    check_admin_address(4096, |address| {
+        let started_at = Instant::now();
+        let mut sockets = Vec::from_iter((0..128).map(|_| TcpStream::connect(address).unwrap()));
+        for socket in &mut sockets[64..] {
+            socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        }
+        for socket in &sockets[64..] {
+            assert!(std::io::read_to_string(socket).unwrap().ends_with("# EOF\n"));
+        }
+        sockets[0].set_read_timeout(Some(TIMEOUT)).unwrap();
+        assert_eq!(sockets[0].read(&mut [0]).unwrap(), 0);
+        let elapsed = started_at.elapsed();
+        assert!(
+            elapsed.as_secs() >= 5,
+            "the oldest admin connection was closed before its timeout: {elapsed:?}"
+        );
+    });
 }
