@@ -22,4 +22,4 @@ the second pass of the successor had a hit rate of 0.2 instead of 1.0. That hist
 
 **Tests.** `replaced_version_is_abandoned_despite_two_earlier_idle_periods` fails with the attempt. `store/tests/versions.rs` fails if the store does not pass its time to the policy.
 
-**Open.** Expected failure: `burst_of_a_new_version_does_not_abandon_one_in_regular_use`.
+**No fix exists:** see [the proof](version-ambiguity.md).

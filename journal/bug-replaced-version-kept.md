@@ -11,7 +11,5 @@ another version of the tenant was used during it. A decay with hits was not buil
 
 **Cost.** One more map lookup for each insertion. A rarely used version that happens to be the last used one when a new one appears can lose its blocks once.
 
-**Open.** A version that has been idle beside a second model, and is not the last used one when its successor appears, looks like one that works in bursts.
-It goes first only after four times that idle period. Expected failure: `version_that_was_idle_beside_a_second_model_goes_first_once_it_is_replaced`.
-No policy can fix this from uses alone. The same history results if the new version is a third model and the idle one returns after its usual period,
-and evicting it then is [the earlier bug](bug-second-version-evicted.md). No request says which version replaces which.
+**No fix exists** for a version that has been idle beside a second model, and is not the last used one when its successor appears.
+It goes first only after four times that idle period. See [the proof](version-ambiguity.md).

@@ -1,10 +1,13 @@
 //! The contract of the eviction policies, and the default policy's order.
 
 use std::collections::HashSet;
+use std::ops::Range;
+use std::time::Duration;
 
 use kvfence_core::eviction::{
     EvictionPolicy, HitDensityPolicy, LruPolicy, PutContext, UseKind, VersionId, create_default_policy,
 };
+use kvfence_core::time::Timestamp;
 use proptest::prelude::*;
 
 /// Inserts the block at `position` of the chain whose ids start at `first_id`.
@@ -36,8 +39,17 @@ fn blocks_without_reuse_go_oldest_first() {
 
 /// Requests 100 chains of 16 blocks in turn, from a cache of 2,000 blocks. Returns the prefix blocks.
 fn run_pass(policy: &mut dyn EvictionPolicy, resident_ids: &mut HashSet<u64>, version: VersionId) -> usize {
+    request_chains(policy, resident_ids, version, 0..100)
+}
+
+fn request_chains(
+    policy: &mut dyn EvictionPolicy,
+    resident_ids: &mut HashSet<u64>,
+    version: VersionId,
+    indexes: Range<u64>,
+) -> usize {
     let mut prefix_blocks = 0;
-    for first_id in (0..100).map(|index| version.tenant << 40 | version.model_version << 20 | index << 4) {
+    for first_id in indexes.map(|index| version.tenant << 40 | version.model_version << 20 | index << 4) {
         prefix_blocks += (first_id..first_id + 16).take_while(|id| resident_ids.contains(id)).count();
         for (position, id) in (0..16).zip(first_id..) {
             policy.record_use(id, UseKind::Read);
@@ -62,6 +74,34 @@ fn a_replaced_model_version_keeps_no_block_of_its_successor_out() {
         let hit_counts: Vec<_> =
             (0..pass_count).map(|_| run_pass(&mut *policy, &mut resident_ids, version)).collect();
         assert!(hit_counts[1..].iter().all(|&count| count == 1600), "{version:?}: {hit_counts:?}");
+    }
+}
+
+/// Version 1 has a pass each minute, beside `new_chain_count` new chains of version 2. Then `burst_version` has one pass,
+/// which leaves no room for both. Returns the prefix blocks of the next passes, which are those of `surviving_version`.
+fn run_passes_after_burst(new_chain_count: u64, burst_version: u64, surviving_version: u64) -> [usize; 6] {
+    let (mut policy, mut resident_ids) = (HitDensityPolicy::default(), HashSet::new());
+    let mut request_at = |seconds, model_version, indexes| {
+        policy.advance_timestamp(Timestamp::ZERO + Duration::from_secs(seconds));
+        request_chains(&mut policy, &mut resident_ids, VersionId { tenant: 1, model_version }, indexes)
+    };
+    for minute in 1..=20 {
+        request_at(minute * 60, 1, 0..100);
+        request_at(minute * 60 + 1, 2, minute * 100..minute * 100 + new_chain_count);
+    }
+    request_at(1202, burst_version, 0..100);
+    let interval_seconds = if surviving_version == 1 { 60 } else { 3 };
+    [1, 2, 3, 4, 5, 6].map(|index| request_at(1200 + index * interval_seconds, surviving_version, 0..100))
+}
+
+#[test]
+fn version_that_stays_in_use_after_a_burst_of_another_recovers_within_two_passes() {
+    for new_chain_count in [0, 1, 10, 100] {
+        for (burst_version, surviving_version) in [(2, 1), (2, 2), (3, 1), (3, 3)] {
+            let hit_counts = run_passes_after_burst(new_chain_count, burst_version, surviving_version);
+            let case = format!("{new_chain_count} chains, versions {burst_version} and {surviving_version}");
+            assert!(hit_counts[1] >= 1200 && hit_counts[2..] == [1600; 4], "{case}: {hit_counts:?}");
+        }
     }
 }
 
