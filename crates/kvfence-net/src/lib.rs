@@ -2,18 +2,17 @@
 
 mod arrival;
 mod certificate_check;
+mod certificate_selection;
 pub mod clock;
 pub mod copy;
 mod dial;
 mod error;
-mod file_creations;
 #[cfg(target_arch = "x86_64")]
 mod fold;
 mod handshake;
 mod low_water_mark;
 pub mod machine_memory;
 pub mod pages;
-mod read_lease;
 mod receiver;
 mod resolver;
 mod revocation;
@@ -36,7 +35,6 @@ pub use certificate_check::CertificateCheck;
 pub use dial::connect_stream;
 pub use error::{HandshakeRefusal, NetError};
 pub use handshake::{Capabilities, Handshake, Role, accept, connect, refuse};
-pub use read_lease::ReadLease;
 pub use receiver::{Frame, Receiver, erase_scratch_buffer};
 pub use resolver::resolve_address;
 pub use revocation::Access;
@@ -50,5 +48,5 @@ pub use splice::count_fallback_bytes;
 pub use threads::{request_short_time_slice, run_with_blocked_signals, spawn_thread};
 pub use tls::{ClientTls, ServerTls, extract_host};
 pub use token_file::TokenFile;
-pub use watched::{Watched, count_unusable_files, describe_truncation, read_text_file};
+pub use watched::{Watched, count_unusable_files, read_text_file};
 pub use workers::{WorkerPool, get_default_thread_count};
