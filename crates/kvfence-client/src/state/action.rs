@@ -12,7 +12,7 @@ use kvfence_core::message::{Commit, Request, ReservationId};
 use kvfence_core::ring::{Epoch, Member, Ring};
 use kvfence_core::time::Timestamp;
 
-use super::health::CacheWeight;
+use super::balance::CacheWeight;
 use crate::outcome::{Operation, Outcome, Reason};
 
 /// The interval of [`Action::Watch`].

@@ -19,6 +19,7 @@
 
 mod action;
 mod answers;
+mod balance;
 mod blocks;
 mod call;
 mod context;
@@ -32,6 +33,6 @@ mod store;
 mod timers;
 
 pub use action::{Action, CallId, CallRequest, ConnectionId, Notice, RingOffer, Settings, TICK};
-pub use health::CacheWeight;
+pub use balance::CacheWeight;
 pub use machine::State;
 pub use pool::Targets;

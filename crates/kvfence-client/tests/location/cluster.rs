@@ -224,7 +224,7 @@ impl Cluster {
     pub fn run_for(&mut self, duration: Duration) {
         let end = self.now + duration;
         while self.now < end {
-            self.now = self.now + TICK;
+            self.now += TICK;
             for connection in std::mem::take(&mut self.watched_connections) {
                 self.state.handle_tick(self.now, connection, false);
             }

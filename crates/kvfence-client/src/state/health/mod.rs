@@ -1,6 +1,5 @@
 //! Judges each node by this client's own requests. That orders a block's targets and candidates, and never changes them.
 
-mod balance;
 mod baseline;
 mod breaker;
 mod overload;
@@ -8,8 +7,6 @@ mod overload;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use balance::CacheWeight;
-use balance::MeanDemand;
 use baseline::Baseline;
 pub(super) use breaker::{BreakerAction, Cause, CircuitBreaker, Verdict};
 use kvfence_core::message::Commit;
@@ -17,6 +14,7 @@ use kvfence_core::time::Timestamp;
 use overload::OverloadDetector;
 
 use super::action::{NodeId, Settings};
+use super::balance::{CacheWeight, MeanDemand};
 use super::timers::{Timer, Timers};
 use crate::outcome::Reason;
 
