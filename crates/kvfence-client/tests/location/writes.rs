@@ -73,6 +73,42 @@ fn target_with_an_older_ring_is_passed_over_without_a_wait() {
     }
 }
 
+/// Pauses the first four of seven nodes, and stores a run whose first target is paused and whose second is not.
+/// Returns the result, and whether that substitute got a reserve.
+fn store_during_pause_of_most_nodes(has_substitute_answered: bool) -> (Reason, bool) {
+    let ring = create_ring(1, &[Active; 7]);
+    let mut cluster = Cluster::start(&ring);
+    cluster.nodes[..4].iter_mut().for_each(|node| node.fault = Some(Fault::Silent));
+    let find_keys = |is_match: &dyn Fn(&[usize]) -> bool| {
+        (0..)
+            .map(|token| derive_keys(token, 1))
+            .find(|keys| is_match(&list_run_targets(&ring, keys)))
+            .unwrap()
+    };
+    for index in 0..4 {
+        let keys = find_keys(&|targets| targets[0] == index && targets[1] < 4);
+        assert_eq!(cluster.look_up(&keys).blocks[0].reason, Reason::NodeStalled);
+    }
+    if has_substitute_answered {
+        assert_eq!(
+            cluster.look_up(&find_keys(&|targets| targets == [4, 5])).blocks[0].reason,
+            Reason::NotFound
+        );
+    }
+    let reason = cluster.store(&find_keys(&|targets| targets == [0, 4])).blocks[0].reason;
+    (reason, cluster.list_asked_nodes(|request| matches!(request, Request::Reserve(_))) == [4])
+}
+
+#[test]
+fn pause_of_four_of_seven_nodes_leaves_a_substitute_that_answers_in_time() {
+    assert_eq!(store_during_pause_of_most_nodes(true), (Reason::Ok, true));
+}
+
+#[test]
+fn stalls_of_most_nodes_cause_no_stores_on_a_substitute_that_may_be_overloaded_too() {
+    assert_eq!(store_during_pause_of_most_nodes(false), (Reason::Overloaded, false));
+}
+
 #[test]
 fn commit_has_the_age_of_the_oldest_copy_on_any_candidate() {
     let (ring, keys) = (create_ring(1, &[Active; 48]), derive_keys(0, 8));

@@ -61,10 +61,15 @@ impl Answers {
         }
     }
 
-    /// Returns the first target of `placement` whose breaker is closed.
-    fn choose_target(&self, placement: Placement, context: &Context) -> Option<NodeId> {
+    /// Returns the first target whose breaker is closed, for the placement with `run_key` and `anchor_key`.
+    fn choose_target(&self, run_key: &BlockKey, anchor_key: &BlockKey, context: &Context) -> Option<NodeId> {
         let is_usable = |node: &NodeId| context.health.is_closed(*node) && !self.failures.contains_key(node);
-        context.view.list_targets(placement).into_iter().find(is_usable)
+        // The anchor's first member is the first target unless it takes no blocks, and is much cheaper to find.
+        let is_target = |node: &NodeId| context.view.get_member(*node).state != MemberState::Standby;
+        let first_target = context.view.find_owner(anchor_key).filter(is_target).filter(is_usable);
+        first_target.or_else(|| {
+            context.view.list_targets(Placement::new(run_key, anchor_key)).into_iter().find(is_usable)
+        })
     }
 
     /// Returns why the candidate `node` is not asked about the run with `run_keys`.
@@ -76,7 +81,7 @@ impl Answers {
             context.health.find_cause(node).map(|cause| cause.to_reason()).filter(|&reason| {
                 reason != Reason::NoLease
                     && context.view.get_member(node).state != MemberState::Standby
-                    && self.choose_target(Placement::from_run_key(&run_keys[0]), context).is_some()
+                    && self.choose_target(&run_keys[0], &run_keys[0], context).is_some()
             })
         })
     }
@@ -90,8 +95,7 @@ impl Answers {
     ) -> Option<Query> {
         let (first, run_keys) = (indexes[0], blocks.get_run_keys(indexes[0]));
         let anchor_keys = [run_keys.first(), run_keys[1..].last()].into_iter().flatten();
-        let targets =
-            anchor_keys.filter_map(|key| self.choose_target(Placement::new(&run_keys[0], key), context));
+        let targets = anchor_keys.filter_map(|key| self.choose_target(&run_keys[0], key, context));
         if let Some(node) = { targets }.find(|&node| !self.is_absent(first, node)) {
             return Some(Query::Target(node));
         }

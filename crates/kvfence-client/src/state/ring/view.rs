@@ -83,9 +83,9 @@ impl View {
         self.ring.members.iter().position(|member| member.epoch == epoch).map(|index| self.nodes[index])
     }
 
-    /// Returns the first member for `run_key` in any state, or `None` for an empty ring.
-    pub(in crate::state) fn find_owner(&self, run_key: &BlockKey) -> Option<NodeId> {
-        self.ranking.find_owner(run_key.to_short_hash()).map(|index| self.nodes[index])
+    /// Returns the first member for `key` in any state, or `None` for an empty ring.
+    pub(in crate::state) fn find_owner(&self, key: &BlockKey) -> Option<NodeId> {
+        self.ranking.find_owner(key.to_short_hash()).map(|index| self.nodes[index])
     }
 
     /// See [`list_targets`].
