@@ -2,7 +2,7 @@
 //!
 //! Time advances in ticks on exact clocks. Any other action may wait for any number of ticks, which
 //! covers pauses, partitions and outages. A promise takes effect when it is given, which only favors
-//! the node. The quorum functions are the production ones.
+//! the node. The quorum functions are the production ones. `membership_model` covers wipes and restores.
 
 use std::time::Duration;
 
@@ -25,14 +25,9 @@ enum Defect {
     VoteDuringPromise,
     PromiseAfterVote,
     RemoveWithOneVote,
-    DepartDuringPromise,
-    PromiseAfterDeparture,
     ServePastOutageLimit,
     PurgeWithoutConfirmation,
     PurgeWithoutFinalWait,
-    SkipHandover,
-    /// Not a defect of the protocol but its limit: no old member reaches the wiped store in time.
-    OpenWithoutOldMember,
 }
 
 /// The event that a model explores besides heartbeats, promises and removal.
@@ -40,9 +35,6 @@ enum Defect {
 enum Event {
     OutageLimit,
     Purge,
-    Wipe,
-    /// Removers leave the ring.
-    Departure,
 }
 
 struct Protocol {
@@ -62,8 +54,6 @@ struct Remover {
     /// A vote or a delete that the store has not executed yet.
     has_pending_write: bool,
     is_vote_stored: bool,
-    has_departed: bool,
-    has_ended_epoch: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -86,7 +76,6 @@ enum PurgeStage {
 struct State {
     lease_ticks: u8,
     ticks_since_renewal: u8,
-    has_ended_epoch: bool,
     heartbeat: Option<Heartbeat>,
     /// The longest running grant that a client holds, and the longest from before the node's purge.
     grant_ticks: u8,
@@ -97,10 +86,6 @@ struct State {
     purge_stage: PurgeStage,
     /// The ticks until the purge returns, once that wait has begun.
     purge_ticks: Option<u8>,
-    /// The rest of the quarantine, after a wipe.
-    quarantine_ticks: Option<u8>,
-    has_old_member_arrived: bool,
-    is_handover_running: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,19 +100,9 @@ enum Action {
     Promise(usize),
     SendRemoval(usize),
     ApplyRemoval(usize),
-    Depart(usize),
-    /// A node, which need not be a remover, deletes the key without a vote of its own.
-    RemoveAfterDepartures(usize),
     RecordPurge,
     ApplyPurge,
     ConfirmPurge,
-    Wipe,
-    /// A remover, or the node for `None`, reads the wiped store.
-    NoticeWipe(Option<usize>),
-    /// A remover, or the node for `None`, is told that the generation has ended.
-    ReceiveNotice(Option<usize>),
-    CompleteHandover,
-    EndQuarantine,
 }
 
 impl Protocol {
@@ -147,8 +122,7 @@ impl Protocol {
     /// Returns `None` if `action` is not enabled.
     fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
         let require = |condition: bool| condition.then_some(());
-        let is_wiped = state.quarantine_ticks.is_some();
-        let has_record = !state.is_removed && !is_wiped;
+        let has_record = !state.is_removed;
         match action {
             Action::Tick => self.advance_time(state),
             Action::SendHeartbeat => {
@@ -166,10 +140,7 @@ impl Protocol {
             }
             Action::ApplyAbandonedHeartbeat => require(has_record).map(|()| self.replace_record(state))?,
             Action::AcknowledgeHeartbeat => {
-                let heartbeat = state
-                    .heartbeat
-                    .take()
-                    .filter(|heartbeat| heartbeat.is_applied && !state.has_ended_epoch)?;
+                let heartbeat = state.heartbeat.take().filter(|heartbeat| heartbeat.is_applied)?;
                 let age_ticks = if self.has_defect(Defect::CountLeaseFromAcknowledgement) {
                     0
                 } else {
@@ -206,18 +177,6 @@ impl Protocol {
                 };
                 state.is_removed = needs_no_votes || count_votes(state) >= quorum;
             }
-            Action::Depart(index) => {
-                let remover = &mut state.removers[index];
-                require(self.event == Event::Departure)?;
-                require(remover.promise_ticks == 0 || self.has_defect(Defect::DepartDuringPromise))?;
-                remover.has_departed = true;
-            }
-            Action::RemoveAfterDepartures(index) => {
-                let observer = &state.removers[index];
-                require(has_record && observer.has_current_record && observer.silent_ticks >= TIMEOUT)?;
-                require(count_votes(state) >= get_vote_quorum(self.remover_count))?;
-                state.is_removed = true;
-            }
             Action::RecordPurge => {
                 require(self.event == Event::Purge && state.purge_stage == PurgeStage::NotStarted)?;
                 state.purge_stage = PurgeStage::Recorded;
@@ -231,35 +190,13 @@ impl Protocol {
                 state.purge_ticks =
                     Some(if self.has_defect(Defect::PurgeWithoutFinalWait) { 0 } else { TIMEOUT });
             }
-            Action::Wipe => require(self.event == Event::Wipe && has_record)
-                .map(|()| state.quarantine_ticks = Some(TIMEOUT))?,
-            Action::NoticeWipe(index) => {
-                require(is_wiped)?;
-                end_epoch(state, index);
-                (state.quarantine_ticks, state.has_old_member_arrived) = (Some(TIMEOUT), true);
-                state.is_handover_running = !self.has_defect(Defect::SkipHandover);
-            }
-            Action::ReceiveNotice(index) => {
-                require(state.is_handover_running).map(|()| end_epoch(state, index))?
-            }
-            Action::CompleteHandover => {
-                let is_quorum_possible =
-                    self.find_quorum_ticks(state, |remover| (!remover.has_ended_epoch).into()) > 0;
-                require(state.is_handover_running && (state.has_ended_epoch || !is_quorum_possible))?;
-                (state.quarantine_ticks, state.is_handover_running) = (Some(TIMEOUT), false);
-            }
-            Action::EndQuarantine => {
-                require(state.quarantine_ticks == Some(0) && !state.is_handover_running)?;
-                require(state.has_old_member_arrived || self.has_defect(Defect::OpenWithoutOldMember))?;
-                state.is_removed = true;
-            }
         }
         Some(())
     }
 
     fn advance_time(&self, state: &mut State) {
         let countdowns = [&mut state.lease_ticks, &mut state.grant_ticks, &mut state.unpurged_grant_ticks];
-        for ticks in countdowns.into_iter().chain(&mut state.purge_ticks).chain(&mut state.quarantine_ticks) {
+        for ticks in countdowns.into_iter().chain(&mut state.purge_ticks) {
             *ticks = ticks.saturating_sub(1);
         }
         let horizon = if self.event == Event::OutageLimit { OUTAGE_LIMIT } else { TIMEOUT };
@@ -289,9 +226,7 @@ impl Protocol {
 
     fn grant_promise(&self, state: &mut State, index: usize) -> Option<()> {
         let remover = &mut state.removers[index];
-        let can_promise = (!remover.has_voted || self.has_defect(Defect::PromiseAfterVote))
-            && (!remover.has_departed || self.has_defect(Defect::PromiseAfterDeparture));
-        (self.has_promises && can_promise && !remover.has_ended_epoch && !state.has_ended_epoch)
+        (self.has_promises && (!remover.has_voted || self.has_defect(Defect::PromiseAfterVote)))
             .then_some(())?;
         remover.promise_ticks = TIMEOUT;
         let limit = if self.has_defect(Defect::ServePastOutageLimit) {
@@ -306,14 +241,7 @@ impl Protocol {
 }
 
 fn count_votes(state: &State) -> usize {
-    state.removers.iter().filter(|remover| remover.is_vote_stored || remover.has_departed).count()
-}
-
-fn end_epoch(state: &mut State, remover_index: Option<usize>) {
-    match remover_index {
-        Some(index) => state.removers[index].has_ended_epoch = true,
-        None => (state.has_ended_epoch, state.lease_ticks) = (true, 0),
-    }
+    state.removers.iter().filter(|remover| remover.is_vote_stored).count()
 }
 
 impl Model for Protocol {
@@ -328,15 +256,8 @@ impl Model for Protocol {
         use Action::*;
         actions.extend([Tick, SendHeartbeat, ApplyHeartbeat, ApplyAbandonedHeartbeat, AcknowledgeHeartbeat]);
         actions.extend([RecordPurge, ApplyPurge, ConfirmPurge]);
-        actions.extend([Wipe, NoticeWipe(None), ReceiveNotice(None), CompleteHandover, EndQuarantine]);
         for index in 0..self.remover_count {
             actions.extend([ReadRecord, Promise, SendRemoval, ApplyRemoval].map(|action| action(index)));
-            actions.extend([
-                NoticeWipe(Some(index)),
-                ReceiveNotice(Some(index)),
-                Depart(index),
-                RemoveAfterDepartures(index),
-            ]);
         }
     }
 
@@ -372,10 +293,6 @@ impl Model for Protocol {
                 match protocol.event {
                     Event::OutageLimit => state.ticks_since_renewal == OUTAGE_LIMIT,
                     Event::Purge => state.purge_ticks == Some(0) && state.lease_ticks > 0,
-                    Event::Wipe => state.quarantine_ticks.is_some() && state.is_removed,
-                    Event::Departure => {
-                        state.is_removed && state.removers.iter().all(|remover| !remover.has_voted)
-                    }
                 }
             }),
         ]
@@ -401,24 +318,13 @@ fn fencing_holds_through_the_outage_limit() {
 }
 
 #[test]
-fn fencing_holds_while_removers_leave() {
-    check_remover_counts(Event::Departure);
-}
-
-#[test]
 fn purge_holds_with_promises() {
     check_remover_counts(Event::Purge);
 }
 
 #[test]
-fn fencing_holds_through_a_wipe_that_an_old_member_sees() {
-    check_remover_counts(Event::Wipe);
-}
-
-#[test]
-fn fencing_without_promises_holds_through_any_wipe() {
-    let defect = Some(Defect::OpenWithoutOldMember);
-    assert_properties(Protocol { remover_count: 2, has_promises: false, event: Event::Wipe, defect });
+fn purge_holds_without_promises() {
+    assert_properties(Protocol { remover_count: 2, has_promises: false, event: Event::Purge, defect: None });
 }
 
 #[test]
@@ -429,13 +335,9 @@ fn each_defect_has_a_counterexample() {
         (Defect::VoteDuringPromise, Event::Purge, 1, FENCING),
         (Defect::PromiseAfterVote, Event::Purge, 1, FENCING),
         (Defect::RemoveWithOneVote, Event::Purge, 3, FENCING),
-        (Defect::DepartDuringPromise, Event::Departure, 1, FENCING),
-        (Defect::PromiseAfterDeparture, Event::Departure, 1, FENCING),
         (Defect::ServePastOutageLimit, Event::OutageLimit, 1, FENCING),
         (Defect::PurgeWithoutConfirmation, Event::Purge, 1, PURGE),
         (Defect::PurgeWithoutFinalWait, Event::Purge, 1, PURGE),
-        (Defect::SkipHandover, Event::Wipe, 3, FENCING),
-        (Defect::OpenWithoutOldMember, Event::Wipe, 1, FENCING),
     ] {
         let protocol = Protocol { remover_count, has_promises: true, event, defect: Some(defect) };
         let finish = stateright::HasDiscoveries::AnyFailures;

@@ -1,0 +1,291 @@
+//! The steps of nodes, removers, a client and the store. Each returns `None` if it is not enabled.
+
+use crate::state::{EMPTY_LIST, Node, PurgeStage, Record, Stage, State, Store};
+use crate::{DEFAULT_OUTAGE_LIMIT, Defect, Feature, NODE_COUNT, Protocol, TIMEOUT};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Tick,
+    Join(usize),
+    Heartbeat(usize),
+    /// Node 0 replaces node 1 by node 2 as its remover.
+    ChangeRemovers {
+        is_reply_lost: bool,
+    },
+    RenewByPromises(usize),
+    /// The remover in the node's record votes.
+    Vote(usize),
+    /// Node 0 has two removers: either one renews its lease, and its removal needs both votes.
+    RenewBySecondRemover,
+    VoteAsSecondRemover,
+    MarkLost(usize),
+    Remove(usize),
+    RecordPurge,
+    StartPurgeWait(usize),
+    ReturnPurge,
+    SaveSnapshot,
+    RestoreSnapshot,
+    Wipe,
+    /// The client restores the purged block from the node, and keeps state that derives from it.
+    LoadState(usize),
+    StoreState(usize),
+}
+
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+impl Protocol {
+    pub fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
+        match action {
+            Action::Tick => self.advance_time(state),
+            Action::Join(index) => self.join_ring(state, index)?,
+            Action::Heartbeat(index) => _ = self.send_heartbeat(state, index),
+            Action::ChangeRemovers { is_reply_lost } => self.change_removers(state, is_reply_lost)?,
+            Action::RenewByPromises(index) => {
+                self.renew_lease(state, index, state.nodes[index].remover_lists)?
+            }
+            Action::Vote(index) => self.vote(state, index, state.store.records[index]?.list_index.into())?,
+            Action::RenewBySecondRemover => self.renew_lease(state, 0, 0b10)?,
+            Action::VoteAsSecondRemover => self.vote(state, 0, 1)?,
+            Action::MarkLost(index) => {
+                state.store.records[index]
+                    .as_mut()
+                    .filter(|record| record.silent_ticks >= TIMEOUT)?
+                    .is_lost = true;
+            }
+            Action::Remove(index) => self.remove_record(state, index)?,
+            Action::RecordPurge => {
+                require(state.store.get_member_mask() != 0 && state.purge != PurgeStage::Returned)?;
+                state.store.has_purge = true;
+                if state.purge == PurgeStage::NotStarted {
+                    state.purge = PurgeStage::Recorded;
+                }
+            }
+            Action::StartPurgeWait(index) => self.start_purge_wait(state, index)?,
+            Action::ReturnPurge => {
+                let PurgeStage::Waiting { index, ticks: 0 } = state.purge else { return None };
+                self.send_heartbeat(state, index.into())?;
+                require(
+                    state.nodes[usize::from(index)].is_witness
+                        || self.has_defect(Defect::PurgeWithoutWitness),
+                )?;
+                state.purge = PurgeStage::Returned;
+            }
+            Action::SaveSnapshot => self.save_snapshot(state)?,
+            Action::RestoreSnapshot => {
+                (state.store, state.wiped_members) = (state.snapshot?, 0);
+                state.reset_count += 1;
+            }
+            Action::Wipe => self.wipe_store(state)?,
+            Action::LoadState(index) => self.load_state(state, index)?,
+            Action::StoreState(index) => {
+                require(
+                    state.client_epochs & 1 << index != 0 || self.has_defect(Defect::NoClientContinuity),
+                )?;
+                let node = &mut state.nodes[index];
+                require(
+                    node.stage == Stage::Running && (state.is_state_after_purge? || !node.has_applied_purge),
+                )?;
+                node.has_purged_block = true;
+            }
+        }
+        Some(())
+    }
+
+    fn join_ring(&self, state: &mut State, index: usize) -> Option<()> {
+        require(state.nodes[index].stage == Stage::NotStarted && state.store.quarantine_ticks == 0)?;
+        // The block comes from a writer before the purge, or from any node that serves it.
+        let has_source = state.purge == PurgeStage::NotStarted
+            || state.nodes.iter().any(|node| node.lease_ticks > 0 && node.has_purged_block);
+        let has_purge = state.store.has_purge;
+        state.nodes[index] = Node {
+            stage: Stage::Running,
+            lease_ticks: TIMEOUT,
+            is_witness: self.has_defect(Defect::InheritFromStoredFlag)
+                && state.store.get_member_mask() & 1 != 0,
+            has_purged_block: has_source && !has_purge,
+            has_applied_purge: has_purge,
+            remover_lists: if self.has_defect(Defect::PromisesDirectlyAfterJoin) { 1 } else { EMPTY_LIST },
+            retirement_ticks: TIMEOUT,
+            ..Node::default()
+        };
+        state.store.outage_limit = state.store.outage_limit.max(self.outage_limits[index]);
+        state.store.records[index] = Some(Record { reports_purge: has_purge, ..Record::default() });
+        Some(())
+    }
+
+    /// Ends the epoch and returns `None` if the record is absent, lost or outdated.
+    fn send_heartbeat(&self, state: &mut State, index: usize) -> Option<()> {
+        let node = &mut state.nodes[index];
+        require(node.stage == Stage::Running)?;
+        let Some(record) = state.store.records[index].filter(|record| !record.is_lost && !record.is_outdated)
+        else {
+            node.stage = Stage::Ended;
+            return None;
+        };
+        if state.store.has_purge
+            && !std::mem::replace(&mut node.has_applied_purge, true)
+            && node.has_purged_block
+        {
+            state.unpurged_grant_ticks = state.unpurged_grant_ticks.max(node.lease_ticks);
+            node.has_purged_block = false;
+        }
+        node.is_witness |= (record.is_witnessed && node.heartbeat_age < TIMEOUT)
+            || node.gapless_ticks >= self.get_witness_ticks(&state.store, index);
+        if std::mem::take(&mut node.has_unacknowledged_list)
+            && !self.has_defect(Defect::DropUnacknowledgedList)
+        {
+            node.retirement_ticks = TIMEOUT;
+        }
+        if node.retirement_ticks == 0 {
+            node.remover_lists = 1 << node.list_index;
+        }
+        // A restore that hides a joiner outdates the record of each member that has reported reading it.
+        let members = state.store.get_member_mask();
+        let ignored = 1 << index | u8::from(self.has_defect(Defect::JoinBarrierIgnoresMember));
+        let mut others = (0..NODE_COUNT).filter(|other| members & !ignored & 1 << other != 0);
+        let has_read = |other: usize| state.store.records[other].is_some_and(|record| record.read_members & 1 << index != 0);
+        if node.remover_lists == EMPTY_LIST && others.all(has_read) {
+            (node.remover_lists, node.retirement_ticks) = (1, 0);
+        }
+        let read_members = std::mem::replace(&mut node.read_members, members);
+        (node.lease_ticks, node.heartbeat_age) = (self.get_lease_ticks(index), 0);
+        if node.is_witness {
+            state.store.records.iter_mut().flatten().for_each(|record| record.is_witnessed = true);
+        }
+        let (reports_purge, list_index) = (node.has_applied_purge, node.list_index);
+        write_record(state, index, Record { reports_purge, list_index, read_members, ..Record::default() });
+        if let Some(record) = state.snapshot.as_mut().and_then(|snapshot| snapshot.records[index].as_mut()) {
+            record.is_outdated = true;
+        }
+        if state.client_epochs & 1 << index != 0 {
+            state.client_epochs |= state.store.get_member_mask();
+        }
+        Some(())
+    }
+
+    fn change_removers(&self, state: &mut State, is_reply_lost: bool) -> Option<()> {
+        let record = state.store.records[0].filter(|record| !record.is_lost && !record.is_outdated)?;
+        require(state.nodes[0].stage == Stage::Running && state.store.get_member_mask() & 0b100 != 0)?;
+        require(!std::mem::replace(&mut state.has_changed_removers, true))?;
+        let node = &mut state.nodes[0];
+        node.remover_lists |= 0b10;
+        if is_reply_lost {
+            // The next acknowledged heartbeat has the first list again.
+            node.has_unacknowledged_list = true;
+            write_record(state, 0, Record { list_index: 1, silent_ticks: 0, votes: 0, ..record });
+            return Some(());
+        }
+        node.list_index = 1;
+        node.retirement_ticks = if self.has_defect(Defect::DropReplacedListAtOnce) { 0 } else { TIMEOUT };
+        self.send_heartbeat(state, 0)
+    }
+
+    fn renew_lease(&self, state: &mut State, index: usize, lists: u8) -> Option<()> {
+        let node = &mut state.nodes[index];
+        require(node.stage == Stage::Running && lists & EMPTY_LIST == 0)?;
+        for (_, remover) in node.removers.iter_mut().enumerate().filter(|(list, _)| lists & 1 << list != 0) {
+            require(!remover.has_voted || self.has_defect(Defect::PromiseAfterVote))?;
+            remover.promise_ticks = TIMEOUT;
+        }
+        let used_ticks = if self.has_defect(Defect::ServePastOutageLimit) { 0 } else { node.heartbeat_age };
+        let lease_ticks = TIMEOUT.min(self.outage_limits[index] - used_ticks);
+        require(std::mem::replace(&mut node.lease_ticks, lease_ticks) < lease_ticks)
+    }
+
+    fn vote(&self, state: &mut State, index: usize, list_index: usize) -> Option<()> {
+        if self.feature == Feature::RemoverChange && index == 0 {
+            // Here the removers are nodes 1 and 2, with their own heartbeats and gaps.
+            self.send_heartbeat(state, list_index + 1)?;
+            require(
+                !state.nodes[list_index + 1].has_gap_as_remover || self.has_defect(Defect::VoteAfterGap),
+            )?;
+        }
+        let record = state.store.records[index].as_mut().filter(|record| record.silent_ticks >= TIMEOUT)?;
+        let remover = &mut state.nodes[index].removers[list_index];
+        require(remover.promise_ticks == 0 || self.has_defect(Defect::VoteDuringPromise))?;
+        remover.has_voted = true;
+        record.votes |= 1 << list_index;
+        Some(())
+    }
+
+    fn remove_record(&self, state: &mut State, index: usize) -> Option<()> {
+        let record = state.store.records[index].take()?;
+        let quorum = if self.feature == Feature::LostMembers && index == 0 { 2 } else { 1 };
+        let has_votes = record.votes.count_ones() >= quorum;
+        let mut limits = (0..NODE_COUNT).map(|other| self.get_longest_silence(other));
+        let is_past_limit = if self.has_defect(Defect::RemoveAtRemoversLimit) {
+            limits.any(|limit| record.silent_ticks >= limit)
+        } else {
+            record.silent_ticks >= self.get_longest_silence(index)
+        };
+        require(record.silent_ticks >= self.get_lease_ticks(index))?;
+        require(has_votes || is_past_limit || self.has_defect(Defect::RemoveWithoutVotes))?;
+        state.nodes[index].is_removed = true;
+        Some(())
+    }
+
+    fn start_purge_wait(&self, state: &mut State, index: usize) -> Option<()> {
+        require(state.purge == PurgeStage::Recorded && state.store.has_purge)?;
+        self.send_heartbeat(state, index)?;
+        let is_ignored = |record: &Record| {
+            self.has_defect(if record.is_lost {
+                Defect::PurgeIgnoresLostMembers
+            } else {
+                Defect::PurgeIgnoresReports
+            })
+        };
+        require(
+            state.store.records.iter().flatten().all(|record| record.reports_purge || is_ignored(record)),
+        )?;
+        let members = (0..NODE_COUNT).filter(|other| state.store.records[*other].is_some());
+        let ticks = members.map(|other| self.get_lease_ticks(other)).max()?;
+        let ticks = if self.has_defect(Defect::PurgeWithoutFinalWait) { 0 } else { ticks };
+        state.purge = PurgeStage::Waiting { index: index as u8, ticks };
+        Some(())
+    }
+
+    fn save_snapshot(&self, state: &mut State) -> Option<()> {
+        require(state.snapshot.is_none() && state.reset_count < self.reset_count)?;
+        let snapshot = state.snapshot.insert(state.store);
+        if !self.has_defect(Defect::KeepTimersAfterRestore) {
+            snapshot.records.iter_mut().flatten().for_each(|record| record.silent_ticks = 0);
+            snapshot.quarantine_ticks = if snapshot.quarantine_ticks > 0 { TIMEOUT } else { 0 };
+        }
+        Some(())
+    }
+
+    fn wipe_store(&self, state: &mut State) -> Option<()> {
+        require(state.reset_count < self.reset_count)?;
+        state.reset_count += 1;
+        let is_strict = self.outage_limits == [0; NODE_COUNT];
+        state.wiped_members = if is_strict && !self.has_defect(Defect::NoTimeoutCap) {
+            state.store.get_member_mask()
+        } else {
+            0
+        };
+        let quarantine_ticks = if self.has_defect(Defect::NoQuarantine) { 0 } else { TIMEOUT };
+        // Where no node uses promises, the default would only delay a purge.
+        let has_default = !is_strict && !self.has_defect(Defect::NoDefaultLimitInNewGeneration);
+        let outage_limit = if has_default { DEFAULT_OUTAGE_LIMIT } else { 0 };
+        state.store = Store { quarantine_ticks, outage_limit, ..Store::default() };
+        Some(())
+    }
+
+    fn load_state(&self, state: &mut State, index: usize) -> Option<()> {
+        let node = &state.nodes[index];
+        require(state.is_state_after_purge.is_none() && node.lease_ticks > 0 && node.has_purged_block)?;
+        let counts_recorded = self.has_defect(Defect::StateAfterRecordedPurge) && state.store.has_purge;
+        state.is_state_after_purge = Some(state.purge == PurgeStage::Returned || counts_recorded);
+        state.client_epochs = 1 << index;
+        Some(())
+    }
+}
+
+fn write_record(state: &mut State, index: usize, record: Record) {
+    state.store.records[index] = Some(record);
+    if index == 0 {
+        state.nodes.iter_mut().for_each(|node| node.has_gap_as_remover &= node.heartbeat_age >= TIMEOUT);
+    }
+}
