@@ -6,6 +6,7 @@ use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use kvfence_core::membership::MAX_MEMBER_TIMEOUT;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -81,18 +82,20 @@ impl LocalCluster {
         let membership_url = config.membership_url.clone().unwrap_or_default();
         let mut cluster = Self { nodes: Vec::new(), coordinator: None, membership_url, config };
         if cluster.config.membership_url.is_none() {
-            // At a fixed port, nodes of an earlier coordinator may still hold leases.
-            let is_new_cluster = cluster.config.base_port == 0;
-            cluster.start_coordinator(&cluster.config.format_address(0)?, is_new_cluster)?;
+            cluster.start_coordinator(&cluster.config.format_address(0)?, true)?;
+            if cluster.config.base_port != 0 {
+                // An earlier cluster at this port has ended with its launcher, but clients may still hold its grants.
+                std::thread::sleep(MAX_MEMBER_TIMEOUT);
+            }
         }
         let specs = (0..cluster.config.node_count).map(|index| cluster.create_node_spec(index));
         cluster.add_nodes(specs.collect::<Result<_>>()?)?;
-        cluster.wait_for_complete_rings()?;
         (0..cluster.nodes.len()).try_for_each(|index| cluster.wait_until_ready(index))?;
+        cluster.wait_for_complete_rings()?;
         Ok(cluster)
     }
 
-    /// Waits until node `index` serves and has received its blocks from the other nodes.
+    /// Waits until node `index` is active, which it becomes once the other nodes have handed over its blocks.
     pub fn wait_until_ready(&self, index: usize) -> Result<()> {
         let (node, deadline) = (&self.nodes[index], Instant::now() + STARTUP_TIMEOUT);
         while let Err(error) = fetch_page(&node.admin_address, "/readyz") {

@@ -28,9 +28,9 @@ pub(crate) type CoordinatorReply = Result<TransactionResult, String>;
 /// The coordinator's flags.
 #[derive(Args, Clone, Copy, Debug, Default)]
 pub struct CoordinatorOptions {
-    /// Let the first nodes serve at once instead of after one member timeout. Only for the first start:
-    /// after a restart, nodes of the earlier coordinator still hold leases
-    // Off by default, because it breaks fencing on a restart; see journal/membership-protocol.md.
+    /// State that no node of an earlier coordinator runs, so that nodes serve and purges return at once. Only for
+    /// the first start: after a restart, such nodes still hold leases
+    // Off by default, because it breaks fencing and purges on a restart; see journal/membership-protocol.md.
     #[arg(long)]
     pub new_cluster: bool,
 }

@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use kvfence_core::membership::store::{Transaction, TransactionResult};
 use kvfence_core::membership::{
-    AddressReport, Machine, Output, PeerCall, PeerReply, PeerRequest, Phase, PurgeCall, PurgeError,
-    PurgeScope, Statistics, Timing, subtract_drift_margin,
+    AddressReport, Fingerprint, Machine, Output, PeerCall, PeerReply, PeerRequest, PurgeError, Statistics,
+    Timing, subtract_drift_margin,
 };
-use kvfence_core::ring::Ring;
+use kvfence_core::message::purge::{PurgeReply, PurgeRequest};
 use kvfence_core::time::Timestamp;
 use kvfence_net::clock::read_clock;
 use kvfence_net::{ClientSecurity, Connection};
@@ -20,13 +20,15 @@ use tokio::time::{sleep, timeout};
 
 use crate::fingerprints::derive_fingerprints;
 use crate::hooks::NodeHooks;
-use crate::peers::{call_peer, check_address, classify_peer_error, fetch_ring};
+use crate::logging::log_changes;
+use crate::old_ring::OldRingMonitor;
+use crate::peers::{call_peer, check_address};
 use crate::store::StoreClient;
 use crate::wall_clock::WallClockHistory;
 
 /// A request from the node, with the channel for its result.
 pub(crate) enum Command {
-    Purge(PurgeCall, PurgeScope, oneshot::Sender<Result<u64, PurgeError>>),
+    Purge(PurgeRequest, oneshot::Sender<Result<PurgeReply, PurgeError>>),
     Drain,
     Leave(oneshot::Sender<()>),
     AnswerPeer(PeerRequest, oneshot::Sender<PeerReply>),
@@ -37,7 +39,12 @@ pub(crate) enum Command {
 enum Completion {
     Transaction(Box<StoreClient>, Result<TransactionResult>),
     PeerCall(PeerCall, Result<(PeerReply, Option<Connection>)>),
-    PeerRing(Option<Arc<Ring>>),
+}
+
+/// The values that the node reads through its handle.
+pub(crate) struct Publishers {
+    pub statistics: watch::Sender<Statistics>,
+    pub linked_fingerprints: watch::Sender<Option<Vec<Fingerprint>>>,
 }
 
 pub(crate) struct Driver {
@@ -45,18 +52,16 @@ pub(crate) struct Driver {
     timing: Timing,
     hooks: Arc<dyn NodeHooks>,
     security: watch::Receiver<ClientSecurity>,
-    statistics: watch::Sender<Statistics>,
+    publishers: Publishers,
     /// `None` while a transaction is in flight.
     store: Option<Box<StoreClient>>,
     tasks: JoinSet<Completion>,
     /// Idle connections to peers, with the time of their last use.
     peer_connections: HashMap<Arc<str>, (Connection, Timestamp)>,
-    purge_replies: HashMap<u64, oneshot::Sender<Result<u64, PurgeError>>>,
+    purge_replies: HashMap<u64, oneshot::Sender<Result<PurgeReply, PurgeError>>>,
     last_purge_id: u64,
     /// The callers of `leave` return when these are dropped.
     leave_replies: Vec<oneshot::Sender<()>>,
-    /// The time at which a requested leave stops waiting for running purges.
-    purge_deadline: Option<Timestamp>,
     leave_deadline: Option<Timestamp>,
     /// The end of the last lease.
     lease_end: Timestamp,
@@ -64,6 +69,9 @@ pub(crate) struct Driver {
     /// The time of the last warning about the store, while it keeps failing.
     store_warning_at: Option<Timestamp>,
     compaction_failure_count: u64,
+    /// The number of members in the last ring.
+    member_count: usize,
+    old_ring: OldRingMonitor,
 }
 
 impl Driver {
@@ -73,26 +81,27 @@ impl Driver {
         store: StoreClient,
         hooks: Arc<dyn NodeHooks>,
         security: watch::Receiver<ClientSecurity>,
-        statistics: watch::Sender<Statistics>,
+        publishers: Publishers,
     ) -> Self {
         Self {
             machine,
             timing,
             hooks,
             security,
-            statistics,
+            publishers,
             store: Some(Box::new(store)),
             tasks: JoinSet::new(),
             peer_connections: HashMap::new(),
             purge_replies: HashMap::new(),
             last_purge_id: 0,
             leave_replies: Vec::new(),
-            purge_deadline: None,
             leave_deadline: None,
             lease_end: Timestamp::ZERO,
             wall_clock: WallClockHistory::new(subtract_drift_margin(timing.member_timeout)),
             store_warning_at: None,
             compaction_failure_count: 0,
+            member_count: 0,
+            old_ring: OldRingMonitor::default(),
         }
     }
 
@@ -105,7 +114,7 @@ impl Driver {
             if self.hooks.is_shedding_requests() {
                 self.machine.record_overload(read_clock());
             }
-            self.start_requested_leave();
+            self.machine.set_handed_over_revision(self.hooks.get_handed_over_revision());
             let is_polled = self.leave_deadline.is_some() || self.hooks.is_making_progress();
             if is_polled {
                 let now = read_clock();
@@ -128,8 +137,7 @@ impl Driver {
             } else {
                 now + self.timing.retry_interval()
             };
-            let wake_at =
-                self.purge_deadline.or(self.leave_deadline).map_or(wake_at, |time| time.min(wake_at));
+            let wake_at = self.leave_deadline.map_or(wake_at, |time| time.min(wake_at));
             tokio::select! {
                 command = commands.recv() => match command {
                     Some(command) => self.handle_command(command),
@@ -143,43 +151,20 @@ impl Driver {
         }
     }
 
-    /// Stops serving. Running purges get the time in which the lease runs out, and most of the leave's own timeout.
-    fn request_leave(&mut self, now: Timestamp) {
-        let member_timeout = self.timing.member_timeout;
-        let purge_deadline = if self.purge_replies.is_empty() { now } else { now + member_timeout * 4 / 3 };
-        let leave_at = now.max(self.lease_end).max(self.machine.get_promise_end_time());
-        self.leave_deadline =
-            Some((leave_at + member_timeout * 7 / 12).max(purge_deadline + member_timeout / 4));
-        self.purge_deadline = Some(purge_deadline);
-        self.machine.release_lease();
-    }
-
-    /// A leaving node runs no transactions, so it first finishes its purges. After `purge_deadline`, their callers
-    /// repeat them on another node.
-    fn start_requested_leave(&mut self) {
-        let now = read_clock();
-        if self.purge_deadline.take_if(|deadline| now >= *deadline).is_some() {
-            self.machine.start_leave();
-        } else if self.purge_replies.is_empty() {
-            // The node must send the last purge's reply before it exits.
-            self.purge_deadline =
-                self.purge_deadline.map(|time| time.min(now + self.timing.retry_interval()));
-        }
-    }
-
     fn handle_command(&mut self, command: Command) {
         let now = read_clock();
         match command {
-            Command::Purge(call, scope, reply) => {
+            Command::Purge(request, reply) => {
                 self.last_purge_id += 1;
                 self.purge_replies.insert(self.last_purge_id, reply);
-                self.machine.start_purge(self.last_purge_id, call, scope, now);
+                self.machine.start_purge(self.last_purge_id, request, now);
             }
             Command::Drain => self.machine.start_drain(),
             Command::Leave(reply) => {
                 self.leave_replies.push(reply);
                 if self.leave_deadline.is_none() {
-                    self.request_leave(now);
+                    self.leave_deadline = Some(now.max(self.lease_end) + self.timing.member_timeout * 7 / 12);
+                    self.machine.start_leave();
                 }
             }
             Command::AnswerPeer(request, reply) => {
@@ -193,14 +178,11 @@ impl Driver {
         match completion {
             Completion::Transaction(store, result) => {
                 self.compaction_failure_count = store.count_compaction_failures();
-                let store = self.store.insert(store);
+                self.store = Some(store);
                 let result = result.inspect_err(|_| self.machine.handle_store_error(now));
-                let outcome = result.and_then(|result| {
-                    if store.is_history_unproven() && self.machine.needs_history_proof(now) {
-                        self.machine.handle_unproven_result(&result, now)?;
-                        bail!("no standby connection has shown yet that etcd was not restored");
-                    }
-                    Ok(self.machine.handle_result(&result, store.commit_history_id(), now)?)
+                let outcome = result.and_then(|mut result| {
+                    self.old_ring.take_entries(&mut result, now);
+                    Ok(self.machine.handle_result(&result, now)?)
                 });
                 self.log_store_state(outcome, now);
             }
@@ -211,12 +193,7 @@ impl Driver {
             Completion::PeerCall(call, Err(error)) => {
                 tracing::debug!(address = %call.address, %error, "a membership message failed");
                 self.machine.handle_peer_error(&call, &error.to_string());
-                if let Some(result) = error.downcast_ref().and_then(classify_peer_error) {
-                    self.machine.record_probe_result(&call, result, now);
-                }
             }
-            Completion::PeerRing(Some(ring)) => self.machine.handle_peer_ring(&ring, now),
-            Completion::PeerRing(None) => {}
         }
     }
 
@@ -227,12 +204,9 @@ impl Driver {
                 self.start_address_check(call);
             }
             Output::CallPeer(call) => self.start_peer_call(call),
-            Output::BeginEpoch(epoch, last_purge) => {
+            Output::BeginEpoch(epoch, history) => {
                 tracing::info!(%epoch, "joined the ring");
-                self.hooks.begin_epoch(
-                    epoch,
-                    Arc::new(kvfence_core::membership::PurgeHistory::new(last_purge, read_clock())),
-                );
+                self.hooks.begin_epoch(epoch, history);
             }
             Output::EndEpoch => {
                 tracing::info!("the epoch has ended; dropping all blocks");
@@ -242,7 +216,12 @@ impl Driver {
                 let block_count = self.hooks.apply_purge(position, &scope);
                 self.machine.record_purge_count(position, block_count);
             }
-            Output::SetPurgeHistory(_) => {}
+            Output::SetPurgeHistory(history) => self.hooks.set_purge_history(history),
+            Output::SetLinkedFingerprints(fingerprints) => {
+                self.publishers
+                    .linked_fingerprints
+                    .send_modify(|linked| *linked = linked.take().and(Some(fingerprints)));
+            }
             Output::SetLease(lease) => {
                 self.lease_end = lease.map_or(self.lease_end, |lease| lease.expires_at);
                 if let Some(lease) = lease {
@@ -256,6 +235,7 @@ impl Driver {
                     member_count = ring.members.len(),
                     "new ring"
                 );
+                self.member_count = ring.members.len();
                 self.hooks.set_ring(ring);
             }
             Output::ReportUnreachable(AddressReport { reporter, cause, .. }) => tracing::error!(
@@ -264,16 +244,23 @@ impl Driver {
                 "no peer can reach this node at its advertised address, so it leaves the ring until one can; \
                  check --advertise and the firewall"
             ),
-            Output::FinishPurge(id, result) => {
-                if let Some(reply) = self.purge_replies.remove(&id) {
-                    let _ = reply.send(result);
-                }
-            }
+            Output::FinishPurge(id, result) => self.finish_purge(id, result),
         }
     }
 
-    fn start_transaction(&mut self, transaction: Transaction) {
+    fn finish_purge(&mut self, id: u64, mut result: Result<PurgeReply, PurgeError>) {
+        if let Ok(PurgeReply::Complete { has_old_ring, .. }) = &mut result {
+            *has_old_ring = self.old_ring.is_old_ring_running(read_clock());
+        }
+        if let Some(reply) = self.purge_replies.remove(&id) {
+            let _ = reply.send(result);
+        }
+    }
+
+    fn start_transaction(&mut self, mut transaction: Transaction) {
+        self.old_ring.add_read(&mut transaction, read_clock());
         let mut store = self.store.take().expect("the machine has one transaction in flight at most");
+        store.set_node_count(self.member_count);
         self.tasks.spawn(async move {
             let result = store.execute(&transaction).await;
             Completion::Transaction(store, result)
@@ -283,14 +270,6 @@ impl Driver {
     fn start_address_check(&mut self, call: PeerCall) {
         let (security, check_timeout) =
             (self.security.borrow().clone(), self.timing.address_check_interval());
-        if self.statistics.borrow().phase == Phase::Fenced {
-            let (address, security) = (call.address.clone(), security.clone());
-            self.tasks.spawn(async move {
-                Completion::PeerRing(
-                    timeout(check_timeout, fetch_ring(&address, &security)).await.ok().flatten(),
-                )
-            });
-        }
         self.tasks.spawn(async move {
             let result = timeout(check_timeout, check_address(&call, &security)).await.context("no answer");
             Completion::PeerCall(call, result.and_then(|reply| Ok((reply?, None))))
@@ -303,7 +282,8 @@ impl Driver {
         self.tasks.spawn(async move {
             let result =
                 timeout(request_timeout, call_peer(&call, idle, &security)).await.context("no answer");
-            Completion::PeerCall(call, result.and_then(|reply| Ok(reply?)))
+            let result = result.and_then(|reply| Ok(reply?));
+            Completion::PeerCall(call, result.map(|(reply, connection)| (reply, Some(connection))))
         });
     }
 
@@ -327,28 +307,6 @@ impl Driver {
             compaction_failure_count: self.compaction_failure_count,
             ..self.machine.get_statistics(now)
         };
-        if self.statistics.send_replace(statistics).phase == statistics.phase {
-            return;
-        }
-        match statistics.phase {
-            Phase::WaitingForOldLeases => {
-                tracing::info!(
-                    "the store has a new generation; waiting until earlier leases must have ended"
-                );
-            }
-            Phase::WaitingForPredecessor => {
-                tracing::info!(
-                    "the name is registered; waiting until that registration stops sending heartbeats"
-                );
-            }
-            Phase::SecretMismatch => tracing::error!(
-                "the node does not join, because the ring's members have another secret; check --secret-file, or \
-                 give each cluster on this etcd its own --cluster-name; if all those members have crashed, delete their \
-                 keys from etcd"
-            ),
-            Phase::ServingOnPromises => tracing::warn!("serving on peers' promises until the store answers"),
-            Phase::Fenced => tracing::warn!("the node has no lease and refuses data requests"),
-            phase => tracing::info!(?phase, "membership phase changed"),
-        }
+        log_changes(&self.publishers.statistics.send_replace(statistics), &statistics);
     }
 }

@@ -3,16 +3,18 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use kvfence_core::credential::Secrets;
 use kvfence_core::limits::MAX_NAME_BYTES;
 use kvfence_core::membership::{
-    Config, Machine, PeerReply, PeerRequest, PurgeCall, PurgeError, PurgeScope, Statistics,
+    Config, Fingerprint, Machine, PeerReply, PeerRequest, PurgeError, Statistics,
 };
 use kvfence_core::message::purge::{PurgeReply, PurgeRequest};
 use kvfence_core::ring::RunLayout;
 use kvfence_net::{ClientSecurity, Connection, NetError};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::driver::{Command, Driver};
+use crate::driver::{Command, Driver, Publishers};
+use crate::fingerprints::{generate_secret, select_secrets};
 use crate::hooks::NodeHooks;
 use crate::options::MembershipOptions;
 use crate::store::StoreClient;
@@ -25,13 +27,14 @@ pub struct Membership {
     commands: mpsc::Sender<Command>,
     security: watch::Sender<ClientSecurity>,
     statistics: watch::Receiver<Statistics>,
+    /// The fingerprints that the store has linked to the node's ring; `None` if the store checks secrets itself.
+    linked_fingerprints: watch::Receiver<Option<Vec<Fingerprint>>>,
 }
 
 impl Membership {
     /// Starts the thread, which joins in the background and retries for as long as it must.
     ///
-    /// The node must already listen at `address` and keep listening while it has a lease, because
-    /// peers take a refused loopback connection as proof that it has exited. `security` needs `Rights::Member`.
+    /// The node must already listen at `address`. `security` needs `Rights::Member`.
     pub fn start(
         options: MembershipOptions,
         name: &str,
@@ -49,37 +52,45 @@ impl Membership {
         }
         ensure!(weight > 0, "weight is 0; expected at least 1");
         let timing = options.get_timing();
+        if timing.member_timeout < options.member_timeout {
+            tracing::warn!(
+                "--member-timeout is {:?}; using the maximum, {:?}",
+                options.member_timeout,
+                timing.member_timeout
+            );
+        }
         let run_layout = RunLayout { run_length: options.run_length };
         let config = Config { name: name.into(), address: address.into(), weight, run_layout, timing };
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let security = watch::Sender::new(security);
-        let (statistics_sender, statistics) = watch::channel(Statistics::default());
-        let store = StoreClient::new(&options, security.subscribe())?;
+        let store = StoreClient::new(&options, timing.request_timeout(), security.subscribe())?;
+        let publishers = Publishers {
+            statistics: watch::Sender::default(),
+            linked_fingerprints: watch::Sender::new((!store.checks_secret()).then(Vec::new)),
+        };
+        let (statistics, linked_fingerprints) =
+            (publishers.statistics.subscribe(), publishers.linked_fingerprints.subscribe());
         let machine = Machine::new(config, rand::random());
-        let driver = Driver::new(machine, timing, store, hooks, security.subscribe(), statistics_sender);
+        let driver = Driver::new(machine, timing, store, hooks, security.subscribe(), publishers);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let thread = std::thread::Builder::new().name("membership".into());
         thread.spawn(move || runtime.block_on(driver.run(command_receiver)))?;
-        Ok(Self { commands, security, statistics })
+        Ok(Self { commands, security, statistics, linked_fingerprints })
     }
 
     /// Purges the whole cluster. Returns once no matching block can pass a client's final check, or earlier with the
     /// cause of the wait. Repetitions with the same `call_id` take effect once.
     pub async fn purge(&self, request: PurgeRequest) -> Result<PurgeReply, PurgeError> {
-        let scope = PurgeScope { tenant: request.tenant, model_version: request.model_version };
-        let call = PurgeCall { id: request.call_id, ring_version: Some(request.ring_version) };
-        let result = self.send_command(|reply| Command::Purge(call, scope, reply)).await;
-        let copy_count = result.unwrap_or(Err(PurgeError::NotMember))?;
-        Ok(PurgeReply::Complete { copy_count, has_old_ring: false })
+        self.send_command(|reply| Command::Purge(request, reply)).await.unwrap_or(Err(PurgeError::NotMember))
     }
 
-    /// Starts to give the node weight 0 in the ring. It keeps serving, and does not join again.
+    /// Starts to take the node through `Transit` to `Standby`. It keeps serving, and does not join again.
     pub async fn start_drain(&self) {
         _ = self.commands.send(Command::Drain).await;
     }
 
-    /// Stops serving, waits out the lease and deletes the registration. Running purges continue for at most 4/3 member timeouts.
-    /// Gives up about half a member timeout after the lease and the node's promises, in which case peers remove the node.
+    /// Lets the lease run out and deletes the registration. Running purges then fail with `NotMember`. Gives up about
+    /// half a member timeout after the lease, in which case peers remove the node.
     pub async fn leave(&self) {
         self.send_command(Command::Leave).await;
     }
@@ -92,6 +103,22 @@ impl Membership {
     /// Replaces the credential for new connections.
     pub fn set_security(&self, security: ClientSecurity) {
         self.security.send_replace(security);
+    }
+
+    /// Returns the secrets that the node may accept. In a ring, those are the ones of `secrets` that belong to it: a
+    /// client with another ring's token could otherwise store blocks that that ring's purges do not reach.
+    pub fn select_accepted_secrets(&self, secrets: &Secrets) -> Secrets {
+        let Some(fingerprints) = &*self.linked_fingerprints.borrow() else { return secrets.clone() };
+        let has_epoch = self.get_statistics().member_state.is_some();
+        select_secrets(secrets, fingerprints)
+            .unwrap_or_else(|| if has_epoch { generate_secret() } else { secrets.clone() })
+    }
+
+    /// Returns once [`Self::select_accepted_secrets`] may have another result than at this handle's last wait.
+    pub async fn wait_for_linked_secrets(&mut self) {
+        if self.linked_fingerprints.changed().await.is_err() {
+            std::future::pending().await
+        }
     }
 
     /// Opens a connection to another node, with `Rights::Member` and with TLS if the cluster uses it. The caller

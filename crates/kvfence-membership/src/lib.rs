@@ -6,6 +6,8 @@ mod etcd;
 mod fingerprints;
 mod handle;
 mod hooks;
+mod logging;
+mod old_ring;
 mod options;
 mod peers;
 mod store;

@@ -5,13 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, Command, FromArgMatches};
-use kvfence_core::membership::{MIN_MEMBER_TIMEOUT, Timing};
+use kvfence_core::membership::{MAX_MEMBER_TIMEOUT, MIN_MEMBER_TIMEOUT, Timing};
 use kvfence_core::ring::RunLayout;
 
 use crate::etcd::EtcdOptions;
 
-const MEMBER_TIMEOUT_RANGE: std::ops::RangeInclusive<Duration> =
-    MIN_MEMBER_TIMEOUT..=Duration::from_secs(600);
 const MAX_OUTAGE_LIMIT: Duration = Duration::from_secs(24 * 3600);
 
 /// The location of the membership store.
@@ -50,18 +48,15 @@ pub struct MembershipOptions {
     /// The membership store: embedded://HOST:PORT or etcd://HOST:PORT,HOST:PORT
     #[arg(long = "membership", env = "KVFENCE_MEMBERSHIP", value_name = "URL")]
     pub url: StoreUrl,
-    /// Peers remove a node that has sent no heartbeat for this long
+    /// Peers remove a node that has sent no heartbeat for this long; a value above 6s is lowered
     #[arg(long, env = "KVFENCE_MEMBER_TIMEOUT", value_name = "DURATION", default_value = "6s")]
     #[arg(value_parser = parse_member_timeout)]
     pub member_timeout: Duration,
-    /// The longest outage of the membership store that nodes serve through; 0s stops them when their lease ends
-    // 15m keeps the hits through a 10-minute outage. It is off by default because it is not strict if the
-    // store is wiped while old nodes are cut off from it. Turn it on where an outage costs more than that
-    // risk, and stop all nodes before replacing the store. See journal/outage-default.md.
-    #[arg(long, env = "KVFENCE_OUTAGE_LIMIT", value_name = "DURATION", default_value = "0s")]
+    /// The longest outage of the membership store that nodes serve through, and the longest wait of a purge after one
+    #[arg(long, env = "KVFENCE_OUTAGE_LIMIT", value_name = "DURATION", default_value = "5m")]
     #[arg(value_parser = parse_outage_limit)]
     pub outage_limit: Duration,
-    /// Consecutive blocks that start on one node; the cluster uses the value of its oldest member
+    /// Consecutive blocks that start on one node; a node does not join a ring with another value
     #[arg(long, env = "KVFENCE_RUN_LENGTH", value_name = "COUNT", default_value_t = RunLayout::default().run_length)]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=64))]
     pub run_length: u8,
@@ -77,14 +72,18 @@ impl MembershipOptions {
         Ok(Self::from_arg_matches(&command.try_get_matches_from(flags)?)?)
     }
 
-    pub(crate) fn get_timing(&self) -> Timing {
-        Timing { member_timeout: self.member_timeout, outage_limit: self.outage_limit }
+    /// Returns the durations that are in effect.
+    pub fn get_timing(&self) -> Timing {
+        Timing {
+            member_timeout: self.member_timeout.min(MAX_MEMBER_TIMEOUT),
+            outage_limit: self.outage_limit,
+        }
     }
 }
 
 fn parse_member_timeout(text: &str) -> Result<Duration> {
     let duration = humantime::parse_duration(text)?;
-    ensure!(MEMBER_TIMEOUT_RANGE.contains(&duration), "expected a duration in {MEMBER_TIMEOUT_RANGE:?}");
+    ensure!(duration >= MIN_MEMBER_TIMEOUT, "expected at least {MIN_MEMBER_TIMEOUT:?}");
     Ok(duration)
 }
 
@@ -103,6 +102,13 @@ mod tests {
         let options = MembershipOptions::parse_flags(["--membership", "etcd://a:1, [::1]:2/"]).unwrap();
         assert_eq!(options.url, StoreUrl::Etcd(vec!["a:1".into(), "[::1]:2".into()]));
         assert_eq!(options.get_timing(), Timing::default());
+    }
+
+    #[test]
+    fn member_timeout_is_lowered_to_its_maximum() {
+        let options =
+            MembershipOptions::parse_flags(["--membership=etcd://a:1", "--member-timeout=10m"]).unwrap();
+        assert_eq!(options.get_timing().member_timeout, Duration::from_secs(6));
     }
 
     #[test]

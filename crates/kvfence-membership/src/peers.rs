@@ -1,13 +1,10 @@
 //! Sends membership messages to other nodes.
 
 use std::io::ErrorKind;
-use std::net::SocketAddr;
-use std::sync::Arc;
 
 use kvfence_core::frame::FrameError;
-use kvfence_core::membership::{PeerCall, PeerReply, ProbeResult};
+use kvfence_core::membership::{PeerCall, PeerReply};
 use kvfence_core::message::{Reply, Request, Response};
-use kvfence_core::ring::Ring;
 use kvfence_net::{ClientSecurity, Connection, HandshakeRefusal, NetError, connect};
 
 /// Performs `call` on `idle` or on a new connection. Returns the reply and a connection to reuse.
@@ -15,17 +12,12 @@ pub(crate) async fn call_peer(
     call: &PeerCall,
     idle: Option<Connection>,
     security: &ClientSecurity,
-) -> Result<(PeerReply, Option<Connection>), NetError> {
+) -> Result<(PeerReply, Connection), NetError> {
     let mut connection = match idle {
         Some(connection) => connection,
-        None => match Connection::open_as_node(&call.address, security).await {
-            Err(NetError::Io(error)) if proves_exit(error.kind(), &call.address) => {
-                return Ok((PeerReply::Absent, None));
-            }
-            result => result?,
-        },
+        None => Connection::open_as_node(&call.address, security).await?,
     };
-    Ok((exchange_messages(&mut connection, call).await?, Some(connection)))
+    Ok((exchange_messages(&mut connection, call).await?, connection))
 }
 
 /// Performs the address check `call` on a new connection. An error means that the address does not lead
@@ -35,15 +27,6 @@ pub(crate) async fn check_address(call: &PeerCall, security: &ClientSecurity) ->
         Ok(mut connection) => exchange_messages(&mut connection, call).await.or(Ok(PeerReply::Declined)),
         Err(error) if may_come_from_member(&error) => Ok(PeerReply::Declined),
         Err(error) => Err(error),
-    }
-}
-
-/// Returns the ring of the node at `address`, if it answers.
-pub(crate) async fn fetch_ring(address: &str, security: &ClientSecurity) -> Option<Arc<Ring>> {
-    let mut connection = Connection::open_as_node(address, security).await.ok()?;
-    match connection.call::<Response>(&Request::GetRing).await.ok()?.reply {
-        Reply::Ring { ring, .. } => Some(ring),
-        _ => None,
     }
 }
 
@@ -68,21 +51,6 @@ pub fn may_come_from_member(error: &NetError) -> bool {
     }
 }
 
-/// Returns what the `error` of a peer call shows about the peer's process and secret.
-pub(crate) fn classify_peer_error(error: &NetError) -> Option<ProbeResult> {
-    match error {
-        NetError::Io(error) if error.kind() == ErrorKind::ConnectionRefused => Some(ProbeResult::Exited),
-        _ if error.get_label() == "bad_credential" => Some(ProbeResult::OtherSecret),
-        _ => None,
-    }
-}
-
-/// A node listens for as long as it serves. Across a network, though, a firewall may refuse the connection.
-fn proves_exit(error: ErrorKind, address: &str) -> bool {
-    error == ErrorKind::ConnectionRefused
-        && address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
-}
-
 #[cfg(test)]
 mod tests {
     use kvfence_core::frame::{HEADER_BYTES, PROTOCOL_VERSION, encode_frame, seal_header};
@@ -98,7 +66,7 @@ mod tests {
     async fn check_server(response: &[u8]) -> Result<PeerReply, NetError> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string().into();
-        let request = PeerRequest::CheckAddress { incarnation: 1 };
+        let request = PeerRequest::CheckAddress { incarnation: 1, checker: 2 };
         let (call, security) =
             (PeerCall { address, request, sent_at: Timestamp::ZERO }, ClientSecurity::default());
         let serve = async {
@@ -133,13 +101,5 @@ mod tests {
         let mismatch = HandshakeRefusal::ClusterMismatch { server: "other".into(), client: "default".into() };
         assert!(check_server(&encode_refusal(mismatch, PROTOCOL_VERSION)).await.is_err());
         assert!(check_server(b"HTTP/1.1 400 Bad Request\r\nContent-Length: 0\r\n\r\n").await.is_err());
-    }
-
-    #[test]
-    fn only_a_refusal_on_loopback_proves_an_exit() {
-        assert!(proves_exit(ErrorKind::ConnectionRefused, "127.0.0.1:7401"));
-        assert!(!proves_exit(ErrorKind::TimedOut, "127.0.0.1:7401"));
-        assert!(!proves_exit(ErrorKind::ConnectionRefused, "192.0.2.1:7401"));
-        assert!(!proves_exit(ErrorKind::ConnectionRefused, "cache-0:7401"));
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use kvfence_core::membership::store::{HistoryId, Transaction, TransactionResult};
+use kvfence_core::membership::store::{Transaction, TransactionResult};
 use kvfence_net::{ClientSecurity, Connection, connect};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -22,8 +22,11 @@ pub struct StoreClient(Backend);
 
 impl StoreClient {
     /// Creates a client without connecting. Each new connection uses the current value of `security`.
-    pub fn new(options: &MembershipOptions, security: watch::Receiver<ClientSecurity>) -> Result<Self> {
-        let request_timeout = options.get_timing().request_timeout();
+    pub fn new(
+        options: &MembershipOptions,
+        request_timeout: Duration,
+        security: watch::Receiver<ClientSecurity>,
+    ) -> Result<Self> {
         Ok(Self(match &options.url {
             StoreUrl::Embedded(address) => {
                 let address = address.clone();
@@ -40,7 +43,7 @@ impl StoreClient {
                     addresses,
                     &options.etcd,
                     cluster_name,
-                    options.get_timing(),
+                    request_timeout,
                 )?))
             }
         }))
@@ -72,27 +75,11 @@ impl StoreClient {
         }
     }
 
-    /// Returns the id of the history that the last result came from.
-    pub fn get_history_id(&self) -> HistoryId {
-        match &self.0 {
-            // The coordinator has no snapshot and no disk. A restart gives it a new generation.
-            Backend::Embedded(_) => HistoryId::default(),
-            Backend::Etcd(client) => client.get_history_id(),
-        }
-    }
-
-    /// Whether the last result has a new history id only for lack of a proof that may still arrive. The next result
-    /// then has the previous id again, unless [`Self::commit_history_id`] is called.
-    pub fn is_history_unproven(&self) -> bool {
-        matches!(&self.0, Backend::Etcd(client) if client.is_history_unproven())
-    }
-
-    /// Makes the history id of the last result final, and returns it. Call it before acting on that result.
-    pub fn commit_history_id(&mut self) -> HistoryId {
+    /// Sets the number of nodes in the ring, with which the interval between compactions grows.
+    pub fn set_node_count(&mut self, node_count: usize) {
         if let Backend::Etcd(client) = &mut self.0 {
-            client.commit_history_id();
+            client.node_count = node_count;
         }
-        self.get_history_id()
     }
 }
 

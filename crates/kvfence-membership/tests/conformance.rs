@@ -2,11 +2,13 @@
 
 mod support;
 
-use kvfence_core::membership::store::{Condition, MAX_OPERATION_COUNT, Selector, Transaction, Write};
+use kvfence_core::membership::store::{
+    Condition, MAX_OPERATION_COUNT, Selector, Transaction, TransactionResult, Write,
+};
 use kvfence_local::{EtcdCluster, EtcdConfig};
 use kvfence_membership::StoreClient;
 use kvfence_net::ClientSecurity;
-use support::{LONG_TIMEOUT_FLAGS, TestCoordinator, create_store_client};
+use support::{TestCoordinator, create_store_client};
 use tokio::task::JoinSet;
 
 fn put_value(key: &str, value: &[u8]) -> Write {
@@ -66,12 +68,50 @@ async fn check_revisions(store: &mut StoreClient) {
 
 async fn check_prefixes(store: &mut StoreClient) {
     let writes = ["c0", "c/é", "c/b", "c/", "c", "c/a"].map(|key| put_value(key, b""));
-    let mut list_keys = async |prefix, writes| {
-        let result = store.execute(&build_transaction(prefix, &[], writes)).await.unwrap();
-        Vec::from_iter(result.entries.into_iter().map(|entry| entry.key))
+    let mut list_prefix = async |prefix, writes| {
+        list_keys(store.execute(&build_transaction(prefix, &[], writes)).await.unwrap())
     };
-    assert_eq!(list_keys("c/", &writes).await, ["c/", "c/a", "c/b", "c/é"]);
-    assert_eq!(list_keys("c", &[Write::Delete(Selector::Prefix("c/".into()))]).await, ["c", "c0"]);
+    assert_eq!(list_prefix("c/", &writes).await, ["c/", "c/a", "c/b", "c/é"]);
+    assert_eq!(list_prefix("c", &[Write::Delete(Selector::Prefix("c/".into()))]).await, ["c", "c0"]);
+}
+
+async fn check_ranges(store: &mut StoreClient) {
+    let range = Selector::Range("e/b".into(), "e/d".into());
+    let writes = ["e/a", "e/b", "e/c", "e/d"].map(|key| put_value(key, b"")).into();
+    let read = Transaction { writes, reads: vec![range.clone()], ..Transaction::default() };
+    assert_eq!(list_keys(store.execute(&read).await.unwrap()), ["e/b", "e/c"]);
+    let delete = build_transaction("e/", &[], &[Write::Delete(range)]);
+    assert_eq!(list_keys(store.execute(&delete).await.unwrap()), ["e/a", "e/d"]);
+}
+
+async fn check_reads_of_changes(store: &mut StoreClient) {
+    let mut revisions = Vec::new();
+    for key in ["f/a", "f/b", "f/c", "f/a", "g"] {
+        revisions.push(
+            store.execute(&build_transaction("f/", &[], &[put_value(key, b"")])).await.unwrap().revision,
+        );
+    }
+    let mut list_changes = async |revision, writes: &[Write]| {
+        let reads = vec![Selector::ModifiedAfter("f/".into(), revision)];
+        list_keys(
+            store
+                .execute(&Transaction { writes: writes.into(), reads, ..Transaction::default() })
+                .await
+                .unwrap(),
+        )
+    };
+    assert_eq!(list_changes(0, &[]).await, ["f/a", "f/b", "f/c"]);
+    assert_eq!(list_changes(revisions[1], &[]).await, ["f/a", "f/c"]);
+    assert_eq!(
+        list_changes(revisions[4], &[put_value("f/d", b"")]).await,
+        ["f/d"],
+        "reads follow the writes"
+    );
+    assert_eq!(list_changes(u64::MAX, &[]).await, [""; 0]);
+}
+
+fn list_keys(result: TransactionResult) -> Vec<String> {
+    result.entries.into_iter().map(|entry| entry.key).collect()
 }
 
 async fn check_limits(store: &mut StoreClient) {
@@ -87,7 +127,7 @@ async fn check_limits(store: &mut StoreClient) {
 async fn check_concurrent_increments(url: &str) {
     let mut writers = JoinSet::new();
     for _ in 0..4 {
-        let mut store = create_store_client(url, &LONG_TIMEOUT_FLAGS, ClientSecurity::default());
+        let mut store = create_store_client(url, &[], ClientSecurity::default());
         writers.spawn(async move {
             let (mut counter, mut written) = (None::<Vec<u8>>, Vec::new());
             while written.len() < 25 {
@@ -107,10 +147,12 @@ async fn check_concurrent_increments(url: &str) {
 }
 
 async fn check_store_contract(url: &str) {
-    let mut store = create_store_client(url, &LONG_TIMEOUT_FLAGS, ClientSecurity::default());
+    let mut store = create_store_client(url, &[], ClientSecurity::default());
     check_conditions(&mut store).await;
     check_revisions(&mut store).await;
     check_prefixes(&mut store).await;
+    check_ranges(&mut store).await;
+    check_reads_of_changes(&mut store).await;
     check_limits(&mut store).await;
     check_concurrent_increments(url).await;
 }

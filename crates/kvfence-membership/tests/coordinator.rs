@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use kvfence_core::credential::{Claims, Rights, Secrets};
 use kvfence_core::membership::store::{Selector, Transaction};
+use kvfence_core::message::purge::{PurgeReply, PurgeWaitCause};
 use kvfence_membership::{CoordinatorOptions, Phase, PurgeError, run_reloadable_coordinator};
 use kvfence_net::{ClientSecurity, ServerSecurity, bind_listener};
-use support::{LONG_TIMEOUT_FLAGS, TestCluster, TestCoordinator, TestNode, create_store_client, wait_until};
+use support::{TestCluster, TestCoordinator, TestNode, complete_purge, create_store_client, wait_until};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -28,7 +29,7 @@ async fn coordinator_requires_the_cluster_secret() {
         (Some(secrets.derive_token(Claims::UNRESTRICTED)), true),
     ] {
         let security = ClientSecurity { token, ..ClientSecurity::default() };
-        let mut store = create_store_client(&coordinator.url, &LONG_TIMEOUT_FLAGS, security);
+        let mut store = create_store_client(&coordinator.url, &[], security);
         assert_eq!(store.execute(&Transaction::default()).await.is_ok(), expected);
     }
 }
@@ -50,7 +51,7 @@ async fn secret_rotation_keeps_the_data_and_disconnects_holders_of_the_old_secre
     ));
     let [mut old_store, mut new_store] = [&old_secrets, &new_secrets].map(|secrets| {
         let token = Some(secrets.derive_token(Claims::UNRESTRICTED));
-        create_store_client(&url, &LONG_TIMEOUT_FLAGS, ClientSecurity { token, ..ClientSecurity::default() })
+        create_store_client(&url, &[], ClientSecurity { token, ..ClientSecurity::default() })
     });
     let read_all = Transaction { reads: vec![Selector::Prefix(String::new())], ..Transaction::default() };
     let contents = old_store.execute(&read_all).await.unwrap();
@@ -95,7 +96,7 @@ async fn leave_deletes_the_registration_after_the_lease() {
     node.membership.leave().await;
     assert!(!node.is_serving());
     assert_eq!(node.membership.get_statistics().phase, Phase::Left);
-    assert_eq!(node.membership.purge("acme".into(), None, 1).await, Err(PurgeError::NotMember));
+    assert_eq!(node.membership.purge(node.create_purge("acme")).await, Err(PurgeError::NotMember));
     cluster.add_node("cache-0");
     cluster.wait_until_converged().await;
     assert_eq!(cluster.nodes[0].membership.get_statistics().removal_count, 0);
@@ -106,7 +107,9 @@ async fn purge_reaches_every_node_that_stays_a_member() {
     let coordinator = TestCoordinator::start_new_cluster();
     let cluster = TestCluster::start(&coordinator.url, &[], 4).await;
     cluster.nodes[3].set_paused(true);
-    cluster.nodes[0].membership.purge("acme".into(), Some("v1".into()), 1).await.unwrap();
+    let mut request = cluster.nodes[0].create_purge("acme");
+    request.model_version = Some("v1".into());
+    complete_purge(&cluster.nodes[0].membership, request).await.unwrap();
     assert_eq!(cluster.nodes[0].get_ring().members.len(), 3);
     for node in &cluster.nodes[..3] {
         let state = node.hooks.state.lock().unwrap();
@@ -116,19 +119,21 @@ async fn purge_reaches_every_node_that_stays_a_member() {
 }
 
 #[tokio::test]
-async fn node_finishes_its_purge_before_it_leaves() {
+async fn purge_of_a_leaving_node_is_finished_by_its_repetition_with_all_counts() {
     let coordinator = TestCoordinator::start_new_cluster();
     let cluster = TestCluster::start(&coordinator.url, &["--member-timeout", "3s"], 2).await;
     for node in &cluster.nodes {
         node.hooks.state.lock().unwrap().block_counts.insert("acme".into(), 30);
     }
-    let membership = &cluster.nodes[0].membership;
-    let (result, ()) = tokio::join!(biased; membership.purge("acme".into(), None, 1), membership.leave());
-    assert_eq!(result, Ok(60));
+    let (membership, request) = (&cluster.nodes[0].membership, cluster.nodes[0].create_purge("acme"));
+    _ = tokio::join!(biased; membership.purge(request.clone()), membership.leave());
+    let result = complete_purge(&cluster.nodes[1].membership, request).await;
+    assert_eq!(result, Ok(PurgeReply::Complete { copy_count: 60, has_old_ring: false }));
+    assert_eq!(cluster.nodes[1].hooks.state.lock().unwrap().purges.len(), 1);
 }
 
 #[tokio::test]
-async fn concurrent_purges_beyond_the_log_length_end_no_epoch_and_report_their_own_counts() {
+async fn concurrent_purges_end_no_epoch_and_report_their_own_counts() {
     let coordinator = TestCoordinator::start_new_cluster();
     let cluster = TestCluster::start(&coordinator.url, &[], 4).await;
     let (epochs, mut purges) = (cluster.list_epochs(), JoinSet::new());
@@ -137,11 +142,12 @@ async fn concurrent_purges_beyond_the_log_length_end_no_epoch_and_report_their_o
         for node in &cluster.nodes {
             node.hooks.state.lock().unwrap().block_counts.insert(tenant.clone(), index);
         }
-        let membership = cluster.nodes[index as usize % 3].membership.clone();
-        purges.spawn(async move { (index, membership.purge(tenant.into(), None, index).await) });
+        let node = &cluster.nodes[index as usize % 3];
+        let (membership, request) = (node.membership.clone(), node.create_purge(&tenant));
+        purges.spawn(async move { (index, complete_purge(&membership, request).await) });
     }
     for (index, result) in purges.join_all().await {
-        assert_eq!(result, Ok(4 * index));
+        assert_eq!(result, Ok(PurgeReply::Complete { copy_count: 4 * index, has_old_ring: false }));
     }
     assert_eq!(cluster.list_epochs(), epochs);
     assert!(cluster.nodes.iter().all(TestNode::was_never_fenced));
@@ -202,7 +208,7 @@ async fn node_with_a_wrong_address_leaves_and_joins_again_once_the_address_leads
 #[tokio::test]
 async fn outage_fences_only_the_stalled_node_and_a_restart_starts_a_new_generation() {
     let mut coordinator = TestCoordinator::start_new_cluster();
-    let cluster = TestCluster::start(&coordinator.url, &["--outage-limit", "15m"], 5).await;
+    let cluster = TestCluster::start(&coordinator.url, &[], 5).await;
     let old_epoch = cluster.nodes[0].get_epoch().unwrap();
     cluster.wait_until_removers_are_stored().await;
     assert!(!cluster.nodes[1].membership.get_statistics().is_store_unreachable);
@@ -222,7 +228,8 @@ async fn outage_fences_only_the_stalled_node_and_a_restart_starts_a_new_generati
 /// Returns the duration of a leave during a purge that cannot finish. The leave must precede the purge's timeout.
 async fn measure_leave_during_purge(node: &TestNode) -> Duration {
     let (membership, started_at) = (&node.membership, std::time::Instant::now());
-    let (result, ()) = tokio::join!(biased; membership.purge("acme".into(), None, 1), membership.leave());
+    let (result, ()) =
+        tokio::join!(biased; complete_purge(membership, node.create_purge("acme")), membership.leave());
     assert_eq!(result, Err(PurgeError::NotMember));
     started_at.elapsed()
 }
@@ -244,4 +251,21 @@ async fn purge_that_waits_for_lost_members_does_not_delay_a_leave() {
     cluster.nodes[1..].iter().for_each(|node| node.set_paused(true));
     let duration = measure_leave_during_purge(&cluster.nodes[0]).await;
     assert!(duration < Duration::from_secs(6), "the purge delayed the leave to {duration:?}");
+}
+
+#[tokio::test]
+async fn purge_names_the_lost_members_and_returns_after_their_outage_limit() {
+    let coordinator = TestCoordinator::start_new_cluster();
+    let cluster =
+        TestCluster::start(&coordinator.url, &["--member-timeout", "3s", "--outage-limit", "15s"], 4).await;
+    cluster.wait_until_removers_are_stored().await;
+    cluster.nodes[1..].iter().for_each(|node| node.set_paused(true));
+    let (node, paused_at) = (&cluster.nodes[0], std::time::Instant::now());
+    wait_until("three members are lost", || node.get_ring().lost_epochs.len() == 3).await;
+    let request = node.create_purge("acme");
+    let reply = node.membership.purge(request.clone()).await.unwrap();
+    let expected_cause = PurgeWaitCause::LostMembers { member_count: 3 };
+    assert!(matches!(reply, PurgeReply::Waiting(wait) if wait.cause == expected_cause), "{reply:?}");
+    complete_purge(&node.membership, request).await.unwrap();
+    assert!(paused_at.elapsed() > Duration::from_secs(14), "{:?}", paused_at.elapsed());
 }

@@ -6,11 +6,8 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use kvfence_core::credential::{Claims, Secrets};
-use kvfence_core::membership::Phase;
 use kvfence_core::membership::records::build_new_cluster_transaction;
 use kvfence_core::membership::store::{Selector, Transaction, Write};
 use kvfence_core::ring::Generation;
@@ -18,7 +15,8 @@ use kvfence_local::{EtcdCluster, EtcdConfig, EtcdTlsFiles, Process, allocate_add
 use kvfence_membership::StoreClient;
 use kvfence_net::ClientSecurity;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-use support::{LONG_TIMEOUT_FLAGS, TestCluster, TestNode, create_store_client, wait_until};
+use support::proxy::run_least_connections_proxy;
+use support::{TestCluster, TestNode, create_store_client, create_store_client_with_timeout, wait_until};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
@@ -28,7 +26,7 @@ fn start_single_member(tls: Option<EtcdTlsFiles>) -> EtcdCluster {
 
 fn connect_to_etcd(etcd: &EtcdCluster, cluster_name: &str, flags: &[&str]) -> StoreClient {
     let security = ClientSecurity { cluster_name: cluster_name.into(), ..ClientSecurity::default() };
-    create_store_client(&etcd.get_membership_url(), &[flags, &LONG_TIMEOUT_FLAGS].concat(), security)
+    create_store_client(&etcd.get_membership_url(), flags, security)
 }
 
 fn build_put(key: &str) -> Transaction {
@@ -53,7 +51,7 @@ async fn leader_pause_fences_no_node_even_without_promises() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nodes_serve_through_an_outage_and_a_restart() {
     let mut etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
-    let mut cluster = TestCluster::start(&etcd.get_membership_url(), &["--outage-limit", "15m"], 4).await;
+    let mut cluster = TestCluster::start(&etcd.get_membership_url(), &[], 4).await;
     let epochs = cluster.list_epochs();
     cluster.wait_until_removers_are_stored().await;
     etcd.kill_all();
@@ -87,126 +85,13 @@ async fn snapshot_restore_starts_a_new_generation() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn nodes_resume_their_epochs_after_a_loss_of_quorum_but_not_after_a_full_restart() {
-    let mut etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
-    let cluster = TestCluster::start(&etcd.get_membership_url(), &[], 3).await;
-    let epochs = cluster.list_epochs();
-    let are_all_fenced = || !cluster.nodes.iter().any(TestNode::is_serving);
-
-    etcd.pause_all().unwrap();
-    wait_until("all leases end", are_all_fenced).await;
-    etcd.resume_all().unwrap();
-    cluster.wait_until_converged().await;
-    assert_eq!(cluster.list_epochs(), epochs, "after a pause");
-
-    // Only the standby connection to member 2 outlives this outage.
-    (0..2).for_each(|index| etcd.get_process(index).unwrap().pause().unwrap());
-    wait_until("all leases end", are_all_fenced).await;
-    (0..2).for_each(|index| etcd.restart_member(index).unwrap());
-    cluster.wait_until_converged().await;
-    assert_eq!(cluster.list_epochs(), epochs, "after a loss of quorum");
-
-    etcd.kill_all();
-    wait_until("all leases end", are_all_fenced).await;
-    etcd.restart_all().unwrap();
-    cluster.wait_until_converged().await;
-    assert!(cluster.list_epochs().iter().all(|epoch| !epochs.contains(epoch)), "after a full restart");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restart_between_two_transactions_causes_an_error_and_changes_the_history_id() {
+async fn restart_between_two_transactions_causes_an_error() {
     let mut etcd = start_single_member(None);
     let mut store = connect_to_etcd(&etcd, "cache", &[]);
     store.execute(&build_put("key")).await.unwrap();
-    let history_id = store.get_history_id();
     etcd.restart_all().unwrap();
     assert!(store.execute(&build_put("key")).await.is_err());
     store.execute(&build_put("key")).await.unwrap();
-    assert_ne!(store.get_history_id(), history_id);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn member_that_restarted_shortly_before_a_loss_of_quorum_keeps_the_history_id() {
-    let mut etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
-    let mut store = create_store_client(&etcd.get_membership_url(), &[], ClientSecurity::default());
-    // Five results take longer than the request timeout, and far less than the periodic check.
-    let write_repeatedly = async |store: &mut StoreClient| {
-        let deadline = Instant::now() + Duration::from_secs(60);
-        for _ in 0..5 {
-            while let Err(error) = store.execute(&build_put("key")).await {
-                assert!(Instant::now() < deadline, "{error}");
-                sleep(Duration::from_millis(100)).await;
-            }
-            sleep(Duration::from_millis(600)).await;
-        }
-    };
-    write_repeatedly(&mut store).await;
-    let history_id = store.get_history_id();
-
-    // The first attempts to replace the connection fail, because the member is still down.
-    etcd.get_process(2).unwrap().kill().unwrap();
-    write_repeatedly(&mut store).await;
-    etcd.restart_member(2).unwrap();
-    wait_until("member 2 answers", || etcd.run_etcdctl(2, &["get", "key"]).is_ok()).await;
-    write_repeatedly(&mut store).await;
-
-    (0..2).for_each(|index| etcd.get_process(index).unwrap().kill().unwrap());
-    assert!(store.execute(&build_put("key")).await.is_err());
-    sleep(Duration::from_secs(5)).await;
-    (0..2).for_each(|index| etcd.restart_member(index).unwrap());
-    write_repeatedly(&mut store).await;
-    assert_eq!(store.get_history_id(), history_id);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn standby_connection_to_another_etcd_cluster_proves_nothing() {
-    for is_restarted in [true, false] {
-        let mut clusters = [start_single_member(None), start_single_member(None)];
-        let url =
-            format!("etcd://{}", clusters.each_ref().map(|etcd| etcd.get_addresses().remove(0)).join(","));
-        let mut store = create_store_client(&url, &LONG_TIMEOUT_FLAGS, ClientSecurity::default());
-        for _ in 0..4 {
-            store.execute(&build_put("key")).await.unwrap();
-            sleep(Duration::from_millis(200)).await;
-        }
-        let history_id = store.get_history_id();
-        clusters.sort_by_cached_key(|etcd| etcd.run_etcdctl(0, &["get", "", "--prefix"]).unwrap().is_empty());
-        let [used, other] = &mut clusters;
-        used.kill_all();
-        assert!(store.execute(&build_put("key")).await.is_err());
-        if is_restarted {
-            // The pause makes the client select the restarted cluster again.
-            used.restart_all().unwrap();
-            other.pause_all().unwrap();
-        }
-        let resume_other = async {
-            sleep(Duration::from_secs(4)).await;
-            other.resume_all().unwrap();
-        };
-        let transaction = build_put("key");
-        tokio::join!(store.execute(&transaction), resume_other).0.unwrap();
-        assert_ne!(store.get_history_id(), history_id, "{is_restarted}");
-    }
-}
-
-#[tokio::test]
-async fn grpc_proxy_is_refused() {
-    let (etcd, address) = (start_single_member(None), allocate_address());
-    let mut command = Command::new("etcd");
-    command.args([
-        "grpc-proxy",
-        "start",
-        "--endpoints",
-        &etcd.get_addresses()[0],
-        "--listen-addr",
-        &address.to_string(),
-    ]);
-    let _proxy = Process::spawn(command).unwrap();
-    wait_until("the proxy listens", || std::net::TcpStream::connect(address).is_ok()).await;
-    let mut store =
-        create_store_client(&format!("etcd://{address}"), &LONG_TIMEOUT_FLAGS, ClientSecurity::default());
-    let error = store.execute(&build_put("key")).await.unwrap_err();
-    assert!(error.to_string().contains("this is a gRPC proxy"), "{error}");
 }
 
 /// Adds a learner to `etcd`, and returns its process and client address.
@@ -233,25 +118,9 @@ async fn start_learner(etcd: &EtcdCluster, directory: &Path) -> (Process, Socket
 async fn learner_is_not_selected() {
     let (etcd, directory) = (start_single_member(None), tempfile::tempdir().unwrap());
     let (_learner, address) = start_learner(&etcd, directory.path()).await;
-    let mut store =
-        create_store_client(&format!("etcd://{address}"), &LONG_TIMEOUT_FLAGS, ClientSecurity::default());
+    let mut store = create_store_client(&format!("etcd://{address}"), &[], ClientSecurity::default());
     let error = store.execute(&build_put("key")).await.unwrap_err().to_string();
     assert!(error.contains("no etcd member is available") && error.contains("learner"), "{error}");
-}
-
-/// Forwards each connection to the backend with the fewest. `backends` has each address with its connection count from other clients.
-async fn run_least_connections_proxy(listener: TcpListener, backends: [(SocketAddr, usize); 2]) {
-    // Each open connection holds one reference to its backend's address.
-    let backends = backends.map(|(address, other_count)| (Arc::new(address), other_count));
-    while let Ok((mut client, _)) = listener.accept().await {
-        let backend =
-            backends.iter().min_by_key(|(address, other_count)| Arc::strong_count(address) + other_count);
-        let address = backend.unwrap().0.clone();
-        tokio::spawn(async move {
-            let mut server = TcpStream::connect(*address).await?;
-            tokio::io::copy_bidirectional(&mut client, &mut server).await
-        });
-    }
 }
 
 #[tokio::test]
@@ -262,41 +131,12 @@ async fn voting_member_is_selected_behind_a_least_connections_proxy_with_a_learn
     let listener = TcpListener::bind(allocate_address()).await.unwrap();
     let url = format!("etcd://{}", listener.local_addr().unwrap());
     tokio::spawn(run_least_connections_proxy(listener, [(voter_address, 12), (learner_address, 0)]));
-    let mut store = create_store_client(&url, &LONG_TIMEOUT_FLAGS, ClientSecurity::default());
+    let mut store = create_store_client(&url, &[], ClientSecurity::default());
     for _ in 0..10 {
         let Err(error) = store.execute(&build_put("key")).await else { return };
         assert!(error.to_string().contains("learner"), "{error}");
     }
     panic!("every selection reached only the learner");
-}
-
-#[tokio::test]
-#[should_panic(expected = "every search reached only the member with the fewest connections")]
-async fn standby_search_reaches_every_member_behind_a_least_connections_proxy() {
-    let etcd = EtcdCluster::start(EtcdConfig::default()).unwrap();
-    let idle_address = etcd.get_addresses()[1].parse().unwrap();
-    let listener = TcpListener::bind(allocate_address()).await.unwrap();
-    let url = format!("etcd://{}", listener.local_addr().unwrap());
-    let voter_listener = TcpListener::bind(allocate_address()).await.unwrap();
-    let backends = [(voter_listener.local_addr().unwrap(), 100), (idle_address, 0)];
-    let mut server = TcpStream::connect(&etcd.get_addresses()[0]).await.unwrap();
-    tokio::spawn(async move {
-        // The first connection carries the transactions, so only the search for standby connections is balanced.
-        let (mut client, _) = listener.accept().await?;
-        tokio::spawn(run_least_connections_proxy(listener, backends));
-        tokio::io::copy_bidirectional(&mut client, &mut server).await
-    });
-    let mut store = create_store_client(&url, &["--member-timeout", "6s"], ClientSecurity::default());
-    let execute_transactions = async {
-        for _ in 0..15 {
-            _ = store.execute(&build_put("key")).await;
-            sleep(Duration::from_millis(200)).await;
-        }
-    };
-    tokio::select! {
-        result = voter_listener.accept() => drop(result.unwrap()),
-        () = execute_transactions => panic!("every search reached only the member with the fewest connections"),
-    }
 }
 
 #[tokio::test]
@@ -334,6 +174,20 @@ async fn history_is_compacted_only_without_foreign_keys_or_on_request() {
     etcd.run_etcdctl(0, &["del", "/registry/pod"]).unwrap();
     write_until(&[], 4100).await;
     wait_until("the automatic compaction has run", || !has_revision(3071)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn larger_ring_compacts_less_often_and_keeps_more_history() {
+    let etcd = start_single_member(None);
+    let has_revision =
+        |revision: u64| etcd.run_etcdctl(0, &["get", "x", &format!("--rev={revision}")]).is_ok();
+    let mut store = connect_to_etcd(&etcd, "cache", &[]);
+    store.set_node_count(32);
+    while store.execute(&build_put("key")).await.unwrap().revision < 4095 {}
+    assert!(has_revision(2));
+    store.execute(&build_put("key")).await.unwrap();
+    wait_until("the compaction has run", || !has_revision(2047)).await;
+    assert!(has_revision(2048));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -486,7 +340,12 @@ async fn blocked_password_file_fails_the_transaction_and_does_not_block_the_thre
     let path = directory.path().join("password");
     fs::write(&path, "password").unwrap();
     let flags = ["--etcd-user", "cache", "--etcd-password-file", path.to_str().unwrap()];
-    let mut store = create_store_client(&etcd.get_membership_url(), &flags, ClientSecurity::default());
+    let mut store = create_store_client_with_timeout(
+        &etcd.get_membership_url(),
+        &flags,
+        ClientSecurity::default(),
+        Duration::from_secs(1),
+    );
     fs::remove_file(&path).unwrap();
     assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
     // A read of the FIFO blocks until this writer is dropped.
@@ -496,11 +355,11 @@ async fn blocked_password_file_fails_the_transaction_and_does_not_block_the_thre
     assert!(error.to_string().contains("cannot read the etcd credential files"), "{error}");
 }
 
-fn connect_as_user(url: &str, password_file: &Path, member_timeout: &str) -> StoreClient {
+fn connect_as_user(url: &str, password_file: &Path, timeout_seconds: u64) -> StoreClient {
     fs::write(password_file, "cache-password").unwrap();
     let user_flags = ["--etcd-user", "cache", "--etcd-password-file", password_file.to_str().unwrap()];
     let security = ClientSecurity { cluster_name: "cache".into(), ..ClientSecurity::default() };
-    create_store_client(url, &[&["--member-timeout", member_timeout][..], &user_flags].concat(), security)
+    create_store_client_with_timeout(url, &user_flags, security, Duration::from_secs(timeout_seconds))
 }
 
 #[tokio::test]
@@ -515,7 +374,7 @@ async fn refused_token_is_renewed_on_the_same_connection() {
         drop(listener);
         tokio::io::copy_bidirectional(&mut client, &mut TcpStream::connect(target).await.unwrap()).await
     });
-    let mut store = connect_as_user(&url, password_file.path(), "120s");
+    let mut store = connect_as_user(&url, password_file.path(), 20);
     store.execute(&build_put("key")).await.unwrap();
     for command in ["user delete cache", "user add cache:cache-password", "user grant-role cache cache"] {
         etcd.run_etcdctl(0, &Vec::from_iter(command.split(' ').chain(["--user=root:root-password"])))
@@ -529,9 +388,9 @@ async fn refused_token_is_renewed_on_the_same_connection() {
 async fn token_from_before_a_wipe_is_replaced() {
     let (mut etcd, password_file) = (start_with_authentication(), tempfile::NamedTempFile::new().unwrap());
     // The token must have a higher Raft index than the new etcd reaches.
-    let mut store = connect_as_user(&etcd.get_membership_url(), password_file.path(), "120s");
+    let mut store = connect_as_user(&etcd.get_membership_url(), password_file.path(), 20);
     while store.execute(&build_put("key")).await.unwrap().revision < 100 {}
-    let mut store = connect_as_user(&etcd.get_membership_url(), password_file.path(), "12s");
+    let mut store = connect_as_user(&etcd.get_membership_url(), password_file.path(), 2);
     store.execute(&build_put("key")).await.unwrap();
     etcd.wipe().unwrap();
     enable_authentication(&etcd);
@@ -548,7 +407,7 @@ async fn transaction_succeeds_in_a_process_that_cannot_start_threads() {
     if let Ok(url) = std::env::var(URL_VARIABLE) {
         assert!(std::thread::Builder::new().spawn(|| ()).is_err());
         let password_file = tempfile::NamedTempFile::new().unwrap();
-        let mut store = connect_as_user(&url, password_file.path(), "120s");
+        let mut store = connect_as_user(&url, password_file.path(), 20);
         store.execute(&build_put("key")).await.unwrap();
         return;
     }
@@ -560,22 +419,4 @@ async fn transaction_succeeds_in_a_process_that_cannot_start_threads() {
         .output()
         .unwrap();
     assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn node_joins_only_once_it_shares_a_secret_with_a_member() {
-    let create_security = |text: &str| ClientSecurity {
-        token: Some(text.parse::<Secrets>().unwrap().derive_token(Claims::UNRESTRICTED)),
-        ..ClientSecurity::default()
-    };
-    let etcd = start_single_member(None);
-    let mut cluster = TestCluster::start(&etcd.get_membership_url(), &["--member-timeout", "3s"], 1).await;
-    cluster.security = create_security("secret-of-the-second-node");
-    cluster.add_node("cache-1");
-    let get_phase = || cluster.nodes[1].membership.get_statistics().phase;
-    wait_until("the node has read the ring", || get_phase() != Phase::Joining).await;
-    assert_eq!((get_phase(), cluster.nodes[1].get_epoch()), (Phase::SecretMismatch, None));
-    let secrets = "secret-of-the-first-node\nsecret-of-the-second-node";
-    cluster.nodes[0].membership.set_security(create_security(secrets));
-    cluster.wait_until_converged().await;
 }

@@ -5,19 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use prost::Message;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tonic::transport::Endpoint;
+use tonic::transport::{Channel, Endpoint};
 
 use super::options::EtcdOptions;
-use super::session::{MemberConnection, Session, describe_status, is_request_error};
+use super::session::{Session, describe_status, is_request_error, open_channel};
 use super::wire::{KeyRange, RANGE_METHOD};
 
 /// etcd checks passwords with bcrypt, which is slow when many nodes start together.
-pub const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// The connections to a learner that a node holds at once. In a ring of 48 nodes, a voting member has about 120.
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The connections to a learner that a node holds at once. A voting member has at most one from each node.
 pub const MAX_LEARNER_CONNECTION_COUNT: usize = 256;
 /// A connection to a learner is held for this many request timeouts, which outlasts its selection.
 const LEARNER_HOLD_FACTOR: u32 = 3;
@@ -35,14 +34,14 @@ pub struct Connector {
 
 impl Connector {
     /// Returns the connection settings for `address`, and the socket addresses that it resolves to.
-    pub async fn resolve_targets(&self, address: &str) -> Result<(Endpoint, Vec<SocketAddr>)> {
+    async fn resolve_targets(&self, address: &str) -> Result<(Endpoint, Vec<SocketAddr>)> {
         let owned_address = address.to_owned();
         let endpoint = self.read_files(move |options| options.create_endpoint(&owned_address)).await?;
         Ok((endpoint, kvfence_net::resolve_address(address).await?))
     }
 
     /// Whether a socket address may lead to several members, if its entry resolves to `target_count` of them.
-    pub fn may_be_proxy(&self, target_count: usize, member_count: usize) -> bool {
+    fn may_be_proxy(&self, target_count: usize, member_count: usize) -> bool {
         self.addresses.len().max(target_count) < member_count
     }
 
@@ -52,7 +51,7 @@ impl Connector {
         self: &Arc<Self>,
         failed_target: Option<SocketAddr>,
         member_count: usize,
-    ) -> Result<MemberConnection> {
+    ) -> Result<(SocketAddr, Channel)> {
         let attempts = self.addresses.iter().cloned().map(|address| {
             let connector = self.clone();
             async move {
@@ -71,7 +70,7 @@ impl Connector {
         address: &str,
         failed_target: Option<SocketAddr>,
         member_count: usize,
-    ) -> Result<MemberConnection> {
+    ) -> Result<(SocketAddr, Channel)> {
         let (endpoint, mut targets) = self.resolve_targets(address).await?;
         let has_alternative = self.addresses.len() > 1 || targets.len() > 1;
         let may_be_proxy = self.may_be_proxy(targets.len(), member_count);
@@ -88,14 +87,14 @@ impl Connector {
                     sleep(request_timeout / 8).await;
                 }
                 loop {
-                    let connection = MemberConnection::open(endpoint.clone(), target, probe.clone()).await?;
+                    let channel = open_channel(&endpoint, target, probe.clone()).await?;
                     // A member with a stalled disk answers local reads only, so this lets the other members win.
-                    let session = Session { channel: connection.channel.clone(), token: None };
+                    let session = Session { channel: channel.clone(), token: None };
                     let read = session.call::<()>(RANGE_METHOD, probe.clone());
                     let status = match timeout(request_timeout / 4, read).await {
                         // A learner refuses this read sooner than a voting member can answer it.
                         Ok(Err(status)) if !is_request_error(&status) => status,
-                        _ => return Ok(connection),
+                        _ => return Ok((target, channel)),
                     };
                     // A proxy that balances by least connections selects a learner until it has as many as a voting member.
                     let permits = learner_permits.clone().filter(|_| status.message().contains("learner"));
@@ -104,7 +103,7 @@ impl Connector {
                     };
                     tokio::spawn(async move {
                         sleep(request_timeout * LEARNER_HOLD_FACTOR).await;
-                        drop((connection, permit));
+                        drop((channel, permit));
                     });
                 }
             }
@@ -129,20 +128,6 @@ impl Connector {
             session.token = token.context("etcd did not answer the authentication request")??;
         }
         Ok(())
-    }
-
-    /// Performs a read-only call, and repeats it with a new token if the member refuses that of `session`.
-    pub async fn call_authenticated<R: Message + Default + 'static>(
-        &self,
-        session: &mut Session,
-        method: &'static str,
-        message: impl Message + Clone + 'static,
-    ) -> Result<R> {
-        match session.call(method, message.clone()).await {
-            Err(status) if is_request_error(&status) => self.authenticate_session(session).await?,
-            result => return result.map_err(describe_status),
-        }
-        session.call(method, message).await.map_err(describe_status)
     }
 
     /// Runs `read` on another thread, so that a slow file system does not stop the membership thread. At the

@@ -76,6 +76,15 @@ impl KeySpace {
                 *range_end.last_mut().expect("the prefix is not empty") += 1;
                 KeyRange { key, range_end, ..KeyRange::default() }
             }
+            Selector::Range(start, end) => KeyRange {
+                key: self.encode_key(start),
+                range_end: self.encode_key(end),
+                ..KeyRange::default()
+            },
+            Selector::ModifiedAfter(prefix, revision) => KeyRange {
+                min_mod_revision: i64::try_from(*revision).unwrap_or(i64::MAX).saturating_add(1),
+                ..self.encode_selector(&Selector::Prefix(prefix.clone()))
+            },
         }
     }
 

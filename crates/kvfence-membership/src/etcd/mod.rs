@@ -2,39 +2,34 @@
 
 mod compaction;
 mod connector;
-mod continuity;
 mod key_space;
 mod latency;
 mod options;
 mod session;
-mod standby;
 mod wire;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kvfence_core::membership::Timing;
-use kvfence_core::membership::records::GENERATION_KEY;
-use kvfence_core::membership::store::{HistoryId, Selector, Transaction, TransactionResult};
+use kvfence_core::membership::records::KEY_PREFIX;
+use kvfence_core::membership::store::{Selector, Transaction, TransactionResult};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::Channel;
 
-use self::compaction::{COMPACTION_INTERVAL_REVISIONS, compact_history};
+use self::compaction::{compact_history, compute_compaction_interval};
 use self::connector::{Connector, MAX_LEARNER_CONNECTION_COUNT};
-use self::continuity::Continuity;
 use self::key_space::KeySpace;
 use self::latency::AdaptiveTimeout;
 pub use self::options::{CompactionMode, EtcdOptions};
 use self::session::{Session, describe_status, is_request_error};
-use self::standby::StandbyConnections;
-use self::wire::{KeyRange, TXN_METHOD, TxnResponse};
+use self::wire::{KeyRange, MEMBER_LIST_METHOD, MemberListResponse, TXN_METHOD, TxnResponse};
 
-const COMPACTION_TIMEOUT: Duration = Duration::from_secs(30);
+const BACKGROUND_CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node repeats the warning about skipped compaction after this many failures.
 const COMPACTION_WARNING_INTERVAL: u64 = 64;
 
@@ -50,7 +45,12 @@ pub(crate) struct EtcdClient {
     is_reconnected: bool,
     /// `Some(None)` if etcd needs no token, and `None` before authentication.
     token: Option<Option<AsciiMetadataValue>>,
-    continuity: Continuity,
+    /// etcd's id of the cluster that gave the last result.
+    cluster_id: Option<u64>,
+    /// The number of etcd's voting members, or 0 while it is unknown.
+    voter_count: Arc<AtomicUsize>,
+    /// The number of nodes that send heartbeats.
+    pub node_count: usize,
     compaction_failure_count: Arc<AtomicU64>,
 }
 
@@ -60,9 +60,8 @@ impl EtcdClient {
         addresses: &[String],
         options: &EtcdOptions,
         cluster_name: &str,
-        timing: Timing,
+        request_timeout: Duration,
     ) -> Result<Self> {
-        let request_timeout = timing.request_timeout();
         for address in addresses {
             options.create_endpoint(address).with_context(|| format!("cannot use etcd at {address}"))?;
         }
@@ -72,7 +71,6 @@ impl EtcdClient {
         let learner_permits = Arc::new(Semaphore::new(MAX_LEARNER_CONNECTION_COUNT));
         let connector = Arc::new(Connector { addresses, options, probe, request_timeout, learner_permits });
         Ok(Self {
-            continuity: Continuity::new(connector.clone(), timing),
             connector,
             key_space,
             transaction_timeout: AdaptiveTimeout::new(request_timeout),
@@ -80,20 +78,15 @@ impl EtcdClient {
             is_reconnected: true,
             channel: None,
             token: None,
+            cluster_id: None,
+            voter_count: Arc::default(),
+            node_count: 0,
             compaction_failure_count: Arc::default(),
         })
     }
 
     pub async fn execute(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
-        let result = self.send_transaction(transaction).await;
-        result.inspect_err(|_| {
-            self.continuity.standby_connections.iter_mut().for_each(StandbyConnections::send_keepalives)
-        })
-    }
-
-    async fn send_transaction(&mut self, transaction: &Transaction) -> Result<TransactionResult> {
         let session = self.open_session().await?;
-        self.continuity.collect_connections(transaction).await;
         let (call_session, request) = (session.clone(), self.key_space.encode_transaction(transaction));
         let call = async move { call_session.call(TXN_METHOD, request).await };
         let response = self.transaction_timeout.run_call(call).await;
@@ -111,32 +104,22 @@ impl EtcdClient {
         if result.succeeded && !transaction.writes.is_empty() {
             self.start_compaction(&session, result.revision);
         }
-        self.continuity
-            .record_result(
-                &session,
-                self.selected_target,
+        if let Some(previous_id) = self.cluster_id.replace(cluster_id).filter(|id| *id != cluster_id) {
+            tracing::warn!(
+                previous_id,
                 cluster_id,
-                std::mem::take(&mut self.is_reconnected),
-            )
-            .await;
+                "another etcd cluster answers; --membership must lead to only one"
+            );
+        }
+        if std::mem::take(&mut self.is_reconnected) {
+            self.start_counting_voters(session.clone());
+        }
         self.channel = Some(session.channel);
         Ok(result)
     }
 
-    pub fn get_history_id(&self) -> HistoryId {
-        self.continuity.get_history_id()
-    }
-
     pub fn count_compaction_failures(&self) -> u64 {
         self.compaction_failure_count.load(Ordering::Relaxed)
-    }
-
-    pub fn is_history_unproven(&self) -> bool {
-        self.continuity.is_history_unproven()
-    }
-
-    pub fn commit_history_id(&mut self) {
-        self.continuity.commit_history_id();
     }
 
     /// Takes the connection out of `self`, so that any failure leads to a new selection.
@@ -157,25 +140,43 @@ impl EtcdClient {
     }
 
     async fn select_member(&mut self) -> Result<Channel> {
-        let member_count = self.continuity.standby_connections[0].get_member_count();
-        let connection = self.connector.select_member(self.selected_target, member_count).await?;
-        (self.selected_target, self.is_reconnected) = (Some(connection.target), true);
-        Ok(connection.channel)
+        let voter_count = self.voter_count.load(Ordering::Relaxed);
+        let (target, channel) = self.connector.select_member(self.selected_target, voter_count).await?;
+        (self.selected_target, self.is_reconnected) = (Some(target), true);
+        Ok(channel)
+    }
+
+    /// Behind a proxy, the next selection opens one connection for each voting member, so that a paused one cannot
+    /// get them all.
+    fn start_counting_voters(&self, session: Session) {
+        let voter_count = self.voter_count.clone();
+        tokio::spawn(timeout(BACKGROUND_CALL_TIMEOUT, async move {
+            if let Ok(list) = session.call::<MemberListResponse>(MEMBER_LIST_METHOD, ()).await {
+                voter_count.store(
+                    list.members.iter().filter(|member| !member.is_learner).count(),
+                    Ordering::Relaxed,
+                );
+            }
+        }));
     }
 
     fn start_compaction(&mut self, session: &Session, revision: u64) {
         let mode = self.connector.options.etcd_compaction;
-        let is_due = revision > COMPACTION_INTERVAL_REVISIONS
-            && revision.is_multiple_of(COMPACTION_INTERVAL_REVISIONS);
+        let interval = compute_compaction_interval(self.node_count);
+        let is_due = revision > interval && revision.is_multiple_of(interval);
         if mode == CompactionMode::Never || !is_due {
             return;
         }
         let failure_count = self.compaction_failure_count.clone();
         let (session, key_space) = (session.clone(), self.key_space.clone());
         tokio::spawn(async move {
+            let result = timeout(
+                BACKGROUND_CALL_TIMEOUT,
+                compact_history(&session, &key_space, mode, revision - interval),
+            )
+            .await;
             let result =
-                timeout(COMPACTION_TIMEOUT, compact_history(&session, &key_space, mode, revision)).await;
-            let result = result.with_context(|| format!("etcd did not answer within {COMPACTION_TIMEOUT:?}"));
+                result.with_context(|| format!("etcd did not answer within {BACKGROUND_CALL_TIMEOUT:?}"));
             if let Err(error) = result.flatten()
                 && failure_count.fetch_add(1, Ordering::Relaxed).is_multiple_of(COMPACTION_WARNING_INTERVAL)
             {
@@ -191,5 +192,5 @@ impl EtcdClient {
 
 /// Returns a linearizable read that every node may perform and that returns no data.
 fn build_probe(key_space: &KeySpace) -> KeyRange {
-    KeyRange { count_only: true, ..key_space.encode_selector(&Selector::Key(GENERATION_KEY.into())) }
+    KeyRange { count_only: true, ..key_space.encode_selector(&Selector::Key(KEY_PREFIX.into())) }
 }

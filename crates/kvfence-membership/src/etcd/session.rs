@@ -3,34 +3,20 @@
 use std::future::ready;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use hyper_util::rt::TokioIo;
 use prost::Message;
-use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpStream;
-use tokio_util::io::InspectReader;
 use tonic::client::Grpc;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status};
 use tonic_prost::ProstCodec;
 
-use super::wire::{
-    AUTHENTICATE_METHOD, AuthenticateRequest, AuthenticateResponse, HEALTH_METHOD, KeyRange, RANGE_METHOD,
-};
+use super::wire::{AUTHENTICATE_METHOD, AuthenticateRequest, AuthenticateResponse, KeyRange, RANGE_METHOD};
 
 /// Above the member list of the largest ring with the longest names.
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
-const MAX_PARTITION_DURATION: Duration = Duration::from_secs(3600);
-/// Keeps an idle connection in the tables of firewalls, and lets it outlast a partition of an hour. Linux permits
-/// no more probes.
-const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(30))
-    .with_interval(Duration::from_secs(30))
-    .with_retries(127);
 
 #[derive(Clone)]
 pub struct Session {
@@ -66,71 +52,19 @@ impl Session {
     }
 }
 
-/// A channel that fails once its TCP connection ends. By default a channel reconnects silently, which
-/// would hide a restart of etcd from the protocol.
-#[derive(Clone)]
-pub struct MemberConnection {
-    pub channel: Channel,
-    pub endpoint: Arc<Endpoint>,
-    pub target: SocketAddr,
-    /// Owned by the stream, which the HTTP/2 task drops when the connection ends.
-    stream_guard: Weak<()>,
-}
-
-impl MemberConnection {
-    /// Connects, and checks that the member answers `probe`.
-    pub async fn open(endpoint: Endpoint, target: SocketAddr, probe: KeyRange) -> Result<Self> {
-        let connection = Self::connect(endpoint, target).await?;
-        tokio::try_join!(
-            probe_member(connection.channel.clone(), probe),
-            refuse_grpc_proxy(connection.channel.clone())
-        )?;
-        Ok(connection)
-    }
-
-    /// Connects without a request.
-    pub async fn connect(endpoint: Endpoint, target: SocketAddr) -> Result<Self> {
-        let stream = open_stream(target).await?;
-        let guard = Arc::new(());
-        let stream_guard = Arc::downgrade(&guard);
-        let mut stream =
-            Some(TokioIo::new(InspectReader::new(stream, move |_| _ = Arc::strong_count(&guard))));
-        let connector = tower::service_fn(move |_| {
-            ready(stream.take().ok_or(io::Error::from(io::ErrorKind::ConnectionReset)))
-        });
-        let channel = endpoint.connect_with_connector(connector).await?;
-        Ok(Self { channel, endpoint: Arc::new(endpoint), target, stream_guard })
-    }
-
-    /// Whether the connection has not ended. This sends nothing.
-    pub fn is_open(&self) -> bool {
-        self.stream_guard.strong_count() > 0
-    }
-}
-
-async fn open_stream(target: SocketAddr) -> Result<TcpStream> {
-    let stream = kvfence_net::connect_stream(&target.to_string()).await?;
-    SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
-    kvfence_net::retransmit_until(&stream, MAX_PARTITION_DURATION)?;
-    Ok(stream)
-}
-
-/// etcd's gRPC proxy keeps its connections open through a restore, and so hides it. Unlike a member, it has no health service.
-async fn refuse_grpc_proxy(channel: Channel) -> Result<()> {
-    let result = Session { channel, token: None }.call::<()>(HEALTH_METHOD, ()).await;
-    ensure!(
-        !result.is_err_and(|status| status.code() == Code::Unimplemented),
-        "this is a gRPC proxy, which would hide a restore of etcd; set --membership to the members or to a TCP proxy"
-    );
-    Ok(())
-}
-
-/// Checks that the member answers a local read of `range` while it has a leader.
-pub async fn probe_member(channel: Channel, range: KeyRange) -> Result<()> {
-    let session = Session { channel, token: None };
-    match session.call::<()>(RANGE_METHOD, KeyRange { serializable: true, ..range }).await {
+/// Connects to `target`, and checks that it answers a local read of `probe` while it has a leader.
+///
+/// The channel fails once its TCP connection ends. By default a channel reconnects silently, which would hide a restart
+/// of etcd from the protocol.
+pub async fn open_channel(endpoint: &Endpoint, target: SocketAddr, probe: KeyRange) -> Result<Channel> {
+    let mut stream = Some(TokioIo::new(kvfence_net::connect_stream(&target.to_string()).await?));
+    let connector = tower::service_fn(move |_| {
+        ready(stream.take().ok_or(io::Error::from(io::ErrorKind::ConnectionReset)))
+    });
+    let session = Session { channel: endpoint.connect_with_connector(connector).await?, token: None };
+    match session.call::<()>(RANGE_METHOD, KeyRange { serializable: true, ..probe }).await {
         Err(status) if !is_request_error(&status) => Err(describe_status(status)),
-        _ => Ok(()),
+        _ => Ok(session.channel),
     }
 }
 
@@ -150,16 +84,6 @@ pub fn describe_status(status: Status) -> anyhow::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[tokio::test]
-    async fn kernel_keeps_an_idle_connection_through_a_partition_of_an_hour() {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let stream = open_stream(listener.local_addr().unwrap()).await.unwrap();
-        let socket = SockRef::from(&stream);
-        let timeout = socket.tcp_keepalive_interval().unwrap() * socket.tcp_keepalive_retries().unwrap();
-        assert!(timeout >= Duration::from_secs(3600), "{timeout:?}");
-        assert_eq!(socket.tcp_user_timeout().unwrap(), Some(Duration::from_secs(3600)));
-    }
 
     #[test]
     fn outdated_json_web_token_is_a_request_error() {

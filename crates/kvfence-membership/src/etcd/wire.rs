@@ -6,7 +6,6 @@ pub const RANGE_METHOD: &str = "/etcdserverpb.KV/Range";
 pub const TXN_METHOD: &str = "/etcdserverpb.KV/Txn";
 pub const COMPACT_METHOD: &str = "/etcdserverpb.KV/Compact";
 pub const MEMBER_LIST_METHOD: &str = "/etcdserverpb.Cluster/MemberList";
-pub const HEALTH_METHOD: &str = "/grpc.health.v1.Health/Check";
 pub const AUTHENTICATE_METHOD: &str = "/etcdserverpb.Auth/Authenticate";
 
 /// Values of [`Compare::target`].
@@ -17,8 +16,6 @@ pub const TARGET_VALUE: i32 = 3;
 pub struct ResponseHeader {
     #[prost(uint64, tag = "1")]
     pub cluster_id: u64,
-    #[prost(uint64, tag = "2")]
-    pub member_id: u64,
     #[prost(int64, tag = "3")]
     pub revision: i64,
 }
@@ -50,6 +47,8 @@ pub struct KeyRange {
     pub keys_only: bool,
     #[prost(bool, tag = "9")]
     pub count_only: bool,
+    #[prost(int64, tag = "10")]
+    pub min_mod_revision: i64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -146,16 +145,12 @@ pub struct AuthenticateResponse {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Member {
-    #[prost(uint64, tag = "1")]
-    pub id: u64,
     #[prost(bool, tag = "5")]
     pub is_learner: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
 pub struct MemberListResponse {
-    #[prost(message, optional, tag = "1")]
-    pub header: Option<ResponseHeader>,
     #[prost(message, repeated, tag = "2")]
     pub members: Vec<Member>,
 }

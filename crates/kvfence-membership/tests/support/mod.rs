@@ -3,15 +3,18 @@
 
 #![allow(dead_code, reason = "each test executable uses a part of this module")]
 
+pub mod proxy;
+
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use kvfence_core::lease::Lease;
-use kvfence_core::membership::{PurgePosition, PurgeScope};
+use kvfence_core::membership::{PurgeError, PurgeHistory, PurgePosition, PurgeScope};
+use kvfence_core::message::purge::{PurgeReply, PurgeRequest};
 use kvfence_core::message::{Reply, Request, Response};
-use kvfence_core::ring::{Epoch, Ring, RingVersion};
+use kvfence_core::ring::{Epoch, MemberState, Ring, RingVersion};
 use kvfence_core::time::Timestamp;
 use kvfence_membership::{
     CoordinatorOptions, Membership, MembershipOptions, NodeHooks, StoreClient, run_coordinator,
@@ -36,12 +39,19 @@ pub fn parse_options(url: &str, flags: &[&str]) -> MembershipOptions {
     MembershipOptions::parse_flags(["--membership", url].iter().chain(flags).copied()).unwrap()
 }
 
+/// Returns a client for tests of the store alone, with a request timeout of 20 s.
 pub fn create_store_client(url: &str, flags: &[&str], security: ClientSecurity) -> StoreClient {
-    StoreClient::new(&parse_options(url, flags), watch::channel(security).1).unwrap()
+    create_store_client_with_timeout(url, flags, security, Duration::from_secs(20))
 }
 
-/// Flags for tests of the store alone. They give a request timeout of 20 s.
-pub const LONG_TIMEOUT_FLAGS: [&str; 2] = ["--member-timeout", "120s"];
+pub fn create_store_client_with_timeout(
+    url: &str,
+    flags: &[&str],
+    security: ClientSecurity,
+    timeout: Duration,
+) -> StoreClient {
+    StoreClient::new(&parse_options(url, flags), timeout, watch::channel(security).1).unwrap()
+}
 
 pub struct TestCoordinator {
     pub address: String,
@@ -97,13 +107,14 @@ impl History {
         lease_ends.push((lease.epoch, lease.expires_at));
     }
 
-    /// A ring must contain each epoch with a running lease, unless the epoch is newer than the ring.
+    /// A ring must contain each epoch with a running lease, as a member or as lost, unless the epoch is newer
+    /// than the ring.
     fn check_ring(&self, ring: &Ring) {
         let now = read_clock();
         let is_violated = self.lease_ends.lock().unwrap().iter().any(|(epoch, lease_end)| {
             let is_newer =
                 epoch.generation == ring.version.generation && epoch.revision > ring.version.revision;
-            now < *lease_end && !is_newer && !ring.contains_epoch(epoch)
+            now < *lease_end && !is_newer && !ring.contains_epoch(epoch) && !ring.lost_epochs.contains(epoch)
         });
         self.violation_count.fetch_add(is_violated.into(), Ordering::Relaxed);
     }
@@ -117,8 +128,15 @@ pub struct Hooks {
 }
 
 impl NodeHooks for Hooks {
-    fn begin_epoch(&self, epoch: Epoch, _: PurgePosition) {
+    fn begin_epoch(&self, epoch: Epoch, _: Arc<PurgeHistory>) {
         assert_eq!(self.state.lock().unwrap().epoch.replace(epoch), None);
+    }
+
+    fn set_purge_history(&self, _: Arc<PurgeHistory>) {}
+
+    /// A test node has no blocks to hand over.
+    fn get_handed_over_revision(&self) -> u64 {
+        self.state.lock().unwrap().ring.version.member_revision
     }
 
     fn end_epoch(&self) {
@@ -182,9 +200,37 @@ impl TestNode {
         self.is_serving() && self.hooks.state.lock().unwrap().lapse_count == 0
     }
 
+    /// Returns a request to purge all blocks of `tenant`, with a new call id.
+    pub fn create_purge(&self, tenant: &str) -> PurgeRequest {
+        let (tenant, ring_version) = (tenant.into(), self.get_ring().version);
+        PurgeRequest {
+            tenant,
+            model_version: None,
+            call_id: rand::random(),
+            ring_version,
+            are_old_nodes_stopped: false,
+        }
+    }
+
     /// Stops or continues the heartbeats and the answers to peers.
     pub fn set_paused(&self, is_paused: bool) {
         self.hooks.is_paused.store(is_paused, Ordering::Relaxed);
+    }
+}
+
+/// Repeats `request` while the purge waits, and returns the last reply.
+pub async fn complete_purge(
+    membership: &Membership,
+    request: PurgeRequest,
+) -> Result<PurgeReply, PurgeError> {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    loop {
+        match membership.purge(request.clone()).await {
+            Ok(PurgeReply::Waiting(wait)) => {
+                assert!(Instant::now() < deadline, "the purge is not complete; {wait}")
+            }
+            result => return result,
+        }
     }
 }
 
@@ -221,13 +267,13 @@ pub struct TestCluster {
 }
 
 impl TestCluster {
+    pub fn create(url: &str, flags: &[&str]) -> Self {
+        let (security, options) = (ClientSecurity::default(), parse_options(url, flags));
+        Self { nodes: Vec::new(), security, options, history: Arc::default() }
+    }
+
     pub async fn start(url: &str, flags: &[&str], node_count: usize) -> Self {
-        let mut cluster = Self {
-            nodes: Vec::new(),
-            security: ClientSecurity::default(),
-            options: parse_options(url, flags),
-            history: Arc::default(),
-        };
+        let mut cluster = Self::create(url, flags);
         (0..node_count).for_each(|index| cluster.add_node(&format!("cache-{index}")));
         cluster.wait_until_converged().await;
         cluster
@@ -268,11 +314,12 @@ impl TestCluster {
         self.nodes.iter().map(TestNode::get_epoch).collect()
     }
 
-    /// Waits until every node serves and has a ring of exactly the nodes' epochs.
+    /// Waits until every node serves and has a ring of exactly the nodes' epochs, all active.
     pub async fn wait_until_converged(&self) {
         wait_until("all nodes serve with the same ring", || {
             let ring = self.nodes[0].get_ring();
             ring.members.len() == self.nodes.len()
+                && ring.members.iter().all(|member| member.state == MemberState::Active)
                 && self.nodes.iter().all(|node| {
                     node.is_serving()
                         && node.get_ring().version == ring.version
@@ -282,8 +329,15 @@ impl TestCluster {
         .await;
     }
 
-    /// A node names its removers in the first heartbeat after it has read the ring.
+    /// A node names its removers in the first heartbeat after it has read the ring, and uses only their promises once it
+    /// has a heartbeat from a member timeout later.
     pub async fn wait_until_removers_are_stored(&self) {
+        self.wait_for_two_heartbeats().await;
+        tokio::time::sleep(self.options.get_timing().member_timeout * 13 / 12).await;
+        self.wait_for_two_heartbeats().await;
+    }
+
+    pub async fn wait_for_two_heartbeats(&self) {
         let count_heartbeats =
             || self.nodes.iter().map(|node| node.membership.get_statistics().heartbeat_count);
         let initial_counts: Vec<_> = count_heartbeats().collect();

@@ -1,0 +1,91 @@
+//! TCP proxies in front of etcd.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_local::EtcdCluster;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+#[derive(Clone, Copy, Default)]
+struct Faults {
+    /// An increase stops the connections that exist at that time, without closing them.
+    silence_count: u32,
+    /// Whether all connections are closed, also new ones.
+    is_closing: bool,
+    /// The time between the accept of a connection and its first forwarded byte.
+    setup_delay: Duration,
+}
+
+/// Distributes connections over its targets in turn.
+pub struct Proxy {
+    pub url: String,
+    faults: watch::Sender<Faults>,
+    _tasks: JoinSet<()>,
+}
+
+impl Proxy {
+    pub async fn start(targets: Vec<String>) -> Self {
+        let listener = TcpListener::bind((EtcdCluster::get_host(), 0)).await.unwrap();
+        let url = format!("etcd://{}", listener.local_addr().unwrap());
+        let ((faults, receiver), mut tasks) = (watch::channel(Faults::default()), JoinSet::new());
+        tasks.spawn(async move {
+            let mut connections = JoinSet::new();
+            for target in targets.into_iter().cycle() {
+                let (stream, _) = listener.accept().await.unwrap();
+                connections.spawn(forward_bytes(stream, target, receiver.clone()));
+            }
+        });
+        Self { url, faults, _tasks: tasks }
+    }
+
+    pub fn silence_connections(&self) {
+        self.faults.send_modify(|faults| faults.silence_count += 1);
+    }
+
+    pub fn set_setup_delay(&self, delay: Duration) {
+        self.faults.send_modify(|faults| faults.setup_delay = delay);
+    }
+
+    pub async fn close_connections_for(&self, duration: Duration) {
+        self.faults.send_modify(|faults| faults.is_closing = true);
+        sleep(duration).await;
+        self.faults.send_modify(|faults| faults.is_closing = false);
+    }
+}
+
+async fn forward_bytes(
+    mut client: TcpStream,
+    target: String,
+    mut faults: watch::Receiver<Faults>,
+) -> anyhow::Result<()> {
+    let initial = *faults.borrow();
+    sleep(initial.setup_delay).await;
+    let mut server = TcpStream::connect(target).await?;
+    client.set_nodelay(true).and(server.set_nodelay(true))?;
+    tokio::select! {
+        biased;
+        _ = faults.wait_for(|faults| faults.is_closing || faults.silence_count > initial.silence_count) => {}
+        _ = tokio::io::copy_bidirectional(&mut client, &mut server) => return Ok(()),
+    }
+    faults.wait_for(|faults| faults.is_closing).await?;
+    Ok(())
+}
+
+/// Forwards each connection to the backend with the fewest. `backends` has each address with its connection count from other clients.
+pub async fn run_least_connections_proxy(listener: TcpListener, backends: [(SocketAddr, usize); 2]) {
+    // Each open connection holds one reference to its backend's address.
+    let backends = backends.map(|(address, other_count)| (Arc::new(address), other_count));
+    while let Ok((mut client, _)) = listener.accept().await {
+        let backend =
+            backends.iter().min_by_key(|(address, other_count)| Arc::strong_count(address) + other_count);
+        let address = backend.unwrap().0.clone();
+        tokio::spawn(async move {
+            let mut server = TcpStream::connect(*address).await?;
+            tokio::io::copy_bidirectional(&mut client, &mut server).await
+        });
+    }
+}
