@@ -33,15 +33,45 @@ groups:
         annotations:
           summary: Most nodes cannot use the membership store.
 
-      # One heartbeat in 1,024 starts a compaction.
+      # A compaction is due at least once in 1,024 heartbeats, or in 128 for each member if that is more.
       - alert: KvfenceCompactionFailing
         expr: |
-          1024 * sum by (job) (increase(kvfence_membership_compaction_failures_total[1h]))
+          clamp_min(128 * max by (job) (kvfence_ring_members), 1024)
+            * sum by (job) (increase(kvfence_membership_compaction_failures_total[1h]))
             / sum by (job) (increase(kvfence_membership_heartbeats_total[1h])) > 0.5
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: Nodes cannot compact etcd's history, which grows until etcd refuses heartbeats.
+
+      - alert: KvfenceSecondRing
+        expr: max by (job) (kvfence_membership_foreign_rings) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Nodes with different secrets have formed separate rings.
+
+      - alert: KvfenceSecretConflict
+        expr: kvfence_membership_secret_conflict == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has a secret of another ring, and does not accept it."
+
+      - alert: KvfenceMembersLost
+        expr: max by (job) (kvfence_ring_lost_members) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} silent members may still serve, and delay every purge."
+
+      # An ordinary purge is pending for about 8 s.
+      - alert: KvfencePurgeWaiting
+        expr: max by (job) (kvfence_pending_purges > 0 and kvfence_purge_wait_seconds > 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} purges wait for nodes that may still serve."
 
       - alert: KvfenceNodeUnreachableForPeers
         expr: max_over_time(kvfence_membership_address_unreachable[5m]) == 1

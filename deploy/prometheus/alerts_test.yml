@@ -174,6 +174,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'kvfence_membership_heartbeats_total{job="kvfence", instance="a"}', values: 0+1024x130}
+      - {series: 'kvfence_ring_members{job="kvfence", instance="a"}', values: 4x130}
       - {series: 'kvfence_membership_compaction_failures_total{job="kvfence", instance="a"}', values: 0x30 3x38 4+1x60}
     alert_rule_test:
       - {alertname: KvfenceCompactionFailing, eval_time: 60m, exp_alerts: []}
@@ -182,6 +183,55 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: kvfence}
             exp_annotations: {summary: "Nodes cannot compact etcd's history, which grows until etcd refuses heartbeats."}
+
+  - name: KvfenceSecondRing
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_membership_foreign_rings{job="kvfence", instance="a"}', values: 0x4 1x5}
+    alert_rule_test:
+      - {alertname: KvfenceSecondRing, eval_time: 4m, exp_alerts: []}
+      - alertname: KvfenceSecondRing
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: kvfence}
+            exp_annotations: {summary: "Nodes with different secrets have formed separate rings."}
+
+  - name: KvfenceSecretConflict
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_membership_secret_conflict{job="kvfence", instance="a"}', values: 0x4 1x5}
+    alert_rule_test:
+      - {alertname: KvfenceSecretConflict, eval_time: 4m, exp_alerts: []}
+      - alertname: KvfenceSecretConflict
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: kvfence, instance: a}
+            exp_annotations: {summary: "a has a secret of another ring, and does not accept it."}
+
+  - name: KvfenceMembersLost
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_ring_lost_members{job="kvfence", instance="a"}', values: 0x4 2x5}
+    alert_rule_test:
+      - {alertname: KvfenceMembersLost, eval_time: 4m, exp_alerts: []}
+      - alertname: KvfenceMembersLost
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence}
+            exp_annotations: {summary: "2 silent members may still serve, and delay every purge."}
+
+  - name: KvfencePurgeWaiting
+    interval: 1m
+    input_series:
+      - {series: 'kvfence_pending_purges{job="kvfence", instance="a"}', values: 3x10}
+      - {series: 'kvfence_purge_wait_seconds{job="kvfence", instance="a"}', values: 0x4 290-60x4}
+    alert_rule_test:
+      - {alertname: KvfencePurgeWaiting, eval_time: 4m, exp_alerts: []}
+      - alertname: KvfencePurgeWaiting
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: kvfence}
+            exp_annotations: {summary: "3 purges wait for nodes that may still serve."}
 
   - name: KvfenceClusterUnused
     interval: 1m

@@ -8,8 +8,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use kvfence_client::admin::fetch_ring;
-use kvfence_client::{BlockOutcome, CallOptions, Client, ClusterOptions, Identity, Reason, Status};
-use kvfence_core::placement::Placement;
+use kvfence_client::{
+    BlockOutcome, CallOptions, Client, ClusterOptions, Identity, KeyChain, Reason, Ring, Status,
+};
+use kvfence_core::location::{Placement, list_block_candidates, list_targets};
+use kvfence_core::rendezvous::Ranking;
 use serde::Serialize;
 
 use crate::output::{print_json, print_line, print_table};
@@ -90,6 +93,30 @@ struct BlockExplanation {
     status: &'static str,
     reason: &'static str,
     explanation: &'static str,
+    #[serde(flatten)]
+    location: Location,
+}
+
+/// Member names, from the ring alone.
+#[derive(Serialize)]
+struct Location {
+    /// The members that accept the block while its run has not split, in a writer's order of preference.
+    targets: Vec<String>,
+    /// The members that a reader asks before it reports a miss.
+    candidates: Vec<String>,
+}
+
+fn locate_blocks(ring: &Ring, keys: &KeyChain) -> Vec<Location> {
+    let ranking = Ranking::new(ring);
+    let list_names =
+        |indexes: Vec<usize>| indexes.iter().map(|&index| ring.members[index].name.to_string()).collect();
+    let runs = ring.run_layout.split_chain(keys).into_iter();
+    let run_prefixes = runs.flat_map(|run| run.clone().map(move |index| &keys.keys()[run.start..=index]));
+    let locations = run_prefixes.map(|run_keys| Location {
+        targets: list_names(list_targets(&ranking, Placement::from_run_key(&run_keys[0]))),
+        candidates: list_names(list_block_candidates(&ranking, run_keys)),
+    });
+    locations.collect()
 }
 
 pub async fn explain_prompt(options: ExplainOptions) -> Result<()> {
@@ -99,23 +126,27 @@ pub async fn explain_prompt(options: ExplainOptions) -> Result<()> {
     let keys = identity.derive_keys(&tokens)?;
     let config = options.cluster.create_client_config()?;
     let ring = fetch_ring(&config, options.timeout).await?;
-    let owners = Placement::new(&ring).find_owners(&keys).context("the ring has no member")?;
+    let owners =
+        Ranking::new(&ring).find_owners(&keys).context("the ring has no member that takes blocks")?;
     let client = Client::new(config)?;
     let call_options = CallOptions { timeout: options.timeout, allow_holes: true };
     let (outcome, ()) = client.submit_lookup(&keys, call_options).await;
 
-    let blocks = outcome.blocks.iter().enumerate().map(|(index, block)| {
-        let member = block.member.as_deref().unwrap_or(&ring.members[owners[index]]);
-        BlockExplanation {
-            index,
-            key: hex::encode(keys.keys()[index].0),
-            node: member.name.to_string(),
-            epoch: member.epoch.to_string(),
-            status: block.status.as_str(),
-            reason: block.reason.as_str(),
-            explanation: explain_block(block, index < outcome.prefix_blocks),
-        }
-    });
+    let blocks = outcome.blocks.iter().zip(locate_blocks(&ring, &keys)).enumerate().map(
+        |(index, (block, location))| {
+            let member = block.member.as_deref().unwrap_or(&ring.members[owners[index]]);
+            BlockExplanation {
+                index,
+                key: hex::encode(keys.keys()[index].0),
+                node: member.name.to_string(),
+                epoch: member.epoch.to_string(),
+                status: block.status.as_str(),
+                reason: block.reason.as_str(),
+                explanation: explain_block(block, index < outcome.prefix_blocks),
+                location,
+            }
+        },
+    );
     let explanation = Explanation {
         identity_digest: hex::encode(identity.digest()),
         token_count: tokens.len(),
@@ -130,7 +161,7 @@ fn explain_block(block: &BlockOutcome, is_in_prefix: bool) -> &'static str {
     match block.status {
         Status::Hit if is_in_prefix => "in the prefix",
         Status::Hit => "stored, but behind a hole",
-        Status::Miss => "never stored on this node, evicted, purged, or lost with an earlier epoch",
+        Status::Miss => "on no candidate: never stored, evicted, purged, or lost with an earlier epoch",
         Status::Denied => "the token does not permit this tenant",
         Status::Fenced => "the node has no valid lease for the ring's epoch",
         Status::Timeout => "the node did not answer in time",
@@ -140,21 +171,31 @@ fn explain_block(block: &BlockOutcome, is_in_prefix: bool) -> &'static str {
     }
 }
 
-/// Prints one row for each range of consecutive blocks with the same node and result.
+/// Prints one row for each range of consecutive blocks with the same node, targets and result.
 fn print_explanation(explanation: &Explanation) -> Result<()> {
     let Explanation { identity_digest, token_count, trailing_token_count, prefix_blocks, blocks } =
         explanation;
     print_line(format_args!("Identity digest {identity_digest}"))?;
     let ranges = blocks.chunk_by(|left, right| {
-        (&left.node, left.reason, left.explanation) == (&right.node, right.reason, right.explanation)
+        (&left.node, &left.location.targets, left.reason, left.explanation)
+            == (&right.node, &right.location.targets, right.reason, right.explanation)
     });
     let rows = ranges.map(|range| {
         let first = &range[0];
         let indices = format!("{}-{}", first.index, first.index + range.len() - 1);
-        let cells = [&indices, &first.key[..12], &first.node, first.status, first.reason, first.explanation];
+        let targets = first.location.targets.join(",");
+        let cells = [
+            &indices,
+            &first.key[..12],
+            &first.node,
+            &targets,
+            first.status,
+            first.reason,
+            first.explanation,
+        ];
         cells.map(str::to_owned)
     });
-    print_table(["BLOCKS", "FIRST KEY", "NODE", "STATUS", "REASON", "EXPLANATION"], rows)?;
+    print_table(["BLOCKS", "FIRST KEY", "NODE", "TARGETS", "STATUS", "REASON", "EXPLANATION"], rows)?;
     print_line(format_args!(
         "A restore gets {prefix_blocks} of {} blocks. The last {trailing_token_count} of {token_count} tokens \
          are in no full block.",

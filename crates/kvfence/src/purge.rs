@@ -1,12 +1,19 @@
 //! `kvfence purge`.
 
+use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::builder::NonEmptyStringValueParser;
 use kvfence_client::ClusterOptions;
+use kvfence_client::admin::{AdminError, PurgeCall};
+use kvfence_core::message::purge::{PurgeWait, PurgeWaitCause};
 
 use crate::output::print_line;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
+/// The purge is complete in this release's ring, and a ring of an earlier release is running.
+const OLD_RING_EXIT_CODE: i32 = 3;
 
 #[derive(clap::Args)]
 pub struct PurgeOptions {
@@ -16,18 +23,33 @@ pub struct PurgeOptions {
     /// Remove only the blocks of this model version
     #[arg(long, value_name = "VERSION", value_parser = NonEmptyStringValueParser::new())]
     model_version: Option<String>,
-    /// Time to wait for every node to apply the purge or lose its lease
-    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = kvfence_node::parse_duration)]
-    timeout: Duration,
+    /// Time limit [default: 60s, plus any wait that the nodes announce]
+    #[arg(long, value_name = "DURATION", value_parser = kvfence_node::parse_duration)]
+    timeout: Option<Duration>,
+    /// State that no node runs which `kvfence status` does not list, so that the purge need not wait for such nodes
+    #[arg(long)]
+    old_nodes_stopped: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
 
 pub async fn purge_blocks(options: PurgeOptions) -> Result<()> {
-    let PurgeOptions { tenant, model_version, timeout, cluster } = options;
+    let PurgeOptions { tenant, model_version, timeout, old_nodes_stopped, cluster } = options;
     let config = cluster.create_client_config()?;
-    let purge = kvfence_client::admin::purge(&config, &tenant, model_version.as_deref(), timeout);
-    let block_count = purge.await.context("the purge is not confirmed")?;
+    let mut call = PurgeCall::new(&tenant, model_version.as_deref(), timeout.unwrap_or(DEFAULT_TIMEOUT));
+    (call.extends_timeout, call.are_old_nodes_stopped) = (timeout.is_none(), old_nodes_stopped);
+    let mut last_cause = None;
+    let purge = call.run(&config, |wait| {
+        if last_cause.replace(wait.cause) != Some(wait.cause) {
+            report_wait(wait);
+        }
+    });
+    let result = purge.await;
+    if let Err(error @ AdminError::OldRing { .. }) = &result {
+        _ = writeln!(io::stderr(), "error: {error}");
+        std::process::exit(OLD_RING_EXIT_CODE);
+    }
+    let block_count = result.context("the purge is not confirmed")?;
     let scope = match model_version {
         Some(version) => format!("model version {version:?} of tenant {tenant:?}"),
         None => format!("tenant {tenant:?}"),
@@ -37,4 +59,17 @@ pub async fn purge_blocks(options: PurgeOptions) -> Result<()> {
         1 => print_line(format_args!("Purged {scope}: removed 1 block.")),
         _ => print_line(format_args!("Purged {scope}: removed {block_count} blocks.")),
     }
+}
+
+fn report_wait(wait: PurgeWait) {
+    let remedy = match wait.cause {
+        PurgeWaitCause::Leases => return,
+        PurgeWaitCause::LostMembers { .. } => "If those nodes have stopped",
+        PurgeWaitCause::HiddenNodes => "If `kvfence status` lists every node that is running",
+    };
+    _ = writeln!(
+        io::stderr(),
+        "The purge is recorded, and reachable nodes apply it at once; {wait}.\n\
+         {remedy}, repeat the command with --old-nodes-stopped to end the wait."
+    );
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use kvfence_client::ClientConfig;
 use kvfence_client::admin::{AdminError, fetch_status};
-use kvfence_core::ring::{Member, Ring};
+use kvfence_core::ring::{Member, MemberState, Ring};
 use kvfence_net::NetError;
-use kvfence_node::status::NodeStatus;
+use kvfence_node::status::{MembershipStatus, NodeStatus};
 
 /// Why a member's status is missing.
 pub struct StatusError {
@@ -42,16 +42,29 @@ impl MemberSnapshot {
         })
     }
 
-    /// Returns `serving`, `draining`, `leaving`, `fenced` or a [`StatusError::state`].
+    /// Returns `serving`, `joining`, `draining`, `leaving`, `fenced` or a [`StatusError::state`].
     pub fn get_state(&self) -> &'static str {
-        if let Err(error) = &self.status {
-            return error.state;
+        match &self.status {
+            Err(error) => error.state,
+            Ok(status) if !self.is_serving() => {
+                if status.is_stopping {
+                    "leaving"
+                } else {
+                    "fenced"
+                }
+            }
+            Ok(status) if status.is_stopping => "draining",
+            Ok(_) if self.member.state == MemberState::Active => "serving",
+            Ok(_) => "joining",
         }
-        match (self.is_serving(), self.member.weight) {
-            (true, 0) => "draining",
-            (true, _) => "serving",
-            (false, 0) => "leaving",
-            (false, _) => "fenced",
+    }
+
+    /// Returns the member's state in the ring.
+    pub fn get_member_state(&self) -> &'static str {
+        match self.member.state {
+            MemberState::Standby => "standby",
+            MemberState::Transit => "transit",
+            MemberState::Active => "active",
         }
     }
 
@@ -98,8 +111,30 @@ pub fn format_summary(ring: &Ring, snapshots: &[MemberSnapshot]) -> String {
         0 => String::new(),
         block_count => format!("; {block_count} blocks to move"),
     };
+    let lost = match ring.lost_epochs.len() {
+        0 => String::new(),
+        lost_count => format!("; {lost_count} lost"),
+    };
     format!(
-        "{serving_count} of {} members serving{moves}; ring revision {revision} of generation {generation}",
+        "{serving_count} of {} members serving{lost}{moves}; ring revision {revision} of generation {generation}",
         snapshots.len()
     )
+}
+
+/// Returns one sentence for each condition of the whole cluster that an operator must know.
+pub fn list_warnings(ring: &Ring, snapshots: &[MemberSnapshot]) -> Vec<String> {
+    let statuses: Vec<_> = snapshots.iter().filter_map(|snapshot| snapshot.status.as_ref().ok()).collect();
+    let memberships = || statuses.iter().map(|status| &status.membership);
+    let count_members = |has_condition: fn(&MembershipStatus) -> bool| {
+        memberships().filter(|status| has_condition(status)).count()
+    };
+    let outage_count = count_members(|status| status.is_store_unreachable);
+    let timeout_count = statuses.iter().filter(|status| status.is_retransmission_timeout_refused).count();
+    let (member_count, lost_count) = (snapshots.len(), ring.lost_epochs.len());
+    let warnings = [
+        (outage_count > 0).then(|| format!("{outage_count} of {member_count} members cannot reach the membership store, and serve until their --outage-limit at most.")),
+        (lost_count > 0).then(|| format!("Lost members: {lost_count}. Their keys have moved, but purges wait for them until their --outage-limit.")),
+        (timeout_count > 0).then(|| format!("{timeout_count} of {member_count} members cannot lower TCP's retransmission timeout; their logs name the remedy")),
+    ];
+    warnings.into_iter().flatten().collect()
 }

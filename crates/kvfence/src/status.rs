@@ -10,7 +10,7 @@ use kvfence_core::ring::Ring;
 use serde_json::{Value, json};
 
 use crate::output::{escape_control_characters, format_percentage, print_json, print_line, print_table};
-use crate::snapshot::{MemberSnapshot, collect_snapshots, format_summary};
+use crate::snapshot::{MemberSnapshot, collect_snapshots, format_summary, list_warnings};
 
 #[derive(clap::Args)]
 pub struct StatusOptions {
@@ -32,6 +32,8 @@ pub async fn print_status(options: StatusOptions) -> Result<()> {
         print_json(&json!({
             "generation": ring.version.generation.to_string(),
             "revision": ring.version.revision,
+            "lost_epochs": ring.lost_epochs.iter().map(ToString::to_string).collect::<Vec<_>>(),
+            "warnings": list_warnings(&ring, &snapshots),
             "nodes": snapshots.iter().map(convert_to_json).collect::<Vec<_>>(),
         }))?;
     } else {
@@ -48,6 +50,7 @@ fn print_snapshots(ring: &Ring, snapshots: &[MemberSnapshot]) -> Result<()> {
         "NODE",
         "ADDRESS",
         "STATE",
+        "IN RING",
         "EPOCH",
         "WEIGHT",
         "MEMORY",
@@ -63,14 +66,7 @@ fn print_snapshots(ring: &Ring, snapshots: &[MemberSnapshot]) -> Result<()> {
             print_line(escape_control_characters(&format!("{}: {}", snapshot.member.name, error.message)))?;
         }
     }
-    let statuses = snapshots.iter().filter_map(|snapshot| snapshot.status.as_ref().ok());
-    match statuses.filter(|status| status.is_retransmission_timeout_refused).count() {
-        0 => Ok(()),
-        count => print_line(format_args!(
-            "{count} of {} members cannot lower TCP's retransmission timeout; their logs name the remedy",
-            snapshots.len()
-        )),
-    }
+    list_warnings(ring, snapshots).iter().try_for_each(print_line)
 }
 
 fn convert_to_json(snapshot: &MemberSnapshot) -> Value {
@@ -80,12 +76,13 @@ fn convert_to_json(snapshot: &MemberSnapshot) -> Value {
         "epoch": snapshot.member.epoch.to_string(),
         "weight": snapshot.member.weight,
         "state": snapshot.get_state(),
+        "member_state": snapshot.get_member_state(),
         "status": snapshot.status.as_ref().ok(),
         "error": snapshot.status.as_ref().err().map(|error| &error.message),
     })
 }
 
-fn format_row(snapshot: &MemberSnapshot) -> [String; 11] {
+fn format_row(snapshot: &MemberSnapshot) -> [String; 12] {
     let [memory, used, blocks, connections, uptime] = match &snapshot.status {
         Ok(status) => [
             ByteSize(status.memory.capacity_bytes).to_string(),
@@ -100,5 +97,6 @@ fn format_row(snapshot: &MemberSnapshot) -> [String; 11] {
     let (name, address, state) =
         (member.name.to_string(), member.address.to_string(), snapshot.get_state().into());
     let (epoch, weight) = (snapshot.format_short_epoch(), member.weight.to_string());
-    [name, address, state, epoch, weight, memory, used, blocks, connections, uptime, snapshot.format_moves()]
+    let (member_state, moves) = (snapshot.get_member_state().into(), snapshot.format_moves());
+    [name, address, state, member_state, epoch, weight, memory, used, blocks, connections, uptime, moves]
 }

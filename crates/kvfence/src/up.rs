@@ -74,7 +74,7 @@ pub async fn run_cluster(options: UpOptions, log_arguments: Vec<String>) -> Resu
     }
     let common_arguments = [format_security_arguments(&options.security), log_arguments].concat();
     if options.base_port != 0 && options.membership.is_none() && io::stderr().is_terminal() {
-        let note = "At a fixed port, the nodes first wait one member timeout; --base-port 0 starts at once.";
+        let note = "At a fixed port, the nodes start after 6 s; --base-port 0 starts at once.";
         _ = writeln!(io::stderr(), "{note}");
     }
     // Until the handlers are installed, a signal kills this process, and its children with it.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use kvfence_client::admin::fetch_ring;
 use kvfence_client::{ClientConfig, KeyChain, Member};
 use kvfence_core::message::{Batch, Reply, Request, Response};
-use kvfence_core::placement::Placement;
+use kvfence_core::rendezvous::Ranking;
 use kvfence_local::{LocalCluster, Process};
 use kvfence_net::{Connection, connect};
 use tokio::runtime::Handle;
@@ -37,7 +37,7 @@ impl<'a> PausedNode<'a> {
     ) -> Result<Self> {
         Handle::current().block_on(async {
             let ring = fetch_ring(&config, REQUEST_TIMEOUT).await?;
-            let owners = Placement::new(&ring).find_owners(keys).context("the ring has no member")?;
+            let owners = Ranking::new(&ring).find_owners(keys).context("the ring has no member")?;
             let member = ring.members[owners[0]].clone();
             let node = cluster.nodes.iter_mut().find(|node| *node.name == *member.name);
             let process = &mut node.context("the ring has an unknown member")?.process;
@@ -75,11 +75,12 @@ impl<'a> PausedNode<'a> {
         &self.member.name
     }
 
-    /// Records an event if the node's entry in the ring has changed.
+    /// Records an event if the node's epoch in the ring has changed.
     pub fn observe_ring(&mut self) {
         let Ok(ring) = Handle::current().block_on(fetch_ring(&self.config, REQUEST_TIMEOUT)) else { return };
         let member = ring.members.iter().find(|member| member.name == self.member.name).cloned();
-        if member != self.current_member {
+        let get_epoch = |member: &Option<Member>| member.as_ref().map(|member| member.epoch);
+        if get_epoch(&member) != get_epoch(&self.current_member) {
             self.record_event(match member {
                 None => "Its peers removed it from the ring, and its keys moved to them.",
                 Some(_) => "It rejoined under a new epoch, without its old blocks.",

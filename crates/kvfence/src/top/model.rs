@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use kvfence_client::Ring;
 use kvfence_node::status::{Counters, NodeStatus, PrefixStatus};
 
-use crate::snapshot::{MemberSnapshot, format_summary};
+use crate::snapshot::{MemberSnapshot, format_summary, list_warnings};
 
 /// More samples than a terminal has columns.
 const HISTORY_LENGTH: usize = 512;
@@ -108,6 +108,7 @@ pub struct NodeRow {
 #[derive(Default)]
 pub struct Model {
     pub summary: String,
+    pub warnings: Vec<String>,
     pub rows: Vec<NodeRow>,
     /// The sums over all nodes, newest first.
     pub history: VecDeque<Rates>,
@@ -118,6 +119,7 @@ pub struct Model {
 impl Model {
     pub fn apply_snapshots(&mut self, ring: &Ring, snapshots: Vec<MemberSnapshot>) {
         self.summary = format_summary(ring, &snapshots);
+        self.warnings = list_warnings(ring, &snapshots);
         let previous: HashMap<_, _> =
             self.rows.drain(..).map(|row| (row.snapshot.member.name.clone(), row.snapshot)).collect();
         let mut prefixes = PrefixIncreases::default();
@@ -142,7 +144,7 @@ impl Model {
 
 #[cfg(test)]
 pub mod tests {
-    use kvfence_core::ring::{Epoch, Generation, Member};
+    use kvfence_core::ring::{Epoch, Generation, Member, MemberState};
 
     use super::*;
 
@@ -165,7 +167,13 @@ pub mod tests {
             }],
             ..NodeStatus::default()
         };
-        let member = Member { name: name.into(), address: "127.0.0.1:1".into(), epoch, weight: 1 };
+        let member = Member {
+            name: name.into(),
+            address: "127.0.0.1:1".into(),
+            epoch,
+            weight: 1,
+            state: MemberState::Active,
+        };
         MemberSnapshot { member, status: Ok(status) }
     }
 

@@ -5,7 +5,7 @@ use ratatui::Frame;
 use ratatui::crossterm::event::KeyCode;
 use ratatui::layout::{Constraint, Layout, Rect};
 use ratatui::style::{Color, Style, Stylize};
-use ratatui::text::Line;
+use ratatui::text::{Line, Text};
 use ratatui::widgets::{Block, RenderDirection, Row, Sparkline, Table, TableState};
 
 use super::model::{Model, NodeRow, PrefixIncreases, Rates};
@@ -49,14 +49,17 @@ impl View {
     pub fn render_model(&mut self, frame: &mut Frame, model: &Model) {
         let heights = [
             Constraint::Length(1),
+            Constraint::Length(model.warnings.len() as u16),
             Constraint::Length(5),
             Constraint::Length(1),
             Constraint::Fill(1),
             Constraint::Length(1),
         ];
-        let [title_area, history_area, prefix_area, table_area, help_area] =
+        let [title_area, warning_area, history_area, prefix_area, table_area, help_area] =
             Layout::vertical(heights).areas(frame.area());
         frame.render_widget(model.summary.as_str().bold(), title_area);
+        frame
+            .render_widget(Text::from_iter(model.warnings.iter().map(String::as_str)).yellow(), warning_area);
         render_history(frame, history_area, model);
         frame.render_widget(Line::from(format_prefix_hit_rates(model)), prefix_area);
         self.render_table(frame, table_area, model);
@@ -169,7 +172,7 @@ fn create_node_row(row: &NodeRow) -> Row<'static> {
         [escape_control_characters(&snapshot.member.name), state.into(), snapshot.format_short_epoch()];
     create_row(labels, values).fg(match state {
         "serving" => Color::Reset,
-        "draining" | "leaving" => Color::Yellow,
+        "joining" | "draining" | "leaving" => Color::Yellow,
         _ => Color::Red,
     })
 }

@@ -1,6 +1,7 @@
 //! Each alert of `deploy/prometheus`, against the fault that it is for.
 
 mod evaluation;
+mod rings;
 
 use std::os::unix::process::CommandExt;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,8 +11,9 @@ use evaluation::{Metrics, RULES_PATH, expect_alerts, parse_metrics, scrape_metri
 use kvfence_client::{Client, ClientConfig, Identity, KeyChain};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::keys::BlockKey;
+use kvfence_core::location::Placement;
 use kvfence_core::membership::store::{Transaction, Write};
-use kvfence_core::message::{Batch, Purpose, Reply, Request, ReserveOutcome, Response};
+use kvfence_core::message::{Batch, Purpose, Reply, Request, ReserveOutcome, ReserveRequest, Response};
 use kvfence_local::{EtcdCluster, EtcdConfig, LocalCluster, Process, allocate_address};
 use kvfence_membership::{MembershipOptions, StoreClient};
 use kvfence_net::{ClientSecurity, Connection, connect};
@@ -112,7 +114,8 @@ fn every_alert_has_a_test_and_a_runbook_entry() {
     let names: Vec<_> = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
     assert!(names.len() > 10);
     for name in names {
-        assert!(include_str!("alerts.rs").contains(&format!("\"{name}\"")), "{name} has no test");
+        let tests = concat!(include_str!("alerts.rs"), include_str!("alerts/rings.rs"));
+        assert!(tests.contains(&format!("\"{name}\"")), "{name} has no test");
         assert!(include_str!("../../../../docs/operations.md").contains(&format!("| `{name}`")), "{name}");
     }
 }
@@ -137,9 +140,10 @@ fn etcd_with_keys_of_another_application() {
     let etcd = EtcdCluster::start(EtcdConfig { member_count: 1, tls: None }).unwrap();
     let url = etcd.get_membership_url();
     run_async(async {
-        let flags = ["--membership", &url, "--etcd-prefix=/other", "--member-timeout=120s"];
+        let flags = ["--membership", &url, "--etcd-prefix=/other"];
         let (_, security) = tokio::sync::watch::channel(ClientSecurity::default());
-        let mut store = StoreClient::new(&MembershipOptions::parse_flags(flags).unwrap(), security).unwrap();
+        let mut store =
+            StoreClient::new(&MembershipOptions::parse_flags(flags).unwrap(), TIMEOUT, security).unwrap();
         let put =
             Transaction { writes: vec![Write::Put("key".into(), Vec::new())], ..Transaction::default() };
         // The first compaction is due at revision 2,048.
@@ -295,14 +299,16 @@ fn bytes_that_change_on_their_way_to_the_node() {
     let (scenario, key) = (Scenario::start(1, ""), BlockKey([1; 32]));
     run_async(async {
         let (mut connection, batch) = scenario.connect_directly(vec![key]).await;
-        let reply =
-            call(&mut connection, Request::Reserve { batch, first_position: None, store_id: 1 }).await;
+        let placement = Placement::from_run_key(&key);
+        let reserve =
+            ReserveRequest { batch, placement, first_position: None, store_id: 1, may_split: false };
+        let reply = call(&mut connection, Request::Reserve(reserve)).await;
         let Reply::Reserved { outcomes, .. } = reply else { panic!("expected outcomes, not {reply:?}") };
         let [ReserveOutcome::Granted(reservation)] = outcomes[..] else { panic!("expected a reservation") };
         connection.sender.queue(0, &Request::Data { reservation }, BLOCK_BYTES);
         connection.sender.send_payload(&[&[1; BLOCK_BYTES]]).await.unwrap();
         let checksum = Checksum::compute(&key, &[0; BLOCK_BYTES]);
-        call(&mut connection, Request::Commit { reservation, checksum }).await;
+        call(&mut connection, Request::Commit { reservation, checksum, age: Duration::ZERO }).await;
     });
     scenario.expect_alerts(&["KvfenceChecksumMismatch"]);
 }

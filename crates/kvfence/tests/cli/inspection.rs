@@ -23,6 +23,7 @@ fn status_shows_blocks_and_an_unreachable_member() {
     let client = create_client(ClientConfig::new(&seeds));
     assert_eq!(store_blocks(&client, &keys), PROMPT_BLOCKS);
     let members = fetch_members(&seeds);
+    assert!(members.iter().all(|member| member["member_state"] == "active"));
     let block_counts =
         members.iter().map(|member| member["status"]["memory"]["block_count"].as_u64().unwrap());
     assert_eq!(block_counts.sum::<u64>(), PROMPT_BLOCKS as u64);
@@ -109,6 +110,9 @@ fn explain_shows_owners_a_hole_and_another_identity() {
     for (index, expected) in expected_blocks.enumerate() {
         let block = &explanation["blocks"][index];
         assert_eq!(block["node"], *expected.member.as_ref().unwrap().name);
+        let [targets, candidates] = ["targets", "candidates"].map(|name| block[name].as_array().unwrap());
+        assert!(candidates.contains(&block["node"]) && targets.len() == 2, "{block}");
+        assert!(targets.iter().all(|target| candidates.contains(target)), "{block}");
         assert_eq!(block["status"], if index == 40 { "miss" } else { "hit" });
         assert_eq!(block["explanation"] == "stored, but behind a hole", index > 40);
     }

@@ -60,7 +60,7 @@ fn rolling_restart_under_load_causes_only_misses() {
 
 #[test]
 fn status_prints_the_ring_and_fails_if_no_member_serves() {
-    let mut cluster = start_cluster(1);
+    let mut cluster = crate::support::start_cluster_with_flags(1, "--outage-limit=0s");
     cluster.coordinator.as_mut().unwrap().process.pause().unwrap();
     let mut command = create_command(&format!("status --seeds {}", cluster.nodes[0].address));
     crate::support::wait_until("status fails for the fenced node", || {

@@ -64,9 +64,13 @@ pub fn start_cluster(node_count: usize) -> LocalCluster {
 }
 
 pub fn start_cluster_with_flags(node_count: usize, flags: &str) -> LocalCluster {
+    LocalCluster::start(create_cluster_config(node_count, flags)).unwrap()
+}
+
+pub fn create_cluster_config(node_count: usize, flags: &str) -> ClusterConfig {
     let config = ClusterConfig::new(EXECUTABLE, node_count, 64 << 20);
     let node_arguments = flags.split_whitespace().chain([SHORT_MEMBER_TIMEOUT]).map(str::to_owned).collect();
-    LocalCluster::start(ClusterConfig { threads_per_node: Some(1), node_arguments, ..config }).unwrap()
+    ClusterConfig { threads_per_node: Some(1), node_arguments, ..config }
 }
 
 /// Returns the `nodes` of `kvfence status --json`.
