@@ -37,6 +37,8 @@ node:
   drainTimeoutSeconds: 45
   # Extra time between two restarts of a rolling update, after the restarted node has its blocks back.
   minReadySeconds: 0
+  # An update leaves the pods with a lower index as they are. docs/upgrades.md uses this for a new protocol.
+  partition: 0
   extraArgs: []
   extraEnv: []
   extraVolumes: []

@@ -28,6 +28,9 @@ spec:
   serviceName: {{ .Release.Name }}
   replicas: {{ int $node.replicas }}
   podManagementPolicy: Parallel
+  updateStrategy:
+    rollingUpdate:
+      partition: {{ int (dig "partition" 0 $node) }}
   minReadySeconds: {{ int $node.minReadySeconds }}
   selector:
     matchLabels: {{- $labels | nindent 6 }}
