@@ -16,6 +16,7 @@ pub mod location;
 pub mod membership;
 pub mod message;
 pub mod popularity;
+pub mod purge;
 pub mod rendezvous;
 pub mod ring;
 pub mod time;

@@ -4,13 +4,13 @@
 //! The encoding depends on the order of variants and fields, so new variants go at the end.
 
 pub mod moves;
-pub mod purge;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use crate::purge;
+use crate::purge::{PurgeReply, PurgeRequest};
 use moves::{MoveRequest, Offer};
-use purge::{PurgeReply, PurgeRequest};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::Checksum;

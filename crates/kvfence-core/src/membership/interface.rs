@@ -10,7 +10,7 @@ use super::records::{AddressReport, Fingerprint, PurgePosition, PurgeScope};
 use super::store::Transaction;
 use super::timing::Timing;
 use crate::lease::Lease;
-use crate::message::purge::{PurgeReply, PurgeWait};
+use crate::purge::{PurgeReply, PurgeWait};
 use crate::ring::{Epoch, MemberState, Ring, RunLayout};
 
 /// The number of purge calls that one node runs at once.

@@ -23,6 +23,8 @@ mod ring_cache;
 mod rollback;
 mod snapshot;
 pub mod store;
+#[cfg(test)]
+mod tests;
 mod timing;
 mod witness;
 

@@ -27,7 +27,8 @@ struct Peer {
     heartbeat: Option<Stored<Heartbeat>>,
     /// A time after the store applied `heartbeat`.
     silent_since: Timestamp,
-    /// The revision of the heartbeat that this node read before `heartbeat`, or 0.
+    /// The revisions of `heartbeat` and of the one that this epoch read before it, or 0.
+    revision: u64,
     previous_revision: u64,
     /// Whether the last result had the key.
     is_current: bool,
@@ -81,16 +82,27 @@ impl Monitor {
         };
         for incarnation in incarnations {
             let heartbeat = heartbeats.get(&incarnation);
-            let new_peer =
-                Peer { heartbeat: None, silent_since: now, previous_revision: 0, is_current: true };
+            let new_peer = Peer {
+                heartbeat: None,
+                silent_since: now,
+                revision: 0,
+                previous_revision: 0,
+                is_current: true,
+            };
             let peer = self.peers.entry(incarnation).or_insert(new_peer);
             let get_sequence = |heartbeat: &Stored<Heartbeat>| heartbeat.value.sequence;
             if peer.heartbeat.as_ref().map(get_sequence) != heartbeat.map(get_sequence) {
                 peer.silent_since = now;
-                peer.previous_revision = peer.heartbeat.as_ref().map_or(0, get_write_revision);
+                peer.previous_revision = peer.revision;
             }
+            peer.revision = heartbeat.map_or(0, get_write_revision);
             (peer.heartbeat, peer.is_current) = (heartbeat.cloned(), true);
         }
+    }
+
+    /// Keeps the timers for a new epoch. Revisions from before it may be of another history.
+    pub fn forget_revisions(&mut self) {
+        self.peers.values_mut().for_each(|peer| (peer.revision, peer.previous_revision) = (0, 0));
     }
 
     /// Gives every record a full timeout again.
@@ -136,7 +148,10 @@ impl Monitor {
 
     /// Returns the time from which the lost `record` can be deleted without votes.
     pub fn find_expiry_time(&self, record: Record<'_>) -> Option<Timestamp> {
-        Some(*self.lost_since.get(&record.registration.incarnation)? + record.registration.outage_limit)
+        let (incarnation, outage_limit) = (record.registration.incarnation, record.registration.outage_limit);
+        let silent_since =
+            self.peers.get(&incarnation).filter(|peer| peer.is_current).map(|peer| peer.silent_since);
+        Some(silent_since.or(self.lost_since.get(&incarnation).copied())? + outage_limit)
     }
 
     /// Returns the steps that are safe at `now` for the records in the last result. `nonce` must be random.

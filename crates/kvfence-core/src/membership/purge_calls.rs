@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::interface::{MAX_CALL_COUNT, Output, PurgeError};
 use super::purge_log::PurgeLog;
-use crate::message::purge::{PurgeReply, PurgeRequest, PurgeWait, PurgeWaitCause};
+use crate::purge::{PurgeReply, PurgeRequest, PurgeWait, PurgeWaitCause};
 use crate::ring::{Generation, RingVersion};
 use crate::time::Timestamp;
 

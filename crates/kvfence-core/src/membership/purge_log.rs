@@ -10,7 +10,7 @@ use super::records::{
 };
 use super::snapshot::Snapshot;
 use super::store::{Condition, Selector, Transaction, Write};
-use crate::message::purge::PurgeRequest;
+use crate::purge::PurgeRequest;
 use crate::time::Timestamp;
 
 /// The largest number of counts in one heartbeat.

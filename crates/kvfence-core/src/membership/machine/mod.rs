@@ -20,7 +20,7 @@ use super::interface::{Config, Output, Phase, PurgeError, Statistics};
 use super::records::{Fingerprint, FormatError, NO_SECRET, PurgePosition, Summary};
 use super::snapshot::Snapshot;
 use super::store::{Transaction, TransactionResult};
-use crate::message::purge::PurgeRequest;
+use crate::purge::PurgeRequest;
 use crate::time::Timestamp;
 
 #[derive(Clone, Debug)]
@@ -190,10 +190,10 @@ impl Machine {
             }
             (Role::Joiner(joiner), Purpose::Join(attempt)) => {
                 joiner.request_read(process);
-                let generation = joiner.view.as_ref().map(View::get_generation);
-                let generation = generation.filter(|_| result.succeeded && process.goal == Goal::Serve);
-                if let Some(member) = generation
-                    .and_then(|generation| Member::begin_epoch(generation, attempt, &snapshot, process, now))
+                if result.succeeded
+                    && process.goal == Goal::Serve
+                    && let Some(view) = joiner.view.clone()
+                    && let Some(member) = Member::begin_epoch(view, attempt, &snapshot, process, now)
                 {
                     self.role = Role::Member(Box::new(member));
                 }

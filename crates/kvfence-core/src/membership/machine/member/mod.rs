@@ -24,7 +24,7 @@ use crate::membership::reachability::AddressChecks;
 use crate::membership::records::{Fingerprint, Heartbeat, Progress, Registration, Stored};
 use crate::membership::snapshot::Snapshot;
 use crate::membership::witness::GapFreeRun;
-use crate::ring::{Epoch, Generation, MemberState};
+use crate::ring::{Epoch, MemberState};
 use crate::time::Timestamp;
 
 /// The result of a heartbeat shows that the epoch must end.
@@ -102,16 +102,18 @@ pub(super) struct Member {
 }
 
 impl Member {
-    /// Begins the epoch that `attempt` has registered in `generation`, unless its lease has already ended.
+    /// Begins the epoch that `attempt` has registered in the generation of `view`, unless its lease has already ended.
     pub fn begin_epoch(
-        generation: Generation,
+        mut view: View,
         attempt: JoinAttempt,
         snapshot: &Snapshot,
         process: &mut Process,
         now: Timestamp,
     ) -> Option<Self> {
         let JoinAttempt { incarnation, sent_at, mut lease, reads } = attempt;
-        let mut view = View::new(generation);
+        let generation = view.get_generation();
+        view.cache.require_full_read();
+        view.monitor.forget_revisions();
         let record = OwnRecord::find(snapshot, &process.config.name, incarnation)
             .filter(|_| now < lease.get_end_time())?;
         let epoch = Epoch { generation, revision: record.registration.entry.create_revision, incarnation };

@@ -12,7 +12,7 @@ use crate::membership::ring_cache::Record;
 use crate::membership::snapshot::Snapshot;
 use crate::membership::store::Transaction;
 use crate::membership::timing::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT};
-use crate::message::purge::{PurgeRequest, PurgeWait, PurgeWaitCause};
+use crate::purge::{PurgeRequest, PurgeWait, PurgeWaitCause};
 use crate::time::Timestamp;
 
 impl Member {

@@ -1,0 +1,8 @@
+//! Cases that the random schedules of the simulation are unlikely to reach, or do not measure.
+
+mod cluster;
+mod member_states;
+mod outages;
+mod purges;
+mod restores;
+mod secrets;

@@ -1,0 +1,148 @@
+//! Outages of the store, and the loss of nodes.
+
+use std::time::Duration;
+
+use super::cluster::{Cluster, SECOND};
+use crate::membership::promise::PromiseLedger;
+use crate::membership::store::{Selector, Transaction, Write};
+use crate::membership::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT, Phase};
+use crate::time::Timestamp;
+
+#[test]
+fn epochs_survive_an_outage_below_the_limit_and_end_at_it() {
+    for node_count in [1, 2, 12] {
+        let mut cluster = Cluster::default().start(node_count);
+        let epochs = cluster.list_serving_epochs();
+        cluster.set_store_reachable(false);
+        cluster.run_for(SECOND * 270);
+        assert_eq!(cluster.get_statistics(0).phase, Phase::ServingOnPromises);
+        cluster.set_store_reachable(true);
+        cluster.run_for(SECOND * 20);
+        assert_eq!(cluster.list_serving_epochs(), epochs);
+
+        cluster.set_store_reachable(false);
+        cluster.run_for(SECOND * 275);
+        assert!(cluster.list_serving_epochs().is_empty());
+        assert_eq!(cluster.get_statistics(0).phase, Phase::Fenced);
+        cluster.set_store_reachable(true);
+        cluster.run_for(SECOND);
+        cluster.wait_until_active(SECOND * 2);
+        assert!(cluster.list_serving_epochs().is_disjoint(&epochs));
+    }
+}
+
+#[test]
+fn node_that_takes_blocks_survives_an_outage_directly_after_its_join() {
+    for (earlier_count, node_count) in [(0, 1), (0, 4), (1, 1), (12, 1)] {
+        let mut cluster = Cluster::default().start(earlier_count);
+        cluster.add_nodes(node_count);
+        cluster.wait_until_active(SECOND * 10);
+        let epochs = cluster.list_serving_epochs();
+        cluster.set_store_reachable(false);
+        cluster.run_for(SECOND * 30);
+        assert_eq!(cluster.list_serving_epochs(), epochs);
+    }
+}
+
+#[test]
+fn joiner_that_a_member_has_not_read_uses_no_promises() {
+    let mut cluster = Cluster::default().start(12);
+    cluster.nodes[0].reaches_store = false;
+    let joiner = cluster.add_node("joiner");
+    cluster.run_for(SECOND * 2);
+    assert!(cluster.nodes[joiner].lease.is_some());
+    cluster.set_store_reachable(false);
+    cluster.run_for(SECOND * 6);
+    assert_eq!(cluster.nodes[joiner].lease, None);
+}
+
+#[test]
+fn node_that_is_paused_in_an_outage_ends_only_its_own_epoch() {
+    let mut cluster = Cluster::default().start(4);
+    cluster.set_store_reachable(false);
+    for index in [0, 1] {
+        cluster.nodes[index].is_running = false;
+        cluster.run_for(SECOND * 20);
+        cluster.nodes[index].is_running = true;
+        cluster.run_for(SECOND * 20);
+        // Node 0 gives promises without an epoch while node 1 is paused.
+        assert_eq!(cluster.list_serving_epochs().len(), 3 - index);
+    }
+}
+
+#[test]
+fn node_that_alone_is_cut_off_is_removed_by_votes() {
+    for node_count in [2, 4, 20] {
+        let mut cluster = Cluster::default().start(node_count);
+        cluster.nodes[0].reaches_store = false;
+        cluster.wait_until(SECOND * 8, |cluster| cluster.read_ring().members.len() == node_count - 1);
+        assert_eq!((cluster.nodes[0].lease, cluster.read_ring().lost_epochs), (None, Vec::new()));
+    }
+}
+
+#[test]
+fn majority_without_the_store_is_lost_and_stays_listed_while_it_serves() {
+    let mut cluster = Cluster::default().start(4);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.reaches_store = false);
+    cluster.run_for(SECOND * 11);
+    let ring = cluster.read_ring();
+    assert_eq!((ring.members.len(), ring.lost_epochs.len(), cluster.list_serving_epochs().len()), (1, 3, 4));
+    cluster.wait_until(DEFAULT_OUTAGE_LIMIT, |cluster| cluster.read_ring().lost_epochs.len() < 3);
+    assert_eq!(cluster.list_serving_epochs().len(), 1);
+}
+
+#[test]
+fn lost_node_that_returns_deletes_its_own_record() {
+    let mut cluster = Cluster::default().start(4);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.reaches_store = false);
+    cluster.run_for(SECOND * 20);
+    cluster.set_store_reachable(true);
+    cluster.run_for(SECOND * 9);
+    let ring = cluster.read_ring();
+    assert_eq!((ring.members.len(), ring.lost_epochs.len()), (4, 0));
+}
+
+#[test]
+fn nodes_serve_within_twelve_seconds_of_a_crash_of_all_whatever_their_names() {
+    for name in ["node-0", "other"] {
+        let mut cluster = Cluster::default().start(48);
+        cluster.nodes.iter_mut().for_each(|node| node.is_running = false);
+        cluster.add_node(name);
+        cluster.wait_until_active(SECOND * 12);
+        assert_eq!(cluster.read_ring().lost_epochs.len(), 48);
+    }
+}
+
+#[test]
+fn crashed_member_whose_key_an_operator_deletes_leaves_every_ring() {
+    for kind in ["/ring/members/", "/heartbeats/"] {
+        let mut cluster = Cluster::default().start(3);
+        let incarnation = cluster.nodes[0].lease.unwrap().epoch.incarnation;
+        cluster.nodes[0].is_running = false;
+        let suffix = if kind == "/heartbeats/" { format!("{incarnation:016x}") } else { "node-0".into() };
+        let key = format!("v3/{}{kind}{suffix}", cluster.read_ring().version.generation);
+        let key_count = cluster.store.count_keys();
+        cluster.store.execute(&Transaction {
+            writes: vec![Write::Delete(Selector::Key(key))],
+            ..Transaction::default()
+        });
+        assert_eq!(cluster.store.count_keys(), key_count - 1);
+        cluster.wait_until(SECOND * 15, |cluster| {
+            cluster.nodes[1..].iter().all(|node| node.ring.members.len() == 2)
+        });
+    }
+}
+
+#[test]
+fn remover_never_votes_during_a_promise_and_never_promises_after_a_vote() {
+    let (mut ledger, get_time) =
+        (PromiseLedger::default(), |seconds| Timestamp::ZERO + Duration::from_secs(seconds));
+    assert!(ledger.grant_promise(1, MAX_MEMBER_TIMEOUT, get_time(0)));
+    assert!(!ledger.cast_vote(1, DEFAULT_OUTAGE_LIMIT, get_time(5)));
+    assert!(ledger.cast_vote(1, DEFAULT_OUTAGE_LIMIT, get_time(6)));
+    for (seconds, has_record) in [(7, false), (1000, true)] {
+        ledger.drop_old_votes(|_| has_record, get_time(seconds));
+        assert!(!ledger.grant_promise(1, MAX_MEMBER_TIMEOUT, get_time(seconds)));
+    }
+    assert!(ledger.grant_promise(2, MAX_MEMBER_TIMEOUT, get_time(1000)));
+}

@@ -1,0 +1,122 @@
+//! Wipes and restores of the store.
+
+use super::cluster::{Cluster, SECOND, create_request};
+use crate::membership::store::{MemoryStore, Selector, Transaction, Write};
+use crate::membership::{MIN_MEMBER_TIMEOUT, Timing};
+
+fn raise_revision(store: &mut MemoryStore) {
+    for _ in 0..10_000 {
+        store.execute(&Transaction {
+            writes: vec![Write::Put("other".into(), Vec::new())],
+            ..Transaction::default()
+        });
+    }
+}
+
+/// Restores `snapshot`, and checks that the running nodes form a new generation after a quarantine.
+#[track_caller]
+fn check_new_generation(cluster: &mut Cluster, snapshot: &MemoryStore) {
+    let generation = cluster.read_ring().version.generation;
+    cluster.restore_store(snapshot);
+    cluster.run_for(SECOND);
+    assert!(cluster.list_serving_epochs().is_empty());
+    assert!(cluster.wait_until_active(SECOND * 8) >= SECOND * 5);
+    assert_ne!(cluster.read_ring().version.generation, generation);
+    assert_eq!(cluster.store.select_entries(&Selector::Prefix(format!("v3/{generation}"))).count(), 0);
+}
+
+#[test]
+fn wipe_or_restore_begins_a_generation_also_with_a_raised_revision() {
+    for (is_wiped, is_raised) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut cluster = Cluster::default().start(3);
+        let mut snapshot = if is_wiped { MemoryStore::default() } else { cluster.store.clone() };
+        if is_raised {
+            raise_revision(&mut snapshot);
+        }
+        cluster.run_for(SECOND * 2);
+        check_new_generation(&mut cluster, &snapshot);
+    }
+}
+
+#[test]
+fn restore_with_a_raised_revision_is_detected_after_all_nodes_have_restarted() {
+    let mut cluster = Cluster::default().start(3);
+    let mut snapshot = cluster.store.clone();
+    raise_revision(&mut snapshot);
+    (0..3).for_each(|index| cluster.access_machine(index).start_leave());
+    cluster.run_for(SECOND * 7);
+    cluster.nodes.iter_mut().for_each(|node| node.is_running = false);
+    check_new_generation(&mut cluster.start(3), &snapshot);
+}
+
+#[test]
+fn purge_on_a_wiped_or_restored_store_outlasts_the_hidden_nodes() {
+    for is_wiped in [false, true] {
+        let mut cluster = Cluster::default().start(1);
+        cluster.complete_purge(0, &create_request(1, true));
+        cluster.access_machine(0).start_leave();
+        cluster.run_for(SECOND * 7);
+        cluster.nodes[0].is_running = false;
+        let snapshot = if is_wiped { MemoryStore::default() } else { cluster.store.clone() };
+        let mut cluster = cluster.start(4);
+        let hidden = cluster.list_serving_epochs();
+        cluster.set_store_reachable(false);
+        cluster.restore_store(&snapshot);
+        cluster.timing = Timing { member_timeout: MIN_MEMBER_TIMEOUT, outage_limit: SECOND * 0 };
+        let fresh = cluster.add_node("fresh");
+        cluster.run_for(SECOND * 10);
+        assert!(cluster.list_serving_epochs().is_superset(&hidden));
+        cluster.complete_purge(fresh, &create_request(2, false));
+        assert!(cluster.list_serving_epochs().is_disjoint(&hidden));
+    }
+}
+
+#[test]
+fn purge_outlasts_the_longer_lease_of_a_joiner_that_a_short_restore_has_hidden() {
+    let timing = Timing { member_timeout: SECOND, ..Timing::default() };
+    let mut cluster = Cluster { timing, ..Cluster::default() }.start(1);
+    cluster.complete_purge(0, &create_request(1, true));
+    let snapshot = cluster.store.clone();
+    (cluster.nodes[0].reaches_store, cluster.timing) = (false, Timing::default());
+    let joiner = cluster.add_node("joiner");
+    cluster.wait_until(SECOND / 10, |cluster| cluster.nodes[joiner].lease.is_some());
+    (cluster.nodes[0].reaches_store, cluster.nodes[joiner].reaches_store) = (true, false);
+    cluster.restore_store(&snapshot);
+    let (duration, _) = cluster.complete_purge(0, &create_request(2, false));
+    assert!(duration < SECOND * 8 && cluster.nodes[joiner].lease.is_none(), "{duration:?}");
+}
+
+#[test]
+fn remover_does_not_vote_against_a_heartbeat_from_before_its_gap() {
+    let mut cluster = Cluster::default().start(2);
+    // Node 1 cannot exclude that node 0 has named other removers meanwhile, and that a restore has undone that.
+    cluster.set_store_reachable(false);
+    cluster.run_for(SECOND * 10);
+    cluster.nodes[1].reaches_store = true;
+    cluster.nodes[0].is_running = false;
+    cluster.run_for(SECOND * 30);
+    assert_eq!(cluster.get_statistics(1).epoch_count, 1);
+    assert_eq!(cluster.read_ring().lost_epochs.len(), 1);
+}
+
+#[test]
+fn keys_of_earlier_releases_stay_untouched() {
+    let mut cluster = Cluster::default();
+    let writes =
+        ["generation", "members/node-0", "purges", "version"].map(|key| Write::Put(key.into(), vec![1, 2]));
+    cluster.store.execute(&Transaction { writes: writes.into(), ..Transaction::default() });
+    let list_old_entries = |store: &MemoryStore| {
+        Vec::from_iter(
+            store
+                .select_entries(&Selector::Prefix(String::new()))
+                .filter(|entry| !entry.key.starts_with("v3/"))
+                .cloned(),
+        )
+    };
+    let old_entries = list_old_entries(&cluster.store);
+    let mut cluster = cluster.start(2);
+    let snapshot = cluster.store.clone();
+    cluster.complete_purge(0, &create_request(1, true));
+    check_new_generation(&mut cluster, &snapshot);
+    assert_eq!(list_old_entries(&cluster.store), old_entries);
+}
