@@ -1,14 +1,14 @@
 //! Checks the invariants against the true time and the true contents of the store.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use kvfence_core::identity::Namespace;
 use kvfence_core::keys::BlockKey;
 use kvfence_core::membership::PurgeScope;
-use kvfence_core::membership::records::Snapshot;
 use kvfence_core::message::ReservationId;
-use kvfence_core::ring::Epoch;
+use kvfence_core::ring::{Epoch, Generation, Ring};
 use kvfence_node::store::CommittedBlock;
 
 use crate::network::{HostId, SocketId};
@@ -34,12 +34,20 @@ pub enum Violation {
     EpochIssuedTwice,
     /// I3: a node's lease ran past the removal of its epoch.
     LeaseAfterRemoval,
+    /// I3: a new generation got a member while a lease from a heartbeat of another one ran.
+    LeaseAfterQuarantine,
+    /// I3: promises extended a lease beyond the outage limit.
+    LeaseAfterOutageLimit,
     /// I3: a client accepted a hit or a commit under a removed epoch.
     AcceptedAfterRemoval,
     /// A client accepted a block after a purge of it had returned.
     PurgedHit,
     /// A client accepted a block that had reached its tenant's maximum age.
     ExpiredHit,
+    /// A node kept a copy of which it is no candidate in its own ring.
+    MisplacedCopy,
+    /// A client reported `not_found` for a block that members held throughout the call.
+    FalseMiss,
     /// I1: a block was written to the caller's memory after it had been accepted.
     OverwrittenHit,
     /// I7: another tenant's bytes reached a caller's memory.
@@ -76,9 +84,10 @@ pub struct Counters {
     pub restore_count: u64,
     /// Removed epochs whose key a restore brought back.
     pub restored_removed_epoch_count: u64,
-    /// Epochs that served on promises after a wiped or restored store had moved on. See "Limits" in
-    /// `docs/membership.md`.
-    pub split_epoch_count: u64,
+    /// Hits under an epoch that the store had forgotten in a wipe or a restore.
+    pub hidden_hit_count: u64,
+    /// Reports of `not_found` that were compared with the members' blocks.
+    pub checked_miss_count: u64,
 }
 
 impl std::ops::AddAssign for Counters {
@@ -100,7 +109,8 @@ impl std::ops::AddAssign for Counters {
         self.purge_count += other.purge_count;
         self.restore_count += other.restore_count;
         self.restored_removed_epoch_count += other.restored_removed_epoch_count;
-        self.split_epoch_count += other.split_epoch_count;
+        self.hidden_hit_count += other.hidden_hit_count;
+        self.checked_miss_count += other.checked_miss_count;
     }
 }
 
@@ -112,7 +122,8 @@ pub struct Attempt {
     /// The epochs to which the block has moved.
     receivers: Vec<Epoch>,
     reserved_at: Duration,
-    pub is_committed: bool,
+    /// The true time of the node's commit.
+    pub committed_at: Option<Duration>,
     /// The true time at which the block reaches the maximum age.
     pub expires_at: Option<Duration>,
     /// The writer sent the commit, and has not reported that nothing was committed.
@@ -135,19 +146,20 @@ struct EpochHistory {
     has_begun: bool,
     /// The node's clock has stopped once, so its leases and ages may be too long.
     has_frozen_clock: bool,
-    heartbeat_lease_end: Duration,
-    promise_lease_end: Duration,
+    /// The true times at which the last heartbeat's lease was set, and at which it ends.
+    heartbeat_lease: Range<Duration>,
     /// The epoch issues no grant from this time on, and no block may move from it.
     latest_lease_end: Duration,
+    /// A peer or the node itself has deleted its record, even if a restore has undone that.
     is_removed: bool,
-    /// The store was wiped or restored while it had the epoch.
-    has_lost_store: bool,
-    /// A purge returned while the store lacked the epoch because of a wipe or a restore.
-    has_missed_purge: bool,
-    /// A promise extended the lease after a wipe or a restore.
-    has_outlived_store: bool,
-    /// The epoch is counted in [`Counters::split_epoch_count`].
-    is_split: bool,
+}
+
+/// A block that a client has reported as `not_found`.
+pub struct Miss {
+    pub namespace: Namespace,
+    pub key: BlockKey,
+    /// The true time of the call's start.
+    pub started_at: Duration,
 }
 
 #[derive(Default)]
@@ -162,9 +174,14 @@ pub struct Checker {
     /// The nodes whose clocks have stopped since their latest epochs began.
     frozen_hosts: BTreeSet<HostId>,
     epochs: BTreeMap<Epoch, EpochHistory>,
-    stored_epochs: BTreeSet<Epoch>,
-    /// Whether the store's generation admits members.
-    is_open: bool,
+    /// The ring that the store has.
+    pub ring: Ring,
+    /// The generations that have had a member, or that a restore has brought back.
+    opened_generations: BTreeSet<Generation>,
+    /// The true time of the last wipe or restore, or at which a node last applied a purge.
+    pub blocks_lost_at: Duration,
+    /// The misses that the world has yet to compare with the nodes' blocks.
+    pub misses: Vec<Miss>,
     /// The scope and start time of each completed purge.
     purges: Vec<(PurgeScope, Duration)>,
 }
@@ -198,7 +215,7 @@ impl Checker {
             epoch,
             receivers: Vec::new(),
             reserved_at: now,
-            is_committed: false,
+            committed_at: None,
             expires_at: None,
             is_commit_possible: false,
         });
@@ -222,7 +239,7 @@ impl Checker {
     pub fn record_store_result(&mut self, attempt_id: usize, may_be_committed: bool) {
         let attempt = &mut self.attempts[attempt_id];
         attempt.is_commit_possible &= may_be_committed;
-        let is_violated = !may_be_committed && attempt.is_committed;
+        let is_violated = !may_be_committed && attempt.committed_at.is_some();
         self.report_if(is_violated, Violation::UncommittedHit);
     }
 
@@ -250,7 +267,7 @@ impl Checker {
     /// Whether no response under `epoch` may pass a final check any more.
     fn is_fenced(&self, epoch: Epoch) -> bool {
         let history = &self.epochs[&epoch];
-        history.is_removed && !history.is_split && !history.has_frozen_clock
+        history.is_removed && !history.has_frozen_clock
     }
 
     fn has_frozen_clock(&self, epoch: Epoch) -> bool {
@@ -279,62 +296,93 @@ impl Checker {
         self.report_if(has_begun, Violation::EpochIssuedTwice);
     }
 
-    /// Records a lease that ends at the true time `lease_end`.
-    pub fn record_lease(&mut self, epoch: Epoch, lease_end: Duration, is_promised: bool, now: Duration) {
-        self.counters.promise_renewal_count += u64::from(is_promised);
+    /// Records a lease from a heartbeat that ends at the true time `lease_end`.
+    pub fn record_heartbeat_lease(&mut self, epoch: Epoch, lease_end: Duration, now: Duration) {
+        self.epochs.entry(epoch).or_default().heartbeat_lease = now..lease_end;
+        self.record_lease(epoch, lease_end, now);
+    }
+
+    /// Records a lease from promises that ends at the true time `lease_end`.
+    pub fn record_promised_lease(
+        &mut self,
+        epoch: Epoch,
+        lease_end: Duration,
+        outage_limit: Duration,
+        now: Duration,
+    ) {
+        self.counters.promise_renewal_count += 1;
+        let history = &self.epochs[&epoch];
+        let limit = (history.heartbeat_lease.start + outage_limit).max(history.heartbeat_lease.end).max(now);
+        let is_violated = lease_end > limit + Duration::from_micros(1) && !history.has_frozen_clock;
+        self.report_if(is_violated, Violation::LeaseAfterOutageLimit);
+        self.record_lease(epoch, lease_end, now);
+    }
+
+    fn record_lease(&mut self, epoch: Epoch, lease_end: Duration, now: Duration) {
         let history = self.epochs.entry(epoch).or_default();
         history.latest_lease_end = history.latest_lease_end.max(lease_end);
-        if is_promised {
-            history.promise_lease_end = lease_end;
-            history.has_outlived_store |= history.has_lost_store;
-        } else if lease_end > history.promise_lease_end + Duration::from_micros(1) {
-            history.heartbeat_lease_end = lease_end;
-        }
         self.check_lease(epoch, now);
     }
 
     pub fn record_purge(&mut self, scope: PurgeScope, started_at: Duration) {
         self.counters.purge_count += 1;
-        // A purge does not reach an epoch that a wipe or a restore has dropped and that serves on promises.
-        for (epoch, history) in &mut self.epochs {
-            let is_dropped = history.has_lost_store && !self.stored_epochs.contains(epoch);
-            history.has_missed_purge |= is_dropped;
-        }
         self.purges.push((scope, started_at));
     }
 
-    /// Records the store's contents after a transaction. An epoch is removed when its key is deleted, or
-    /// when another generation leaves quarantine.
-    pub fn observe_store(&mut self, snapshot: &Snapshot, now: Duration) {
-        let previous = std::mem::replace(&mut self.stored_epochs, list_epochs(snapshot));
-        let is_current = |epoch: &Epoch| Some(epoch.generation) == snapshot.generation;
-        let mut removed: Vec<_> =
-            previous.difference(&self.stored_epochs).copied().filter(is_current).collect();
-        self.counters.removal_count += removed.len() as u64;
-        if !self.is_open && snapshot.quarantine.is_none() {
+    /// Records the store's ring after a transaction. An epoch is removed when its generation no longer lists it, even
+    /// as lost. The end of a generation only hides its epochs.
+    pub fn observe_store(&mut self, ring: Ring, now: Duration) {
+        let (generation, listed) = (ring.version.generation, BTreeSet::from_iter(list_epochs(&ring)));
+        if !ring.members.is_empty() && self.opened_generations.insert(generation) {
             self.counters.generation_count += 1;
-            removed.extend(self.epochs.keys().filter(|epoch| !is_current(epoch)));
+            let has_lease =
+                |history: &EpochHistory| now < history.heartbeat_lease.end && !history.has_frozen_clock;
+            let is_violated = self
+                .epochs
+                .iter()
+                .any(|(epoch, history)| epoch.generation != generation && has_lease(history));
+            self.report_if(is_violated, Violation::LeaseAfterQuarantine);
         }
-        self.is_open = snapshot.quarantine.is_none();
-        for epoch in &self.stored_epochs {
-            self.epochs.entry(*epoch).or_default();
-        }
-        for epoch in removed {
+        let previous = std::mem::replace(&mut self.ring, ring);
+        for epoch in
+            list_epochs(&previous).filter(|epoch| epoch.generation == generation && !listed.contains(epoch))
+        {
+            self.counters.removal_count += 1;
             self.epochs.entry(epoch).or_default().is_removed = true;
             self.check_lease(epoch, now);
         }
     }
 
-    /// Records that the store's contents were replaced by `snapshot`, which is empty after a wipe. A removed
+    /// Records that the store's contents were replaced by those with `ring`, which is empty after a wipe. A removed
     /// epoch stays removed.
-    pub fn observe_store_loss(&mut self, snapshot: &Snapshot) {
-        self.stored_epochs = list_epochs(snapshot);
-        self.is_open = snapshot.generation.is_some() && snapshot.quarantine.is_none();
-        for (epoch, history) in &mut self.epochs {
-            history.has_lost_store |= !history.is_removed;
-            self.counters.restored_removed_epoch_count +=
-                u64::from(history.is_removed && self.stored_epochs.contains(epoch));
-        }
+    pub fn observe_store_loss(&mut self, ring: Ring, now: Duration) {
+        let is_removed = |epoch: &Epoch| self.epochs.get(epoch).is_some_and(|history| history.is_removed);
+        self.counters.restored_removed_epoch_count += list_epochs(&ring).filter(is_removed).count() as u64;
+        self.opened_generations.insert(ring.version.generation);
+        (self.ring, self.blocks_lost_at) = (ring, now);
+    }
+
+    pub fn record_miss(&mut self, namespace: &Namespace, key: BlockKey, started_at: Duration) {
+        self.misses.push(Miss { namespace: namespace.clone(), key, started_at });
+    }
+
+    /// Whether blocks may have been lost since `time`, or an epoch outside the ring's members may have answered. Its
+    /// clients have another ring, and its blocks count as lost with it.
+    pub fn may_have_lost_blocks_since(&self, time: Duration) -> bool {
+        let may_have_served =
+            |history: &EpochHistory| history.latest_lease_end > time || history.has_frozen_clock;
+        self.blocks_lost_at >= time
+            || self
+                .epochs
+                .iter()
+                .any(|(epoch, history)| may_have_served(history) && !self.ring.contains_epoch(epoch))
+    }
+
+    /// Whether a node committed the put of `payload` before `time`.
+    pub fn is_committed_before(&self, payload: &Payload, time: Duration) -> bool {
+        self.find_attempt(payload)
+            .and_then(|attempt| attempt.committed_at)
+            .is_some_and(|committed_at| committed_at < time)
     }
 
     /// Checks a response under `epoch` that passed the client's final check.
@@ -359,19 +407,17 @@ impl Checker {
                 && scope.tenant == attempt.namespace.tenant
                 && scope.model_version.as_ref().is_none_or(|name| *name == attempt.namespace.model_version)
         });
-        let is_committed = attempt.is_commit_possible && attempt.is_committed;
+        let is_committed = attempt.is_commit_possible && attempt.committed_at.is_some();
         let is_expired = attempt.expires_at.is_some_and(|time| now >= time);
         let has_crossed_epoch = !attempt.has_reached(epoch);
         // A block keeps the age that each of its holders measured.
         let has_frozen_clock =
             attempt.receivers.iter().chain([&attempt.epoch]).any(|&holder| self.has_frozen_clock(holder));
         self.counters.moved_hit_count += u64::from(attempt.epoch != epoch);
-        let history = self.epochs.get_mut(&epoch).expect("the epoch has begun");
-        if is_purged && history.has_missed_purge && history.has_outlived_store && !history.is_split {
-            history.is_split = true;
-            self.counters.split_epoch_count += 1;
-        }
-        let is_exempt = history.has_frozen_clock || history.is_split;
+        let history = &self.epochs[&epoch];
+        let is_hidden = !history.is_removed && !list_epochs(&self.ring).any(|listed| listed == epoch);
+        self.counters.hidden_hit_count += u64::from(is_hidden);
+        let is_exempt = history.has_frozen_clock;
         for (is_violated, violation) in [
             (!is_committed, Violation::UncommittedHit),
             (has_crossed_epoch, Violation::CrossedEpoch),
@@ -387,26 +433,13 @@ impl Checker {
     }
 
     fn check_lease(&mut self, epoch: Epoch, now: Duration) {
-        let history = self.epochs.entry(epoch).or_default();
-        if !history.is_removed || history.has_frozen_clock {
-            return;
-        }
-        if now < history.promise_lease_end && history.has_lost_store && !history.is_split {
-            history.is_split = true;
-            self.counters.split_epoch_count += 1;
-        }
-        let is_violated =
-            now < history.heartbeat_lease_end || (now < history.promise_lease_end && !history.is_split);
+        let is_violated = self.is_fenced(epoch) && now < self.epochs[&epoch].latest_lease_end;
         self.report_if(is_violated, Violation::LeaseAfterRemoval);
     }
 }
 
-fn list_epochs(snapshot: &Snapshot) -> BTreeSet<Epoch> {
-    snapshot
-        .members
-        .values()
-        .map(|member| member.get_epoch(snapshot.generation.unwrap_or_default()))
-        .collect()
+fn list_epochs(ring: &Ring) -> impl Iterator<Item = Epoch> {
+    ring.members.iter().map(|member| member.epoch).chain(ring.lost_epochs.iter().copied())
 }
 
 #[cfg(test)]

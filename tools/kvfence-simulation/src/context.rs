@@ -63,11 +63,8 @@ pub struct Settings {
     pub timing: Timing,
     /// If this is not empty, each node process draws one of these instead of `timing`.
     pub mixed_timings: &'static [Timing],
-    /// The time from a node's reconnection to the store until its standby connections answer or close.
-    pub standby_delay: Duration,
-    /// Whether nodes compare the fingerprints of their secrets, as they do on etcd. All have the same secret.
-    pub has_fingerprints: bool,
-    /// Whether the store starts with a generation, as with `kvfence coordinator --new-cluster`.
+    /// Whether the store is that of `kvfence coordinator --new-cluster`, which starts with a generation and cannot be
+    /// restored. Otherwise it is an empty etcd, and all nodes have the same secret.
     pub is_new_cluster: bool,
     /// A deliberate bug.
     pub defect: Option<Defect>,
@@ -92,8 +89,6 @@ impl Settings {
             run_layout: RunLayout::default(),
             timing: Timing::default(),
             mixed_timings: &[],
-            standby_delay: Duration::ZERO,
-            has_fingerprints: false,
             is_new_cluster: true,
             defect: None,
         }

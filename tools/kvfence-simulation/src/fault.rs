@@ -37,13 +37,16 @@ pub enum Fault {
     SetTiming(Timing),
     /// Asks a node to purge.
     Purge(HostId, PurgeScope),
+    /// Asks a node to purge, with the operator's statement that no node runs which the store does not list.
+    PurgeWithOldNodesStopped(HostId, PurgeScope),
     /// Empties the store.
     WipeStore,
     /// Ends all connections to the store, which keeps its contents.
     RestartStore,
     /// Saves a snapshot of the store.
     SaveSnapshot,
-    /// Restarts the store from the snapshot with this many later ones, if there is such a snapshot.
+    /// Restarts the store from the snapshot with this many later ones, if there is such a snapshot. The store of
+    /// a new cluster cannot be restored.
     RestoreSnapshot(usize),
     /// Advances the store's revision by this much, as another application's writes do.
     AdvanceRevision(u64),
@@ -84,16 +87,16 @@ pub enum Defect {
     SkipChecksumInMove,
     /// The node takes every answer of a remover as a promise.
     TreatDeclineAsPromise,
-    /// The node takes an unanswered probe as proof that the peer has exited.
-    TreatSilenceAsExit,
     /// A wiped store starts as a new cluster, without a quarantine.
     SkipQuarantine,
-    /// The store ignores the condition on a member that it deletes.
+    /// The store ignores the conditions on a record that it deletes.
     DeleteUnconditionally,
-    /// The store's clients report one history id across its restarts and restores.
-    IgnoreStoreRestart,
-    /// A fenced node resumes while its standby connections are open but silent.
-    TrustUnprovenHistory,
+    /// Every purge states that no unlisted node runs.
+    AssumeOldNodesStopped,
+    /// The node reports no change of the members in its replies.
+    HideMemberRevision,
+    /// An active node's block store gets no later ring.
+    SkipRingChange,
     /// Clocks drift by 15%.
     ExceedDriftMargin,
 }

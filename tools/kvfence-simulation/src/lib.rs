@@ -24,8 +24,6 @@ pub use context::{CpuCosts, Settings};
 pub use experiment::{Figures, Report, Scenario, Setup};
 pub use fault::{Defect, Fault};
 pub use network::{HostId, Link, STORE_HOST};
-pub use random_run::{
-    Summary, run_fuzzed_seed, run_mixed_timing_seed, run_seed, run_seeds, run_slow_standby_seed,
-};
+pub use random_run::{Summary, run_fuzzed_seed, run_mixed_timing_seed, run_seed, run_seeds};
 pub use workload::{CallRecord, Workload};
 pub use world::World;

@@ -1,14 +1,13 @@
 //! Everything that the event queue delivers to a process, and the frames of a connection.
 
-use std::sync::Arc;
-
 use kvfence_client::KeyChain;
 use kvfence_client::state::{CallId, ConnectionId};
 use kvfence_core::acceptance::LeaseEvidence;
 use kvfence_core::membership::store::{Transaction, TransactionResult};
-use kvfence_core::membership::{PeerCall, PeerReply, PurgeScope};
-use kvfence_core::message::{Commit, Request, ReservationId, Response};
-use kvfence_core::ring::{Epoch, Ring};
+use kvfence_core::membership::{PeerCall, PeerReply};
+use kvfence_core::message::purge::PurgeRequest;
+use kvfence_core::message::{Commit, Request, ReservationId, ReserveRequest, Response};
+use kvfence_core::ring::Epoch;
 use kvfence_core::time::Timestamp;
 
 use crate::checker::Payload;
@@ -43,10 +42,8 @@ pub enum NodeMessage {
         process_id: u64,
         call: PeerCall,
         reply: PeerReply,
-        /// The peer's ring, which a fenced node fetches with each address check.
-        ring: Option<Arc<Ring>>,
     },
-    Purge(PurgeScope),
+    Purge(PurgeRequest),
     Drain,
     Leave,
     MoveTimer {
@@ -108,14 +105,12 @@ impl Frame {
                 _,
                 Request::Probe { batch, .. }
                 | Request::Get { batch, .. }
-                | Request::Reserve { batch, .. }
-                | Request::ReserveUnsplit { batch, .. },
+                | Request::Reserve(ReserveRequest { batch, .. })
+                | Request::GetAges(batch),
             ) => 32 * batch.keys.len(),
             Self::Response(_, Response { reply: Reply::Probed { commits, .. }, .. }, _) => 24 * commits.len(),
             Self::Response(_, Response { reply: Reply::Ring { ring, .. }, .. }, _) => 64 * ring.members.len(),
-            Self::Response(_, Response { reply: Reply::Offer(Some(offer)), .. }, _) => {
-                96 * offer.blocks.len()
-            }
+            Self::Response(_, Response { reply: Reply::Offer(offer), .. }, _) => 96 * offer.blocks.len(),
             _ => 0,
         };
         128 + variable_bytes as u64

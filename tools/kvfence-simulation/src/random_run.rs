@@ -16,6 +16,7 @@ use crate::network::{HostId, Noise, STORE_HOST};
 use crate::world::World;
 
 const FAULT_KIND_COUNT: u32 = 21;
+const RESTORE_KIND: u32 = 14;
 const LOST_HISTORY_KIND: u32 = 17;
 const SUSPENDED_READ_KIND: u32 = 18;
 const INTERRUPTED_MOVE_KIND: u32 = 19;
@@ -61,15 +62,6 @@ pub fn run_seed(seed: u64, defect: Option<Defect>) -> Summary {
     run_schedule(seed, defect, |_, _, _| {})
 }
 
-/// Runs one random schedule in which standby connections to the store answer or close late, or never.
-pub fn run_slow_standby_seed(seed: u64, defect: Option<Defect>) -> Summary {
-    run_schedule(seed, defect, |settings, _, random| {
-        settings.has_fingerprints = true;
-        settings.standby_delay =
-            Duration::from_millis(*[500, 4000, 20_000, 3_600_000].choose(random).expect("not empty"));
-    })
-}
-
 /// Runs one random schedule in which each node process has one of `timings`.
 pub fn run_mixed_timing_seed(seed: u64, timings: &'static [Timing]) -> Summary {
     run_schedule(seed, None, |settings, _, _| settings.mixed_timings = timings)
@@ -100,10 +92,9 @@ fn run_schedule(
         Settings::new(*[1, 2, 2, 3, 3, 4, 4, 4, 5, 5, 6, 11].choose(&mut random).expect("not empty"));
     // Half of the runs keep the default timing, and the others set `--outage-limit`.
     if random.random() {
-        settings.timing.outage_limit =
-            Duration::from_secs(*[15, 900, 900].choose(&mut random).expect("not empty"));
+        settings.timing.outage_limit = Duration::from_secs(*[0, 15].choose(&mut random).expect("not empty"));
     }
-    (settings.is_new_cluster, settings.defect) = (random.random_bool(0.9), defect);
+    (settings.is_new_cluster, settings.defect) = (random.random_bool(0.3), defect);
     settings.workload.variation_probability = 0.15;
     settings.run_layout.run_length = *[1, 2, 8].choose(&mut random).expect("not empty");
     settings.clients_per_host = random.random_range(1..=2);
@@ -122,6 +113,13 @@ fn run_schedule(
     let mut noise = Noise { loss, delay, stream_delay, reset, pause, corruption, misdirection: 0.0 };
     adjust(&mut settings, &mut noise, &mut random);
     let mut world = World::new(random.random(), settings);
+    // Without the statement, no purge on a new etcd would return within the run.
+    if !settings.is_new_cluster && random.random_bool(0.9) {
+        world.run_until(RECOVERY_TIMEOUT, World::has_converged);
+        let scope = PurgeScope { tenant: "unused".into(), model_version: None };
+        world.inject_fault(Fault::PurgeWithOldNodesStopped(world.list_node_hosts()[0], scope));
+        world.run_for(Duration::from_secs(2));
+    }
     world.context.network.noise = noise;
 
     // Each run uses a random subset of the kinds, so that some runs concentrate on a few of them.
@@ -131,7 +129,9 @@ fn run_schedule(
         let maximum_gap = *[0.2, 3.0, 12.0].choose(&mut random).expect("not empty");
         world.run_for(Duration::from_secs_f64(maximum_gap * random.random::<f64>()));
         let kind = *kinds.choose(&mut random).expect("not empty");
-        if kind == LOST_HISTORY_KIND {
+        if settings.is_new_cluster && [RESTORE_KIND, LOST_HISTORY_KIND].contains(&kind) {
+            world.inject_fault(Fault::WipeStore);
+        } else if kind == LOST_HISTORY_KIND {
             run_lost_history(&mut world, &mut random);
         } else if kind == SUSPENDED_READ_KIND {
             run_suspended_read(&mut world, &mut random);
@@ -182,7 +182,7 @@ fn draw_faults(kind: u32, world: &World, random: &mut SmallRng) -> Vec<Fault> {
         10 => vec![Fault::AddNode(format!("added-{host_count}"))],
         11 | 12 => vec![draw_purge(node, random)],
         13 => vec![Fault::WipeStore],
-        14 => vec![
+        RESTORE_KIND => vec![
             Fault::SaveSnapshot,
             Fault::RestoreSnapshot(random.random_range(1..3)),
             draw_foreign_writes(random),

@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use kvfence_client::{KeyChain, Operation};
-use kvfence_core::membership::records::{
-    MEMBER_PREFIX, Snapshot, VERSION_KEY, build_new_cluster_transaction,
-};
+use kvfence_core::membership::records::{KEY_PREFIX, build_new_cluster_transaction};
 use kvfence_core::membership::store::{MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, Write};
-use kvfence_core::membership::{PeerReply, Statistics};
-use kvfence_core::ring::{Epoch, Generation, Ring};
+use kvfence_core::membership::{PurgeScope, Statistics, read_rings};
+use kvfence_core::message::purge::PurgeRequest;
+use kvfence_core::ring::{Epoch, Generation, MemberState, Ring};
 use kvfence_core::time::Timestamp;
 use kvfence_node::arena::Arena;
 use rand::rngs::SmallRng;
@@ -28,7 +27,7 @@ use crate::node::Node;
 use crate::workload::{CallRecord, ClientGroup, Workload};
 
 /// A world that needs more memory has its own arena.
-const SHARED_MEMORY: ByteSize = ByteSize::mib(16);
+pub(crate) const SHARED_MEMORY: ByteSize = ByteSize::mib(16);
 const FOREIGN_KEY: &str = "other-application";
 
 thread_local! {
@@ -180,7 +179,8 @@ impl World {
                 }
                 Message::Node(message) => self.deliver_to_node(host, message),
                 Message::Client(index, message) => {
-                    self.clients[index].handle_message(message, &mut self.context)
+                    self.clients[index].handle_message(message, &mut self.context);
+                    self.check_misses();
                 }
             }
         }
@@ -243,12 +243,17 @@ impl World {
             }
             Fault::SetTiming(timing) => self.context.settings.timing = timing,
             Fault::Purge(host, scope) => {
-                network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Purge(scope)))
+                self.start_purge(host, scope, self.context.has_defect(Defect::AssumeOldNodesStopped));
             }
+            Fault::PurgeWithOldNodesStopped(host, scope) => self.start_purge(host, scope, true),
             Fault::WipeStore => self.replace_store(MemoryStore::default()),
             Fault::RestartStore => self.context.restart_count += 1,
             Fault::SaveSnapshot => self.snapshots.push(self.store.clone()),
             Fault::RestoreSnapshot(later_count) => {
+                assert!(
+                    !self.context.settings.is_new_cluster,
+                    "the store of a new cluster cannot be restored"
+                );
                 if let Some(store) = self.snapshots.iter().nth_back(later_count).cloned() {
                     self.context.restart_count += 1;
                     self.context.checker.counters.restore_count += 1;
@@ -288,20 +293,24 @@ impl World {
         self.nodes[&host].machine.get_statistics(self.context.network.read_clock(host))
     }
 
-    /// Whether the node at `host` serves and has received its blocks, as `/readyz` reports.
+    /// Whether the node at `host` serves and is active, as `/readyz` reports.
     pub fn is_ready(&self, host: HostId) -> bool {
         self.get_serving_epoch(host).is_some()
-            && !self.nodes[&host].state.get_move_progress(self.context.network.read_clock(host)).is_filling
+            && self.nodes[&host].state.get_move_progress().member_state == Some(MemberState::Active)
     }
 
     /// Returns the ring that the store holds.
     pub fn read_ring(&self) -> Ring {
-        self.read_store().build_ring()
+        let selector = Selector::Prefix(KEY_PREFIX.into());
+        let mut rings =
+            read_rings(self.store.select_entries(&selector)).expect("the store holds valid records");
+        assert!(rings.len() <= 1, "one secret has {} rings", rings.len());
+        rings.pop().unwrap_or_default()
     }
 
-    /// Whether the store's ring consists of the running nodes, and each of them has it and serves.
+    /// Whether the store's ring consists of the running nodes, and each of them has it and is ready.
     pub fn has_converged(&self) -> bool {
-        self.nodes.keys().all(|host| self.get_serving_epoch(*host).is_some()) && {
+        self.nodes.keys().all(|host| self.is_ready(*host)) && {
             let ring = self.read_ring();
             ring.members.len() == self.nodes.len()
                 && self.nodes.values().all(|node| {
@@ -326,6 +335,28 @@ impl World {
         self.nodes.contains_key(&host)
     }
 
+    fn start_purge(
+        &mut self,
+        host: HostId,
+        PurgeScope { tenant, model_version }: PurgeScope,
+        are_old_nodes_stopped: bool,
+    ) {
+        let (call_id, ring_version) = (self.context.network.allocate_id(), Default::default());
+        let request = PurgeRequest { tenant, model_version, call_id, ring_version, are_old_nodes_stopped };
+        self.context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Purge(request)));
+    }
+
+    /// Compares the blocks that clients have just reported as `not_found` with those that the members hold.
+    fn check_misses(&mut self) {
+        for miss in std::mem::take(&mut self.context.checker.misses) {
+            if !self.context.checker.may_have_lost_blocks_since(miss.started_at) {
+                let is_held = self.nodes.values().any(|node| node.has_findable_copy(&miss, &self.context));
+                self.context.checker.counters.checked_miss_count += 1;
+                self.context.checker.report_if(is_held, Violation::FalseMiss);
+            }
+        }
+    }
+
     fn deliver_to_node(&mut self, host: HostId, message: NodeMessage) {
         let is_blocked =
             self.address_block_ends.get(&host).is_some_and(|end| self.context.network.now < *end);
@@ -333,14 +364,10 @@ impl World {
             (_, NodeMessage::PeerRequest { .. }) if is_blocked => {}
             (Some(node), message) => {
                 node.handle_message(message, &mut self.context);
+                node.check_copies(&mut self.context);
                 if node.machine.has_left() {
                     self.inject_fault(Fault::Kill(host));
                 }
-            }
-            (None, NodeMessage::PeerRequest { sender, process_id, call }) => {
-                let refusal =
-                    NodeMessage::PeerReply { process_id, call, reply: PeerReply::Absent, ring: None };
-                self.context.send_to_node(host, sender, refusal);
             }
             (None, NodeMessage::Ready(socket)) => {
                 if self.context.network.read_frame(socket).is_some() {
@@ -355,13 +382,15 @@ impl World {
         assert!(transaction.writes.len() + transaction.reads.len() <= MAX_OPERATION_COUNT);
         let has_delete = transaction.writes.iter().any(|write| matches!(write, Write::Delete(_)));
         if has_delete && self.context.has_defect(Defect::DeleteUnconditionally) {
-            transaction.conditions.retain(|condition| !condition.key.starts_with(MEMBER_PREFIX));
+            transaction.conditions.retain(|condition| !condition.key.contains("/heartbeats/"));
         }
         let result = self.store.execute(&transaction);
-        let changes_ring =
-            transaction.writes.iter().any(|write| matches!(write, Write::Put(key, _) if key == VERSION_KEY));
+        let changes_ring = transaction
+            .writes
+            .iter()
+            .any(|write| matches!(write, Write::Put(key, _) if key.ends_with("/version")));
         if result.succeeded && (has_delete || changes_ring) {
-            self.context.checker.observe_store(&self.read_store(), self.context.network.now);
+            self.context.checker.observe_store(self.read_ring(), self.context.network.now);
         }
         self.context.checker.counters.transaction_count += 1;
         self.context.checker.counters.entry_read_count += result.entries.len() as u64;
@@ -374,7 +403,7 @@ impl World {
 
     fn replace_store(&mut self, store: MemoryStore) {
         self.store = store;
-        self.context.checker.observe_store_loss(&self.read_store());
+        self.context.checker.observe_store_loss(self.read_ring(), self.context.network.now);
         if self.context.has_defect(Defect::SkipQuarantine) {
             self.create_generation();
         }
@@ -382,11 +411,6 @@ impl World {
 
     fn create_generation(&mut self) {
         self.store.execute(&build_new_cluster_transaction(Generation(self.context.network.random.random())));
-        self.context.checker.observe_store(&self.read_store(), self.context.network.now);
-    }
-
-    fn read_store(&self) -> Snapshot {
-        Snapshot::decode(self.store.select_entries(&Selector::Prefix(String::new())))
-            .expect("the store holds valid records")
+        self.context.checker.observe_store(self.read_ring(), self.context.network.now);
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kvfence_client::state::{CallId, CallRequest};
-use kvfence_client::{BlockSource, KeyChain, Operation, Outcome, Status};
+use kvfence_client::{BlockSource, KeyChain, Operation, Outcome, Reason, Status};
 use kvfence_core::acceptance::ReceivedBlock;
 use kvfence_core::checksum::BlockHasher;
 use kvfence_core::message::Commit;
@@ -154,6 +154,10 @@ impl Client {
         for (index, block) in outcome.blocks.iter().enumerate() {
             if let Some(member) = &block.member {
                 call.check_acceptance(index, block.status, member.epoch, context);
+            }
+            if block.reason == Reason::NotFound {
+                let keys = &call.request.keys;
+                context.checker.record_miss(keys.identity().namespace(), keys.keys()[index], call.started_at);
             }
             let counters = &mut context.checker.counters;
             counters.cached_hit_count += u64::from(block.source == Some(BlockSource::HostCache));

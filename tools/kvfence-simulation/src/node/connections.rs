@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kvfence_core::checksum::Checksum;
 use kvfence_core::credential::Claims;
-use kvfence_core::message::{CommitOutcome, Reply, Request, ReserveOutcome, Response};
+use kvfence_core::message::{CommitOutcome, Reply, Request, ReserveOutcome, ReserveRequest, Response};
 use kvfence_core::time::Timestamp;
 use kvfence_node::NodeState;
 use kvfence_node::schedule::{Delivery, Route};
@@ -73,11 +73,6 @@ impl Connection {
         let waker = Waker::from(Arc::new(SocketWaker(wake_queue.clone(), socket)));
         context.network.write_frame(socket, Frame::Hello);
         let session = NodeSession::new(node.clone(), config, waker);
-        if let Some(response) =
-            session.create_fill_notice(context.network.read_clock(context.network.get_host(socket)))
-        {
-            context.network.write_frame(socket, Frame::Response(0, response, None));
-        }
         Self { socket, session, unwritten: None, is_blocked: false, open_block: None, timer_at: None }
     }
 
@@ -101,7 +96,7 @@ impl Connection {
     ) -> bool {
         let message = request.clone();
         let frame = kvfence_net::Frame { request_id, message, payload_bytes: 0 };
-        let response = match self
+        let mut response = match self
             .session
             .handle_request(frame, queue_delay, now)
             .expect("clients follow the protocol")
@@ -110,6 +105,9 @@ impl Connection {
             Action::None | Action::Yield => return false,
             action => panic!("no simulated client causes {action:?}"),
         };
+        if context.has_defect(Defect::HideMemberRevision) {
+            response.ring_version.member_revision = 0;
+        }
         self.record_put(&request, &response.reply, context);
         let is_rejected = matches!(response.reply, Reply::Rejected { .. });
         context.network.draw_pause_before_write(self.socket);
@@ -127,7 +125,7 @@ impl Connection {
                 Checksum::compute(&context.checker.attempts[attempt_id].key, &generate_payload(attempt_id));
             self.handle_request(
                 u64::MAX,
-                Request::Commit { reservation, checksum },
+                Request::Commit { reservation, checksum, age: Duration::ZERO },
                 Duration::ZERO,
                 now,
                 context,
@@ -138,10 +136,7 @@ impl Connection {
     fn record_put(&self, request: &Request, reply: &Reply, context: &mut Context) {
         let (checker, now) = (&mut context.checker, context.network.now);
         match (request, reply) {
-            (
-                Request::Reserve { batch, .. } | Request::ReserveUnsplit { batch, .. },
-                Reply::Reserved { grant, outcomes, .. },
-            ) => {
+            (Request::Reserve(ReserveRequest { batch, .. }), Reply::Reserved { grant, outcomes, .. }) => {
                 for (outcome, &key) in outcomes.iter().zip(&batch.keys[batch.context_count as usize..]) {
                     if let ReserveOutcome::Granted(id) = outcome {
                         let attempt_id = checker.record_attempt(&batch.namespace, key, grant.epoch, now);
@@ -155,7 +150,7 @@ impl Connection {
             ) => {
                 let attempt_id = checker.get_attempt_id(self.socket, reservation);
                 let attempt = &mut checker.attempts[attempt_id];
-                attempt.is_committed = true;
+                attempt.committed_at = Some(now);
                 attempt.expires_at = context.settings.max_age.map(|age| now + age);
             }
             _ => {}
@@ -170,9 +165,6 @@ impl Connection {
         }
         if let Some(response) = self.session.take_ring_notice(|| context.network.random.random()) {
             context.count_event("ring notices");
-            context.network.write_frame(self.socket, Frame::Response(0, response, None));
-        }
-        if let Some(response) = self.session.take_repeated_fill_notice(now) {
             context.network.write_frame(self.socket, Frame::Response(0, response, None));
         }
         while self.try_write(now, context) {}

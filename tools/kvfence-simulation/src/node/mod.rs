@@ -1,8 +1,8 @@
-//! A node process: the driver of the production membership machine, sessions and rebalancer.
+//! A node process: the driver of the production membership machine, sessions and handover.
 
 mod connections;
+mod copies;
 mod cpu;
-mod history;
 mod moves;
 
 use std::collections::BTreeMap;
@@ -10,19 +10,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use connections::{Connection, WakeQueue};
+use copies::CopyCheck;
 use cpu::FrameQueue;
-use history::History;
 use kvfence_core::checksum::Checksum;
 use kvfence_core::identity::Namespace;
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::store::TransactionResult;
 use kvfence_core::membership::{
-    Config, Machine, Output, PeerCall, PeerReply, PeerRequest, Phase, PurgePosition, PurgeScope, Timing,
+    Config, Machine, Output, PeerCall, PeerReply, PurgePosition, PurgeScope, Timing,
 };
 use kvfence_core::message::Request;
+use kvfence_core::message::purge::{PurgeReply, PurgeRequest};
+use kvfence_core::ring::MemberState;
 use kvfence_core::time::Timestamp;
 use kvfence_node::NodeState;
-use kvfence_node::rebalance::Drain;
+use kvfence_node::handover::Drain;
 use kvfence_node::store::{BlockStore, Policies, StoreContext};
 use moves::RunningExchange;
 use rand::Rng;
@@ -51,17 +53,19 @@ pub struct Node {
     exchanges: BTreeMap<SocketId, RunningExchange>,
     drain: Option<Drain>,
     last_purge: PurgePosition,
+    /// The blocks of the previous epoch, with [`Defect::KeepBlocksAcrossEpochs`].
+    previous_store: Option<Arc<BlockStore>>,
     /// The id of the transaction in flight, and the true time of its timeout.
     transaction: Option<(u64, Duration)>,
     /// The store's restart count when the current connection to it was opened.
     connection: Option<u64>,
-    history: History,
+    copy_check: CopyCheck,
     /// The true time of the earliest scheduled wake.
     wake_at: Duration,
-    /// Whether the machine's last input was a peer's reply.
-    is_handling_peer_reply: bool,
-    /// The scope and true start time of each purge that this node runs.
-    purges: BTreeMap<u64, (PurgeScope, Duration)>,
+    /// The machine's epochs and heartbeats at the last lease. A lease without a new one rests on promises.
+    renewal_count: u64,
+    /// The request and true start time of each purge that this node runs.
+    purges: BTreeMap<u64, (PurgeRequest, Duration)>,
 }
 
 impl Node {
@@ -75,12 +79,13 @@ impl Node {
         context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::Wake));
         let mut policies = Policies::default();
         policies.max_ages.default = context.settings.max_age;
-        // The context has the times of purges on this node's clock, so no other node may share it.
         let store_context = StoreContext::new(context.arena.clone(), policies, host as u64);
         let process_id = context.network.allocate_id();
         context.network.schedule(host, Duration::ZERO, Message::Node(NodeMessage::MoveTimer { process_id }));
         let mut machine = Machine::new(config, context.network.random.random());
-        machine.set_fingerprints(Vec::from_iter(context.settings.has_fingerprints.then_some([1; 16])));
+        if !context.settings.is_new_cluster {
+            machine.set_fingerprints(vec![[1; 16]]);
+        }
         Self {
             host,
             process_id,
@@ -93,11 +98,12 @@ impl Node {
             exchanges: BTreeMap::new(),
             drain: None,
             last_purge: PurgePosition::default(),
+            previous_store: None,
             transaction: None,
             connection: None,
-            history: History::default(),
+            copy_check: CopyCheck::default(),
             wake_at: Duration::ZERO,
-            is_handling_peer_reply: false,
+            renewal_count: 0,
             purges: BTreeMap::new(),
         }
     }
@@ -109,6 +115,7 @@ impl Node {
             return context.network.schedule(self.host, Duration::ZERO, Message::Node(message));
         }
         self.feed_machine(message, context);
+        self.machine.set_handed_over_revision(self.state.get_handed_over_revision());
         self.machine.poll(context.network.read_clock(self.host));
         let is_drained = self.apply_outputs(context);
         self.schedule_wake(is_drained, context);
@@ -231,7 +238,7 @@ impl Node {
             (self.state.get_store().expect("an epoch has begun"), context.network.read_clock(self.host));
         for (attempt_id, attempt) in context.checker.attempts.iter().enumerate() {
             let namespace = Namespace { block_bytes: PAYLOAD_BYTES, ..attempt.namespace.clone() };
-            if attempt.is_committed
+            if attempt.committed_at.is_some()
                 && attempt.epoch == previous.epoch()
                 && let Ok(mut reservation) = store.reserve(&namespace, &attempt.key, now)
             {
@@ -244,41 +251,30 @@ impl Node {
 
     fn feed_machine(&mut self, message: NodeMessage, context: &mut Context) {
         let now = context.network.read_clock(self.host);
-        self.is_handling_peer_reply = matches!(message, NodeMessage::PeerReply { .. });
         match message {
             NodeMessage::Wake
                 if self.transaction.is_some_and(|(_, timeout_at)| timeout_at <= context.network.now) =>
             {
-                self.finish_transaction(None, now, context);
+                self.finish_transaction(None, now);
             }
             NodeMessage::StoreResult { transaction_id, result }
                 if self.transaction.is_some_and(|(id, _)| id == transaction_id) =>
             {
-                self.finish_transaction(result, now, context);
+                self.finish_transaction(result, now);
             }
             NodeMessage::PeerRequest { sender, process_id, call } => {
                 let mut reply = self.machine.handle_peer_request(&call.request, now);
                 if reply == PeerReply::Declined && context.has_defect(Defect::TreatDeclineAsPromise) {
                     reply = PeerReply::Promised;
                 }
-                let ring =
-                    matches!(call.request, PeerRequest::CheckAddress { .. }).then(|| self.state.get_ring());
-                context.send_to_node(
-                    self.host,
-                    sender,
-                    NodeMessage::PeerReply { process_id, call, reply, ring },
-                );
+                context.send_to_node(self.host, sender, NodeMessage::PeerReply { process_id, call, reply });
             }
-            NodeMessage::PeerReply { process_id, call, reply, ring } if process_id == self.process_id => {
+            NodeMessage::PeerReply { process_id, call, reply } if process_id == self.process_id => {
                 self.machine.handle_peer_reply(&call, reply, now);
-                if let Some(ring) = ring.filter(|_| self.machine.get_statistics(now).phase == Phase::Fenced) {
-                    self.machine.handle_peer_ring(&ring, now);
-                }
             }
-            NodeMessage::Purge(scope) => {
-                let id = context.network.allocate_id();
-                self.purges.insert(id, (scope.clone(), context.network.now));
-                self.machine.start_purge(id, id, scope, now);
+            NodeMessage::Purge(request) => {
+                self.purges.insert(request.call_id, (request.clone(), context.network.now));
+                self.machine.start_purge(request.call_id, request, now);
             }
             NodeMessage::Drain => {
                 self.drain = Some(Drain::new(DRAIN_TIMEOUT, self.timing.member_timeout, now));
@@ -289,19 +285,15 @@ impl Node {
         }
     }
 
-    fn finish_transaction(&mut self, result: Option<TransactionResult>, now: Timestamp, context: &Context) {
+    fn finish_transaction(&mut self, result: Option<TransactionResult>, now: Timestamp) {
         self.transaction = None;
-        let Some((result, restart_count)) = result.zip(self.connection) else {
-            self.connection = None;
-            self.history.record_error();
-            return self.machine.handle_store_error(now);
-        };
-        let outcome =
-            match self.history.record_result(restart_count, self.machine.needs_history_proof(now), context) {
-                Some(id) => self.machine.handle_result(&result, id, now),
-                None => self.machine.handle_unproven_result(&result, now),
-            };
-        outcome.expect("the store holds valid records");
+        match result {
+            Some(result) => self.machine.handle_result(&result, now).expect("the store holds valid records"),
+            None => {
+                self.connection = None;
+                self.machine.handle_store_error(now);
+            }
+        }
     }
 
     /// Returns `false` if the process paused after an output.
@@ -327,55 +319,72 @@ impl Node {
                 context.network.send(self.host, STORE_HOST, message);
             }
             Output::CallPeer(call) => self.call_peer(call, context),
-            Output::BeginEpoch(epoch, last_purge) => {
+            Output::BeginEpoch(epoch, history) => {
                 context.checker.record_epoch_begin(self.host, epoch);
                 // Only a defect leaves a store here.
-                let previous = self.state.end_epoch();
-                self.state.set_member_timeout(self.timing.member_timeout);
-                self.state.set_outage_limit(self.timing.outage_limit);
-                self.state.begin_epoch(epoch, last_purge, context.network.read_clock(self.host));
-                self.last_purge = last_purge;
-                previous.inspect(|previous| self.copy_blocks(previous, context));
+                self.previous_store = self.state.end_epoch();
+                self.last_purge = history.get_last_position();
+                self.state.begin_epoch(epoch, history);
             }
             Output::EndEpoch if context.has_defect(Defect::KeepBlocksAcrossEpochs) => {}
             Output::EndEpoch => self.state.end_epoch().expect("an epoch has begun").close(),
             Output::ApplyPurge(..) if context.has_defect(Defect::SkipPurge) => {}
             Output::ApplyPurge(position, scope) => {
-                let clock = context.network.read_clock(self.host);
-                let block_count = self.state.apply_purge(position, &scope, clock);
+                let block_count = self.state.apply_purge(position, &scope);
+                context.checker.blocks_lost_at = now;
                 self.last_purge = position;
                 self.machine.record_purge_count(position, block_count);
             }
             Output::SetLease(lease) => {
                 self.state.set_lease(lease);
-                if let Some(Lease { epoch, expires_at, .. }) = lease {
-                    let lease_end = now + context.network.convert_to_delay(self.host, expires_at);
-                    context.checker.record_lease(epoch, lease_end, self.is_handling_peer_reply, now);
+                lease.into_iter().for_each(|lease| self.record_lease(lease, context));
+            }
+            Output::SetPurgeHistory(history) => self.state.set_purge_history(history),
+            Output::ReportUnreachable(_) | Output::SetLinkedFingerprints(_) => {}
+            Output::SetRing(ring) => {
+                self.copy_check.set_ring(ring.clone());
+                let is_active = self.state.get_move_progress().member_state == Some(MemberState::Active);
+                if !(is_active && context.has_defect(Defect::SkipRingChange)) {
+                    self.state.set_ring(ring);
+                }
+                self.poll_moves(context);
+                self.advance_connections(None, context);
+                if self.state.get_move_progress().member_state > Some(MemberState::Standby) {
+                    self.previous_store.take().inspect(|previous| self.copy_blocks(previous, context));
                 }
             }
-            Output::SetPurgeHistory(history) => self.state.set_purge_history(&history),
-            Output::ReportUnreachable(_) => {}
-            Output::SetRing(ring) => {
-                self.state.set_ring(ring);
-                self.advance_connections(None, context);
+            Output::FinishPurge(id, Ok(PurgeReply::Waiting(_))) => {
+                self.machine.start_purge(
+                    id,
+                    self.purges[&id].0.clone(),
+                    context.network.read_clock(self.host),
+                );
             }
             Output::FinishPurge(id, result) => {
-                let (scope, started_at) = self.purges.remove(&id).expect("a purge finishes once");
+                let (PurgeRequest { tenant, model_version, .. }, started_at) =
+                    self.purges.remove(&id).expect("a purge finishes once");
                 if result.is_ok() {
-                    context.checker.record_purge(scope, started_at);
+                    context.checker.record_purge(PurgeScope { tenant, model_version }, started_at);
                 }
             }
+        }
+    }
+
+    fn record_lease(&mut self, Lease { epoch, expires_at }: Lease, context: &mut Context) {
+        let (now, clock) = (context.network.now, context.network.read_clock(self.host));
+        let lease_end = now + context.network.convert_to_delay(self.host, expires_at);
+        let statistics = self.machine.get_statistics(clock);
+        let renewal_count = statistics.epoch_count + statistics.heartbeat_count;
+        if std::mem::replace(&mut self.renewal_count, renewal_count) < renewal_count {
+            context.checker.record_heartbeat_lease(epoch, lease_end, now);
+        } else {
+            context.checker.record_promised_lease(epoch, lease_end, self.timing.outage_limit, now);
         }
     }
 
     fn call_peer(&self, call: PeerCall, context: &mut Context) {
         context.checker.counters.peer_call_count += 1;
         let (sender, process_id) = (self.host, self.process_id);
-        if matches!(call.request, PeerRequest::Probe { .. }) && context.has_defect(Defect::TreatSilenceAsExit)
-        {
-            let reply = NodeMessage::PeerReply { process_id, call, reply: PeerReply::Absent, ring: None };
-            return context.network.schedule(sender, Duration::from_secs(1), Message::Node(reply));
-        }
         context.send_to_node(
             sender,
             parse_address(&call.address),
