@@ -33,18 +33,14 @@ impl Placement {
 /// Returns the members that accept a copy with `placement`, in the writer's order of preference: the first one for
 /// the anchor, then the first two for the run's key. `Standby` members are left out.
 pub fn list_targets(ranking: &Ranking, placement: Placement) -> Vec<usize> {
-    let for_anchor = ranking.rank_leading_members::<1>(placement.anchor_hash, MemberState::Transit);
-    let for_run = ranking.rank_leading_members::<2>(placement.run_hash, MemberState::Transit);
-    collect_distinct(for_anchor.chain(for_run).filter(|&(_, state)| state != MemberState::Standby))
+    let members = rank_for_placement(ranking, placement, MemberState::Transit);
+    collect_distinct(members.filter(|&(_, state)| state != MemberState::Standby))
 }
 
 /// Returns the members that may hold a copy with `placement`: all through the first `Active` one for the anchor, and
 /// through the second `Active` one for the run's key. They include its targets.
 pub fn list_candidates(ranking: &Ranking, placement: Placement) -> Vec<usize> {
-    let for_anchor = ranking.rank_leading_members::<1>(placement.anchor_hash, MemberState::Active);
-    collect_distinct(
-        for_anchor.chain(ranking.rank_leading_members::<2>(placement.run_hash, MemberState::Active)),
-    )
+    collect_distinct(rank_for_placement(ranking, placement, MemberState::Active))
 }
 
 /// Returns the members that a reader must ask before it reports a miss. `run_keys` are the keys of the block's run,
@@ -56,6 +52,21 @@ pub fn list_block_candidates(ranking: &Ranking, run_keys: &[BlockKey]) -> Vec<us
         .iter()
         .flat_map(|key| ranking.rank_leading_members::<1>(key.to_short_hash(), MemberState::Active));
     collect_distinct(for_run.chain(for_anchors))
+}
+
+/// Returns the members through the first one in at least `counted_state` for the anchor, and then through the second
+/// for the run's key.
+fn rank_for_placement(
+    ranking: &Ranking,
+    placement: Placement,
+    counted_state: MemberState,
+) -> impl Iterator<Item = (usize, MemberState)> {
+    let for_anchor = (placement.anchor_hash != placement.run_hash)
+        .then(|| ranking.rank_leading_members::<1>(placement.anchor_hash, counted_state));
+    for_anchor
+        .into_iter()
+        .flatten()
+        .chain(ranking.rank_leading_members::<2>(placement.run_hash, counted_state))
 }
 
 fn collect_distinct(members: impl Iterator<Item = (usize, MemberState)>) -> Vec<usize> {
