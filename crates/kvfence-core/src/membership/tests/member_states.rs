@@ -1,5 +1,7 @@
 //! Joins and leaves, and what they cost the store.
 
+use std::time::Duration;
+
 use super::cluster::{Cluster, SECOND};
 use crate::membership::Phase;
 use crate::ring::{MemberState, RunLayout};
@@ -8,7 +10,7 @@ use crate::ring::{MemberState, RunLayout};
 fn first_start_takes_under_a_second_on_a_new_store_and_a_quarantine_on_another() {
     for node_count in [1, 3] {
         for (mut cluster, quarantine) in
-            [(Cluster::create_new(), SECOND * 0), (Cluster::default(), SECOND * 6)]
+            [(Cluster::create_new(), Duration::ZERO), (Cluster::default(), SECOND * 6)]
         {
             cluster.add_nodes(node_count);
             let duration = cluster.wait_until_active(SECOND * 10);

@@ -1,5 +1,7 @@
 //! Wipes and restores of the store.
 
+use std::time::Duration;
+
 use super::cluster::{Cluster, SECOND, create_request};
 use crate::membership::store::{MemoryStore, Selector, Transaction, Write};
 use crate::membership::{MIN_MEMBER_TIMEOUT, Timing};
@@ -62,7 +64,7 @@ fn purge_on_a_wiped_or_restored_store_outlasts_the_hidden_nodes() {
         let hidden = cluster.list_serving_epochs();
         cluster.set_store_reachable(false);
         cluster.restore_store(&snapshot);
-        cluster.timing = Timing { member_timeout: MIN_MEMBER_TIMEOUT, outage_limit: SECOND * 0 };
+        cluster.timing = Timing { member_timeout: MIN_MEMBER_TIMEOUT, outage_limit: Duration::ZERO };
         let fresh = cluster.add_node("fresh");
         cluster.run_for(SECOND * 10);
         assert!(cluster.list_serving_epochs().is_superset(&hidden));
