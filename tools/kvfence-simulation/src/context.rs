@@ -16,6 +16,8 @@ use crate::message::{Message, NodeMessage};
 use crate::network::{HostId, Link, Network};
 use crate::workload::{ClientGroup, Workload};
 
+/// A world that needs more memory has its own arena.
+pub const SHARED_MEMORY: ByteSize = ByteSize::mib(16);
 /// The largest error of a clock's rate that the protocol tolerates.
 const MAX_DRIFT: f64 = 0.04;
 

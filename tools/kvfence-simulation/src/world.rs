@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytesize::ByteSize;
 use kvfence_client::{KeyChain, Operation};
 use kvfence_core::membership::records::{KEY_PREFIX, build_new_cluster_transaction};
 use kvfence_core::membership::store::{MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, Write};
@@ -18,7 +17,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::checker::{Checker, Counters, Violation};
 use crate::client::Client;
-use crate::context::{Context, Settings};
+use crate::context::{Context, SHARED_MEMORY, Settings};
 use crate::fault::{Defect, Fault};
 use crate::host_cache::HostCache;
 use crate::message::{Message, NodeMessage};
@@ -26,8 +25,6 @@ use crate::network::{HostId, Network, STORE_HOST};
 use crate::node::Node;
 use crate::workload::{CallRecord, ClientGroup, Workload};
 
-/// A world that needs more memory has its own arena.
-pub(crate) const SHARED_MEMORY: ByteSize = ByteSize::mib(16);
 const FOREIGN_KEY: &str = "other-application";
 
 thread_local! {

@@ -18,6 +18,8 @@ fn no_schedule_breaks_an_invariant() {
         counters.promise_renewal_count,
         counters.purge_count,
         counters.restored_removed_epoch_count,
+        counters.hidden_hit_count,
+        counters.checked_miss_count,
     ];
     assert!(event_counts.iter().all(|count| *count > 500), "{counters:?}");
 }
@@ -75,11 +77,11 @@ fn each_defect_is_detected() {
         (Defect::IgnoreSenderLease, Violation::MovedAfterLease),
         (Defect::SkipChecksumInMove, Violation::WrongBytes),
         (Defect::TreatDeclineAsPromise, Violation::LeaseAfterRemoval),
-        (Defect::TreatSilenceAsExit, Violation::LeaseAfterRemoval),
-        (Defect::SkipQuarantine, Violation::LeaseAfterRemoval),
+        (Defect::SkipQuarantine, Violation::LeaseAfterQuarantine),
         (Defect::DeleteUnconditionally, Violation::LeaseAfterRemoval),
-        (Defect::IgnoreStoreRestart, Violation::AcceptedAfterRemoval),
-        (Defect::IgnoreStoreRestart, Violation::PurgedHit),
+        (Defect::AssumeOldNodesStopped, Violation::PurgedHit),
+        (Defect::HideMemberRevision, Violation::FalseMiss),
+        (Defect::SkipRingChange, Violation::MisplacedCopy),
         (Defect::ExceedDriftMargin, Violation::LeaseAfterRemoval),
     ] {
         let seed = (0..5000).find(|seed| run_seed(*seed, Some(defect)).failures.contains(&(*seed, expected)));

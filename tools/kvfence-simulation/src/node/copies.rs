@@ -10,8 +10,7 @@ use kvfence_core::ring::{Epoch, Ring};
 
 use super::Node;
 use crate::checker::{Miss, PAYLOAD_BYTES, Violation, read_payload};
-use crate::context::Context;
-use crate::world::SHARED_MEMORY;
+use crate::context::{Context, SHARED_MEMORY};
 
 /// What has been checked under the ring that the node's machine published last.
 #[derive(Default)]
