@@ -1,3 +1,5 @@
+Replaced by [the rule of location](block-location.md). The code that this entry describes is in 78f19f5.
+
 # A client that started during a join missed blocks
 
 Found by an independent tester (a model). A new client missed the blocks that had not yet moved to a joining node, while an older client found them.

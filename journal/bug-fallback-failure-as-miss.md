@@ -1,3 +1,5 @@
+Replaced by [the rule of location](block-location.md). The code that this entry describes is in 78f19f5.
+
 # A failed fallback was reported as `not_found`
 
 - **Found by** an independent tester (a model), in a record of calls.

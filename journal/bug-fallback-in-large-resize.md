@@ -1,3 +1,5 @@
+Replaced by [the rule of location](block-location.md). The code that this entry describes is in 78f19f5.
+
 # No fallback to the previous owner in a large resize
 
 Found by an independent tester (a model). While nine nodes joined three, 87 to 101 of 400 prompts were `not_found`.

@@ -1,3 +1,5 @@
+Replaced by [the rule of location](block-location.md). The code that this entry describes is in 78f19f5.
+
 # A joiner that had its blocks hid the previous owner from a new client
 
 Found by an independent tester (a model). Two nodes joined, one on a slow link. A client that started between the ends of their fills got `not_found` for 69 of 4,000 blocks.

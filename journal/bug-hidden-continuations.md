@@ -1,3 +1,5 @@
+Replaced by [the rule of location](block-location.md). The code that this entry describes is in 78f19f5.
+
 # Confirmed blocks that no reader found
 
 Found by two independent testers (models), in five scripts and a random checker.

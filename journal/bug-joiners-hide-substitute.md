@@ -1,3 +1,5 @@
+Replaced by [the rule of location](block-location.md). The code that this entry describes is in 78f19f5.
+
 # Joiners hid a substitute from its own writer
 
 Found by an independent tester (a model). After a short pause of a node and three joins, a client missed 29 of 2,000 chains that it had stored on substitutes, until those were copied.

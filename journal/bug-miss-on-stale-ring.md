@@ -1,3 +1,5 @@
+Replaced by [the rule of location](block-location.md). The code that this entry describes is in 78f19f5.
+
 # A call on a stale ring reports moved blocks as `not_found`
 
 Found by three independent testers (models). **Open.** No block is lost, and later calls hit.

@@ -1,3 +1,5 @@
+Replaced by [the rule of location](block-location.md). The code that this entry describes is in 78f19f5.
+
 # A client that started after a join misses blocks that wait for their copy
 
 Found with an independent tester's (a model's) check of recorded calls, as 9 `not_found` in five runs. **Open.** No block is lost, and the copy ends the misses.

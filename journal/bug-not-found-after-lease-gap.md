@@ -1,3 +1,5 @@
+Replaced by [the rule of location](block-location.md). The code that this entry describes is in 78f19f5.
+
 # Blocks on substitutes were `not_found` after an outage of the store
 
 Found by an independent tester (a model), as single misses in records of calls. It is as old as the [substitutes for fenced nodes](bug-no-substitute-without-lease.md).

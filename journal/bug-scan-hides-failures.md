@@ -1,3 +1,5 @@
+Replaced by [the rule of location](block-location.md). The code that this entry describes is in 78f19f5.
+
 # A miss inside a run hid a node's failure
 
 Found by an independent tester (a model), in the [fix for hidden continuations](bug-hidden-continuations.md). With a paused node and a timeout of 0.15 s,

@@ -1,3 +1,5 @@
+Replaced by [the rule of location](block-location.md). The code that this entry describes is in 78f19f5.
+
 # A new client took a stale ring from a seed without a lease
 
 Found by an independent tester (a model). One node was leaving while another joined. The first calls of 5 of 71 new clients had `not_found` for confirmed blocks.

@@ -1,3 +1,5 @@
+Replaced by [the rule of location](block-location.md). The code that this entry describes is in 78f19f5.
+
 # No fallback to a distant substitute after an outage of the store
 
 - **Found by** an independent tester (a model).

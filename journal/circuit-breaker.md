@@ -1,3 +1,5 @@
+Its failover and fallback are replaced by [the rule of location](block-location.md), and their code is in 78f19f5. The breaker is unchanged.
+
 # Circuit breaker, failover and fallback
 
 ## Problem

@@ -68,7 +68,7 @@ impl State {
             if let Some((_, byte_count)) = get.admission.filter(|_| get.unanswered_count == 1) {
                 state.context.health.record_get(node, byte_count, now.duration_since(*sent_at), now);
             }
-            let (call, index) = state.context.pool.take_block(id, request_id, position)?;
+            let (call, index) = state.context.pool.get_table(id).take_block(request_id, position)?;
             state.update_restore(call, |restore, context| {
                 restore.handle_block(index, block, &evidence, context)
             })
@@ -133,8 +133,12 @@ impl State {
                 self.apply_admissions(origin, request_id, wait, &admissions)
             }
             Reply::Missing { index } => {
-                let (call, index) =
-                    self.context.pool.take_block(id, request_id, index as usize).ok_or(UnexpectedReply)?;
+                let (call, index) = self
+                    .context
+                    .pool
+                    .get_table(id)
+                    .take_block(request_id, index as usize)
+                    .ok_or(UnexpectedReply)?;
                 self.update_restore(call, |restore, _| {
                     restore.handle_admission(index, Admission::Absent, responder)
                 });
@@ -161,11 +165,12 @@ impl State {
         admissions: &[Admission],
     ) {
         let queued_count = admissions.iter().filter(|&&admission| admission == Admission::Queued).count();
-        let Some((call, indexes)) = self.context.pool.admit_get(id, request_id, wait, queued_count) else {
+        let Some((call, indexes)) = self.context.pool.get_table(id).admit_get(request_id, wait, queued_count)
+        else {
             return;
         };
         for (position, _) in admissions.iter().enumerate().filter(|entry| *entry.1 != Admission::Queued) {
-            self.context.pool.take_block(id, request_id, position);
+            self.context.pool.get_table(id).take_block(request_id, position);
         }
         self.update_restore(call, |restore, _| {
             for (index, &admission) in indexes.into_iter().zip(admissions) {
