@@ -77,6 +77,11 @@ fn create_response(node: &Node, method: &Method, path: &str) -> Response<String>
             StatusCode::SERVICE_UNAVAILABLE,
             "the node waits for connections to and from other members, and for its blocks",
         ),
+        "/readyz"
+            if node.get_membership().is_ok_and(|membership| membership.get_statistics().has_larger_ring) =>
+        {
+            (StatusCode::SERVICE_UNAVAILABLE, "a larger ring with another secret has the same cluster name")
+        }
         "/healthz" | "/readyz" => (StatusCode::OK, "ok"),
         _ => (StatusCode::NOT_FOUND, "expected /metrics, /healthz or /readyz"),
     };

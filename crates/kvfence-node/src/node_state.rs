@@ -52,6 +52,8 @@ pub struct NodeState {
     pub(crate) load_shedders: Vec<LoadShedder>,
     registration: RwLock<Registration>,
     ring_change_count: AtomicU64,
+    /// A drain that is short of time leaves no bandwidth for clients' gets of larger blocks.
+    max_read_block_bytes: AtomicU64,
 }
 
 impl NodeState {
@@ -70,6 +72,7 @@ impl NodeState {
             load_shedders: (0..thread_count).map(|_| LoadShedder::default()).collect(),
             registration: RwLock::default(),
             ring_change_count: AtomicU64::new(0),
+            max_read_block_bytes: AtomicU64::new(u64::MAX),
         })
     }
 
@@ -131,9 +134,25 @@ impl NodeState {
         self.handover_waker.get().inspect(|waker| waker.wake_by_ref());
     }
 
-    /// Returns `None` until the node should leave.
+    /// Returns `None` until the node should leave. Meanwhile it decides whether clients' gets may use the link.
     pub fn poll_drain_end(&self, drain: &mut Drain, now: Timestamp) -> Option<DrainEnd> {
-        drain.poll_end(self.get_grant(now).is_some(), self.get_move_progress(), now)
+        let (progress, load) = (
+            self.get_move_progress(),
+            self.scheduler.update(now, |scheduler, now| scheduler.collect_load(now)),
+        );
+        let end = drain.poll_end(self.get_grant(now).is_some(), progress, now);
+        let link_rate = load.link_bytes_per_second.filter(|_| end.is_none());
+        let limit_bytes =
+            link_rate.map_or(u64::MAX, |rate| drain.compute_bytes_per_block(progress, rate, now));
+        let usage = self.get_store().map(|store| store.get_usage()).unwrap_or_default();
+        let is_late = (usage.committed_bytes / usage.block_count.max(1)) as u64 > limit_bytes;
+        self.max_read_block_bytes.store(if is_late { 0 } else { limit_bytes }, Ordering::Relaxed);
+        end
+    }
+
+    /// Whether the node's drain needs the bandwidth that a client's get of blocks with `block_bytes` would take.
+    pub(crate) fn is_link_reserved_for_drain(&self, block_bytes: usize) -> bool {
+        block_bytes as u64 > self.max_read_block_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns the node's ring.

@@ -82,7 +82,7 @@ pub async fn run_reloadable_node(
     let memory_bytes = arena.capacity_bytes();
     policies.log_limits();
     let context = StoreContext::new(arena, policies, rand::random());
-    let member_timeout = config.membership.member_timeout;
+    let member_timeout = config.membership.get_timing().member_timeout;
     let node = Node::new(config.name, context, security, thread_count, config.link_rate);
     node.start_maintenance().context("cannot start the maintenance thread")?;
     let moves = run_moves(node.clone())?;
@@ -110,18 +110,11 @@ pub async fn run_reloadable_node(
             drain_node(&node, &membership, Drain::new(config.drain_timeout, member_timeout, read_clock()))
                 .await;
         });
-        let mut on_ready = Some(on_ready);
-        loop {
-            tokio::select! {
-                () = &mut shutdown => break,
-                () = node.wait_until_writable(), if on_ready.is_some() => {
-                    on_ready.take().into_iter().for_each(|on_ready| on_ready(&info));
-                }
-                security = security_files.wait_for_change() => {
-                    let token = security.secrets.as_ref().map(|secrets| secrets.derive_token(Claims::UNRESTRICTED));
-                    membership.set_security(ClientSecurity { token, ..client_security.clone() });
-                    node.set_security(security);
-                }
+        tokio::select! {
+            () = &mut shutdown => {}
+            () = node.wait_until_writable() => {
+                on_ready(&info);
+                shutdown.await;
             }
         }
         // The node keeps listening while it leaves, so that clients get a rejection and the new ring.
@@ -143,10 +136,33 @@ pub async fn run_reloadable_node(
     };
     tokio::select! {
         () = supervise => Ok(()),
+        never = follow_secrets(&node, Membership::clone(&membership), &security_files, client_security) => match never {},
         never = moves => match never {},
         never = follow_policies => match never {},
         never = serve_clients(listener, node.clone(), workers, connection_limit) => match never {},
         never = serve_optional_admin => match never {},
+    }
+}
+
+/// Keeps the node's token and the secrets that it accepts in line with the secret file and with the node's ring.
+async fn follow_secrets(
+    node: &Node,
+    mut membership: Membership,
+    files: &SecurityFiles,
+    client_security: ClientSecurity,
+) -> Infallible {
+    let mut security = files.get_security();
+    loop {
+        let secrets = security.secrets.as_ref().map(|secrets| membership.select_accepted_secrets(secrets));
+        node.set_security(ServerSecurity { secrets, ..security.clone() });
+        tokio::select! {
+            () = membership.wait_for_linked_secrets() => {}
+            changed = files.wait_for_change() => {
+                security = changed;
+                let token = security.secrets.as_ref().map(|secrets| secrets.derive_token(Claims::UNRESTRICTED));
+                membership.set_security(ClientSecurity { token, ..client_security.clone() });
+            }
+        }
     }
 }
 

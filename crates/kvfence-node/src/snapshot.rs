@@ -99,9 +99,10 @@ fn collect_tenants(node: &Node, claims: &Claims, load: Load) -> Vec<TenantStatus
 fn collect_membership(node: &Node) -> MembershipStatus {
     let statistics = node.get_membership().map(|membership| membership.get_statistics()).unwrap_or_default();
     let is_address_unreachable = statistics.phase == Phase::Unreachable;
+    let purge_wait_seconds = statistics.purge_wait.map_or(0.0, |wait| wait.remaining.as_secs_f64());
     let status =
         serde_json::to_value(statistics).and_then(serde_json::from_value).expect("the field types agree");
-    MembershipStatus { is_address_unreachable, ..status }
+    MembershipStatus { is_address_unreachable, purge_wait_seconds, ..status }
 }
 
 fn collect_moves(node: &Node) -> MoveStatus {

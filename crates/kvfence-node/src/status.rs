@@ -64,6 +64,22 @@ declare_status! {
     MembershipStatus {
         /// What the node is doing, such as `serving`, `serving_on_promises` or `fenced`.
         phase: String,
+        /// The node's state in its ring: `standby`, `transit` or `active`.
+        member_state: Option<String>,
+        /// Whether the node knows that no node serves which a wipe or restore of the membership store has hidden.
+        is_witness: bool => Gauge("membership_witness"),
+        /// Silent nodes that have lost their names, and may serve until their outage limit.
+        lost_member_count: u64 => Gauge("ring_lost_members"),
+        /// Rings with other secrets that send heartbeats under the cluster name.
+        foreign_ring_count: u64 => Gauge("membership_foreign_rings"),
+        /// Whether one of those is larger than the node's ring, or is older and as large.
+        has_larger_ring: bool => Gauge("membership_larger_ring"),
+        /// Whether one of the node's secrets belongs to one of those rings.
+        has_secret_conflict: bool => Gauge("membership_secret_conflict"),
+        /// Purges that are recorded and not complete.
+        pending_purge_count: u64 => Gauge("pending_purges"),
+        /// The time for which a purge that began now would wait, other than for leases.
+        purge_wait_seconds: f64 => Gauge("purge_wait_seconds"),
         /// Whether the node stays out of the ring because no peer reaches its advertised address.
         is_address_unreachable: bool => Gauge("membership_address_unreachable"),
         /// Whether the last transaction with the membership store failed or timed out.
@@ -90,15 +106,15 @@ declare_status! {
     MoveStatus {
         /// Whether the node moves its blocks to others in order to leave.
         is_draining: bool => Gauge("draining"),
-        /// Whether the node has joined, and is not ready because it still receives its blocks.
+        /// Whether the node has registered, and is not ready because the members have yet to hand over its blocks.
         is_filling: bool => Gauge("filling"),
-        /// The blocks that wait for their owners.
+        /// The copies that wait for a receipt from a target.
         outgoing_count: u64 => Gauge("move_pending_blocks", direction = "outgoing"),
         /// The blocks that other nodes have announced to this one.
         incoming_count: u64 => Gauge("move_pending_blocks", direction = "incoming"),
-        /// Offered blocks that their owner has confirmed as held.
+        /// Offered blocks that their target has confirmed as held.
         delivered_count: u64 => Counter("moved_blocks", result = "delivered"),
-        /// Blocks that their owner did not take: for its quota, its eviction order, a purge or its release.
+        /// Blocks that their target did not take: for its quota, its eviction order or a purge.
         declined_count: u64 => Counter("moved_blocks", result = "declined"),
         /// Blocks of other nodes that this node committed.
         received_count: u64 => Counter("moved_blocks", result = "received"),

@@ -9,6 +9,10 @@ use super::Progress;
 
 /// If all members leave, one with blocks waits for this long, because a node that has started may have yet to register.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// A drain plans to end earlier than its timeout by that divided by this value.
+const SLACK_DIVISOR: u32 = 5;
+/// A drain plans with this share of its link's rate, because moves have few gets outstanding.
+const MOVE_RATE_SHARE: f64 = 0.5;
 
 /// Why a drain ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +36,8 @@ pub enum DrainEnd {
 pub struct Drain {
     deadline: Timestamp,
     mark_deadline: Timestamp,
+    /// Clients get only the bandwidth that moves do not need to end by then.
+    planned_end: Timestamp,
     /// See [`JOIN_TIMEOUT`]. `None` while a member stays.
     join_deadline: Option<Timestamp>,
 }
@@ -40,7 +46,12 @@ impl Drain {
     /// Even with a `drain_timeout` of zero, the node waits for its state `Standby` for up to `member_timeout`. That
     /// gives its keys to other members while it waits out its lease.
     pub fn new(drain_timeout: Duration, member_timeout: Duration, now: Timestamp) -> Self {
-        Self { deadline: now + drain_timeout, mark_deadline: now + member_timeout, join_deadline: None }
+        Self {
+            deadline: now + drain_timeout,
+            planned_end: now + (drain_timeout - drain_timeout / SLACK_DIVISOR),
+            mark_deadline: now + member_timeout,
+            join_deadline: None,
+        }
     }
 
     /// Returns `None` until the node should leave.
@@ -57,6 +68,25 @@ impl Drain {
             (None, _) => (DrainEnd::NotMarked, now),
         };
         (now >= deadline).then_some(end)
+    }
+
+    /// Returns the bytes that the link can still carry in time for each block without a receipt. Reads have priority
+    /// over moves, so the node must refuse them while its blocks are larger.
+    pub(crate) fn compute_bytes_per_block(
+        &self,
+        progress: Progress,
+        link_bytes_per_second: f64,
+        now: Timestamp,
+    ) -> u64 {
+        if progress.member_state != Some(MemberState::Standby)
+            || progress.required_count == 0
+            || !progress.has_staying_member
+        {
+            return u64::MAX;
+        }
+        let byte_count =
+            self.planned_end.duration_since(now).as_secs_f64() * link_bytes_per_second * MOVE_RATE_SHARE;
+        byte_count as u64 / progress.required_count
     }
 
     /// Whether the drain waits for the membership store. That saves blocks only if another member keeps running.

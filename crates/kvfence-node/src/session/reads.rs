@@ -65,7 +65,7 @@ pub(super) fn admit_get(
     let demand = Demand {
         tenant: Some(if is_move { MOVE_TENANT.into() } else { batch.namespace.tenant.clone() }),
         block_bytes: block_bytes as u64,
-        block_count: indexes.len(),
+        block_count: if !is_move && node.is_link_reserved_for_drain(block_bytes) { 0 } else { indexes.len() },
         max_wait,
         timeout: deadline.duration_since(now),
     };

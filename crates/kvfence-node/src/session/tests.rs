@@ -1,9 +1,12 @@
 //! Drives a session on a virtual clock, as a thread with a fixed CPU time for each request.
 
+use kvfence_core::checksum::Checksum;
 use kvfence_core::lease::Lease;
-use kvfence_core::ring::{MemberState, Ring};
+use kvfence_core::message::Admission;
+use kvfence_core::ring::{Epoch, MemberState, Ring};
 
 use super::*;
+use crate::handover::Drain;
 use crate::store::Policies;
 use crate::test_support::*;
 
@@ -43,7 +46,11 @@ fn create_reserve() -> Request {
 
 impl VirtualThread {
     fn new() -> Self {
-        let node = NodeState::new(create_context(2 * MIB, Policies::default()), 1, None);
+        Self::with_link_rate(None)
+    }
+
+    fn with_link_rate(bytes_per_second: Option<f64>) -> Self {
+        let node = NodeState::new(create_context(2 * MIB, Policies::default()), 1, bytes_per_second);
         node.begin_epoch(EPOCH, Arc::default());
         node.set_ring(create_ring(EPOCH));
         node.set_lease(Some(Lease { epoch: EPOCH, expires_at: Timestamp::ZERO + Duration::from_secs(3600) }));
@@ -166,7 +173,7 @@ fn writes_are_shed_first_and_admitted_work_is_never_shed() {
     thread.offer_load(4.0, 0.5);
     let commit = Request::Commit {
         reservation: ReservationId(1),
-        checksum: kvfence_core::checksum::Checksum::compute(&create_key(1), &[]),
+        checksum: Checksum::compute(&create_key(1), &[]),
         age: Duration::ZERO,
     };
     for (request, expected) in [
@@ -239,4 +246,33 @@ fn writer_learns_of_the_maximum_age_and_of_the_ages_of_open_reservations() {
     }
     let batch = Batch { keys: [1, 2, 1].map(create_key).into(), context_count: 1, ..create_batch() };
     assert_eq!(call(Request::GetAges(batch), 3), Reply::Ages(vec![None, Some(Duration::from_secs(2))]));
+}
+
+#[test]
+fn draining_node_refuses_reads_only_while_its_moves_need_the_link() {
+    // The drain plans to end at 40 s. Its blocks have 400 KiB, which take 20 s at half of the link's rate.
+    for (seconds, expected) in [(19, Admission::Queued), (21, Admission::Refused), (50, Admission::Queued)] {
+        let mut thread = VirtualThread::with_link_rate(Some(40_960.0));
+        let (node, namespace) = (thread.session.node.clone(), create_batch().namespace);
+        for key in (0..100).map(create_key) {
+            let mut reservation =
+                node.get_store().unwrap().reserve(&namespace, &key, Timestamp::ZERO).unwrap();
+            reservation.write(&[1; 100]);
+            reservation.commit(Checksum::compute(&key, &[1; 100]), Timestamp::ZERO);
+        }
+        let mut ring = Ring::clone(&create_ring(EPOCH));
+        ring.members[0].state = MemberState::Standby;
+        ring.members.extend(create_ring(Epoch { revision: 2, ..EPOCH }).members.clone());
+        ring.members[1].name = "b".into();
+        node.set_ring(Arc::new(ring));
+        node.get_handover().unwrap().poll(Timestamp::ZERO);
+        let now = Timestamp::ZERO + Duration::from_secs(seconds);
+        node.poll_drain_end(&mut Drain::new(Duration::from_secs(50), Duration::ZERO, Timestamp::ZERO), now);
+        let frame = Frame { request_id: 1, message: create_get(false), payload_bytes: 0 };
+        let action = thread.session.handle_request(frame, Duration::ZERO, now).unwrap();
+        let Action::Respond(Response { reply: Reply::Admitted { admissions, .. }, .. }) = action else {
+            panic!("expected admissions, not {action:?}")
+        };
+        assert_eq!(admissions, [expected], "at {seconds} s");
+    }
 }

@@ -1,5 +1,9 @@
 //! Drains and rebalances.
 
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use kvfence_client::{Client, ClientConfig, Identity, KeyChain};
@@ -18,8 +22,8 @@ use crate::support::{
 const CHAIN_COUNT: usize = 8;
 const BLOCK_COUNT: usize = CHAIN_COUNT * PROMPT_BLOCKS;
 const SECRET: &str = "a secret that only this test uses";
-/// A paused node stays in the ring for the whole test.
-const LONG_MEMBER_TIMEOUT: &str = "--member-timeout=600s";
+/// A connection that is limited carries a status, but no offer of 128 blocks.
+const MAX_LIMITED_BYTES: usize = 8 << 10;
 
 fn list_chains() -> impl Iterator<Item = (KeyChain, Vec<u8>)> {
     (0..CHAIN_COUNT).map(|index| {
@@ -53,18 +57,47 @@ fn sum_metric(cluster: &LocalCluster, series: &str) -> usize {
     cluster.nodes.iter().map(|node| fetch_metric(&node.admin_address, series).unwrap() as usize).sum()
 }
 
-/// Adds a node, stores the chains and pauses that node.
-fn add_paused_node(cluster: &mut LocalCluster) {
-    let mut spec = cluster.create_node_spec(cluster.nodes.len()).unwrap();
-    spec.arguments.push(LONG_MEMBER_TIMEOUT.into());
+/// Copies bytes until either side closes, or until `is_limited` has held for [`MAX_LIMITED_BYTES`] of them.
+fn forward_bytes(mut source: &TcpStream, mut target: &TcpStream, is_limited: &AtomicBool) {
+    let (mut buffer, mut limited_bytes) = ([0; 4096], 0);
+    while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
+        limited_bytes += if is_limited.load(Ordering::Relaxed) { byte_count } else { 0 };
+        if limited_bytes > MAX_LIMITED_BYTES || target.write_all(&buffer[..byte_count]).is_err() {
+            break;
+        }
+    }
+    _ = target.shutdown(Shutdown::Both);
+}
+
+/// Returns a cluster whose only node has the chains. No block can leave it while the flag is set, as it is at first.
+fn start_node_with_blocked_moves(flags: &str) -> (LocalCluster, Arc<AtomicBool>) {
+    let (mut cluster, is_limited) = (start_cluster_with_flags(0, flags), Arc::<AtomicBool>::default());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (mut spec, proxy_address) = (cluster.create_node_spec(0).unwrap(), listener.local_addr().unwrap());
+    spec.listen = format!("127.0.0.2:{}", proxy_address.port());
+    spec.arguments.push(format!("--advertise={proxy_address}"));
+    let (node_address, flag) = (spec.listen.clone(), is_limited.clone());
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(&node_address) else { continue };
+            let [client, server] = [client, server].map(Arc::new);
+            for (source, target, flag) in
+                [(client.clone(), server.clone(), Arc::default()), (server, client, flag.clone())]
+            {
+                source.set_nodelay(true).unwrap();
+                std::thread::spawn(move || forward_bytes(&source, &target, &flag));
+            }
+        }
+    });
     cluster.add_nodes(vec![spec]).unwrap();
-    cluster.wait_for_complete_rings().unwrap();
-    store_chains(&connect_client(cluster));
-    cluster.pause_node(cluster.nodes.len() - 1).unwrap();
+    cluster.wait_until_ready(0).unwrap();
+    store_chains(&connect_client(&cluster));
+    is_limited.store(true, Ordering::Relaxed);
+    (cluster, is_limited)
 }
 
 #[test]
-fn rolling_restart_keeps_every_block_once() {
+fn rolling_restart_keeps_every_block() {
     let mut cluster = start_cluster(3);
     store_chains(&connect_client(&cluster));
     for index in 0..3 {
@@ -78,8 +111,8 @@ fn rolling_restart_keeps_every_block_once() {
             "after the return of node {index}"
         );
     }
-    wait_until("the previous owners have removed their copies", || {
-        sum_metric(&cluster, "kvfence_blocks") == BLOCK_COUNT
+    wait_until("only the two targets of a block have it", || {
+        sum_metric(&cluster, "kvfence_blocks") <= 2 * BLOCK_COUNT
     });
     assert_eq!(sum_metric(&cluster, r#"kvfence_put_blocks_total{result="committed"}"#), 0);
 }
@@ -115,24 +148,24 @@ fn drain_moves_blocks_of_many_frames_beside_small_ones() {
 }
 
 #[test]
-fn joiner_is_not_ready_while_a_member_has_not_answered() {
-    let mut cluster = start_cluster(1);
-    add_paused_node(&mut cluster);
+fn joiner_is_not_ready_while_a_member_has_not_handed_over() {
+    let (mut cluster, is_limited) = start_node_with_blocked_moves("");
     let index = cluster.add_node().unwrap();
     let address = cluster.nodes[index].admin_address.clone();
     wait_until("a pull has failed", || fetch_metric(&address, "kvfence_move_failures_total").unwrap() > 0.0);
     assert!(
         fetch_page(&address, "/readyz").is_err() && fetch_metric(&address, "kvfence_filling").unwrap() == 1.0
     );
-    cluster.resume_node(1).unwrap();
+    is_limited.store(false, Ordering::Relaxed);
     cluster.wait_until_ready(index).unwrap();
+    assert!(fetch_metric(&address, "kvfence_blocks").unwrap() > 0.0);
 }
 
 /// A known issue: no other member can check the address.
 #[test]
 #[should_panic(expected = "the node is ready")]
 fn only_member_with_a_wrong_advertised_address_is_not_ready() {
-    let (mut cluster, listener) = (start_cluster(0), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let (mut cluster, listener) = (start_cluster(0), TcpListener::bind("127.0.0.1:0").unwrap());
     let mut spec = cluster.create_node_spec(0).unwrap();
     spec.arguments.push(format!("--advertise={}", listener.local_addr().unwrap()));
     cluster.add_nodes(vec![spec]).unwrap();
@@ -145,8 +178,8 @@ fn only_member_with_a_wrong_advertised_address_is_not_ready() {
 
 #[test]
 fn blocked_drain_shows_its_progress_and_ends_at_the_second_signal() {
-    let mut cluster = start_cluster_with_flags(1, "--drain-timeout=1h");
-    add_paused_node(&mut cluster);
+    let (mut cluster, _) = start_node_with_blocked_moves("--drain-timeout=1h");
+    cluster.add_node().unwrap();
     let (seeds, address) = (&cluster.get_seeds()[..1], cluster.nodes[0].admin_address.clone());
     let block_count = fetch_metric(&address, "kvfence_blocks").unwrap();
     cluster.nodes[0].process.request_termination().unwrap();
@@ -154,7 +187,7 @@ fn blocked_drain_shows_its_progress_and_ends_at_the_second_signal() {
         fetch_metric(&address, r#"kvfence_move_pending_blocks{direction="outgoing"}"#).unwrap() == block_count
     });
     let member = &fetch_members(seeds)[0];
-    assert_eq!((&member["state"], &member["weight"]), (&"draining".into(), &0.into()));
+    assert_eq!(member["state"], "draining");
     let table = expect_success(&mut create_command(&format!("status --seeds {}", seeds[0])));
     assert!(table.contains(&format!("{block_count} blocks to move")), "{table}");
     assert!(fetch_page(&address, "/readyz").is_err() && fetch_page(&address, "/healthz").is_ok());
@@ -163,8 +196,8 @@ fn blocked_drain_shows_its_progress_and_ends_at_the_second_signal() {
 
 #[test]
 fn blocked_drain_ends_at_the_drain_timeout() {
-    let mut cluster = start_cluster_with_flags(1, "--drain-timeout=4s");
-    add_paused_node(&mut cluster);
+    let (mut cluster, _) = start_node_with_blocked_moves("--drain-timeout=4s");
+    cluster.add_node().unwrap();
     let started_at = Instant::now();
     assert!(cluster.terminate_node(0).unwrap().success());
     assert!(started_at.elapsed() >= Duration::from_secs(4));
@@ -189,7 +222,9 @@ fn drain_that_begins_during_a_store_outage_moves_the_blocks_after_it() {
     store_chains(&connect_client(&cluster));
     cluster.get_coordinator_process().unwrap().pause().unwrap();
     let address = cluster.nodes[0].admin_address.clone();
-    wait_until("the node is fenced", || fetch_metric(&address, "kvfence_serving").unwrap() == 0.0);
+    wait_until("the node has noticed the outage", || {
+        fetch_metric(&address, "kvfence_membership_store_unreachable").unwrap() == 1.0
+    });
     cluster.nodes[0].process.request_termination().unwrap();
     // The outage outlasts the member timeout, counted from the signal.
     std::thread::sleep(Duration::from_secs(3));

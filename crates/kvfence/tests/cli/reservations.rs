@@ -1,10 +1,13 @@
 //! One tenant's unfinished writes leave room for those of the others.
 
+use std::time::Instant;
+
 use kvfence_core::keys::BlockKey;
-use kvfence_core::message::{Reply, Request, ReserveOutcome};
+use kvfence_core::message::{Refusal, ReserveOutcome};
+use kvfence_node::store::RESERVATION_TIMEOUT;
 
 use crate::max_age::NodeConnection;
-use crate::support::start_cluster_with_flags;
+use crate::support::{start_cluster_with_flags, wait_until};
 
 #[test]
 fn tenant_with_many_connections_does_not_take_all_reservations() {
@@ -14,24 +17,27 @@ fn tenant_with_many_connections_does_not_take_all_reservations() {
         let mut connection = NodeConnection::open(&cluster.nodes[0].address);
         let mut batch = connection.create_batch(BlockKey([key; 32]));
         (batch.namespace.tenant, batch.namespace.block_bytes) = (tenant.into(), 64 << 20);
-        let reply = connection.call(Request::Reserve { batch, first_position: None, store_id: 0 });
+        let outcome = connection.reserve_blocks(batch);
         connections.push(connection);
-        matches!(reply, Reply::Reserved { outcomes, .. } if matches!(outcomes[..], [ReserveOutcome::Granted(_)]))
+        matches!(outcome, ReserveOutcome::Granted(_))
     };
     let granted_count = (0..6).filter(|&key| reserve_block("acme", key)).count();
     assert!(reserve_block("globex", 0), "acme has {granted_count} reservations");
     assert_eq!(granted_count, 3);
 }
 
+/// The node cannot know whether an unfinished write will finish. `journal/quota-and-unfinished-writes.md` has the proof.
 #[test]
-#[should_panic(expected = "QuotaExceeded")]
-fn write_succeeds_while_unfinished_writes_fill_the_quota() {
+fn write_is_refused_only_for_as_long_as_unfinished_writes_fill_the_quota() {
     let cluster = start_cluster_with_flags(1, "--tenant-quota acme=4KiB");
-    let mut connection = NodeConnection::open(&cluster.nodes[0].address);
-    for key in 0..2 {
-        let batch = connection.create_batch(BlockKey([key; 32]));
-        let reply = connection.call(Request::Reserve { batch, first_position: None, store_id: 0 });
-        let Reply::Reserved { outcomes, .. } = reply else { panic!("{reply:?}") };
-        assert!(matches!(outcomes[..], [ReserveOutcome::Granted(_)]), "{outcomes:?}");
-    }
+    let [mut stalled_writer, mut writer] = [(); 2].map(|()| NodeConnection::open(&cluster.nodes[0].address));
+    let [first, second] = [0, 1].map(|key| writer.create_batch(BlockKey([key; 32])));
+    let started_at = Instant::now();
+    assert!(matches!(stalled_writer.reserve_blocks(first), ReserveOutcome::Granted(_)));
+    wait_until("the stalled write has lost its memory", || match writer.reserve_blocks(second.clone()) {
+        ReserveOutcome::Granted(_) => true,
+        ReserveOutcome::Refused(Refusal::QuotaExceeded) => false,
+        outcome => panic!("{outcome:?}"),
+    });
+    assert!(started_at.elapsed() >= RESERVATION_TIMEOUT, "the first write lost its reservation early");
 }
