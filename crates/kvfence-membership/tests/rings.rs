@@ -33,6 +33,7 @@ fn create_security(secrets: &[&str]) -> ClientSecurity {
 async fn start_ring(etcd: &EtcdCluster, secret: &str, node_count: usize) -> TestCluster {
     let mut cluster = TestCluster::create(&etcd.get_membership_url(), &FLAGS);
     cluster.security = create_security(&[secret]);
+    cluster.server_security.secrets = Some(parse_secrets(&[FIRST_SECRET, SECOND_SECRET]));
     (0..node_count).for_each(|index| cluster.add_node(&format!("cache-{index}")));
     cluster.wait_until_converged().await;
     cluster
@@ -133,5 +134,8 @@ async fn purge_in_a_new_ring_announces_its_wait_for_hidden_nodes_until_the_opera
     };
     assert_eq!(wait.cause, PurgeWaitCause::HiddenNodes);
     assert!((200..360).contains(&wait.remaining.as_secs()), "{wait}");
-    complete_purge(membership, PurgeRequest { are_old_nodes_stopped: true, ..request }).await.unwrap();
+    let assured_request =
+        PurgeRequest { are_old_nodes_stopped: true, ..cluster.nodes[0].create_purge("acme") };
+    complete_purge(membership, assured_request).await.unwrap();
+    complete_purge(membership, request).await.unwrap();
 }

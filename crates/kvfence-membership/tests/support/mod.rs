@@ -234,15 +234,25 @@ pub async fn complete_purge(
     }
 }
 
-async fn serve_peers(listener: TcpListener, membership: Membership, hooks: Arc<Hooks>) {
+async fn serve_peers(
+    listener: TcpListener,
+    membership: Membership,
+    hooks: Arc<Hooks>,
+    security: ServerSecurity,
+) {
     let mut connections = JoinSet::new();
     while let Ok((stream, _)) = listener.accept().await {
-        connections.spawn(serve_peer(stream, membership.clone(), hooks.clone()));
+        connections.spawn(serve_peer(stream, membership.clone(), hooks.clone(), security.clone()));
     }
 }
 
-async fn serve_peer(stream: TcpStream, membership: Membership, hooks: Arc<Hooks>) -> Result<(), NetError> {
-    let (mut connection, _) = accept(stream, &ServerSecurity::default()).await?;
+async fn serve_peer(
+    stream: TcpStream,
+    membership: Membership,
+    hooks: Arc<Hooks>,
+    security: ServerSecurity,
+) -> Result<(), NetError> {
+    let (mut connection, _) = accept(stream, &security).await?;
     loop {
         let frame = connection.receiver.receive().await?;
         if let (Request::Peer(request), true) = (frame.message, hooks.is_making_progress()) {
@@ -262,6 +272,7 @@ pub struct TestCluster {
     pub nodes: Vec<TestNode>,
     /// The settings of the nodes that are added next.
     pub security: ClientSecurity,
+    pub server_security: ServerSecurity,
     pub options: MembershipOptions,
     history: Arc<History>,
 }
@@ -269,7 +280,13 @@ pub struct TestCluster {
 impl TestCluster {
     pub fn create(url: &str, flags: &[&str]) -> Self {
         let (security, options) = (ClientSecurity::default(), parse_options(url, flags));
-        Self { nodes: Vec::new(), security, options, history: Arc::default() }
+        Self {
+            nodes: Vec::new(),
+            security,
+            server_security: ServerSecurity::default(),
+            options,
+            history: Arc::default(),
+        }
     }
 
     pub async fn start(url: &str, flags: &[&str], node_count: usize) -> Self {
@@ -305,7 +322,12 @@ impl TestCluster {
         )
         .unwrap();
         let mut tasks = JoinSet::new();
-        tasks.spawn(serve_peers(TcpListener::from_std(listener).unwrap(), membership.clone(), hooks.clone()));
+        tasks.spawn(serve_peers(
+            TcpListener::from_std(listener).unwrap(),
+            membership.clone(),
+            hooks.clone(),
+            self.server_security.clone(),
+        ));
         self.nodes.push(TestNode { membership, hooks, _listener: tasks });
         address
     }
