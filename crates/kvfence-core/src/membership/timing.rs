@@ -42,10 +42,10 @@ impl Timing {
         self.member_timeout / 2
     }
 
-    /// The shortest time between two heartbeats. It limits a ring of `member_count` to 1,024 for each heartbeat
+    /// The shortest mean time between two heartbeats. It limits a ring of `member_count` to 2,048 for each heartbeat
     /// interval, or to one for each member if that is more.
     pub fn heartbeat_spacing(&self, member_count: usize) -> Duration {
-        self.heartbeat_interval() / 1024 * member_count.clamp(4, 1024) as u32
+        self.heartbeat_interval() / 2048 * member_count.clamp(8, 2048) as u32
     }
 
     /// The time between attempts after an error, and between reads while waiting to join.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::{EpochEnd, HeartbeatReads, Member, OwnRecord, Standing};
+use super::{BURST_COUNT, EpochEnd, HeartbeatReads, Member, OwnRecord, Standing};
 use crate::membership::interface::Output;
 use crate::membership::keys;
 use crate::membership::machine::process::{Goal, Process};
@@ -33,7 +33,9 @@ impl Member {
 
     pub fn get_heartbeat_time(&self, process: &Process) -> Timestamp {
         let timing = process.config.timing;
-        let earliest = self.schedule.sent_at + timing.heartbeat_spacing(self.view.count_members());
+        let burst_duration = timing.heartbeat_spacing(self.view.count_members()) * BURST_COUNT;
+        let earliest =
+            Timestamp::from_origin(self.schedule.paced_at.duration_since(Timestamp::ZERO + burst_duration));
         if self.schedule.is_urgent || self.has_news(process) {
             return earliest;
         }
@@ -103,6 +105,9 @@ impl Member {
 
     pub fn plan_heartbeat(&mut self, process: &mut Process, now: Timestamp) -> (Transaction, HeartbeatReads) {
         (self.schedule.sent_at, self.schedule.is_urgent) = (now, false);
+        // Retries after store errors are not paced, and must not delay the heartbeats that follow them.
+        let spacing = process.config.timing.heartbeat_spacing(self.view.count_members());
+        self.schedule.paced_at = self.schedule.paced_at.clamp(now, now + spacing * BURST_COUNT) + spacing;
         let (keys, incarnation) = (self.view.get_keys().clone(), self.epoch.incarnation);
         let (last_purge, mut writes) = self.log.plan_acknowledgement(&keys, incarnation);
         self.last_sequence += 1;
@@ -246,7 +251,7 @@ impl Member {
             // A change of the fingerprints raises the first value, but no member revision.
             state_revision: self.record.registration.entry.modify_revision.min(ring.version.member_revision),
         };
-        self.schedule.interval = process.config.timing.heartbeat_spacing(ring.members.len().max(8) * 4);
+        self.schedule.interval = process.config.timing.heartbeat_spacing(ring.members.len().max(8) * 8);
         self.view.publish_ring(process);
     }
 

@@ -57,12 +57,17 @@ impl OwnRecord {
     }
 }
 
+/// After a heartbeat has shown a change, one reads the ring and another acknowledges it, both without a pause.
+const BURST_COUNT: u32 = 2;
+
 /// The times of the heartbeats.
 #[derive(Clone, Copy, Debug)]
 struct Schedule {
     sent_at: Timestamp,
     /// The time from `sent_at` to the next heartbeat. It is short after a change of the ring, and then grows.
     interval: Duration,
+    /// The time of the next heartbeat if all had kept their spacing. One may precede it by [`BURST_COUNT`] spacings.
+    paced_at: Timestamp,
     /// Whether the next heartbeat should follow as soon as the ring's size allows.
     is_urgent: bool,
 }
@@ -133,7 +138,7 @@ impl Member {
             record,
             last_sequence: 0,
             standing: Standing::default(),
-            schedule: Schedule { sent_at, interval: Duration::ZERO, is_urgent: true },
+            schedule: Schedule { sent_at, paced_at: sent_at, interval: Duration::ZERO, is_urgent: true },
             lease,
             published_end: Timestamp::ZERO,
             run: GapFreeRun::new(epoch.revision, now),
