@@ -1,40 +1,24 @@
 //! The kvfence cache node.
 //!
-//! [`run_node`] starts one. A request goes from `listener` over `connection`, which does the I/O, to its
-//! [`session`]. It passes the lease check of [`NodeState`] and reaches the [`store`] of the current epoch, whose
-//! blocks live in the [`arena`].
-//! [`schedule`] decides when a get is sent.
+//! [`run_node`] starts one. `io` has the sockets, threads and clocks, and `state` has all decisions, so that the
+//! simulation runs them too. A request goes from a connection to its [`session`]. It passes the lease check of
+//! [`NodeState`] and reaches the [`store`] of the current epoch, whose blocks live in the [`arena`]. [`schedule`]
+//! decides when a get is sent, and [`handover`] moves blocks between nodes.
 
-mod admin;
 pub mod arena;
 mod config;
-mod config_file;
-mod connection;
-pub mod handover;
-mod listener;
-mod load_shedder;
+mod io;
 mod metrics;
-mod node;
-mod node_state;
-mod policy_options;
 mod run;
-pub mod schedule;
-mod scratch_eraser;
-mod security;
-pub mod session;
-mod shared_scheduler;
-mod snapshot;
+mod state;
 pub mod status;
-pub mod store;
-mod task_window;
 #[cfg(test)]
 mod test_support;
-mod wake_signal;
-mod watchdog;
 
-pub use config::{NodeConfig, SecurityOptions, read_secrets};
-pub use config_file::{apply_config_file, watch_config_file};
-pub use node_state::NodeState;
-pub use policy_options::{PolicyOptions, list_max_age_tenants, parse_duration};
+pub use config::file::{apply_config_file, watch_config_file};
+pub use config::flags::{NodeConfig, SecurityOptions, read_secrets};
+pub use config::policies::{PolicyOptions, list_max_age_tenants, parse_duration};
+pub use config::security::SecurityFiles;
 pub use run::{NodeInfo, run_node, run_reloadable_node};
-pub use security::SecurityFiles;
+pub use state::node::NodeState;
+pub use state::{handover, schedule, session, store};

@@ -1,7 +1,5 @@
 //! A node's life cycle: start, join, reload, drain and leave.
 
-mod moves;
-
 use std::convert::Infallible;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::pin::pin;
@@ -14,19 +12,19 @@ use kvfence_net::clock::read_clock;
 use kvfence_net::{
     ClientSecurity, ServerSecurity, Watched, WorkerPool, bind_listener, get_default_thread_count,
 };
-use moves::{drain_node, run_moves};
 use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::admin::serve_admin;
 use crate::arena::Arena;
-use crate::config::NodeConfig;
-use crate::handover::Drain;
-use crate::listener::{raise_descriptor_limit, serve_clients};
-use crate::node::Node;
-use crate::security::SecurityFiles;
-use crate::store::{Policies, StoreContext};
+use crate::config::flags::NodeConfig;
+use crate::config::security::SecurityFiles;
+use crate::io::admin::serve_admin;
+use crate::io::listener::{raise_descriptor_limit, serve_clients};
+use crate::io::node::Node;
+use crate::io::peers::{drain_node, run_moves};
+use crate::state::handover::Drain;
+use crate::state::store::{Policies, StoreContext};
 
 /// Where a running node can be reached.
 #[derive(Clone, Debug, Serialize)]

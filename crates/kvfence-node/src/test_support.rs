@@ -11,7 +11,7 @@ use kvfence_core::message::{Batch, ReserveRequest};
 use kvfence_core::ring::{Epoch, Generation, Member, MemberState, Ring};
 
 use crate::arena::Arena;
-use crate::store::{BlockStore, Policies, StoreContext};
+use crate::state::store::{BlockStore, Policies, StoreContext};
 
 pub(crate) const MIB: usize = 1 << 20;
 pub(crate) const EPOCH: Epoch = Epoch { generation: Generation([1; 16]), revision: 1, incarnation: 1 };

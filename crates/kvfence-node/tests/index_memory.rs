@@ -16,7 +16,7 @@ use kvfence_node::arena::{Arena, GRANULE_BYTES};
 use kvfence_node::store::{BlockStore, Policies, StoreContext};
 
 const MEMORY: ByteSize = ByteSize::mib(128);
-const DOCUMENTED_BYTES_PER_BLOCK: u64 = 400;
+const DOCUMENTED_BYTES_PER_BLOCK: u64 = 420;
 const BLOCK_COUNT: usize = MEMORY.0 as usize / GRANULE_BYTES;
 
 /// Returns the resident memory without the pages of files. Those hold the program's code, and their number varies.

@@ -22,6 +22,11 @@ impl Arena {
         Some(Allocation::new(self.clone(), extents, byte_count, has_stale_bytes))
     }
 
+    /// Lets other threads run, which may be about to release memory.
+    pub fn yield_to_releases(&self) {
+        std::thread::yield_now();
+    }
+
     /// Starts to empty a shared page. No further allocation lands in its free ranges.
     pub fn begin_evacuation(self: &Arc<Self>, page_index: usize) -> Evacuation {
         let extents = self.allocator.lock().allocate_rest_of_page(page_index, 0);

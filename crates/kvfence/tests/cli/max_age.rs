@@ -208,7 +208,7 @@ fn a_substitutes_duplicate_gets_the_true_age_from_the_receipt_whatever_the_limit
 #[test]
 fn a_maximum_age_that_is_set_later_expires_each_copy_with_the_first_one() {
     let directory = tempfile::tempdir().unwrap();
-    let path = write_file(directory.path(), "node.toml", "# No limit.\n");
+    let path = write_file(directory.path(), "node.toml", "format = 2\n[end]");
     let flags = format!("--config {path}");
     let (_cluster, [mut first, mut second]) = start_nodes([&flags; 2].map(String::as_str));
     let [key, moved_key] = first.list_owned_chains().each_ref().map(get_key);
@@ -219,8 +219,11 @@ fn a_maximum_age_that_is_set_later_expires_each_copy_with_the_first_one() {
     wait_until("both nodes have both blocks with the first age", || {
         second.is_as_old_as(&mut first, key) && first.is_as_old_as(&mut second, moved_key)
     });
-    std::fs::rename(write_file(directory.path(), "new.toml", "default_tenant_max_age = '1s'\n"), path)
-        .unwrap();
+    std::fs::rename(
+        write_file(directory.path(), "new.toml", "format = 2\ndefault_tenant_max_age = '1s'\n[end]"),
+        path,
+    )
+    .unwrap();
     wait_until("all copies have expired", || {
         [&mut first, &mut second].iter_mut().all(|node| !node.has_block(key) && !node.has_block(moved_key))
     });

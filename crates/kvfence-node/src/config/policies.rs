@@ -1,0 +1,114 @@
+//! The flags for the tenants' quotas and maximum ages.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use kvfence_core::identity::{RangeError, check_range};
+use kvfence_core::limits::MAX_NAME_BYTES;
+
+use crate::state::store::{Policies, TenantLimits};
+
+/// A shorter maximum age would end before a restore does.
+const MIN_MAX_AGE: Duration = Duration::from_secs(1);
+/// Marks the rest of a tenant's name as exact, apart from percent-encoding.
+pub(crate) const LITERAL_PREFIX: &str = "literal:";
+
+/// The settings that can change while a node runs.
+#[derive(Clone, Debug, clap::Args)]
+pub struct PolicyOptions {
+    /// Most memory that a tenant without --tenant-quota holds on this node [default: no limit]
+    #[arg(long, env = "KVFENCE_DEFAULT_TENANT_QUOTA", value_name = "SIZE")]
+    pub default_tenant_quota: Option<ByteSize>,
+
+    /// Most memory that one tenant holds on this node; repeat it or separate values with commas
+    #[arg(long, env = "KVFENCE_TENANT_QUOTA", value_name = "TENANT=SIZE", value_delimiter = ',')]
+    #[arg(value_parser = |text: &str| parse_tenant_limit(text, |size| size.parse::<ByteSize>().map_err(anyhow::Error::msg)))]
+    pub tenant_quota: Vec<(String, ByteSize)>,
+
+    /// Time after its put at which a block of a tenant without --tenant-max-age is erased [default: no limit]
+    #[arg(long, env = "KVFENCE_DEFAULT_TENANT_MAX_AGE", value_name = "DURATION", value_parser = parse_max_age)]
+    pub default_tenant_max_age: Option<Duration>,
+
+    /// Time after its put at which one tenant's block is erased; repeat it or separate values with commas
+    #[arg(long, env = "KVFENCE_TENANT_MAX_AGE", value_name = "TENANT=DURATION", value_delimiter = ',')]
+    #[arg(value_parser = |text: &str| parse_tenant_limit(text, parse_max_age))]
+    pub tenant_max_age: Vec<(String, Duration)>,
+}
+
+impl PolicyOptions {
+    /// Returns the policies, unless a flag names a tenant twice.
+    pub fn collect_policies(&self) -> anyhow::Result<Policies> {
+        let quotas = self.tenant_quota.iter().map(|(tenant, size)| (tenant.clone(), size.0));
+        let max_ages = self.tenant_max_age.iter().cloned();
+        Ok(Policies {
+            quotas: collect_limits("--tenant-quota", self.default_tenant_quota.map(|size| size.0), quotas)?,
+            max_ages: collect_limits("--tenant-max-age", self.default_tenant_max_age, max_ages)?,
+        })
+    }
+}
+
+fn collect_limits<T>(
+    flag: &str,
+    default: Option<T>,
+    tenant_limits: impl Iterator<Item = (String, T)>,
+) -> anyhow::Result<TenantLimits<T>> {
+    let mut limits = TenantLimits { default, tenants: Default::default() };
+    for (tenant, limit) in tenant_limits {
+        ensure!(!limits.tenants.contains_key(&tenant), "{flag} names tenant {tenant:?} twice");
+        limits.tenants.insert(tenant, limit);
+    }
+    Ok(limits)
+}
+
+fn parse_tenant_limit<T>(
+    text: &str,
+    parse_limit: fn(&str) -> anyhow::Result<T>,
+) -> anyhow::Result<(String, T)> {
+    let (tenant, limit) = text.rsplit_once('=').context("expected a tenant, '=' and a value")?;
+    // In a list with another separator, the first entries would be part of the last tenant's name.
+    let (_, rest) = tenant.split_once('=').unwrap_or_default();
+    let mut separators = rest.match_indices(|character: char| !character.is_alphanumeric());
+    ensure!(
+        !separators.any(|(index, _)| parse_limit(rest[..index].trim()).is_ok()),
+        "tenant {tenant:?} may be a list; separate entries with commas, or percent-encode its '=' behind `{LITERAL_PREFIX}`"
+    );
+    Ok((parse_tenant(tenant.trim())?, parse_limit(limit.trim())?))
+}
+
+/// Returns the tenants of a list of maximum ages in the form of `--tenant-max-age`.
+pub fn list_max_age_tenants(text: &str) -> anyhow::Result<Vec<String>> {
+    let entries = text.split(',').filter(|entry| !entry.trim().is_empty());
+    entries.map(|entry| Ok(parse_tenant_limit(entry, parse_max_age)?.0)).collect()
+}
+
+fn parse_tenant(text: &str) -> anyhow::Result<String> {
+    if let Some(name) = text.strip_prefix(LITERAL_PREFIX) {
+        return Ok(parse_name(&percent_encoding::percent_decode_str(name).decode_utf8()?)?);
+    }
+    ensure!(
+        !text.contains('*') && !text.starts_with(['"', '\'', '{', '[']),
+        "tenant {text:?} may be a pattern or have quotes; set a default for all tenants, or write `{LITERAL_PREFIX}` before exactly this name"
+    );
+    Ok(parse_name(text)?)
+}
+
+pub(crate) fn parse_name(text: &str) -> Result<String, RangeError> {
+    check_range("the byte length", text.len(), 1, MAX_NAME_BYTES).map(|()| text.to_owned())
+}
+
+/// Parses a duration such as `250ms` or `30 days`, but refuses the ambiguous unit `M`.
+pub fn parse_duration(text: &str) -> anyhow::Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(
+        !text.contains('M'),
+        "the unit `M` in {text:?} may mean minutes or months; write `m` or `months`"
+    );
+    Ok(duration)
+}
+
+fn parse_max_age(text: &str) -> anyhow::Result<Duration> {
+    let max_age = parse_duration(text)?;
+    ensure!(max_age >= MIN_MAX_AGE, "the maximum age is {max_age:?}; expected at least {MIN_MAX_AGE:?}");
+    Ok(max_age)
+}

@@ -1,0 +1,12 @@
+//! Connects the node's state to sockets, threads and clocks.
+
+pub(crate) mod admin;
+mod connection;
+pub(crate) mod listener;
+pub(crate) mod node;
+pub(crate) mod peers;
+mod scratch_eraser;
+mod snapshot;
+mod task_window;
+mod wake_signal;
+mod watchdog;

@@ -1,0 +1,220 @@
+//! Connects the [`Handover`](crate::state::handover::Handover) to the clock and to other nodes.
+
+use std::convert::Infallible;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::io::wake_signal::WakeSignal;
+use anyhow::{Context, bail};
+use kvfence_core::message::{Reply, Request, Response};
+use kvfence_core::ring::MemberState;
+use kvfence_core::time::Timestamp;
+use kvfence_membership::Membership;
+use kvfence_net::clock::read_clock;
+use kvfence_net::{Connection, NetError, WorkerPool, erase_scratch_buffer};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::io::node::Node;
+use crate::state::handover::{Drain, DrainEnd, Exchange, MAX_RUNNING_PULLS, POLL_INTERVAL};
+use crate::state::node::NodeState;
+use crate::status::NodeStatus;
+
+/// The timeout of a status request to another member, and the interval between two such requests.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Moves blocks until the future is dropped. Scans and transfers have their own threads, so they delay no client.
+pub(crate) fn run_moves(node: Arc<Node>) -> anyhow::Result<impl Future<Output = Infallible>> {
+    let workers =
+        WorkerPool::new("kvfence-move", MAX_RUNNING_PULLS).context("cannot start the move threads")?;
+    // `spawn_blocking` would panic at the process's thread limit.
+    let scanner = WorkerPool::new("kvfence-scan", 1).context("cannot start the scan thread")?;
+    let signal = Arc::<WakeSignal>::default();
+    node.state.set_handover_waker(signal.clone().into());
+    Ok(async move {
+        loop {
+            if let Some(handover) = node.state.get_handover() {
+                let exchanges = scanner.spawn(async move { handover.poll(read_clock()) });
+                for exchange in exchanges.await.expect("the handover does not panic") {
+                    workers.spawn(run_exchange(exchange, node.clone()));
+                }
+            }
+            _ = timeout(POLL_INTERVAL, signal.wait_for_wake()).await;
+        }
+    })
+}
+
+/// Hands over all blocks, and returns when it should leave.
+pub(crate) async fn drain_node(node: &Node, membership: &Membership, drain: Drain) {
+    tracing::info!("draining; a second signal stops the node at once");
+    node.record_drain_start();
+    membership.start_drain().await;
+    let mut pending_count = 0;
+    let end = tokio::select! {
+        biased;
+        end = wait_for_drain_end(&node.state, drain, &mut pending_count) => end,
+        () = wait_until_no_receiver(node, membership, drain) => DrainEnd::NoReceiver,
+    };
+    let declined_count = node.state.get_handover().map_or(0, |handover| handover.count_declined_blocks());
+    let block_count = pending_count;
+    match end {
+        DrainEnd::AllMembersLeave => {
+            tracing::info!(block_count, "the drain ended because all members stop; the blocks are lost")
+        }
+        DrainEnd::Complete if declined_count > 0 => {
+            tracing::warn!(declined_count, "the drain ended; the blocks that their targets declined are lost")
+        }
+        DrainEnd::Complete => tracing::info!("the drain is complete"),
+        cause => {
+            tracing::warn!(
+                ?cause,
+                pending_count,
+                declined_count,
+                "the drain ended early; the remaining blocks are lost"
+            )
+        }
+    }
+}
+
+/// Updates `pending_count`, the number of blocks that have not moved, for as long as the epoch lasts.
+async fn wait_for_drain_end(state: &NodeState, mut drain: Drain, pending_count: &mut u64) -> DrainEnd {
+    loop {
+        let end = state.poll_drain_end(&mut drain, read_clock());
+        let progress = state.get_move_progress();
+        if progress.member_state == Some(MemberState::Standby) && !progress.is_scan_pending {
+            *pending_count = progress.required_count;
+        } else if let Some(store) = state.get_store() {
+            *pending_count = store.get_usage().block_count as u64;
+        }
+        match end {
+            Some(end) => return end,
+            None => sleep(POLL_INTERVAL / 4).await,
+        }
+    }
+}
+
+/// Returns once the drain waits for the membership store in vain. Without the store, the ring does not show
+/// which members stop, so this asks them.
+async fn wait_until_no_receiver(node: &Node, membership: &Membership, drain: Drain) {
+    let is_awaiting_store = || drain.is_awaiting_store(node.state.get_move_progress(), read_clock());
+    while !is_awaiting_store() || has_running_peer(node, membership).await || !is_awaiting_store() {
+        sleep(STATUS_TIMEOUT).await;
+    }
+}
+
+async fn has_running_peer(node: &Node, membership: &Membership) -> bool {
+    let ring = node.state.get_ring();
+    for peer in ring.members.iter().filter(|member| *member.name != node.name) {
+        if !timeout(STATUS_TIMEOUT, fetch_status(membership, &peer.address)).await.is_ok_and(shows_stop) {
+            return true;
+        }
+    }
+    false
+}
+
+/// Any error but a refused connection may be a passing fault of the network or of a running member.
+fn shows_stop(status: anyhow::Result<NodeStatus>) -> bool {
+    match status {
+        Ok(status) => status.is_stopping,
+        Err(error) => {
+            matches!(error.downcast_ref(), Some(NetError::Io(error)) if error.kind() == ErrorKind::ConnectionRefused)
+        }
+    }
+}
+
+async fn fetch_status(membership: &Membership, address: &str) -> anyhow::Result<NodeStatus> {
+    match membership.connect_peer(address).await?.call::<Response>(&Request::GetStatus).await?.reply {
+        Reply::Status { json } => Ok(serde_json::from_str(&json)?),
+        reply => bail!("expected a status, found {reply:?}"),
+    }
+}
+
+async fn run_exchange(mut exchange: Exchange, node: Arc<Node>) {
+    if let Err(error) = transfer_frames(&mut exchange, &node).await {
+        tracing::debug!(address = %exchange.address(), error = format!("{error:#}"), "a move failed");
+    }
+    erase_scratch_buffer();
+    exchange.finish(read_clock());
+    node.state.request_handover_poll();
+}
+
+async fn transfer_frames(exchange: &mut Exchange, node: &Node) -> anyhow::Result<()> {
+    let compute_timeout = |exchange: &Exchange| exchange.deadline().duration_since(read_clock());
+    let membership = node.get_membership()?;
+    let Connection { mut receiver, mut sender } =
+        timeout(compute_timeout(exchange), membership.connect_peer(exchange.address())).await??;
+    loop {
+        if let Some(request) = exchange.poll_request(read_clock()) {
+            let request_id = sender.allocate_request_id();
+            sender.queue(request_id, &request, 0);
+        }
+        if exchange.is_finished() {
+            return Ok(());
+        }
+        let deadline = watch::Sender::new(exchange.deadline());
+        run_until_deadline(|| *deadline.borrow(), async {
+            sender.flush().await?;
+            let frame = receiver.receive::<Response>().await?;
+            exchange.handle_reply(frame.request_id, frame.message.reply);
+            let write_payload = |bytes: &[u8]| {
+                exchange.write_payload(bytes, read_clock());
+                deadline.send_replace(exchange.deadline());
+            };
+            anyhow::Ok(receiver.receive_payload(write_payload).await?)
+        })
+        .await??;
+        exchange.finish_frame(&node.state.get_ring(), node.state.get_lease(), read_clock());
+    }
+}
+
+/// Runs `future` until a deadline that can move meanwhile.
+async fn run_until_deadline<T>(
+    get_deadline: impl Fn() -> Timestamp,
+    future: impl Future<Output = T>,
+) -> anyhow::Result<T> {
+    let mut future = std::pin::pin!(future);
+    loop {
+        let deadline = get_deadline();
+        let result = timeout(deadline.duration_since(read_clock()), &mut future).await;
+        if result.is_ok() || get_deadline() <= deadline {
+            return Ok(result?);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfence_net::ServerSecurity;
+
+    use super::*;
+    use crate::state::store::Policies;
+    use crate::test_support::{EPOCH, MIB, create_context};
+
+    #[test]
+    fn only_a_refused_connection_shows_that_a_member_has_stopped() {
+        let kinds = [ErrorKind::ConnectionRefused, ErrorKind::NetworkUnreachable, ErrorKind::ConnectionReset];
+        assert_eq!(kinds.map(|kind| shows_stop(Err(NetError::Io(kind.into()).into()))), [true, false, false]);
+    }
+
+    #[tokio::test]
+    async fn frame_times_out_only_once_its_deadline_stops_moving() {
+        let duration = Duration::from_millis(10);
+        let frame = tokio::time::sleep(20 * duration);
+        assert!(run_until_deadline(|| read_clock() + duration, frame).await.is_ok());
+        let deadline = read_clock() + duration;
+        assert!(run_until_deadline(|| deadline, std::future::pending::<()>()).await.is_err());
+    }
+
+    #[test]
+    fn moves_run_while_the_runtime_cannot_start_a_thread() {
+        // The kernel refuses a thread with this stack size, as it does any thread at `pids.max`.
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().thread_stack_size(1 << 60).enable_all().build();
+        let context = create_context(2 * MIB, Policies::default());
+        let node = Node::new("a".into(), context, ServerSecurity::default(), 1, None);
+        node.state.begin_epoch(EPOCH, Arc::default());
+        let moves = run_moves(node).unwrap();
+        assert!(runtime.unwrap().block_on(async { timeout(2 * POLL_INTERVAL, moves).await }).is_err());
+    }
+}

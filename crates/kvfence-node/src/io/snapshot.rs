@@ -1,0 +1,138 @@
+//! Reads a node's state into a [`NodeStatus`].
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use kvfence_core::credential::{Claims, Rights};
+use kvfence_core::membership::Phase;
+use kvfence_core::ring::MemberState;
+use kvfence_net::clock::read_clock;
+
+use crate::io::node::Node;
+use crate::state::schedule::Load;
+use crate::status::{
+    Counters, LinkStatus, MAX_LISTED_TENANTS, MembershipStatus, MemoryStatus, MoveStatus, NodeStatus,
+    TenantStatus,
+};
+
+impl NodeStatus {
+    /// Takes a snapshot for a client with `claims`.
+    pub(crate) fn collect(node: &Node, claims: &Claims) -> Self {
+        let (store, ring, arena) =
+            (node.state.get_store(), node.state.get_ring(), &node.state.store_context().arena);
+        let usage = store.as_ref().map(|store| store.get_usage()).unwrap_or_default();
+        let load = node.state.scheduler().update(read_clock(), |scheduler, now| scheduler.collect_load(now));
+        let grant = node.state.get_grant(read_clock());
+        let mut prefixes = node.state.metrics().usage.list_prefixes();
+        prefixes.retain(|row| claims.permits(&row.tenant, Rights::Read));
+        Self {
+            name: node.name.clone(),
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            uptime_seconds: read_clock().duration_since(node.started_at).as_secs_f64(),
+            epoch: store.map(|store| store.epoch().to_string()),
+            is_serving: grant.is_some(),
+            is_stopping: node.is_draining(),
+            lease_remaining_seconds: grant.map(|grant| grant.remaining.as_secs_f64()),
+            ring_revision: ring.version.revision,
+            member_count: ring.members.len() as u64,
+            connection_count: node.state.metrics().connections.get() as u64,
+            thread_count: node.watchdogs.len() as u64,
+            overloaded_thread_count: load.overloaded_thread_count as u64,
+            has_huge_pages: has_huge_pages(),
+            is_retransmission_timeout_refused: kvfence_net::is_retransmission_timeout_refused(),
+            unusable_file_count: kvfence_net::count_unusable_files(),
+            membership: collect_membership(node),
+            moves: collect_moves(node),
+            memory: MemoryStatus {
+                capacity_bytes: arena.capacity_bytes() as u64,
+                used_bytes: (arena.capacity_bytes() - arena.free_bytes()) as u64,
+                committed_bytes: usage.committed_bytes as u64,
+                reserved_bytes: usage.reserved_bytes as u64,
+                purged_bytes: usage.purged_bytes as u64,
+                resident_bytes: kvfence_net::machine_memory::read_resident_bytes().unwrap_or(0),
+                block_count: usage.block_count as u64,
+            },
+            link: LinkStatus {
+                bytes_per_second: load.link_bytes_per_second.unwrap_or(0.0),
+                backlog_seconds: load.backlog.as_secs_f64(),
+                queued_bytes: load.queued_bytes,
+                in_flight_bytes: load.in_flight_bytes,
+                unread_bytes: node.state.metrics().same_host_readers.count_unread_bytes(),
+                stalled_connection_count: load.stalled_connection_count as u64,
+            },
+            counters: collect_counters(node),
+            tenants: collect_tenants(node, claims, load),
+            prefixes,
+        }
+    }
+}
+
+/// Transparent huge pages can be turned off for the machine or for the process, also while it runs.
+fn has_huge_pages() -> bool {
+    let read = |path| std::fs::read_to_string(path).unwrap_or_default();
+    let mode = read("/sys/kernel/mm/transparent_hugepage/enabled");
+    (mode.contains("[always]") || mode.contains("[madvise]"))
+        && !read("/proc/self/status").contains("THP_enabled:\t0")
+}
+
+fn collect_tenants(node: &Node, claims: &Claims, load: Load) -> Vec<TenantStatus> {
+    let Some(store) = node.state.get_store() else { return Vec::new() };
+    let queued_bytes = BTreeMap::from_iter(load.tenant_queued_bytes);
+    let tenants = store.list_tenants().into_iter();
+    let tenants =
+        tenants.filter(|(name, _)| claims.permits(name, Rights::Read)).map(|(name, usage)| TenantStatus {
+            name: name.to_string(),
+            block_count: usage.block_count as u64,
+            used_bytes: (usage.committed_bytes + usage.reserved_bytes) as u64,
+            quota_bytes: node.state.store_context().get_quota(&name),
+            max_age_seconds: node.state.store_context().get_max_age(&name).map(|age| age.as_secs_f64()),
+            sent_bytes: store.get_sent_bytes(&name),
+            queued_bytes: queued_bytes.get(&Some(name)).copied().unwrap_or(0),
+        });
+    let mut tenants: Vec<_> = tenants.collect();
+    tenants.sort_by_key(|tenant| Reverse(tenant.used_bytes));
+    tenants.truncate(MAX_LISTED_TENANTS);
+    tenants
+}
+
+/// Copies the statistics by field name, which also turns the phase into its name.
+fn collect_membership(node: &Node) -> MembershipStatus {
+    let statistics = node.get_membership().map(|membership| membership.get_statistics()).unwrap_or_default();
+    let is_address_unreachable = statistics.phase == Phase::Unreachable;
+    let purge_wait_seconds = statistics.purge_wait.map_or(0.0, |wait| wait.remaining.as_secs_f64());
+    let status =
+        serde_json::to_value(statistics).and_then(serde_json::from_value).expect("the field types agree");
+    MembershipStatus { is_address_unreachable, purge_wait_seconds, ..status }
+}
+
+fn collect_moves(node: &Node) -> MoveStatus {
+    let (progress, counters) = (node.state.get_move_progress(), node.state.move_counters());
+    MoveStatus {
+        is_draining: node.is_draining(),
+        is_filling: !node.is_draining()
+            && progress.member_state.is_some_and(|state| state != MemberState::Active),
+        outgoing_count: progress.outgoing_count,
+        incoming_count: progress.incoming_count,
+        delivered_count: counters.delivered_blocks.get(),
+        declined_count: counters.declined_blocks.get(),
+        received_count: counters.received_blocks.get(),
+        failure_count: counters.failed_exchanges.get(),
+    }
+}
+
+fn collect_counters(node: &Node) -> Counters {
+    let (metrics, store) = (node.state.metrics(), &node.state.store_context().counters);
+    Counters {
+        zero_copy_fallback_bytes: kvfence_net::count_fallback_bytes(),
+        capacity_evictions: store.capacity_evictions.get(),
+        quota_evictions: store.quota_evictions.get(),
+        expired_blocks: store.expired_blocks.get(),
+        purged_blocks: store.purged_blocks.get(),
+        corrupt_blocks: store.corrupt_blocks.get(),
+        compacted_pages: store.compacted_pages.get(),
+        refused_puts: metrics.collect_refusals(),
+        rejected_requests: metrics.collect_rejections(),
+        connection_errors: metrics.collect_connection_errors(),
+        ..metrics.counters.load()
+    }
+}

@@ -1,0 +1,9 @@
+//! The node's decisions. Nothing here opens a socket, spawns a task or reads a clock.
+
+pub mod handover;
+pub(crate) mod load_shedder;
+pub(crate) mod node;
+pub mod schedule;
+pub mod session;
+pub(crate) mod shared_scheduler;
+pub mod store;

@@ -1,0 +1,229 @@
+//! Moves each copy to its first target, and says under which ring that has ended. It opens no socket and reads no
+//! clock. `journal/handover.md` has the argument.
+//!
+//! The sender queues each copy of which it is not the first target, and announces the queue. The target asks for an
+//! offer, reserves the blocks that it accepts, reads them with a get of the lowest priority, and returns a receipt.
+//! Each connection to another node is an [`Exchange`], which [`Handover::poll`] starts.
+
+mod drain;
+mod exchange;
+mod fetch;
+mod limit_waits;
+mod outcome;
+mod receiver;
+mod router;
+mod sender;
+#[cfg(test)]
+mod tests;
+mod timers;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use drain::{Drain, DrainEnd};
+pub use exchange::Exchange;
+use kvfence_core::message::moves::{Offer, Receipt};
+use kvfence_core::message::{CommitId, Rejection};
+use kvfence_core::ring::{Epoch, MemberState};
+use kvfence_core::time::Timestamp;
+use limit_waits::LimitWaits;
+use outcome::Outcome;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+pub(crate) use receiver::MAX_RUNNING_PULLS;
+use receiver::Receiver;
+use sender::{MAX_ENTRIES_PER_LOCK, Sender};
+use timers::TimerTable;
+
+use crate::state::store::BlockStore;
+
+/// The longest time between two calls of [`Handover::poll`].
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Counts the moves of all epochs. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct MoveCounters {
+    /// Offered blocks that their target has confirmed as held.
+    pub delivered_blocks: Counter,
+    /// Offered blocks that their target did not take.
+    pub declined_blocks: Counter,
+    /// Blocks of other nodes that this node committed.
+    pub received_blocks: Counter,
+    /// Exchanges that ended in an error or a timeout.
+    pub failed_exchanges: Counter,
+}
+
+/// The moves that are still to come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The node's state in its own ring. A node that is lost or not registered has none.
+    pub member_state: Option<MemberState>,
+    /// Whether a member takes blocks, or may do so once it has joined.
+    pub has_staying_member: bool,
+    /// Whether the ring has changed since the last scan, so that the counts below are outdated.
+    pub is_scan_pending: bool,
+    /// The copies that wait for a receipt.
+    pub outgoing_count: u64,
+    /// The copies for which a join or this node's drain waits.
+    pub required_count: u64,
+    /// The blocks that other nodes have announced or offered.
+    pub incoming_count: u64,
+    /// Whether the node takes no blocks, and has handed over all that it has.
+    pub is_drained: bool,
+}
+
+#[derive(Default)]
+struct State {
+    sender: Sender,
+    receiver: Receiver,
+    limit_waits: LimitWaits,
+    timers: TimerTable,
+}
+
+/// The moves of one epoch, in both directions. Its lock is acquired before the store's, and is never held for a time
+/// that depends on the number of blocks.
+pub struct Handover {
+    store: Arc<BlockStore>,
+    counters: MoveCounters,
+    state: Mutex<State>,
+}
+
+impl Handover {
+    /// Creates the handover of an empty `store`.
+    pub fn new(store: Arc<BlockStore>, counters: MoveCounters) -> Arc<Self> {
+        Arc::new(Self { store, counters, state: Mutex::default() })
+    }
+
+    /// The epoch whose blocks it moves.
+    pub fn epoch(&self) -> Epoch {
+        self.store.epoch()
+    }
+
+    /// Follows the store's ring and its new copies, and returns the exchanges to start. Call it from one thread, after
+    /// [`POLL_INTERVAL`], a ring change, an announcement or the end of an exchange. It may scan the store.
+    pub fn poll(self: &Arc<Self>, now: Timestamp) -> Vec<Exchange> {
+        self.state.lock().timers.expire(now);
+        self.scan_if_due(now);
+        self.queue_unscanned_copies();
+        let view = self.store.get_ring_view();
+        let State { sender, receiver, timers, .. } = &mut *self.state.lock();
+        let announcements = sender.poll_announcements(timers, now).into_iter();
+        let announcements =
+            announcements.map(|(peer, count)| Exchange::announce(self.clone(), peer, count, now));
+        let pulls = receiver.poll_pulls(&view, timers, now).into_iter();
+        announcements
+            .chain(pulls.map(|(peer, receipt)| Exchange::pull(self.clone(), peer, receipt, now)))
+            .collect()
+    }
+
+    fn scan_if_due(&self, now: Timestamp) {
+        let (view, block_count) = (self.store.get_ring_view(), self.store.get_usage().block_count);
+        let router = {
+            let State { sender, timers, .. } = &mut *self.state.lock();
+            sender.poll_scan(&view, block_count, timers, now)
+        };
+        let Some(router) = router else { return };
+        // The scan sees these copies too.
+        self.store.take_unscanned(view.targets_version());
+        let plan = router.scan_store(&self.store);
+        let _previous_queues = {
+            let State { sender, timers, .. } = &mut *self.state.lock();
+            sender.handle_scan(router, plan, timers)
+        };
+    }
+
+    /// Queues the copies that the last scan has missed, and completes the handover if no further one can be required.
+    fn queue_unscanned_copies(&self) {
+        let router = self.state.lock().sender.get_router();
+        let unscanned = self.store.take_unscanned(router.view().targets_version());
+        for handles in unscanned.copies.chunks(MAX_ENTRIES_PER_LOCK) {
+            let plan = router.route_copies(&self.store, handles);
+            let State { sender, timers, .. } = &mut *self.state.lock();
+            sender.handle_copies(plan, timers);
+        }
+        if unscanned.older_reservations.into_iter().all(|placement| router.view().is_target(placement)) {
+            self.state.lock().sender.try_complete();
+        }
+    }
+
+    /// Returns the highest member revision under which each copy and each open reservation is on a target, or has a
+    /// receipt from one. It is 0 before the first.
+    pub fn get_handed_over_revision(&self) -> u64 {
+        let (state, view) = (self.state.lock(), self.store.get_ring_view());
+        let completed = state.sender.get_completed_view();
+        match completed.own_index() {
+            None => 0,
+            Some(_) if completed.targets_version() == view.targets_version() => view.member_revision(),
+            Some(_) => completed.member_revision(),
+        }
+    }
+
+    /// Returns the progress.
+    pub fn get_progress(&self) -> Progress {
+        let (state, view) = (self.state.lock(), self.store.get_ring_view());
+        let completed = state.sender.get_completed_view();
+        let is_standby = [&*view, completed].map(|view| view.get_own_state() == Some(MemberState::Standby));
+        // A joiner has completed a handover as `Standby` before it took blocks.
+        let is_current =
+            completed.targets_version() == view.targets_version() || completed.is_leaving(self.epoch());
+        Progress {
+            member_state: view.get_own_state(),
+            has_staying_member: view.has_staying_member(),
+            is_scan_pending: state.sender.is_outdated(&view),
+            outgoing_count: state.sender.count_pending_blocks(),
+            required_count: state.sender.count_required_blocks(),
+            incoming_count: state.receiver.count_pending_blocks(),
+            is_drained: is_standby == [true; 2] && is_current,
+        }
+    }
+
+    /// Returns the number of copies that their target has declined. It scans the store.
+    pub fn count_declined_blocks(&self) -> usize {
+        self.store.select_copies(|_, receipt| receipt.filter(|receipt| !receipt.is_held)).len()
+    }
+
+    /// Answers `MoveRequest::Announce`. The caller checks the lease.
+    pub fn handle_announcement(&self, sender: Epoch, block_count: u64) -> Result<(), Rejection> {
+        let State { receiver, timers, .. } = &mut *self.state.lock();
+        receiver.handle_announcement(&self.store.get_ring_view(), sender, block_count, timers)
+    }
+
+    /// Answers `MoveRequest::List`. The caller checks the lease.
+    pub fn handle_list(&self, receiver: Epoch, receipt: Option<Receipt>, now: Timestamp) -> Offer {
+        let State { sender, timers, .. } = &mut *self.state.lock();
+        if let Some(receipt) = receipt {
+            sender.handle_receipt(&self.store, receiver, receipt, &self.counters);
+        }
+        sender.create_offer(&self.store, receiver, timers, now)
+    }
+
+    fn handle_announcement_end(&self, receiver: Epoch, outcome: Outcome, now: Timestamp) {
+        let is_failed = matches!(outcome, Outcome::Failed);
+        self.counters.failed_exchanges.inc_by(is_failed.into());
+        let State { sender, timers, .. } = &mut *self.state.lock();
+        sender.handle_announcement_end(receiver, is_failed, timers, now);
+    }
+
+    fn handle_pull_end(&self, sender: Epoch, outcome: Outcome, now: Timestamp) {
+        let State { receiver, timers, .. } = &mut *self.state.lock();
+        self.counters.failed_exchanges.inc_by(receiver.handle_pull_end(sender, outcome, timers, now).into());
+    }
+
+    fn handle_offer(&self, sender: Epoch, block_count: u64) {
+        self.state.lock().receiver.handle_offer(sender, block_count);
+    }
+
+    /// See [`Receiver::handle_damage`].
+    fn handle_damage(&self, sender: Epoch, commit_id: CommitId) -> bool {
+        self.state.lock().receiver.handle_damage(sender, commit_id)
+    }
+
+    /// Returns whether a pull should ask again for a block for which unfinished writes leave no room.
+    fn handle_limit_refusal(&self, tenant: &str, now: Timestamp) -> bool {
+        self.state.lock().limit_waits.record_refusal(tenant, now)
+    }
+
+    fn handle_reservation(&self, tenant: &str) {
+        self.state.lock().limit_waits.record_reservation(tenant);
+    }
+}

@@ -1,0 +1,293 @@
+//! The sender's side: one queue for each target, its offers and their receipts.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfence_core::message::moves::{Decision, Offer, OfferedBlock, Receipt};
+use kvfence_core::ring::{Epoch, Member, MemberState};
+use kvfence_core::time::Timestamp;
+
+use super::MoveCounters;
+use super::router::{Entry, Plan, Router};
+use super::timers::{Timer, TimerTable};
+use crate::state::store::{BlockStore, CopyReceipt, RingView};
+
+/// The most blocks in an offer.
+const MAX_OFFER_BLOCKS: usize = 128;
+/// The most entries that one step under the lock handles.
+pub(super) const MAX_ENTRIES_PER_LOCK: usize = 2048;
+/// A target that has blocks waiting and asks for none is reminded after this time.
+pub(super) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
+/// The time from a first failed announcement to the next one.
+const ANNOUNCEMENT_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RUNNING_ANNOUNCEMENTS: usize = 16;
+/// A target has failed after this many failed announcements in a row.
+const MAX_FAILURE_COUNT: u32 = 2;
+/// The time between two scans, for each block. It is several times the scan's own, which bounds its share of a core
+/// while the ring keeps changing.
+pub(super) const SCAN_DELAY_PER_BLOCK: Duration = Duration::from_micros(5);
+
+/// An offer without a receipt.
+struct OpenOffer {
+    id: u64,
+    entries: Vec<Entry>,
+    created_at: Timestamp,
+}
+
+/// The blocks for one target.
+pub(super) struct Destination {
+    member: Member,
+    queue: VecDeque<Entry>,
+    offer: Option<OpenOffer>,
+    failure_count: u32,
+}
+
+impl Destination {
+    fn new(member: Member, failure_count: u32) -> Self {
+        Self { member, queue: VecDeque::new(), offer: None, failure_count }
+    }
+
+    fn count_pending_blocks(&self) -> u64 {
+        (self.queue.len() + self.offer.as_ref().map_or(0, |offer| offer.entries.len())) as u64
+    }
+
+    fn has_failed(&self) -> bool {
+        self.failure_count >= MAX_FAILURE_COUNT
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Sender {
+    /// The router of the last scan. All entries are from it.
+    router: Arc<Router>,
+    destinations: BTreeMap<Epoch, Destination>,
+    /// The copies that keep the handover under `router` from completing.
+    required_count: u64,
+    /// Whether any change of a member needs a scan, even if the targets stay the same.
+    depends_on_members: bool,
+    /// The last router under which the handover has completed.
+    completed_router: Arc<Router>,
+    last_offer_id: u64,
+    running_announcement_count: usize,
+}
+
+impl Sender {
+    pub(super) fn get_router(&self) -> Arc<Router> {
+        self.router.clone()
+    }
+
+    /// Whether the last scan says nothing about a copy that may have to move or go under `view`.
+    pub(super) fn is_outdated(&self, view: &RingView) -> bool {
+        let scanned = self.router.view();
+        scanned.targets_version() != view.targets_version()
+            || scanned.own_index().is_some() != view.own_index().is_some()
+            || (self.depends_on_members && scanned.member_revision() != view.member_revision())
+    }
+
+    /// Returns the router for a scan of `block_count` blocks, if one is due. A scan is correct at any time, because the
+    /// store has the receipts. So it also serves to avoid failed targets, and to drop the entries of evicted copies.
+    pub(super) fn poll_scan(
+        &self,
+        view: &Arc<RingView>,
+        block_count: usize,
+        timers: &mut TimerTable,
+        now: Timestamp,
+    ) -> Option<Router> {
+        let failed = self.destinations.iter().filter(|(_, destination)| destination.has_failed());
+        let failed_epochs: Vec<_> = failed.map(|(&epoch, _)| epoch).collect();
+        let is_needed = self.is_outdated(view)
+            || (self.required_count > 0 && failed_epochs != self.router.failed_epochs())
+            || self.count_pending_blocks() > (2 * block_count + MAX_ENTRIES_PER_LOCK) as u64;
+        (is_needed && !timers.is_running(Timer::Scan)).then(|| {
+            timers.start(Timer::Scan, now + SCAN_DELAY_PER_BLOCK.mul_f64(block_count as f64));
+            Router::new(view.clone(), failed_epochs)
+        })
+    }
+
+    /// Replaces all queues. Returns the previous ones, so that the caller can drop them outside its lock.
+    pub(super) fn handle_scan(
+        &mut self,
+        router: Router,
+        plan: Plan,
+        timers: &mut TimerTable,
+    ) -> BTreeMap<Epoch, Destination> {
+        let previous = std::mem::take(&mut self.destinations);
+        for (&epoch, destination) in previous.iter().filter(|(_, destination)| destination.failure_count > 0)
+        {
+            let member =
+                router.view().find_member(epoch).filter(|member| member.state != MemberState::Standby);
+            let kept =
+                member.map(|member| (epoch, Destination::new(member.clone(), destination.failure_count)));
+            self.destinations.extend(kept);
+        }
+        (self.router, self.required_count, self.depends_on_members) = (Arc::new(router), 0, false);
+        // A target that already waits for blocks needs no further announcement.
+        let is_announced = |epoch| previous.get(&epoch).is_some_and(|known| known.count_pending_blocks() > 0);
+        self.add_plan(plan, timers, is_announced);
+        previous
+    }
+
+    /// Appends copies that [`Self::get_router`] has routed.
+    pub(super) fn handle_copies(&mut self, plan: Plan, timers: &mut TimerTable) {
+        // A substitute's later commits share one announcement in each interval.
+        let is_urgent = plan.required_count > 0;
+        self.add_plan(plan, timers, |_| !is_urgent);
+    }
+
+    fn add_plan(&mut self, plan: Plan, timers: &mut TimerTable, keeps_timer: impl Fn(Epoch) -> bool) {
+        self.required_count += plan.required_count;
+        self.depends_on_members |= plan.has_displaced_copies;
+        for (index, mut queue) in plan.queues {
+            let member = &self.router.view().members()[index];
+            let destination =
+                self.destinations.entry(member.epoch).or_insert_with(|| Destination::new(member.clone(), 0));
+            if destination.count_pending_blocks() == 0 {
+                destination.queue = queue;
+                if !keeps_timer(member.epoch) {
+                    timers.stop(Timer::Announcement(member.epoch));
+                }
+            } else {
+                destination.queue.append(&mut queue);
+            }
+        }
+    }
+
+    /// Completes the handover under the current router, unless a copy needs a receipt. The caller has passed all copies
+    /// to [`Self::handle_copies`], and no open reservation can become a displaced copy.
+    pub(super) fn try_complete(&mut self) {
+        if self.required_count == 0 && self.router.view().own_index().is_some() {
+            self.completed_router = self.router.clone();
+        }
+    }
+
+    /// The ring of the last complete handover.
+    pub(super) fn get_completed_view(&self) -> &RingView {
+        self.completed_router.view()
+    }
+
+    /// Returns the members to announce to, each with its block count. [`Self::handle_announcement_end`] must follow.
+    pub(super) fn poll_announcements(
+        &mut self,
+        timers: &mut TimerTable,
+        now: Timestamp,
+    ) -> Vec<(Member, u64)> {
+        let mut announcements = Vec::new();
+        for (&epoch, destination) in &self.destinations {
+            let block_count = destination.count_pending_blocks();
+            // A failed target is asked even without blocks, because the target that has them may fail too.
+            let is_needed = block_count > 0 || (destination.has_failed() && self.required_count > 0);
+            if is_needed
+                && !timers.is_running(Timer::Announcement(epoch))
+                && self.running_announcement_count < MAX_RUNNING_ANNOUNCEMENTS
+            {
+                timers.start(Timer::Announcement(epoch), now + ANNOUNCEMENT_INTERVAL);
+                self.running_announcement_count += 1;
+                announcements.push((destination.member.clone(), block_count));
+            }
+        }
+        announcements
+    }
+
+    pub(super) fn handle_announcement_end(
+        &mut self,
+        receiver: Epoch,
+        is_failed: bool,
+        timers: &mut TimerTable,
+        now: Timestamp,
+    ) {
+        self.running_announcement_count -= 1;
+        let Some(destination) = self.destinations.get_mut(&receiver) else { return };
+        destination.failure_count = if is_failed { destination.failure_count.saturating_add(1) } else { 0 };
+        if is_failed && !destination.has_failed() {
+            timers.start(Timer::Announcement(receiver), now + ANNOUNCEMENT_RETRY_DELAY);
+        }
+    }
+
+    /// Ends the open offer that `receipt` names, if there is one.
+    pub(super) fn handle_receipt(
+        &mut self,
+        store: &BlockStore,
+        receiver: Epoch,
+        receipt: Receipt,
+        counters: &MoveCounters,
+    ) {
+        let Some(destination) = self.destinations.get_mut(&receiver) else { return };
+        let is_answered = |offer: &mut OpenOffer| {
+            offer.id == receipt.offer_id && offer.entries.len() == receipt.decisions.len()
+        };
+        let Some(offer) = destination.offer.take_if(is_answered) else { return };
+        let targets_version = self.router.view().targets_version();
+        for (Entry { handle, is_required }, decision) in offer.entries.into_iter().zip(receipt.decisions) {
+            let (is_held, counter) = match decision {
+                Decision::Held { higher_age } => {
+                    higher_age.inspect(|&age| store.raise_age(handle, age, offer.created_at));
+                    (true, &counters.delivered_blocks)
+                }
+                Decision::Declined => (false, &counters.declined_blocks),
+                Decision::NotTarget => {
+                    // The copy stays required until a scan under the newer ring.
+                    self.depends_on_members = true;
+                    continue;
+                }
+            };
+            counter.inc();
+            store.set_receipt(
+                handle,
+                Some(CopyReceipt { receiver: receiver.incarnation, targets_version, is_held }),
+            );
+            self.required_count -= u64::from(is_required);
+        }
+    }
+
+    /// Returns the next blocks for `receiver`, beginning with those of its open offer.
+    pub(super) fn create_offer(
+        &mut self,
+        store: &BlockStore,
+        receiver: Epoch,
+        timers: &mut TimerTable,
+        now: Timestamp,
+    ) -> Offer {
+        self.last_offer_id += 1;
+        let mut offer = Offer {
+            id: self.last_offer_id,
+            member_revision: self.router.view().member_revision(),
+            last_purge: store.get_applied_purge(),
+            blocks: Vec::new(),
+            pending_count: 0,
+        };
+        let Some(destination) = self.destinations.get_mut(&receiver) else { return offer };
+        let repeated_entries = destination.offer.take().into_iter().flat_map(|offer| offer.entries);
+        repeated_entries.rev().for_each(|entry| destination.queue.push_front(entry));
+        let mut entries = Vec::new();
+        for entry in std::iter::from_fn(|| destination.queue.pop_front()).take(MAX_ENTRIES_PER_LOCK) {
+            let Some((block, metadata)) = store.export_block(entry.handle, now) else {
+                self.required_count -= u64::from(entry.is_required);
+                continue;
+            };
+            let (namespace, key) = (block.namespace().clone(), *block.key());
+            offer.blocks.push(OfferedBlock { namespace, key, commit_id: entry.handle.commit_id, metadata });
+            entries.push(entry);
+            if entries.len() == MAX_OFFER_BLOCKS {
+                break;
+            }
+        }
+        destination.offer = Some(OpenOffer { id: offer.id, entries, created_at: now });
+        offer.pending_count = destination.count_pending_blocks();
+        if offer.pending_count == 0 {
+            destination.queue = VecDeque::new();
+        } else if destination.failure_count == 0 {
+            // Only another announcement can confirm or refute a failed one.
+            timers.start(Timer::Announcement(receiver), now + ANNOUNCEMENT_INTERVAL);
+        }
+        offer
+    }
+
+    pub(super) fn count_pending_blocks(&self) -> u64 {
+        self.destinations.values().map(Destination::count_pending_blocks).sum()
+    }
+
+    pub(super) fn count_required_blocks(&self) -> u64 {
+        self.required_count
+    }
+}

@@ -1,0 +1,152 @@
+//! A node leaves only once its blocks have receipts, or can get none.
+
+use std::time::Duration;
+
+use kvfence_core::message::CommitOutcome;
+use kvfence_core::ring::MemberState;
+
+use super::SECOND;
+use super::cluster::{BLOCK_COUNT, Cluster};
+use crate::state::handover::{Drain, DrainEnd, POLL_INTERVAL};
+use crate::state::store::NotReserved;
+use crate::test_support::create_key;
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(45);
+
+/// Runs until the drain of the node with `index` ends. Returns why, and after what time.
+pub fn finish_drain(cluster: &mut Cluster, index: usize) -> (DrainEnd, Duration) {
+    let (mut drain, started_at) = (Drain::new(DRAIN_TIMEOUT, 6 * SECOND, cluster.now), cluster.now);
+    loop {
+        if let Some(end) = drain.poll_end(true, cluster.get_progress(index), cluster.now) {
+            return (end, cluster.now.duration_since(started_at));
+        }
+        cluster.run_for(POLL_INTERVAL);
+    }
+}
+
+#[test]
+fn draining_node_takes_no_block_and_moves_all_that_it_has_or_has_reserved() {
+    let mut cluster = Cluster::with_blocks(3);
+    let number = (BLOCK_COUNT as u64..).find(|&number| cluster.list_targets(number)[0] == 0).unwrap();
+    let (reservation, block_count) = (cluster.reserve_block(0, number), cluster.count_blocks(0));
+    cluster.start_drain(0);
+    let result = cluster.nodes[0].store.reserve(&cluster.namespace, &create_key(number + 1), cluster.now);
+    assert_eq!(result.err(), Some(NotReserved::NotTarget));
+    cluster.run_for(3 * SECOND);
+    assert!(!cluster.get_progress(0).is_drained, "a reservation is open");
+    assert_eq!(cluster.commit_block(reservation, number), CommitOutcome::Committed);
+    assert!(!cluster.get_progress(0).is_drained, "the last block has no receipt");
+    assert_eq!(finish_drain(&mut cluster, 0), (DrainEnd::Complete, 2 * POLL_INTERVAL));
+    assert_eq!(cluster.count_blocks(1) + cluster.count_blocks(2), BLOCK_COUNT + 1);
+    assert_eq!((cluster.count_owned_blocks(), cluster.count_blocks(0)), (BLOCK_COUNT, block_count + 1));
+}
+
+#[test]
+fn node_that_drains_before_its_first_scan_as_a_target_is_not_drained() {
+    let mut cluster = Cluster::new(1);
+    let joiner = cluster.add_node();
+    cluster.read_rings();
+    cluster.poll_node(joiner);
+    assert!(cluster.get_progress(joiner).is_drained);
+    cluster.write_state(joiner, Some(MemberState::Transit));
+    cluster.read_rings();
+    cluster.put_block(joiner, 0);
+    cluster.start_drain(joiner);
+    assert!(!cluster.get_progress(joiner).is_drained);
+    assert!(finish_drain(&mut cluster, joiner).0 == DrainEnd::Complete && cluster.has_block(0, 0));
+}
+
+#[test]
+fn blocks_of_a_receiver_that_starts_to_drain_go_to_the_remaining_member() {
+    let mut cluster = Cluster::with_blocks(3);
+    cluster.start_drain(0);
+    cluster.run_for(SECOND);
+    cluster.start_drain(1);
+    assert_eq!([0, 1].map(|index| finish_drain(&mut cluster, index).0), [DrainEnd::Complete; 2]);
+    assert_eq!(cluster.count_blocks(2), BLOCK_COUNT);
+}
+
+#[test]
+fn cluster_in_which_all_members_drain_waits_for_a_joiner_only_if_it_has_blocks() {
+    for (mut cluster, expected) in [
+        (Cluster::new(3), (DrainEnd::Complete, POLL_INTERVAL)),
+        (Cluster::with_blocks(3), (DrainEnd::AllMembersLeave, 3 * SECOND)),
+    ] {
+        (0..3).for_each(|index| cluster.start_drain(index));
+        assert_eq!((finish_drain(&mut cluster, 0), cluster.exchange_count), (expected, 0));
+    }
+}
+
+#[test]
+fn node_that_registers_just_after_all_members_began_to_drain_gets_their_blocks() {
+    for member_count in [1, 3] {
+        let mut cluster = Cluster::with_blocks(member_count);
+        (0..member_count).for_each(|index| cluster.start_drain(index));
+        let mut drain = Drain::new(DRAIN_TIMEOUT, 6 * SECOND, cluster.now);
+        for step in 0..100 {
+            // The joiner takes 5 s to leave `Standby`.
+            if step == 25 {
+                let joiner = cluster.add_node();
+                cluster.nodes[joiner].is_cut_off = true;
+            } else if step == 75 {
+                cluster.nodes[member_count].is_cut_off = false;
+            }
+            let end = drain.poll_end(true, cluster.get_progress(0), cluster.now);
+            assert!(
+                end.is_none() || (step > 75 && end == Some(DrainEnd::Complete)),
+                "{end:?} at step {step}"
+            );
+            cluster.run_for(POLL_INTERVAL);
+        }
+        assert_eq!(cluster.count_blocks(member_count), BLOCK_COUNT);
+    }
+}
+
+#[test]
+fn drain_without_the_store_ends_at_its_timeout_or_with_its_lease() {
+    let mut cluster = Cluster::with_blocks(2);
+    let mut drain = Drain::new(DRAIN_TIMEOUT, 6 * SECOND, cluster.now);
+    assert_eq!(drain.poll_end(false, cluster.get_progress(0), cluster.now), Some(DrainEnd::NoLease));
+    assert_eq!(finish_drain(&mut cluster, 0), (DrainEnd::NotMarked, DRAIN_TIMEOUT));
+}
+
+#[test]
+fn drain_without_a_working_target_ends_at_its_timeout() {
+    let mut cluster = Cluster::with_blocks(2);
+    cluster.nodes[1].is_silent = true;
+    cluster.start_drain(0);
+    assert_eq!(finish_drain(&mut cluster, 0), (DrainEnd::TimedOut, DRAIN_TIMEOUT));
+    assert_eq!(cluster.get_progress(0).required_count, cluster.count_blocks(0) as u64);
+}
+
+#[test]
+fn member_that_leaves_after_an_empty_drain_causes_no_failed_exchange() {
+    let mut cluster = Cluster::new(2);
+    cluster.start_drain(0);
+    cluster.run_for(2 * SECOND);
+    cluster.nodes[0].is_silent = true;
+    cluster.run_for(12 * SECOND);
+    assert_eq!((cluster.exchange_count, cluster.counters.failed_exchanges.get()), (2, 0));
+}
+
+#[test]
+fn drain_reaches_a_receiver_that_it_cannot_connect_to() {
+    let mut cluster = Cluster::with_blocks(2);
+    cluster.nodes[1].blocked_indexes = 0..1;
+    cluster.start_drain(0);
+    assert_eq!((finish_drain(&mut cluster, 0).0, cluster.count_blocks(1)), (DrainEnd::Complete, BLOCK_COUNT));
+}
+
+#[test]
+fn first_offer_has_the_most_valuable_runs_and_keeps_each_together() {
+    let mut cluster = Cluster::new(2);
+    let runs: Vec<_> = (0..40).map(|index| cluster.put_run(0, 8 * index..8 * index + 8)).collect();
+    (0..5).for_each(|_| cluster.record_reads(0, &runs[17]));
+    cluster.start_drain(0);
+    cluster.poll_node(0);
+    let offer = cluster.nodes[0].handover.handle_list(cluster.get_epoch(1), None, cluster.now);
+    let keys: Vec<_> = offer.blocks.iter().map(|block| block.key).collect();
+    assert!(keys.chunks(8).all(|chunk| runs.iter().any(|run| run == chunk)));
+    let is_offered = |index: usize| keys.contains(&runs[index][0]);
+    assert_eq!(([16, 17, 18, 39].map(is_offered), offer.pending_count), ([false, true, false, true], 320));
+}

@@ -1,0 +1,101 @@
+//! Gives the [`Scheduler`] a lock, and wakes the connections that it issues send grants to.
+
+use std::sync::Arc;
+use std::task::Waker;
+
+use kvfence_core::time::Timestamp;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use crate::state::schedule::{ConnectionId, Route, Scheduler};
+
+struct State {
+    scheduler: Scheduler,
+    /// Indexed by connection id.
+    wakers: Vec<Option<Waker>>,
+    /// The latest time of any call. Threads read the clock before they get the lock, so in any order.
+    latest_time: Timestamp,
+}
+
+pub(crate) struct SharedScheduler(Mutex<State>);
+
+impl SharedScheduler {
+    pub(crate) fn new(thread_count: usize, link_bytes_per_second: Option<f64>) -> Arc<Self> {
+        let scheduler = Scheduler::new(thread_count, link_bytes_per_second);
+        Arc::new(Self(Mutex::new(State { scheduler, wakers: Vec::new(), latest_time: Timestamp::ZERO })))
+    }
+
+    /// Calls `operation` with the scheduler and a time that never decreases.
+    pub(crate) fn update<T>(
+        &self,
+        now: Timestamp,
+        operation: impl FnOnce(&mut Scheduler, Timestamp) -> T,
+    ) -> T {
+        self.update_for(None, now, operation)
+    }
+
+    /// `caller` is not woken, because it looks for a grant before it sleeps.
+    fn update_for<T>(
+        &self,
+        caller: Option<ConnectionId>,
+        now: Timestamp,
+        operation: impl FnOnce(&mut Scheduler, Timestamp) -> T,
+    ) -> T {
+        let mut state = self.0.lock();
+        let State { scheduler, wakers, latest_time } = &mut *state;
+        *latest_time = now.max(*latest_time);
+        let result = operation(scheduler, *latest_time);
+        let mut granted_wakers = SmallVec::<[Waker; 2]>::new();
+        while let Some(id) = scheduler.pop_granted() {
+            if Some(id) != caller {
+                granted_wakers.extend(wakers[id.0].clone());
+            }
+        }
+        // Waking another thread is a system call.
+        drop(state);
+        granted_wakers.into_iter().for_each(Waker::wake);
+        result
+    }
+
+    /// `waker` is woken when another connection's call has issued a grant to this one.
+    pub(crate) fn open_connection(self: &Arc<Self>, route: Route, waker: Waker) -> ScheduledConnection {
+        let mut state = self.0.lock();
+        let id = state.scheduler.open_connection(route);
+        if id.0 == state.wakers.len() {
+            state.wakers.push(None);
+        }
+        state.wakers[id.0] = Some(waker);
+        ScheduledConnection { shared: self.clone(), id }
+    }
+
+    pub(crate) fn wake_connections(&self) {
+        let wakers = self.0.lock().wakers.clone();
+        wakers.into_iter().flatten().for_each(Waker::wake);
+    }
+}
+
+/// A connection's entry in the scheduler, which is removed on drop.
+pub(crate) struct ScheduledConnection {
+    shared: Arc<SharedScheduler>,
+    id: ConnectionId,
+}
+
+impl ScheduledConnection {
+    /// Calls `operation` with the scheduler, this connection's id and the time. If that can issue a
+    /// grant, the caller must look for one before it sleeps.
+    pub(crate) fn update<T>(
+        &self,
+        now: Timestamp,
+        operation: impl FnOnce(&mut Scheduler, ConnectionId, Timestamp) -> T,
+    ) -> T {
+        self.shared.update_for(Some(self.id), now, |scheduler, now| operation(scheduler, self.id, now))
+    }
+}
+
+impl Drop for ScheduledConnection {
+    fn drop(&mut self) {
+        let waker = self.shared.0.lock().wakers[self.id.0].take();
+        self.update(Timestamp::ZERO, Scheduler::close_connection);
+        drop(waker);
+    }
+}

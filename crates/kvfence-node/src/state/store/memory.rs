@@ -1,0 +1,108 @@
+//! Finds memory for a reservation, by eviction and compaction.
+
+use std::sync::Arc;
+
+use kvfence_core::eviction::{BlockId, UseHistory};
+
+use super::block_store::{BlockStore, MAX_REMOVALS_PER_LOCK};
+use crate::arena::{Allocation, PAGE_BYTES, compute_footprint};
+
+/// One reservation evicts at most this many blocks whose memory readers still hold.
+const MAX_PINNED_VICTIM_COUNT: usize = 32;
+/// A reservation evicts this often beside other writers, which can take the memory that it released.
+const CONCURRENT_ATTEMPT_COUNT: usize = 2;
+/// The most rounds of eviction or compaction for one page.
+const MAX_ATTEMPTS_PER_PAGE: usize = 256;
+/// An allocation that finds nothing to evict waits this often for other threads to release victims.
+const MAX_EMPTY_ATTEMPTS: usize = 4;
+
+/// What one reservation may evict.
+struct EvictionBudget {
+    /// It evicts no block that is more valuable than one with this history.
+    limit: Option<UseHistory>,
+    /// The number of its victims whose memory readers still hold.
+    pinned_count: usize,
+}
+
+impl BlockStore {
+    /// Allocates a block's memory. If bytes are lacking it evicts, and if only whole pages are
+    /// lacking it compacts, so that a change of the block size evicts no more than it needs. See
+    /// [`EvictionBudget::limit`] for `limit`.
+    pub(super) fn allocate(
+        &self,
+        byte_count: usize,
+        id: BlockId,
+        limit: Option<UseHistory>,
+    ) -> Option<Allocation> {
+        let arena = &self.context.arena;
+        let mut budget = EvictionBudget { limit, pinned_count: 0 };
+        let shared_guard = self.allocation_lock.read();
+        for attempt in 0..=CONCURRENT_ATTEMPT_COUNT {
+            if let Some(memory) = arena.allocate(byte_count, id) {
+                return Some(memory);
+            } else if attempt < CONCURRENT_ATTEMPT_COUNT {
+                self.evict_bytes(self.count_lacking_bytes(byte_count), &mut budget);
+            }
+        }
+        drop(shared_guard);
+        // The block keeps each page that it obtains, so smaller blocks cannot starve it.
+        let mut memory = arena.allocate(0, id)?;
+        while memory.byte_count() < byte_count {
+            let piece_bytes = (byte_count - memory.byte_count()).min(PAGE_BYTES);
+            memory.append(self.allocate_exclusively(piece_bytes, id, &mut budget)?);
+        }
+        Some(memory)
+    }
+
+    /// Allocates at most one page, while no other writer allocates.
+    fn allocate_exclusively(
+        &self,
+        byte_count: usize,
+        id: BlockId,
+        budget: &mut EvictionBudget,
+    ) -> Option<Allocation> {
+        let _exclusive_guard = self.allocation_lock.write();
+        let (arena, mut empty_count) = (&self.context.arena, 0);
+        for _ in 0..MAX_ATTEMPTS_PER_PAGE {
+            let lacking_bytes = self.count_lacking_bytes(byte_count);
+            if let Some(memory) = arena.allocate(byte_count, id) {
+                return Some(memory);
+            }
+            let evacuation = (lacking_bytes == 0).then(|| self.state.lock().index.compact_page(arena));
+            if evacuation.flatten().is_some() {
+                self.context.counters.compacted_pages.inc();
+            } else if self.evict_bytes(lacking_bytes.max(1), budget) == 0 {
+                empty_count += 1;
+                if empty_count == MAX_EMPTY_ATTEMPTS {
+                    break;
+                }
+                arena.yield_to_releases();
+            }
+        }
+        None
+    }
+
+    fn count_lacking_bytes(&self, byte_count: usize) -> usize {
+        compute_footprint(byte_count).saturating_sub(self.context.arena.free_bytes())
+    }
+
+    /// Evicts up to `lacking_bytes` in one hold of the lock, and returns the number of victims.
+    fn evict_bytes(&self, mut lacking_bytes: usize, budget: &mut EvictionBudget) -> usize {
+        // Declared before the lock guard, so dropped after it.
+        let mut victims = Vec::new();
+        let mut state = self.state.lock();
+        while lacking_bytes > 0
+            && victims.len() < MAX_REMOVALS_PER_LOCK
+            && budget.pinned_count < MAX_PINNED_VICTIM_COUNT
+            && let Some(victim) = state.index.evict(budget.limit)
+        {
+            match Arc::strong_count(&victim) {
+                1 => lacking_bytes = lacking_bytes.saturating_sub(victim.partition.footprint),
+                _ => budget.pinned_count += 1,
+            }
+            self.context.counters.capacity_evictions.inc_by((!victim.partition.is_purged()).into());
+            victims.push(victim);
+        }
+        victims.len()
+    }
+}
