@@ -76,4 +76,6 @@ pub enum Decision {
     Declined,
     /// It is no target in its newer ring.
     NotTarget,
+    /// It has applied a purge of the block, which the sender has yet to apply.
+    Purged,
 }

@@ -179,7 +179,7 @@ impl Handover {
 
     /// Returns the number of copies that their target has declined. It scans the store.
     pub fn count_declined_blocks(&self) -> usize {
-        self.store.select_copies(|_, receipt| receipt.filter(|receipt| !receipt.is_held)).len()
+        self.store.select_copies(|_, receipt| receipt.filter(|receipt| !receipt.is_redundant)).len()
     }
 
     /// Answers `MoveRequest::Announce`. The caller checks the lease.

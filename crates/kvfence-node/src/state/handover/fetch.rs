@@ -129,6 +129,7 @@ impl Fetch {
             self.decisions.push(match result {
                 Some(Err(NotReserved::AlreadyPresent)) => self.create_held_decision(handover, block, now),
                 Some(Err(NotReserved::NotTarget)) => Decision::NotTarget,
+                None => Decision::Purged,
                 _ => Decision::Declined,
             });
             let Some(Ok(reservation)) = result else { continue };
@@ -239,7 +240,10 @@ impl Fetch {
         acceptance.map_err(|_| Outcome::Failed)?;
         lease.and_then(|lease| lease.check(now)).filter(|own| own.epoch == epoch).ok_or(Outcome::Failed)?;
         // The reservation precedes this check, so a later purge revokes it.
-        if self.is_purged(handover, offer_index)? || commit.id != block.commit_id {
+        if self.is_purged(handover, offer_index)? {
+            self.decisions[offer_index] = Decision::Purged;
+            return Ok(());
+        } else if commit.id != block.commit_id {
             return Ok(());
         }
         // `kvfence-bench faults --node-logs` reads these fields.

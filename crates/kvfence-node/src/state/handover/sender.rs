@@ -219,12 +219,14 @@ impl Sender {
         let Some(offer) = destination.offer.take_if(is_answered) else { return };
         let targets_version = self.router.view().targets_version();
         for (Entry { handle, is_required }, decision) in offer.entries.into_iter().zip(receipt.decisions) {
-            let (is_held, counter) = match decision {
+            let (is_redundant, counter) = match decision {
                 Decision::Held { higher_age } => {
                     higher_age.inspect(|&age| store.raise_age(handle, age, offer.created_at));
                     (true, &counters.delivered_blocks)
                 }
                 Decision::Declined => (false, &counters.declined_blocks),
+                // The copy is not lost, and may be evicted first.
+                Decision::Purged => (true, &counters.declined_blocks),
                 Decision::NotTarget => {
                     // The copy stays required until a scan under the newer ring.
                     self.depends_on_members = true;
@@ -234,7 +236,7 @@ impl Sender {
             counter.inc();
             store.set_receipt(
                 handle,
-                Some(CopyReceipt { receiver: receiver.incarnation, targets_version, is_held }),
+                Some(CopyReceipt { receiver: receiver.incarnation, targets_version, is_redundant }),
             );
             self.required_count -= u64::from(is_required);
         }

@@ -11,8 +11,8 @@ pub(crate) struct CopyReceipt {
     pub(crate) receiver: u64,
     /// The `RingView::targets_version` under which the copy was offered.
     pub(crate) targets_version: u64,
-    /// Whether the target has a copy. Otherwise it has declined this one.
-    pub(crate) is_held: bool,
+    /// Whether the target has a copy, or knows that this one is purged. Otherwise it has declined it.
+    pub(crate) is_redundant: bool,
 }
 
 /// A tenant is named by its hash.
@@ -33,7 +33,7 @@ impl ReceiptTable {
             Some(receipt) => self.receipts.insert(id, receipt),
             None => self.receipts.remove(&id),
         };
-        _ = match receipt.is_some_and(|receipt| receipt.is_held) {
+        _ = match receipt.is_some_and(|receipt| receipt.is_redundant) {
             true => self.redundant_copies.insert((tenant, id)),
             false => self.redundant_copies.remove(&(tenant, id)),
         };

@@ -113,14 +113,12 @@ fn offer_does_not_describe_a_later_commit_of_its_key() {
 }
 
 #[test]
-fn declined_block_does_not_count_as_lost_once_it_is_purged() {
+fn block_that_the_receiver_has_purged_first_does_not_count_as_lost() {
     let (mut cluster, pull) = start_pull();
     cluster.apply_purge(RECEIVER, 1, None);
     cluster.run_exchange(RECEIVER, pull);
-    let handover = cluster.nodes[SENDER].handover.clone();
-    assert_eq!(handover.count_declined_blocks(), 1);
-    cluster.apply_purge(SENDER, 1, None);
-    assert_eq!((handover.count_declined_blocks(), cluster.counters.declined_blocks.get()), (0, 1));
+    let lost_count = cluster.nodes[SENDER].handover.count_declined_blocks();
+    assert_eq!((lost_count, cluster.counters.declined_blocks.get()), (0, 1));
 }
 
 #[test]

@@ -194,8 +194,8 @@ fn copy_that_a_target_holds_is_evicted_first_and_a_declined_one_is_not() {
         (0..256).for_each(|number| put_block(&store, &namespace, number));
         (1000..1256).for_each(|number| put_block(&store, &other, number));
         let targets_version = store.get_ring_view().targets_version();
-        for (number, is_held) in [(200, true), (201, false), (1200, true)] {
-            let receipt = CopyReceipt { receiver: 2, targets_version, is_held };
+        for (number, is_redundant) in [(200, true), (201, false), (1200, true)] {
+            let receipt = CopyReceipt { receiver: 2, targets_version, is_redundant };
             store.set_receipt(list_run_copies(&store, number)[0], Some(receipt));
         }
         (256..258).for_each(|number| put_block(&store, &namespace, number));
