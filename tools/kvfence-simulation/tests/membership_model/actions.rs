@@ -133,23 +133,9 @@ impl Protocol {
         }
         node.is_witness |= (record.is_witnessed && node.heartbeat_age < TIMEOUT)
             || node.gapless_ticks >= self.get_witness_ticks(&state.store, index);
-        if std::mem::take(&mut node.has_unacknowledged_list)
-            && !self.has_defect(Defect::DropUnacknowledgedList)
-        {
-            node.retirement_ticks = TIMEOUT;
-        }
-        if node.retirement_ticks == 0 {
-            node.remover_lists = 1 << node.list_index;
-        }
-        // A restore that hides a joiner outdates the record of each member that has reported reading it.
-        let members = state.store.get_member_mask();
-        let ignored = 1 << index | u8::from(self.has_defect(Defect::JoinBarrierIgnoresMember));
-        let mut others = (0..NODE_COUNT).filter(|other| members & !ignored & 1 << other != 0);
-        let has_read = |other: usize| state.store.records[other].is_some_and(|record| record.read_members & 1 << index != 0);
-        if node.remover_lists == EMPTY_LIST && others.all(has_read) {
-            (node.remover_lists, node.retirement_ticks) = (1, 0);
-        }
-        let read_members = std::mem::replace(&mut node.read_members, members);
+        let read_members = std::mem::replace(&mut node.read_members, state.store.get_member_mask());
+        self.retire_lists(state, index);
+        let node = &mut state.nodes[index];
         (node.lease_ticks, node.heartbeat_age) = (self.get_lease_ticks(index), 0);
         if node.is_witness {
             state.store.records.iter_mut().flatten().for_each(|record| record.is_witnessed = true);
@@ -165,6 +151,29 @@ impl Protocol {
         Some(())
     }
 
+    /// A replaced list counts for a timeout, or until a restore of it would outdate the record of every other member.
+    fn retire_lists(&self, state: &mut State, index: usize) {
+        if std::mem::take(&mut state.nodes[index].has_unacknowledged_list)
+            && !self.has_defect(Defect::DropUnacknowledgedList)
+        {
+            start_retirement(state);
+        }
+        let ignored_members = match self.defect {
+            Some(Defect::BarrierIgnoresMember(other)) => 1 << other,
+            _ => 0,
+        };
+        let members = state.store.get_member_mask() & !ignored_members & !(1 << index);
+        let has_read = |other: usize| {
+            state.store.records[other].is_some_and(|record| record.read_members & 1 << index != 0)
+        };
+        let node = &mut state.nodes[index];
+        if node.retirement_ticks == 0
+            || (0..NODE_COUNT).filter(|other| members & 1 << other != 0).all(has_read)
+        {
+            (node.remover_lists, node.retirement_ticks) = (1 << node.list_index, 0);
+        }
+    }
+
     fn change_removers(&self, state: &mut State, is_reply_lost: bool) -> Option<()> {
         let record = state.store.records[0].filter(|record| !record.is_lost && !record.is_outdated)?;
         require(state.nodes[0].stage == Stage::Running && state.store.get_member_mask() & 0b100 != 0)?;
@@ -178,7 +187,9 @@ impl Protocol {
             return Some(());
         }
         node.list_index = 1;
-        node.retirement_ticks = if self.has_defect(Defect::DropReplacedListAtOnce) { 0 } else { TIMEOUT };
+        if !self.has_defect(Defect::DropReplacedListAtOnce) {
+            start_retirement(state);
+        }
         self.send_heartbeat(state, 0)
     }
 
@@ -281,6 +292,14 @@ impl Protocol {
         state.client_epochs = 1 << index;
         Some(())
     }
+}
+
+/// Node 0 has replaced a list. Only later heartbeats of the others count for its retirement.
+fn start_retirement(state: &mut State) {
+    state.nodes[0].retirement_ticks = TIMEOUT;
+    state.nodes.iter_mut().for_each(|node| node.read_members &= !1);
+    let stores = state.snapshot.iter_mut().chain([&mut state.store]);
+    stores.flat_map(|store| store.records.iter_mut().flatten()).for_each(|record| record.read_members &= !1);
 }
 
 fn write_record(state: &mut State, index: usize, record: Record) {

@@ -29,8 +29,8 @@ enum Defect {
     NoQuarantine,
     ServePastOutageLimit,
     PromisesDirectlyAfterJoin,
-    /// A joiner uses promises although node 0 has not reported reading its registration.
-    JoinBarrierIgnoresMember,
+    /// A list retires early although the node with this index has reported no later heartbeat.
+    BarrierIgnoresMember(usize),
     DropReplacedListAtOnce,
     DropUnacknowledgedList,
     VoteAfterGap,
@@ -107,12 +107,8 @@ const REMOVER_CHANGE: Protocol = Protocol {
     feature: Feature::RemoverChange,
     ..OLD_SERVER
 };
-const LOST_MEMBERS: Protocol = Protocol {
-    feature: Feature::LostMembers,
-    witness_mask: 0b100,
-    can_wipe: false,
-    ..OLD_SERVER
-};
+const LOST_MEMBERS: Protocol =
+    Protocol { feature: Feature::LostMembers, witness_mask: 0b100, can_wipe: false, ..OLD_SERVER };
 const EARLIER_STATE: Protocol = Protocol { feature: Feature::EarlierState, ..OLD_SERVER };
 /// Only the oldest node serves through an outage.
 const MIXED_LIMITS: Protocol = Protocol { outage_limits: [DEFAULT_OUTAGE_LIMIT, 0, 0], ..OLD_SERVER };
@@ -296,7 +292,8 @@ fn each_defect_has_a_counterexample() {
         (Defect::NoQuarantine, NO_PROMISES, QUARANTINE),
         (Defect::ServePastOutageLimit, NEW_SERVER, FENCING),
         (Defect::PromisesDirectlyAfterJoin, NEW_SERVER, PURGE),
-        (Defect::JoinBarrierIgnoresMember, TWO_JOINERS, PURGE),
+        (Defect::BarrierIgnoresMember(0), TWO_JOINERS, PURGE),
+        (Defect::BarrierIgnoresMember(1), REMOVER_CHANGE, FENCING),
         (Defect::DropReplacedListAtOnce, REMOVER_CHANGE, FENCING),
         (Defect::DropUnacknowledgedList, REMOVER_CHANGE, FENCING),
         (Defect::VoteAfterGap, REMOVER_CHANGE, FENCING),

@@ -38,7 +38,7 @@ pub struct Node {
     /// The time until a heartbeat retires the other lists.
     pub retirement_ticks: u8,
     pub has_unacknowledged_list: bool,
-    /// The bit mask of the registrations that its last acknowledged heartbeat has read.
+    /// The bit mask of the nodes whose last join or change of removers preceded its last acknowledged heartbeat.
     pub read_members: u8,
     /// As a remover of node 0: it has had a gap since that node's record last changed.
     pub has_gap_as_remover: bool,
@@ -182,11 +182,12 @@ impl Protocol {
         if state.reset_count == self.reset_count {
             state.snapshot = None;
         }
-        let is_waiting = |index: &usize| state.nodes[*index].remover_lists & EMPTY_LIST != 0;
-        let joiners: u8 = (0..NODE_COUNT).filter(is_waiting).map(|index| 1 << index).sum();
+        let is_waiting =
+            |index: &usize| state.nodes[*index].remover_lists & !(1 << state.nodes[*index].list_index) != 0;
+        let waiting_nodes: u8 = (0..NODE_COUNT).filter(is_waiting).map(|index| 1 << index).sum();
         for index in 0..NODE_COUNT {
             let node = &mut state.nodes[index];
-            node.read_members &= joiners & !(1 << index);
+            node.read_members &= waiting_nodes & !(1 << index);
             if node.stage != Stage::Running {
                 let cleared = Node { stage: node.stage, ..Node::default() };
                 let Node { lease_ticks, has_purged_block, is_removed, removers, .. } = *node;
@@ -211,7 +212,7 @@ impl Protocol {
             for store in state.snapshot.iter_mut().chain([&mut state.store]) {
                 store.records[index].take_if(|_| is_inert && is_unread);
                 if let Some(record) = &mut store.records[index] {
-                    record.read_members &= joiners;
+                    record.read_members &= waiting_nodes;
                     record.is_witnessed &= can_be_witness && !node.is_witness && !record.is_outdated;
                 }
             }
