@@ -128,12 +128,24 @@ pub fn list_warnings(ring: &Ring, snapshots: &[MemberSnapshot]) -> Vec<String> {
     let count_members = |has_condition: fn(&MembershipStatus) -> bool| {
         memberships().filter(|status| has_condition(status)).count()
     };
+    let foreign_count = memberships().map(|status| status.foreign_ring_count).max().unwrap_or(0);
+    let conflict_count = count_members(|status| status.has_secret_conflict);
     let outage_count = count_members(|status| status.is_store_unreachable);
     let timeout_count = statuses.iter().filter(|status| status.is_retransmission_timeout_refused).count();
+    let pending_count = memberships().map(|status| status.pending_purge_count).max().unwrap_or(0);
+    // One witness completes a purge, so the shortest wait counts.
+    let wait_seconds = memberships().map(|status| status.purge_wait_seconds.ceil() as u64).min().unwrap_or(0);
     let (member_count, lost_count) = (snapshots.len(), ring.lost_epochs.len());
     let warnings = [
+        (foreign_count > 0).then(|| {
+            let has_larger_ring = count_members(|status| status.has_larger_ring) > 0;
+            let effect = if has_larger_ring { "This ring is not the largest, so its nodes are not ready" } else { "Their nodes are not ready" };
+            format!("Rings with another secret have this cluster's name: {foreign_count}. {effect}; check each node's --secret-file.")
+        }),
+        (conflict_count > 0).then(|| format!("{conflict_count} of {member_count} members do not accept one of their secrets, because another ring has it.")),
         (outage_count > 0).then(|| format!("{outage_count} of {member_count} members cannot reach the membership store, and serve until their --outage-limit at most.")),
         (lost_count > 0).then(|| format!("Lost members: {lost_count}. Their keys have moved, but purges wait for them until their --outage-limit.")),
+        (wait_seconds > 0).then(|| format!("Purges ({pending_count} pending) complete in about {wait_seconds} s; see `kvfence purge --old-nodes-stopped`.")),
         (timeout_count > 0).then(|| format!("{timeout_count} of {member_count} members cannot lower TCP's retransmission timeout; their logs name the remedy")),
     ];
     warnings.into_iter().flatten().collect()
