@@ -17,7 +17,7 @@ const SEED_COUNT: u64 = 6;
 const RESIZE_SEED_COUNT: u64 = 3;
 const CHANGE_COUNT: usize = 4;
 const STORES_PER_PHASE: usize = 150;
-/// Longer than the moves, a substitute's copies and the clients' fallback.
+/// Longer than the moves and a substitute's copies.
 const SETTLING_TIME: Duration = Duration::from_secs(80);
 /// The timeouts of a client beside a slow link, on which one probe takes longer than the default stall timeout.
 const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -269,16 +269,12 @@ fn client_that_was_idle_during_a_lease_gap_asks_the_substitute() {
     );
 }
 
-/// A known issue: a node cannot tell that a client has avoided it during a pause.
 #[test]
-#[should_panic(expected = "the idle client does not ask the substitute")]
 fn client_that_was_idle_during_a_pause_asks_the_substitute() {
     assert_idle_client_finds_substitute_blocks(|host| Fault::Pause(host, 2 * SECOND), false);
 }
 
-/// A known issue: each store on a substitute defers the copies of all earlier ones by 20 s.
 #[test]
-#[should_panic(expected = "an old block is only on its substitute")]
 fn block_on_a_substitute_is_found_while_its_writer_stays_cut_off_from_the_owner() {
     let mut history = History::new(0);
     let (host, world) = (history.cluster.hosts[0], &mut history.cluster.world);
@@ -301,9 +297,7 @@ fn block_on_a_substitute_is_found_while_its_writer_stays_cut_off_from_the_owner(
     }
 }
 
-/// A known issue: the joiner has its blocks and sends no fill notice, but a substitute's blocks are not among those.
 #[test]
-#[should_panic(expected = "the search ends at the joiner")]
 fn client_that_starts_after_a_join_asks_the_substitute_behind_the_joiner() {
     let mut history = History::new(0);
     let (host, writer_group) = (history.cluster.hosts[0], history.writer_group);
@@ -328,9 +322,7 @@ fn client_that_starts_after_a_join_asks_the_substitute_behind_the_joiner() {
     }
 }
 
-/// A known issue: over 5 s after a join, the previous owner takes a store on the old ring for one on a substitute.
 #[test]
-#[should_panic(expected = "the blocks wait on their previous owner")]
 fn new_client_finds_the_blocks_of_a_writer_that_was_paused_during_a_join() {
     let History { mut cluster, identity, writer_group, .. } = History::new(0);
     let (writer_host, keys) = (cluster.hosts.last().unwrap() + 1, identity.derive_keys(&[1; 400]).unwrap());
@@ -365,9 +357,7 @@ fn confirmed_blocks_are_never_not_found_while_leases_end_and_return() {
     }
 }
 
-/// A known issue: a call keeps the ring of its start.
 #[test]
-#[should_panic(expected = "a moved block is not_found")]
 fn restore_that_is_delayed_during_a_join_is_no_miss() {
     let mut history = History::with_weights(0, &[1; 5]);
     let keys = history.store_long_chain();
@@ -401,9 +391,7 @@ fn count_misses_in_outage_after_join(seed: u64, pause_delay: Duration) -> usize 
     miss_count
 }
 
-/// A known issue: nodes that serve on promises do not exchange their rings.
 #[test]
-#[should_panic(expected = "clients have different rings")]
 fn join_directly_before_an_outage_of_the_store_causes_no_miss() {
     let count_misses = |pause_delay| -> usize {
         (0..SEED_COUNT).map(|seed| count_misses_in_outage_after_join(seed, pause_delay)).sum()
