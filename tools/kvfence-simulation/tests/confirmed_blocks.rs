@@ -41,6 +41,13 @@ fn add_idle_client(world: &mut World) -> usize {
     group
 }
 
+/// Whether each running node is a member. Unlike [`World::has_converged`], it does not wait for the moves.
+fn have_all_registered(world: &World) -> bool {
+    let (ring, hosts) = (world.read_ring(), world.list_node_hosts());
+    let is_member = |host| world.get_serving_epoch(host).is_some_and(|epoch| ring.contains_epoch(&epoch));
+    hosts.into_iter().filter(|&host| world.is_running(host)).all(is_member)
+}
+
 impl History {
     fn new(seed: u64) -> Self {
         Self::with_settings(seed, Settings::new(4))
@@ -137,7 +144,7 @@ impl History {
     fn assert_found_by_new_client(&mut self, keys: &KeyChain) {
         let world = &mut self.cluster.world;
         world.run_for(SECOND);
-        world.run_until(10 * SECOND, World::has_converged).unwrap();
+        world.run_until(10 * SECOND, have_all_registered).unwrap();
         let group = world.add_clients(1, Workload { timeout: SLOW_LINK_TIMEOUT, ..WORKLOAD });
         world.set_load_factor(group, 0.0);
         world.run_for(SECOND);
@@ -231,7 +238,7 @@ fn client_that_starts_during_a_join_asks_the_previous_owner() {
         world.inject_fault(Fault::SetLink(host, Link::from_gigabits(0.001)));
     }
     world.inject_fault(Fault::AddNode("cache-4".into()));
-    world.run_until(10 * SECOND, World::has_converged).unwrap();
+    world.run_until(10 * SECOND, have_all_registered).unwrap();
     let groups = [writer_group, add_idle_client(world)];
     // The deepest blocks move last.
     let keys = keys.slice(7600..);
@@ -241,9 +248,12 @@ fn client_that_starts_during_a_join_asks_the_previous_owner() {
     assert_eq!(new_count, keys.len(), "the new client misses");
 }
 
-/// Stores blocks while `create_fault` makes the first node unusable, and restores them after its recovery on a client
-/// that was idle meanwhile.
-fn assert_idle_client_finds_substitute_blocks(create_fault: fn(HostId) -> Fault, is_lease_lost: bool) {
+/// Stores blocks while `create_fault` makes the first node unusable, and restores them on a client that was idle
+/// meanwhile. Returns whether the node has kept its epoch.
+fn assert_idle_client_finds_substitute_blocks(
+    create_fault: fn(HostId) -> Fault,
+    is_lease_lost: bool,
+) -> bool {
     let mut history = History::new(0);
     let (host, world) = (history.cluster.hosts[0], &mut history.cluster.world);
     let (reader_group, epoch) = (add_idle_client(world), world.get_serving_epoch(host));
@@ -255,23 +265,23 @@ fn assert_idle_client_finds_substitute_blocks(create_fault: fn(HostId) -> Fault,
     });
     (0..STORES_PER_PHASE).for_each(|_| _ = history.store_random_slice());
     history.cluster.world.run_for(5 * SECOND);
-    assert_eq!(history.cluster.world.get_serving_epoch(host), epoch, "the node has lost its blocks");
+    assert!(history.stores.iter().all(|(_, keys)| !keys.is_empty()), "a store got no substitute");
     for (_, keys) in history.stores.clone() {
         assert!(history.is_restored(reader_group, &keys), "the idle client does not ask the substitute");
     }
+    history.cluster.world.get_serving_epoch(host) == epoch
 }
 
 #[test]
 fn client_that_was_idle_during_a_lease_gap_asks_the_substitute() {
-    assert_idle_client_finds_substitute_blocks(
-        |host| Fault::Cut(vec![host], vec![STORE_HOST], 21 * SECOND / 4),
-        true,
-    );
+    let create_fault = |host| Fault::Cut(vec![host], vec![STORE_HOST], 21 * SECOND / 4);
+    assert!(!assert_idle_client_finds_substitute_blocks(create_fault, true), "the epoch outlasts its lease");
 }
 
 #[test]
 fn client_that_was_idle_during_a_pause_asks_the_substitute() {
-    assert_idle_client_finds_substitute_blocks(|host| Fault::Pause(host, 2 * SECOND), false);
+    let create_fault = |host| Fault::Pause(host, 2 * SECOND);
+    assert!(assert_idle_client_finds_substitute_blocks(create_fault, false), "the node has lost its blocks");
 }
 
 #[test]

@@ -101,12 +101,12 @@ impl Context {
 
     /// Lets `run` wait for a ring that a node has reported. Returns `false` if its refresh has ended without it.
     pub(super) fn wait_for_ring(&mut self, run: RunId) -> bool {
-        let is_behind = self.discovery.is_behind();
-        if is_behind {
+        let expects_ring = self.discovery.expects_ring();
+        if expects_ring {
             self.discovery.request_urgent_refresh(self.now);
             self.ring_waiters.insert(run);
         }
-        is_behind
+        expects_ring
     }
 
     /// Changes the node's breaker, and reports if that opens or closes it.

@@ -159,6 +159,17 @@ fn answers_under_an_older_ring_are_discarded() {
 }
 
 #[test]
+fn idle_client_learns_of_a_ring_within_six_seconds_although_one_member_does_not_know_it() {
+    let mut cluster = Cluster::start(&create_ring(1, &[Active; 2]));
+    cluster.run_for(CALL_TIMEOUT);
+    for revision in 2..20 {
+        cluster.nodes[0].ring = create_ring(revision, &[Active; 2]);
+        cluster.run_for(Duration::from_millis(6050));
+        assert_eq!(cluster.state.get_ring().version.revision, revision);
+    }
+}
+
+#[test]
 fn purge_does_not_restart_a_search() {
     let mut ring = create_ring(1, &[Active; 2]);
     let mut cluster = Cluster::start(&ring);

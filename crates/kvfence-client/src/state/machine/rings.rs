@@ -39,6 +39,9 @@ impl State {
                     Some(node) => self.context.pool.find_open_connection(node),
                     None => self.choose_any_connection(),
                 };
+                if node.is_none() {
+                    self.ping_other_member(connection);
+                }
                 let Context { now, discovery, pool, .. } = &mut self.context;
                 match connection {
                     Some(id) => pool.send_request(id, Request::GetRing, Pending::Ring { attempt_id }, *now),
@@ -55,6 +58,16 @@ impl State {
                         .for_each(|id| self.finish_call(id, reason));
                 }
             }
+        }
+    }
+
+    /// Asks for the ring version of another member than that of `connection`, which may not know of its own removal.
+    fn ping_other_member(&mut self, connection: Option<ConnectionId>) {
+        let find_other =
+            |state: &Self, node| state.find_usable_connection(node).filter(|&id| Some(id) != connection);
+        if let Some(id) = self.search_nodes(find_other) {
+            let Context { now, pool, .. } = &mut self.context;
+            pool.send_request(id, Request::Ping { payload_bytes: 0 }, Pending::RingVersion, *now);
         }
     }
 

@@ -20,7 +20,9 @@ use rand::{Rng, SeedableRng};
 use crate::outcome::Reason;
 use crate::state::action::{Action, NodeId, Notice, RingOffer};
 
-const POLL_INTERVAL: Duration = Duration::from_secs(15);
+/// Short enough that a client knows of a removal before a purge that has waited for it returns. A removed node whose
+/// clocks were frozen still claims a lease.
+const POLL_INTERVAL: Duration = Duration::from_secs(6);
 /// The pause after a refresh. It doubles, up to `MAX_RETRY_INTERVAL`, while refreshes fail.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -88,6 +90,8 @@ pub(in crate::state) struct Discovery {
     last_ended_at: Timestamp,
     /// A node that is known to have another ring, and its version.
     hint: Option<(NodeId, RingVersion)>,
+    /// The last announced version whose attempt has ended.
+    attempted_version: Option<RingVersion>,
     retry_interval: Duration,
     last_failure: Option<Reason>,
     events: VecDeque<DiscoveryEvent>,
@@ -106,6 +110,7 @@ impl Discovery {
             wakes_at: now,
             last_ended_at: Timestamp::ZERO,
             hint: None,
+            attempted_version: None,
             retry_interval: Duration::ZERO,
             last_failure: None,
             events: VecDeque::new(),
@@ -120,10 +125,20 @@ impl Discovery {
         self.wakes_at
     }
 
-    /// Whether a node has announced a ring that the client has not asked for or received yet.
+    /// Returns the announced versions that the client has not asked for or received yet.
+    fn iterate_announced_versions(&self) -> impl Iterator<Item = RingVersion> {
+        let requested_version = self.attempt.as_ref().and_then(|attempt| attempt.announced_version);
+        self.hint.map(|(_, version)| version).into_iter().chain(requested_version)
+    }
+
+    /// Whether a node has announced a ring that the client lacks.
     pub(in crate::state) fn is_behind(&self) -> bool {
-        self.hint.is_some()
-            || self.attempt.as_ref().is_some_and(|attempt| attempt.announced_version.is_some())
+        self.iterate_announced_versions().next().is_some()
+    }
+
+    /// Whether a node has announced a ring that the client lacks, and no attempt to get it has ended.
+    pub(in crate::state) fn expects_ring(&self) -> bool {
+        self.iterate_announced_versions().any(|version| Some(version) != self.attempted_version)
     }
 
     /// Requests a refresh if `node` reported a `version` that may be newer.
@@ -182,6 +197,7 @@ impl Discovery {
             self.attempt = Some(attempt);
             return;
         }
+        self.attempted_version = attempt.announced_version.or(self.attempted_version);
         if attempt.is_confirmed {
             return self.end_attempt(None, now);
         }
@@ -259,6 +275,7 @@ impl Discovery {
                         version.generation == known.generation && version.revision > known.revision
                     };
                     if !attempt.announced_version.is_some_and(is_newer) {
+                        self.attempted_version = attempt.announced_version.or(self.attempted_version);
                         return self.end_attempt(None, now);
                     }
                     attempt.sources.clear();
