@@ -10,7 +10,7 @@ mod sizing;
 use std::collections::HashSet;
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use bytesize::ByteSize;
 use kvfence_core::limits::{MAX_BLOCK_BYTES, MAX_MEMBER_COUNT};
 use kvfence_core::ring::RunLayout;

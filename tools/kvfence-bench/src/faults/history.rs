@@ -331,4 +331,6 @@ pub enum Record {
         span: Span,
         delay: Micros,
     },
+    /// No node of the run evicts, expires, purges or loses a block.
+    BlocksAreKept,
 }

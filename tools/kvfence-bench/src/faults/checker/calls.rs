@@ -4,6 +4,7 @@ use anyhow::Result;
 
 use super::attempts::Attempts;
 use super::facts::{Facts, Process};
+use super::misses::Confirmations;
 use super::report::{Check, Report};
 use super::trend::Trend;
 use crate::faults::history::{Call, Content, Micros, Move, Operation, Run, Span, Status, TextIndex};
@@ -24,6 +25,7 @@ struct BlockCounts {
 pub struct CallChecker<'a> {
     facts: &'a Facts,
     pub attempts: Attempts,
+    confirmations: Confirmations,
     block_counts: Vec<BlockCounts>,
     trend: Trend<'a>,
     report: Report,
@@ -32,7 +34,8 @@ pub struct CallChecker<'a> {
 impl<'a> CallChecker<'a> {
     pub fn new(facts: &'a Facts, report: Report) -> Self {
         let block_counts = vec![BlockCounts::default(); facts.expectations.len()];
-        Self { facts, attempts: Attempts::default(), block_counts, trend: Trend::new(facts), report }
+        let (attempts, confirmations) = Default::default();
+        Self { facts, attempts, confirmations, block_counts, trend: Trend::new(facts), report }
     }
 
     pub fn check_call(&mut self, process: &Process, mut call: Call) -> Result<()> {
@@ -120,6 +123,15 @@ impl<'a> CallChecker<'a> {
         }
         if run.content == Content::OtherTenant {
             self.report.add_violation(Check::I7, || describe("the buffer holds another tenant's bytes"));
+        }
+        if self.facts.are_blocks_kept {
+            if let Some((position, time)) =
+                self.confirmations.find_false_miss(call, run, positions, self.facts)
+            {
+                let problem = format!("block {position} was confirmed at {time}");
+                self.report.add_violation(Check::FalseMiss, || describe(&problem));
+            }
+            self.confirmations.add_run(call, run, positions);
         }
         let reveals_index = matches!(
             run.status,

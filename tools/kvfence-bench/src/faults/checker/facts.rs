@@ -90,6 +90,7 @@ pub struct Facts {
     pub texts: Texts,
     pub processes: Vec<Process>,
     pub are_commits_recorded: bool,
+    pub are_blocks_kept: bool,
     /// For each removed epoch, a time by which its removal had committed.
     pub removal_times: HashMap<TextIndex, Micros>,
     /// The node of each epoch.
@@ -144,6 +145,7 @@ impl Facts {
                 format!("{} saw at {time} that a buffer was {access} after its call", process.name)
             }),
             Record::CommitsAreRecorded => self.are_commits_recorded = true,
+            Record::BlocksAreKept => self.are_blocks_kept = true,
             Record::Silence { node, span } => self.silences.push((self.texts.intern(&node), span)),
             Record::Pause { node, span } => self.pauses.push((self.texts.intern(&node), span)),
             Record::Purge { span, tenant, model_version } => {

@@ -8,6 +8,7 @@ mod calls;
 mod duplicates;
 mod facts;
 mod hits;
+mod misses;
 mod moves;
 mod node_log;
 mod report;

@@ -34,6 +34,8 @@ pub enum Check {
     DuplicatePut,
     /// The owner confirms every hit: none comes from a silent node, or from a commit that its node has replaced.
     Revalidation,
+    /// A confirmed block is not `not_found` in a run that loses no block.
+    FalseMiss,
     /// Memory, descriptors and latency do not grow.
     Trend,
     /// Hit-rate floors hold, and the scenario reached the situation that it was written for.

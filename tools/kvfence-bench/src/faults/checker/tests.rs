@@ -9,11 +9,12 @@ use crate::faults::history::{
 
 const SECOND: Micros = 1_000_000;
 const ATTEMPT: AttemptId = AttemptId { process_id: 1, sequence: 1 };
-const TEXTS: [&str; 6] = ["text", "node", "old-epoch", "new-epoch", "third-epoch", ""];
+const TEXTS: [&str; 7] = ["text", "node", "old-epoch", "new-epoch", "third-epoch", "", "not_found"];
 const OLD_EPOCH: u32 = 2;
 const NEW_EPOCH: u32 = 3;
 const THIRD_EPOCH: u32 = 4;
 const NO_EPOCH: u32 = 5;
+const NOT_FOUND: u32 = 6;
 
 /// A put at 1 s and a hit at 2 s. The ring replaces the epoch at 10 s.
 struct History {
@@ -131,6 +132,29 @@ fn unknown_put_without_an_epoch_has_the_epoch_of_its_recorded_commit() {
         assert_violations(expected, |history| {
             (history.store.runs[0].status, history.store.runs[0].epoch) = (Status::Unknown, NO_EPOCH);
             history.restore.runs[0].epoch = hit_epoch;
+        });
+    }
+}
+
+#[test]
+fn confirmed_block_must_be_found_while_the_nodes_keep_their_blocks() {
+    type Change = fn(&mut History, &mut Call);
+    let changes: [(Change, &[Check]); 7] = [
+        (|_, _| (), &[Check::FalseMiss]),
+        (|history, _| history.store.runs[0].status = Status::Unknown, &[]),
+        (|history, _| history.records.retain(|record| *record != Record::BlocksAreKept), &[]),
+        (|history, miss| miss.span.start = history.store.span.end, &[]),
+        (|_, miss| miss.runs[0].reason = 0, &[]),
+        (|_, miss| miss.first_position = 5, &[]),
+        (|_, miss| miss.digest = 1, &[]),
+    ];
+    for (change, expected) in changes {
+        assert_violations(expected, |history| {
+            let mut miss = create_call(Operation::Lookup, SECOND * 3 / 2, Status::Miss);
+            miss.runs[0].reason = NOT_FOUND;
+            history.records.push(Record::BlocksAreKept);
+            change(history, &mut miss);
+            history.other_call = Some(miss);
         });
     }
 }

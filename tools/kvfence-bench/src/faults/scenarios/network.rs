@@ -5,7 +5,7 @@ use kvfence_core::frame::PROTOCOL_VERSION;
 
 use super::millis;
 use crate::faults::harness::{FAILED_READS, HITS, Harness};
-use crate::faults::history::{Operation, Span, Status, read_time};
+use crate::faults::history::{Operation, Record, Span, Status, read_time};
 use crate::faults::proxy::{Event, Faults, Flow};
 
 const CUTOFFS: [(&str, Flow, Flow); 3] = [
@@ -15,6 +15,7 @@ const CUTOFFS: [(&str, Flow, Flow); 3] = [
 ];
 
 pub fn cut_off_clients(harness: &mut Harness) -> Result<()> {
+    harness.history.append(&Record::BlocksAreKept);
     harness.start_default_loads()?;
     for (index, (direction, requests, responses)) in CUTOFFS.into_iter().enumerate() {
         harness.add_note(format!("hold {direction} between the clients and node {index}"));

@@ -48,6 +48,7 @@ pub fn crash_nodes(harness: &mut Harness) -> Result<()> {
 }
 
 pub fn join_and_leave(harness: &mut Harness) -> Result<()> {
+    harness.history.append(&Record::BlocksAreKept);
     harness.start_default_loads()?;
     harness.history.append(&Record::MinMovedCount(100));
     harness.add_note("add two nodes");
@@ -71,6 +72,7 @@ pub fn join_and_leave(harness: &mut Harness) -> Result<()> {
 }
 
 pub fn restart_sequentially(harness: &mut Harness) -> Result<()> {
+    harness.history.append(&Record::BlocksAreKept);
     harness.start_default_loads()?;
     let start = read_time();
     for index in 0..harness.testbed.links.len() {
