@@ -202,13 +202,13 @@ impl Testbed {
         let mut specs = Vec::new();
         for index in indexes.clone() {
             let recording = Recording { history: self.history.clone(), peer_tls: self.peer_tls.clone() };
-            let front = Proxy::start(self.runtime(), Target::Pending, Some(recording))?;
             let start_proxy =
                 |address: &str| Proxy::start(self.runtime(), Target::Address(address.into()), None);
             let store: Vec<_> = store_addresses.split(',').map(start_proxy).collect::<Result<_>>()?;
             let mut spec = self.cluster.create_node_spec(index)?;
             (spec.listen, spec.admin_listen) =
                 (allocate_address().to_string(), allocate_address().to_string());
+            let front = Proxy::start(self.runtime(), Target::Address(spec.listen.clone()), Some(recording))?;
             spec.membership_url =
                 format!("{scheme}://{}", store.iter().map(Proxy::address).collect::<Vec<_>>().join(","));
             spec.arguments.push(format!("--advertise={}", front.address()));

@@ -32,11 +32,8 @@ pub fn get_free_address() -> String {
 }
 
 /// Where a proxy sends new connections.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Target {
-    /// Connections wait until the target is known.
-    #[default]
-    Pending,
     Address(String),
     /// Connections are refused, as by the machine of a dead process.
     Down,
@@ -192,7 +189,7 @@ async fn accept_connections(mut listener: TcpListener, shared: Arc<Shared>) -> R
 async fn forward_connection(client: TcpStream, shared: &Shared) -> Result<()> {
     let info =
         ConnectionInfo { index: shared.count_event(Event::AcceptedConnection), claims: OnceLock::new() };
-    let target = shared.target.subscribe().wait_for(|target| *target != Target::Pending).await?.clone();
+    let target = shared.target.borrow().clone();
     let Target::Address(address) = target else { return Ok(()) };
     let server = TcpStream::connect(address).await?;
     client.set_nodelay(true)?;
