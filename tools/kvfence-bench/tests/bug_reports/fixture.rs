@@ -8,7 +8,7 @@ use kvfence_bench::faults::procfs::RunQueueClock;
 use kvfence_bench::faults::proxy::{Event, Proxy};
 use kvfence_bench::faults::raw_client::RawClient;
 use kvfence_bench::faults::testbed::{Testbed, TestbedConfig, wait_until};
-use kvfence_client::{Client, ClientConfig, Outcome, Runtime, Status};
+use kvfence_client::{Client, ClientConfig, Outcome, Runtime, Status, admin};
 use kvfence_core::credential::Claims;
 use kvfence_core::ring::Epoch;
 use kvfence_standin::generate_tokens;
@@ -52,6 +52,14 @@ impl Fixture {
         let mut client = self.testbed.connect_directly(0).unwrap();
         let epoch = client.fetch_epoch().unwrap();
         (client, epoch)
+    }
+
+    /// Purges through the first node without passing its proxy, and returns the number of removed copies.
+    pub fn purge_default_tenant(&self) -> u64 {
+        let mut config = self.testbed.create_client_config(Claims::UNRESTRICTED);
+        config.seeds = vec![self.testbed.cluster.nodes[0].spec.listen.clone()];
+        let tenant = Model::new(0).fields.tenant;
+        self.testbed.runtime().block_on(admin::purge(&config, &tenant, None, LONG_TIMEOUT)).unwrap()
     }
 
     /// Runs `action` and waits until the proxy has counted another `event`.

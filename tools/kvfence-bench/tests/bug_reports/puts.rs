@@ -6,7 +6,7 @@ use kvfence_bench::faults::content::Model;
 use kvfence_bench::faults::proxy::{Event, Faults, Flow, PutTrap, TrapPoint};
 use kvfence_bench::faults::raw_client::{create_batch, create_get, create_lookup, create_reserve};
 use kvfence_bench::faults::testbed::wait_until;
-use kvfence_client::{Reason, Status, admin};
+use kvfence_client::{Reason, Status};
 use kvfence_core::checksum::Checksum;
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::message::moves::MoveRequest;
@@ -151,8 +151,6 @@ fn put_that_began_before_a_purge_does_not_commit_after_it() {
     ];
     let fixture = Fixture::start(1, 8 << 20);
     let client = fixture.create_client();
-    let mut config = fixture.testbed.create_client_config(Claims::UNRESTRICTED);
-    config.seeds = vec![fixture.testbed.cluster.nodes[0].spec.listen.clone()];
     for (segment_id, (faults, event)) in (0..).zip(delays) {
         let blocks = Blocks::new(segment_id, 4, 4096);
         blocks.assert_absent(&client);
@@ -160,9 +158,8 @@ fn put_that_began_before_a_purge_does_not_commit_after_it() {
         let pending = fixture.wait_for_event(event, || {
             client.submit_store(&blocks.prompt.keys, blocks.bytes.clone(), LONG_TIMEOUT).unwrap()
         });
-        let tenant = &blocks.prompt.keys.identity().namespace().tenant;
         let started_at = Instant::now();
-        fixture.testbed.runtime().block_on(admin::purge(&config, tenant, None, LONG_TIMEOUT)).unwrap();
+        fixture.purge_default_tenant();
         fixture.proxy().clear_faults();
         let outcome = pending.finish().0;
         assert_eq!(outcome.prefix_blocks, 0, "{event:?}, after a purge of {:?}", started_at.elapsed());

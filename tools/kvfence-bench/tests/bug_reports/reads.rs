@@ -11,6 +11,7 @@ use kvfence_client::{CallOptions, HashOrder, Identity, Status};
 use kvfence_core::credential::{Claims, Rights};
 use kvfence_core::frame::{HEADER_BYTES, PROTOCOL_VERSION, encode_frame, seal_header};
 use kvfence_core::message::{Admission, CommitOutcome, Refusal, Rejection, Reply, Request};
+use kvfence_core::purge::PurgeRequest;
 use kvfence_replay::cpu::read_cpu_seconds;
 
 use crate::fixture::{Blocks, Fixture, LONG_TIMEOUT};
@@ -56,7 +57,13 @@ fn tenant_reads_nothing_of_another_tenant_even_with_its_keys() {
     let claims = Claims { tenants: Some(vec!["other".into()]), rights: Rights::Admin };
     let mut other = fixture.testbed.connect_through_proxy(0, claims).unwrap();
     let mut batch = create_batch(other.fetch_epoch().unwrap(), &blocks.prompt.keys);
-    let purge = Request::Purge { tenant: batch.namespace.tenant.clone(), model_version: None };
+    let purge = Request::Purge(PurgeRequest {
+        tenant: batch.namespace.tenant.clone(),
+        model_version: None,
+        call_id: 1,
+        ring_version: fixture.testbed.observer.get_ring().version,
+        are_old_nodes_stopped: false,
+    });
     let requests =
         [create_get, create_lookup, create_reserve].map(|create_request| create_request(batch.clone()));
     for request in requests.iter().chain([&purge]) {
@@ -87,11 +94,7 @@ fn slow_read_keeps_its_block_while_the_node_is_overwritten() {
             client.submit_restore(&blocks.prompt.keys, vec![0; BLOCK_BYTES], options).unwrap()
         });
         // A purge removes the block whatever the eviction policy prefers.
-        let tenant = blocks.prompt.keys.identity().namespace().tenant.clone();
-        assert_eq!(
-            writer.call(&Request::Purge { tenant, model_version: None }).unwrap(),
-            Reply::Purged { block_count: 1 }
-        );
+        assert_eq!(fixture.purge_default_tenant(), 1);
         for index in 0..4 {
             let other = Blocks::for_model(&other_model, 4 * round + index, 1);
             let commit = writer.prepare_commit(epoch, &other.prompt.keys, &other.bytes).unwrap();
@@ -110,7 +113,7 @@ fn slow_read_keeps_its_block_while_the_node_is_overwritten() {
 fn unread_socket_never_shows_another_tenants_bytes() {
     const BLOCK_BYTES: usize = 2 << 20;
     let fixture = Fixture::start(1, 8 * BLOCK_BYTES as u64);
-    let (client, (mut admin, epoch)) = (fixture.create_client(), fixture.connect_raw());
+    let (client, epoch) = (fixture.create_client(), fixture.connect_raw().1);
     let other_model = Model::new(BLOCK_BYTES).derive_variant(|model| model.fields.tenant = "other".into());
     let readers = (0..).zip([false, true]).map(|(segment_id, is_closed_by_node)| {
         let (blocks, mut reader) = (Blocks::new(segment_id, 1, BLOCK_BYTES), fixture.connect_raw().0);
@@ -123,11 +126,7 @@ fn unread_socket_never_shows_another_tenants_bytes() {
     });
     let readers: Vec<_> = readers.collect();
     std::thread::sleep(Duration::from_millis(200));
-    let tenant = Model::new(0).fields.tenant.into();
-    assert_eq!(
-        admin.call(&Request::Purge { tenant, model_version: None }).unwrap(),
-        Reply::Purged { block_count: 2 }
-    );
+    assert_eq!(fixture.purge_default_tenant(), 2);
     (0..24).for_each(|segment_id| Blocks::for_model(&other_model, segment_id, 1).store(&client));
     for (blocks, mut reader) in readers {
         assert!(reader.receive_answers(1, BLOCK_BYTES).unwrap()[0].1 == blocks.bytes);
