@@ -44,6 +44,7 @@ define_scenario_tests! {
     etcd_store_outage: "store-outage" "--etcd",
     etcd_store_wipe: "store-wipe" "--etcd",
     failover: "failover",
+    hidden_nodes: "hidden-nodes",
     host_cache: "host-cache",
     identity_change: "identity-change",
     join_faults: "join-faults",

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kvfence_core::credential::{Claims, Rights, Secrets};
+use kvfence_core::ring::Epoch;
 use kvfence_local::Process;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -82,7 +83,8 @@ pub struct Harness {
     loads: BTreeMap<LoadId, LoadProcess>,
     pub host_cache: SharedHostCache,
     silence_starts: BTreeMap<usize, Micros>,
-    pause_starts: BTreeMap<usize, Micros>,
+    /// Each with the node's epoch at that time.
+    pause_starts: BTreeMap<usize, (Micros, Option<Epoch>)>,
     next_sample_time: Micros,
 }
 
@@ -221,16 +223,20 @@ impl Harness {
         self.add_note(format!("pause node {index}"));
         self.testbed.cluster.nodes[index].process.pause()?;
         self.begin_silence(index);
-        self.pause_starts.entry(index).or_insert_with(read_time);
+        self.pause_starts.entry(index).or_insert((read_time(), self.testbed.find_epoch(index)));
         Ok(())
     }
 
     pub fn resume_node(&mut self, index: usize) -> Result<()> {
         self.add_note(format!("resume node {index}"));
         self.end_silence(index);
-        if let Some(start) = self.pause_starts.remove(&index) {
-            let node = self.testbed.get_node_name(index);
-            self.history.append(&Record::Pause { node, span: Span::until_now(start) });
+        if let Some((start, epoch)) = self.pause_starts.remove(&index) {
+            let (node, span) = (self.testbed.get_node_name(index), Span::until_now(start));
+            self.history.append(&Record::Pause { node, span });
+            let time = start + to_micros(self.get_member_timeout());
+            if let Some(epoch) = epoch.filter(|_| time <= span.end) {
+                self.history.append(&Record::LeaseEnd { epoch: epoch.to_string(), time });
+            }
         }
         self.testbed.cluster.resume_node(index)
     }

@@ -333,4 +333,11 @@ pub enum Record {
     },
     /// No node of the run evicts, expires, purges or loses a block.
     BlocksAreKept,
+    /// The lease of `epoch` had ended by `time`, which ends the epoch even if no ring removes it.
+    LeaseEnd {
+        epoch: String,
+        time: Micros,
+    },
+    /// Nodes that a wipe or restore of the store hides may serve for this long beside the new generation.
+    OutageLimit(Micros),
 }

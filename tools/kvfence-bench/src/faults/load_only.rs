@@ -5,7 +5,8 @@ use std::{fs, io, iter, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
-use kvfence_client::{ClientConfig, ClusterOptions, admin};
+use kvfence_client::admin::{AdminError, PurgeCall};
+use kvfence_client::{ClientConfig, ClusterOptions};
 use tokio::task::JoinSet;
 
 use super::FaultsOptions;
@@ -42,6 +43,9 @@ pub struct LoadOptions {
     /// Also use the tenant `expiring`, for which the nodes must have this maximum age
     #[arg(long, value_parser = humantime::parse_duration)]
     max_age: Option<Duration>,
+    /// The nodes' --outage-limit, for which they may serve after a wipe or restore of the membership store
+    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+    outage_limit: Duration,
     /// Number of prompts in use at a time; a fiftieth of them is replaced each second
     #[arg(long, default_value_t = 500)]
     prompts: u64,
@@ -92,6 +96,7 @@ pub fn run_load(options: &FaultsOptions) -> Result<()> {
             || io::stdin().lines().try_for_each(|line| load.set_workload(serde_json::from_str(&line?)?));
         return load.run(options.threads, follow_input);
     }
+    history.append(&Record::OutageLimit(to_micros(options.load.outage_limit)));
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let observer = Observer::new(config.to_security(), history.clone());
     let interval = OBSERVER_INTERVAL * config.seeds.len() as u32;
@@ -150,8 +155,10 @@ async fn purge_repeatedly(
             tokio::time::sleep(mean_interval.mul_f64(rand::random_range(0.5..1.5))).await;
             let (config, history) = (config.clone(), history.clone());
             purges.spawn(async move {
-                let result = purge_and_record(&config, PURGED_TENANT, None, &history).await;
-                result.inspect_err(|error| eprintln!("a purge of {PURGED_TENANT} failed: {error:#}")).is_ok()
+                let result =
+                    purge_and_record(&config, &PurgeCall::new(PURGED_TENANT, None, PURGE_TIMEOUT), &history)
+                        .await;
+                result.inspect_err(|error| eprintln!("a purge of {PURGED_TENANT} failed: {error}")).is_ok()
             });
         }
     };
@@ -168,17 +175,16 @@ async fn purge_repeatedly(
 /// Purges, and records the purge in `history` if it returns.
 pub async fn purge_and_record(
     config: &ClientConfig,
-    tenant: &str,
-    model_version: Option<&str>,
+    call: &PurgeCall,
     history: &HistoryWriter,
-) -> Result<Span> {
+) -> Result<Span, AdminError> {
     let start = read_time();
-    admin::purge(config, tenant, model_version, PURGE_TIMEOUT).await?;
+    call.run(config, |_| ()).await?;
     let span = Span::until_now(start);
     history.append(&Record::Purge {
         span,
-        tenant: tenant.into(),
-        model_version: model_version.map(Into::into),
+        tenant: call.tenant.to_string(),
+        model_version: call.model_version.as_deref().map(Into::into),
     });
     Ok(span)
 }

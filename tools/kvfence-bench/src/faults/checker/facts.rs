@@ -91,8 +91,9 @@ pub struct Facts {
     pub processes: Vec<Process>,
     pub are_commits_recorded: bool,
     pub are_blocks_kept: bool,
-    /// For each removed epoch, a time by which its removal had committed.
+    /// For each epoch that has ended, a time by which its removal had committed or its lease had ended.
     pub removal_times: HashMap<TextIndex, Micros>,
+    outage_limit: Micros,
     /// The node of each epoch.
     pub nodes: HashMap<TextIndex, TextIndex>,
     pub silences: Vec<(TextIndex, Span)>,
@@ -114,19 +115,24 @@ impl Facts {
     /// Reads `files`, and adds the violations that need no call to `report`.
     pub fn collect(files: &[PathBuf], max_clock_skew: Micros, report: &mut Report) -> Result<Self> {
         let mut facts = Self { max_clock_skew, ..Self::default() };
-        let mut rings = Vec::new();
+        let (mut rings, mut lease_ends) = (Vec::new(), Vec::new());
         for path in files {
             let mut reader = HistoryReader::open(path)?;
             let mut process = Process::default();
             while let Some(record) = reader.read_record().with_context(|| path.display().to_string())? {
                 match record {
                     Record::Ring(ring) => rings.push(ring),
+                    Record::LeaseEnd { epoch, time } => lease_ends.push((facts.texts.intern(&epoch), time)),
                     record => facts.add_record(&mut process, record, report),
                 }
             }
             facts.processes.push(process);
         }
         facts.derive_removal_times(rings, report);
+        for (epoch, time) in lease_ends {
+            let removal_time = facts.removal_times.entry(epoch).or_insert(time);
+            *removal_time = time.min(*removal_time);
+        }
         Ok(facts)
     }
 
@@ -146,6 +152,7 @@ impl Facts {
             }),
             Record::CommitsAreRecorded => self.are_commits_recorded = true,
             Record::BlocksAreKept => self.are_blocks_kept = true,
+            Record::OutageLimit(limit) => self.outage_limit = self.outage_limit.max(limit),
             Record::Silence { node, span } => self.silences.push((self.texts.intern(&node), span)),
             Record::Pause { node, span } => self.pauses.push((self.texts.intern(&node), span)),
             Record::Purge { span, tenant, model_version } => {
@@ -176,13 +183,15 @@ impl Facts {
             Record::Call(_)
             | Record::Checksums { .. }
             | Record::CommitSent { .. }
+            | Record::LeaseEnd { .. }
             | Record::Move(_)
             | Record::Ring(_)
             | Record::Note { .. } => {}
         }
     }
 
-    /// An epoch is removed once a later ring lacks it. Generations are ordered by first observation.
+    /// An epoch is removed once a later ring lacks it, or one outage limit after that if the ring begins a generation.
+    /// Generations are ordered by first observation.
     fn derive_removal_times(&mut self, mut rings: Vec<RingObservation>, report: &mut Report) {
         rings.sort_by_key(|ring| ring.time);
         let mut generation_times = HashMap::new();
@@ -196,7 +205,7 @@ impl Facts {
             earliest_time = earliest_time.min(ring.time);
             ring.time = earliest_time;
         }
-        let mut previous_epochs = HashSet::new();
+        let (mut previous_epochs, mut previous_generation) = (HashSet::new(), "");
         for ring in &rings {
             let mut epochs = HashSet::new();
             for (name, epoch_text) in &ring.members {
@@ -212,10 +221,11 @@ impl Facts {
                     });
                 }
             }
+            let delay = if ring.generation == previous_generation { 0 } else { self.outage_limit };
             for &epoch in previous_epochs.difference(&epochs) {
-                self.removal_times.entry(epoch).or_insert(ring.time);
+                self.removal_times.entry(epoch).or_insert(ring.time + delay);
             }
-            previous_epochs = epochs;
+            (previous_epochs, previous_generation) = (epochs, &ring.generation);
         }
         report.removed_epoch_count = self.removal_times.len() as u64;
     }

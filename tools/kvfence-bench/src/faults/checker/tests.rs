@@ -353,6 +353,27 @@ fn acceptance_after_the_removal_violates_i3() {
 }
 
 #[test]
+fn acceptance_after_the_end_of_a_lease_violates_i3_without_a_removal() {
+    for (time, expected) in [(SECOND * 3 / 2, &[Check::I3][..]), (3 * SECOND, &[])] {
+        assert_violations(expected, |history| {
+            history.records.push(Record::LeaseEnd { epoch: "old-epoch".into(), time })
+        });
+    }
+}
+
+#[test]
+fn outage_limit_delays_only_the_removals_by_a_new_generation() {
+    for (generation, limit, expected) in
+        [("b", SECOND, &[][..]), ("b", SECOND / 4, &[Check::I3]), ("a", SECOND, &[Check::I3])]
+    {
+        assert_violations(expected, |history| {
+            history.records[1] = create_ring(SECOND * 3 / 2, generation, 6, "other");
+            history.records.push(Record::OutageLimit(limit));
+        });
+    }
+}
+
+#[test]
 fn call_that_spans_the_removal_violates_i3_only_if_its_node_was_silent() {
     let wait_for_another_node = |history: &mut History| {
         history.restore.span.end = 12 * SECOND;

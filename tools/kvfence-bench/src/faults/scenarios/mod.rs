@@ -83,6 +83,11 @@ pub const SCENARIOS: &[Scenario] = &[
         .configure_with(|config| config.node_count = 5),
     Scenario::new("store-wipe", store::wipe_store, "A wiped or restored membership store"),
     Scenario::new(
+        "hidden-nodes",
+        store::hide_nodes,
+        "A purge beside nodes that serve although a wipe has hidden them",
+    ),
+    Scenario::new(
         "cancellation-storm",
         clients::cancel_calls,
         "Most calls cancelled or timed out mid-transfer",

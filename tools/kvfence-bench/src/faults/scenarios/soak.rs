@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::millis;
-use super::tenants::purge_tenant;
+use super::tenants::purge_without_hidden_nodes;
 use crate::faults::content::Model;
 use crate::faults::harness::{Harness, LoadId};
 use crate::faults::history::{Record, Span};
@@ -90,7 +90,8 @@ fn inject_fault(harness: &mut Harness, fault: Fault, load: LoadId) -> Result<Spa
             harness.testbed.wipe_store()?;
             harness.testbed.wait_for_removal(epoch)?;
         }
-        Fault::Purge => _ = purge_tenant(harness, &Model::new(0).fields.tenant, None, |_| Ok(()))?,
+        // The ring has all nodes, but after a wipe or an outage none of them can know that.
+        Fault::Purge => _ = purge_without_hidden_nodes(harness, &Model::new(0).fields.tenant)?,
         Fault::KillWriter => {
             let mut spec = harness.create_load_spec();
             spec.workload.write_ahead = Some(millis(1000));

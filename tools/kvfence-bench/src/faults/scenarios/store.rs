@@ -1,13 +1,16 @@
 //! Failures of the membership store.
 
 use anyhow::{Context, Result};
+use kvfence_client::admin::{AdminError, PurgeCall};
+use kvfence_core::membership::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT};
+use kvfence_core::purge::{PurgeWait, PurgeWaitCause};
 use kvfence_local::EtcdCluster;
 use kvfence_standin::StandinIdentity;
 
 use super::millis;
-use super::tenants::purge_tenant;
+use super::tenants::{purge_without_hidden_nodes, run_purge};
 use crate::faults::harness::{HEALTHY_HIT_RATE, Harness};
-use crate::faults::history::{Operation, Status};
+use crate::faults::history::{Operation, Record, Status, to_micros};
 use crate::faults::proxy::Flow;
 use crate::faults::testbed::wait_until;
 
@@ -45,11 +48,12 @@ pub fn interrupt_store(harness: &mut Harness) -> Result<()> {
     harness.expect_hit_rate("during the outage without one node", span, 0.25);
     harness.testbed.links[0].store.iter().for_each(|proxy| proxy.set_flows(Flow::Hold, Flow::Hold));
     harness.testbed.resume_store()?;
-    harness.testbed.wait_for_removal(epoch)?;
+    // After an outage of a store that can be restored, nobody votes, and the ring lists the node as lost.
+    wait_until("the node is no member", || Ok(harness.testbed.find_epoch(0) != epoch))?;
     harness.resume_node(0)?;
     harness.run_for(member_timeout / 2);
     let is_fenced = harness.testbed.connect_directly(0)?.fetch_grant()?.is_none();
-    harness.require(is_fenced, "the removed node obtains no lease from its peers");
+    harness.require(is_fenced, "the woken node obtains no lease from its peers");
     harness.testbed.links[0].store.iter().for_each(|proxy| proxy.clear_faults());
     harness.expect_recovery("the outages").map(drop)
 }
@@ -87,7 +91,7 @@ fn restore_removed_registration(harness: &mut Harness) -> Result<()> {
     harness.pause_node(0)?;
     let snapshot_path = get_etcd(harness)?.save_snapshot()?;
     harness.testbed.wait_for_removal(epoch)?;
-    purge_tenant(harness, &StandinIdentity::default().tenant, None, |_| Ok(()))?;
+    purge_without_hidden_nodes(harness, &StandinIdentity::default().tenant)?;
 
     harness.add_note("kill the other nodes and restore the snapshot");
     let other_indexes = 1..harness.testbed.links.len();
@@ -110,6 +114,38 @@ fn restore_removed_registration(harness: &mut Harness) -> Result<()> {
     harness.run_for(harness.get_member_timeout());
     other_indexes.into_iter().try_for_each(|index| harness.testbed.respawn_node(index))?;
     harness.expect_recovery("a restore that no node can detect").map(drop)
+}
+
+/// The nodes miss a wipe and serve the load on each other's promises, while new nodes form a ring on the empty store.
+pub fn hide_nodes(harness: &mut Harness) -> Result<()> {
+    harness.history.append(&Record::OutageLimit(to_micros(DEFAULT_OUTAGE_LIMIT)));
+    harness.start_default_loads()?;
+    harness.add_note("cut all nodes off from the store, wipe it and add two nodes");
+    let set_store_flows = |harness: &Harness, flow| {
+        let proxies = harness.testbed.links.iter().flat_map(|links| &links.store);
+        proxies.for_each(|proxy| proxy.set_flows(flow, flow));
+    };
+    set_store_flows(harness, Flow::Hold);
+    harness.testbed.wipe_store()?;
+    harness.testbed.add_nodes(2)?;
+
+    let tenant = StandinIdentity::default().tenant;
+    // The timeout exceeds the wait for leases, so only the hidden nodes can be the cause.
+    let result = run_purge(harness, PurgeCall::new(&tenant, None, MAX_MEMBER_TIMEOUT * 3 / 2), |_| Ok(()));
+    let is_waiting = matches!(
+        result.as_ref().map_err(anyhow::Error::downcast_ref),
+        Err(Some(AdminError::PurgePending(PurgeWait { cause: PurgeWaitCause::HiddenNodes, .. })))
+    );
+    let outcome = result.map_err(|error| error.to_string());
+    harness.require(is_waiting, format!("a purge on the new ring waits for the hidden nodes: {outcome:?}"));
+    let span = harness.run_for(millis(1000));
+    harness.expect_hit_rate("on the hidden nodes", span, HEALTHY_HIT_RATE);
+
+    harness.add_note("let the hidden nodes find the new ring");
+    set_store_flows(harness, Flow::Pass);
+    harness.testbed.wait_for_full_ring()?;
+    purge_without_hidden_nodes(harness, &tenant)?;
+    harness.expect_recovery("the purge").map(drop)
 }
 
 fn get_etcd(harness: &mut Harness) -> Result<&mut EtcdCluster> {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use kvfence_client::admin::PurgeCall;
 use kvfence_core::credential::{Claims, Rights, Secrets};
 
 use super::millis;
@@ -90,18 +91,31 @@ pub(super) fn purge_tenant(
     model_version: Option<&str>,
     meanwhile: impl FnOnce(&mut Harness) -> Result<()>,
 ) -> Result<Span> {
-    harness.add_note(format!("purge {tenant} {model_version:?}"));
-    let mut config = harness.testbed.create_client_config(create_claims(tenant, Rights::Admin));
+    run_purge(harness, PurgeCall::new(tenant, model_version, PURGE_TIMEOUT), meanwhile)
+}
+
+/// Like [`purge_tenant`], with the statement that no wipe or restore of the store has hidden a node that serves.
+pub(super) fn purge_without_hidden_nodes(harness: &mut Harness, tenant: &str) -> Result<Span> {
+    let mut call = PurgeCall::new(tenant, None, PURGE_TIMEOUT);
+    call.are_old_nodes_stopped = true;
+    run_purge(harness, call, |_| Ok(()))
+}
+
+/// Sends `call` to the last node.
+pub(super) fn run_purge(
+    harness: &mut Harness,
+    call: PurgeCall,
+    meanwhile: impl FnOnce(&mut Harness) -> Result<()>,
+) -> Result<Span> {
+    harness.add_note(format!("{call:?}"));
+    let mut config = harness.testbed.create_client_config(create_claims(&call.tenant, Rights::Admin));
     config.seeds =
         harness.testbed.cluster.nodes.last().map(|node| node.spec.listen.clone()).into_iter().collect();
-    let (tenant, model_version) = (tenant.to_owned(), model_version.map(str::to_owned));
     let history = harness.history.clone();
-    let purge = harness
-        .testbed
-        .runtime()
-        .spawn(async move { purge_and_record(&config, &tenant, model_version.as_deref(), &history).await });
+    let purge =
+        harness.testbed.runtime().spawn(async move { purge_and_record(&config, &call, &history).await });
     meanwhile(harness)?;
-    harness.testbed.runtime().block_on(purge)?
+    Ok(harness.testbed.runtime().block_on(purge)??)
 }
 
 pub fn purge_blocks(harness: &mut Harness) -> Result<()> {
