@@ -6,7 +6,7 @@ use anyhow::Result;
 use kvfence_core::credential::{Claims, Rights};
 
 use super::millis;
-use super::tenants::purge_tenant;
+use super::tenants::{purge_tenant, purge_without_hidden_nodes};
 use crate::faults::auditor::AUDITOR_ID;
 use crate::faults::harness::{FAILED_READS, HITS, Harness, LoadSpec};
 use crate::faults::history::{Operation, Record, Span, Status, read_time, to_micros};
@@ -110,7 +110,8 @@ pub fn start_nodes_after_purges(harness: &mut Harness) -> Result<()> {
     for (description, inject_fault) in faults {
         harness.set_workload(writer, &holding)?;
         harness.run_for(millis(1000));
-        let purge = purge_tenant(harness, STREAMED_TENANT, None, |_| Ok(()))?;
+        // After the restart of all nodes, nobody else can know that the earlier processes have stopped.
+        let purge = purge_without_hidden_nodes(harness, STREAMED_TENANT)?;
         harness.add_note(description);
         let epochs: Vec<_> =
             harness.testbed.observer.get_ring().members.iter().map(|member| member.epoch).collect();

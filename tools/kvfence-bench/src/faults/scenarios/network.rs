@@ -1,11 +1,14 @@
 //! Links that go silent, slow down or damage bytes.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use kvfence_core::frame::PROTOCOL_VERSION;
+use kvfence_core::rendezvous::Ranking;
 
 use super::millis;
+use crate::faults::content::Prompt;
 use crate::faults::harness::{FAILED_READS, HITS, Harness};
 use crate::faults::history::{Operation, Record, Span, Status, read_time};
+use crate::faults::load::Workload;
 use crate::faults::proxy::{Event, Faults, Flow};
 
 const CUTOFFS: [(&str, Flow, Flow); 3] = [
@@ -86,30 +89,47 @@ pub fn trickle_responses(harness: &mut Harness) -> Result<()> {
     (spec.workload.max_blocks, spec.workload.prompt_count, spec.workload.prompts_per_second) = (1, 60, 1);
     spec.workload.request_rate = 20.0;
     spec.workload.timeout = transfer_time * 2;
-    let first_connection = harness.testbed.links[1].front.get_event_count(Event::AcceptedConnection);
+    // The workload has only about 16 keys, so a fixed node could have none of them.
+    let index = find_busiest_node(harness, &spec.workload)?;
+    let first_connection = harness.testbed.links[index].front.get_event_count(Event::AcceptedConnection);
     let slow_reader = harness.start_load("slow-reader", &spec)?;
     harness.run_for(millis(500));
-    harness.add_note("node 1 trickles and loses the store");
-    let epoch = harness.testbed.find_epoch(1);
-    let links = &harness.testbed.links[1];
+    harness.add_note(format!("node {index} trickles and loses the store"));
+    let epoch = harness.testbed.find_epoch(index);
+    let links = &harness.testbed.links[index];
     // The other clients would report the node as slow, which ends the transfers early.
     let connections = Some(first_connection..links.front.get_event_count(Event::AcceptedConnection));
     let responses = Flow::Trickle { byte_count, interval: transfer_time / 64 };
     links.front.set_faults(Faults { responses, connections, ..Faults::default() });
     links.store.iter().for_each(|proxy| proxy.set_flows(Flow::Hold, Flow::Hold));
     let in_transfer = harness.run_for(harness.get_member_timeout() / 2).end;
+    let count_pieces =
+        |harness: &Harness| harness.testbed.links[index].front.get_event_count(Event::TrickledWrite);
+    let initial_count = count_pieces(harness);
     harness.testbed.wait_for_removal(epoch)?;
+    let piece_count = count_pieces(harness) - initial_count;
+    harness.require(piece_count >= 32, format!("{piece_count} pieces of blocks as the lease ended"));
+    // These calls end fenced or continue on another candidate. A hit from the removed epoch would violate I3.
     let span = Span { start: in_transfer, end: in_transfer };
-    let node = harness.testbed.get_node_name(1);
-    let selection = (Operation::Restore, &[Status::Fenced][..]);
-    harness.expect_blocks("transfers that began under a lease and ended fenced", span, selection, |blocks| {
-        (blocks.process_id, blocks.node) = (Some(slow_reader), Some(node));
+    harness.expect_blocks("transfers that began under a lease", span, (Operation::Restore, &[]), |blocks| {
+        (blocks.process_id, blocks.min_count) = (Some(slow_reader), 8);
     });
     harness.run_for(transfer_time / 2);
-    let links = &harness.testbed.links[1];
+    let links = &harness.testbed.links[index];
     links.store.iter().chain([&links.front]).for_each(|proxy| proxy.clear_faults());
     harness.stop_load(slow_reader)?;
     harness.expect_recovery("the removal").map(drop)
+}
+
+/// Returns the index of the node that is the first target of the most first blocks of `workload`.
+fn find_busiest_node(harness: &Harness, workload: &Workload) -> Result<usize> {
+    let ring = harness.testbed.observer.get_ring();
+    let ranking = Ranking::new(&ring);
+    let find_owner = |prompt: &Prompt| Some(ring.members[ranking.find_owners(&prompt.keys)?[0]].epoch);
+    let owners = Vec::from_iter(workload.list_prompts()?.iter().map(find_owner));
+    let count_blocks =
+        |&index: &usize| owners.iter().filter(|&&owner| owner == harness.testbed.find_epoch(index)).count();
+    harness.testbed.list_running_nodes().into_iter().max_by_key(count_blocks).context("no node is running")
 }
 
 pub fn corrupt_streams(harness: &mut Harness) -> Result<()> {

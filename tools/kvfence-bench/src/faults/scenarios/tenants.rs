@@ -94,7 +94,7 @@ pub(super) fn purge_tenant(
     run_purge(harness, PurgeCall::new(tenant, model_version, PURGE_TIMEOUT), meanwhile)
 }
 
-/// Like [`purge_tenant`], with the statement that no wipe or restore of the store has hidden a node that serves.
+/// Like [`purge_tenant`], with the statement that only the ring's members serve.
 pub(super) fn purge_without_hidden_nodes(harness: &mut Harness, tenant: &str) -> Result<Span> {
     let mut call = PurgeCall::new(tenant, None, PURGE_TIMEOUT);
     call.are_old_nodes_stopped = true;
