@@ -48,6 +48,8 @@ pub enum Fault {
     /// Restarts the store from the snapshot with this many later ones, if there is such a snapshot. The store of
     /// a new cluster cannot be restored.
     RestoreSnapshot(usize),
+    /// Restores the last snapshot and closes no connection, as a revert of a virtual machine does.
+    RevertStore,
     /// Advances the store's revision by this much, as another application's writes do.
     AdvanceRevision(u64),
 }

@@ -257,6 +257,11 @@ impl World {
                     self.replace_store(store);
                 }
             }
+            Fault::RevertStore => {
+                let restart_count = self.context.restart_count;
+                self.inject_fault(Fault::RestoreSnapshot(0));
+                self.context.restart_count = restart_count;
+            }
             Fault::AdvanceRevision(revision_count) => {
                 let put = Write::Put(FOREIGN_KEY.into(), Vec::new());
                 let delete = Write::Delete(Selector::Key(FOREIGN_KEY.into()));
@@ -283,6 +288,13 @@ impl World {
     /// Whether the running node at `host` has an epoch, and so may hold blocks.
     pub fn has_block_store(&self, host: HostId) -> bool {
         self.nodes[&host].state.get_store().is_some()
+    }
+
+    /// Returns the number of blocks on the running node at `host`.
+    pub fn count_blocks(&self, host: HostId) -> usize {
+        let mut block_count = 0;
+        self.nodes[&host].state.get_store().inspect(|store| store.visit_copies(|_, _, _| block_count += 1));
+        block_count
     }
 
     /// Returns the membership statistics of the running node at `host`.

@@ -1,56 +1,75 @@
-//! Expected failures for the assumptions of fencing. `journal/bug-limits-of-fencing.md` has the arguments.
+//! What still holds outside the assumptions of fencing. `journal/control-plane.md` proves that no more can.
 
 mod support;
 
-use kvfence_simulation::{Defect, Fault, STORE_HOST, Settings};
-use support::{Cluster, HOUR, SECOND, create_outage_settings};
+use std::time::Duration;
 
-fn assert_ring_has_all_serving_epochs(cluster: &Cluster) {
-    let ring = cluster.world.read_ring();
-    let mut epochs = cluster.list_serving_epochs().into_iter().flatten();
-    assert!(epochs.all(|epoch| ring.contains_epoch(&epoch)), "known issue: a node serves outside the ring");
+use kvfence_client::{Identity, Operation};
+use kvfence_core::membership::DEFAULT_OUTAGE_LIMIT;
+use kvfence_simulation::{Fault, STORE_HOST, Settings, Workload};
+use support::{Cluster, HOUR, SECOND, create_etcd_settings, create_strict_settings};
+
+#[test]
+fn nodes_that_do_not_see_a_wipe_stop_at_their_outage_limit() {
+    for (settings, limit) in
+        [(create_etcd_settings(4), DEFAULT_OUTAGE_LIMIT), (create_strict_settings(4), SECOND * 6)]
+    {
+        let mut cluster = Cluster::start(0, settings);
+        cluster.world.inject_fault(Fault::Cut(cluster.hosts.clone(), vec![STORE_HOST], HOUR));
+        cluster.world.inject_fault(Fault::WipeStore);
+        cluster.add_node("fresh");
+        cluster.world.run_for(limit / 2);
+        assert_eq!(cluster.count_hidden(), 4);
+        cluster.world.run_for(limit / 2);
+        assert_eq!(cluster.count_hidden(), 0);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn wipe_that_only_new_nodes_see_fences_nodes_that_serve_on_promises() {
-    let mut cluster = Cluster::start(0, create_outage_settings(4));
-    cluster.world.inject_fault(Fault::Cut(cluster.hosts.clone(), vec![STORE_HOST], HOUR));
-    cluster.world.inject_fault(Fault::WipeStore);
-    cluster.apply_fault(Fault::AddNode("fresh".into()), SECOND * 10);
-    assert_ring_has_all_serving_epochs(&cluster);
+fn node_that_joined_after_a_restored_snapshot_stops_at_its_next_heartbeat_or_with_its_lease() {
+    for (cut_duration, timeout) in [(Duration::ZERO, SECOND * 3 / 2), (HOUR, SECOND * 6)] {
+        let mut cluster = Cluster::start(0, create_etcd_settings(1));
+        cluster.world.inject_fault(Fault::SaveSnapshot);
+        let late = cluster.add_node("late");
+        cluster.world.run_for(SECOND * 2);
+        cluster.world.inject_fault(Fault::Cut(vec![cluster.hosts[late]], vec![STORE_HOST], cut_duration));
+        cluster.world.inject_fault(Fault::RestoreSnapshot(0));
+        assert_eq!(cluster.count_hidden(), 1);
+        cluster.world.run_for(timeout);
+        assert_eq!(cluster.count_hidden(), 0);
+    }
 }
 
+/// The client is idle from the store to the restore, and the frozen node resumes without the membership store.
 #[test]
-#[should_panic(expected = "known issue")]
-fn node_whose_clock_was_frozen_is_fenced_when_it_resumes() {
-    let mut cluster = Cluster::start(0, Settings::new(4));
-    cluster.apply_fault(Fault::Freeze(cluster.hosts[0], SECOND * 20), SECOND * 20);
-    assert_ring_has_all_serving_epochs(&cluster);
-}
+fn running_client_gets_no_purged_block_from_a_node_whose_clock_was_frozen() {
+    const BLOCK_COUNT: usize = 4;
+    let mut holder_count = 0;
+    for (seed, node_index) in (0..10).flat_map(|seed| (0..3).map(move |index| (seed, index))) {
+        let mut cluster = Cluster::start(seed, Settings { client_count: 0, ..Settings::new(3) });
+        let group = cluster.world.add_clients(1, Workload::FEW_BLOCKS);
+        cluster.world.set_load_factor(group, 0.0);
+        let builder = Identity::builder("acme", "v1", "layout").block_tokens(1);
+        let identity = builder.block_bytes(Workload::FEW_BLOCKS.block_bytes).build().unwrap();
+        let keys = identity.derive_keys(&[seed as u32; BLOCK_COUNT]).unwrap();
+        cluster.world.run_for(SECOND);
+        assert_eq!(
+            cluster.world.run_call(group, Operation::Store, keys.clone()).successful_blocks,
+            BLOCK_COUNT
+        );
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn node_that_joined_after_a_restored_snapshot_is_fenced_at_once() {
-    let mut cluster = Cluster::start(0, Settings::new(1));
-    cluster.world.inject_fault(Fault::SaveSnapshot);
-    cluster.apply_fault(Fault::AddNode("late".into()), SECOND * 2);
-    cluster.hosts = cluster.world.list_node_hosts();
-    cluster.world.inject_fault(Fault::Cut(cluster.hosts.clone(), vec![STORE_HOST], HOUR));
-    cluster.world.inject_fault(Fault::RestoreSnapshot(0));
-    cluster.apply_fault(Fault::AddNode("fresh".into()), SECOND);
-    assert_ring_has_all_serving_epochs(&cluster);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn restore_that_closes_no_connection_revives_no_epoch() {
-    let mut cluster =
-        Cluster::start(0, Settings { defect: Some(Defect::IgnoreStoreRestart), ..Settings::new(2) });
-    let old_epoch = cluster.list_serving_epochs()[0];
-    cluster.apply_fault(Fault::Pause(cluster.hosts[0], SECOND * 20), SECOND / 10);
-    cluster.apply_fault(Fault::SaveSnapshot, SECOND * 15);
-    cluster.world.inject_fault(Fault::Kill(cluster.hosts[1]));
-    cluster.apply_fault(Fault::RestoreSnapshot(0), SECOND * 10);
-    assert_ne!(cluster.list_serving_epochs()[0], old_epoch, "known issue: a removed epoch serves again");
+        let (host, freeze_duration) = (cluster.hosts[node_index], SECOND * 17);
+        holder_count += usize::from(cluster.world.count_blocks(host) > 0);
+        cluster.world.inject_fault(Fault::Freeze(host, freeze_duration));
+        cluster.world.inject_fault(Fault::Cut(vec![host], vec![STORE_HOST], HOUR));
+        let duration = cluster.complete_purge((node_index + 1) % 3, freeze_duration);
+        cluster.world.run_for(freeze_duration - duration);
+        assert_eq!(cluster.count_hidden(), 1);
+        assert_eq!(
+            cluster.world.run_call(group, Operation::Restore, keys).successful_blocks,
+            0,
+            "seed {seed}"
+        );
+    }
+    assert_eq!(holder_count, 10);
 }

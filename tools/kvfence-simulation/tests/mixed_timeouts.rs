@@ -5,8 +5,8 @@ mod support;
 use std::time::Duration;
 
 use kvfence_core::membership::Timing;
-use kvfence_simulation::{Fault, HostId, Link, STORE_HOST, Settings, run_mixed_timing_seed};
-use support::{Cluster, HOUR, SECOND};
+use kvfence_simulation::{Fault, HostId, STORE_HOST, Settings, run_mixed_timing_seed};
+use support::{Cluster, HOUR, SECOND, create_etcd_settings};
 
 const fn create_timing(member_seconds: u64, outage_seconds: u64) -> Timing {
     Timing {
@@ -23,7 +23,12 @@ fn add_node(cluster: &mut Cluster, member_seconds: u64) -> HostId {
 }
 
 fn start_cluster(seed: u64, member_seconds: u64) -> Cluster {
-    Cluster::start(seed, Settings { timing: create_timing(member_seconds, 0), ..Settings::new(2) })
+    let mut cluster = Cluster::start(
+        seed,
+        Settings { timing: create_timing(member_seconds, 0), ..create_etcd_settings(2) },
+    );
+    cluster.state_old_nodes_stopped();
+    cluster
 }
 
 /// Cuts `host` off from the store, and returns the time for which it still serves.
@@ -32,25 +37,23 @@ fn measure_lease(cluster: &mut Cluster, host: HostId) -> Duration {
     cluster.world.run_until(SECOND * 60, |world| world.get_serving_epoch(host).is_none()).unwrap()
 }
 
-/// Partitions `host`, injects `store_fault`, restarts the other nodes with a member timeout of 6 s, and purges.
+/// Partitions `host`, injects `store_fault`, restarts the other nodes with a member timeout of 1 s, and purges.
 fn check_purge_after_store_fault(mut cluster: Cluster, host: HostId, store_fault: Fault) {
     let others = Vec::from_iter(cluster.hosts.iter().copied().filter(|other| *other != host));
     cluster.world.inject_fault(Fault::Cut(vec![host], [&others[..], &[STORE_HOST]].concat(), HOUR));
-    cluster.world.inject_fault(Fault::SetTiming(create_timing(6, 0)));
+    cluster.world.inject_fault(Fault::SetTiming(create_timing(1, 0)));
     cluster.world.inject_fault(store_fault);
     others.iter().for_each(|other| cluster.world.inject_fault(Fault::Restart(*other)));
     cluster.world.run_until(SECOND * 90, |world| world.get_serving_epoch(others[0]).is_some()).unwrap();
     cluster.hosts = others;
-    cluster.purge_tenant(0);
-    cluster.world.run_until(SECOND * 90, |world| world.get_counters().purge_count == 1).unwrap();
+    cluster.complete_purge(0, SECOND * 330);
     assert_eq!(cluster.world.get_serving_epoch(host), None, "the purge returned during the old lease");
 }
 
 #[test]
-#[should_panic(expected = "the purge returned during the old lease")]
 fn purge_outlasts_the_lease_of_a_member_with_a_longer_timeout_that_the_store_has_lost() {
     for (seed, fault) in (0..10).zip([Fault::WipeStore, Fault::RestoreSnapshot(0)].into_iter().cycle()) {
-        let mut cluster = start_cluster(seed, 6);
+        let mut cluster = start_cluster(seed, if seed < 5 { 6 } else { 1 });
         cluster.world.inject_fault(Fault::SaveSnapshot);
         let host = add_node(&mut cluster, 60);
         check_purge_after_store_fault(cluster, host, fault);
@@ -58,7 +61,6 @@ fn purge_outlasts_the_lease_of_a_member_with_a_longer_timeout_that_the_store_has
 }
 
 #[test]
-#[should_panic(expected = "the purge returned during the old lease")]
 fn purge_outlasts_the_lease_of_a_member_with_a_longer_timeout_that_a_snapshot_lacks() {
     let mut cluster = start_cluster(1, 6);
     cluster.world.inject_fault(Fault::SaveSnapshot);
@@ -67,7 +69,6 @@ fn purge_outlasts_the_lease_of_a_member_with_a_longer_timeout_that_a_snapshot_la
 }
 
 #[test]
-#[should_panic(expected = "the purge returned during the old lease")]
 fn purge_after_a_wipe_outlasts_a_lease_from_before_the_member_timeout_was_lowered() {
     let mut cluster = start_cluster(0, 60);
     let host = cluster.hosts[0];
@@ -87,15 +88,12 @@ fn leases_with_mixed_member_timeouts_outlast_an_election() {
 }
 
 #[test]
-fn lease_has_its_configured_length_once_the_shorter_timeouts_have_left() {
-    // The longer delay is too slow for a lease of 5.5 s.
-    for delay in [SECOND / 1000, SECOND * 3 / 2, SECOND * 3] {
-        let mut cluster = start_cluster(0, 6);
-        let host = add_node(&mut cluster, 60);
-        cluster.world.inject_fault(Fault::SetLink(STORE_HOST, Link { delay, ..Settings::new(1).node_link }));
-        cluster.world.inject_fault(Fault::Kill(cluster.hosts[0]));
-        cluster.apply_fault(Fault::Kill(cluster.hosts[1]), SECOND * 90);
-        assert!(measure_lease(&mut cluster, host) > SECOND * 30, "delay {delay:?}");
+fn lease_is_that_of_the_nodes_own_timeout_up_to_six_seconds() {
+    for (member_seconds, expected) in [(2, SECOND * 14 / 10..SECOND * 2), (60, SECOND * 4..SECOND * 6)] {
+        let mut cluster = start_cluster(0, 4);
+        let host = add_node(&mut cluster, member_seconds);
+        let duration = measure_lease(&mut cluster, host);
+        assert!(expected.contains(&duration), "{duration:?}");
     }
 }
 
@@ -108,10 +106,8 @@ fn no_schedule_with_an_outage_limit_on_some_nodes_breaks_an_invariant() {
 
 #[test]
 fn no_schedule_with_mixed_member_timeouts_breaks_an_invariant() {
-    const TIMINGS: [Timing; 3] = [create_timing(6, 0), create_timing(15, 0), create_timing(15, 900)];
-    let summaries = (0..200).map(|seed| run_mixed_timing_seed(seed, &TIMINGS));
-    // A wipe or restore that only nodes with the shorter timeout see is a known issue.
-    let summaries = summaries
-        .filter(|summary| summary.counters.generation_count <= 1 && summary.counters.restore_count == 0);
-    assert_eq!(Vec::from_iter(summaries.flat_map(|summary| summary.failures)), []);
+    const TIMINGS: [Timing; 4] =
+        [create_timing(2, 0), create_timing(2, 300), create_timing(15, 0), create_timing(15, 900)];
+    let failures = (0..200).flat_map(|seed| run_mixed_timing_seed(seed, &TIMINGS).failures);
+    assert_eq!(Vec::from_iter(failures), []);
 }

@@ -27,7 +27,7 @@ fn unreachable_node_leaves_within_20_seconds_and_returns_only_when_it_is_reachab
         cluster.world.run_for(SECOND * 59);
         let statistics = cluster.world.get_statistics(host);
         assert_eq!((statistics.phase, statistics.epoch_count), (Phase::Unreachable, 1));
-        cluster.assert_convergence(SECOND * 6);
+        cluster.assert_rejoin(SECOND * 6);
         assert_eq!(cluster.list_serving_epochs()[1..], epochs[1..]);
     }
 }
@@ -48,13 +48,13 @@ fn node_stays_while_one_peer_reaches_it() {
     }
 }
 
+/// No node can tell the first one's inbound rule from the second one's outbound rule. `journal/control-plane.md` has the proof.
 #[test]
-#[should_panic(expected = "known issue")]
-fn healthy_node_of_two_stays_beside_a_node_without_outbound_connections() {
+fn node_of_two_that_its_peer_cannot_reach_leaves_and_the_peer_keeps_its_epoch() {
     let mut cluster = Cluster::start(0, Settings::new(2));
-    // The requests of the only peer fail. Those of clients arrive.
+    let epochs = cluster.list_serving_epochs();
     cluster.apply_fault(Fault::BlockAddress(cluster.hosts[0], HOUR), SECOND * 30);
-    assert_eq!(cluster.count_members(), 2, "known issue: the healthy node has left");
+    assert_eq!(cluster.list_serving_epochs(), [None, epochs[1]]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use kvfence_client::{Identity, Operation};
 use kvfence_core::membership::PurgeScope;
 use kvfence_core::time::Timestamp;
 use kvfence_simulation::{Fault, STORE_HOST, Settings, Workload};
-use support::{Cluster, SECOND, create_outage_settings};
+use support::{Cluster, SECOND, create_etcd_settings, create_outage_settings};
 
 /// Enough runs to reach each node.
 const BLOCK_COUNT: usize = 128;
@@ -24,11 +24,14 @@ struct Writer {
 
 impl Writer {
     fn start(seed: u64) -> Self {
-        Self::start_with(seed, Settings::new(3))
+        Self::start_with(seed, create_etcd_settings(3))
     }
 
     fn start_with(seed: u64, settings: Settings) -> Self {
-        let cluster = Cluster::start(seed, Settings { client_count: 0, ..settings });
+        let mut cluster = Cluster::start(seed, Settings { client_count: 0, ..settings });
+        if !settings.is_new_cluster {
+            cluster.state_old_nodes_stopped();
+        }
         let mut writer = Self { cluster, group: 0, store_count: 0 };
         writer.replace_client();
         writer
@@ -43,10 +46,9 @@ impl Writer {
         started_at
     }
 
-    /// Runs the cluster's first purge, of the tenant that stores, until it returns.
+    /// Runs a purge of the tenant that stores until it returns.
     fn complete_purge(&mut self) {
-        self.cluster.purge_tenant(0);
-        self.cluster.world.run_until(SETTLING_TIME, |world| world.get_counters().purge_count == 1).unwrap();
+        self.cluster.complete_purge(0, SETTLING_TIME);
     }
 
     fn read_clock(&self) -> Timestamp {
@@ -211,7 +213,6 @@ fn state_from_right_after_many_ring_changes_is_accepted() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn new_node_accepts_state_from_between_a_purge_of_its_tenant_and_one_of_another() {
     let mut writer = Writer::start(0);
     writer.purge_tenant("acme");
@@ -219,7 +220,7 @@ fn new_node_accepts_state_from_between_a_purge_of_its_tenant_and_one_of_another(
     writer.purge_tenant("other");
     assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
     writer.restart_nodes_in_turn();
-    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT, "known issue: the state is refused");
+    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
 }
 
 #[test]
@@ -298,9 +299,8 @@ fn new_node_refuses_state_from_before_a_purge_whose_scope_the_store_has_dropped(
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn new_node_accepts_state_from_before_purges_of_many_other_tenants() {
-    assert_eq!(store_after_purges_of_many_tenants("other"), BLOCK_COUNT, "known issue: the state is refused");
+    assert_eq!(store_after_purges_of_many_tenants("other"), BLOCK_COUNT);
 }
 
 #[test]
@@ -315,7 +315,6 @@ fn first_state_of_a_client_that_started_after_a_purge_is_accepted() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn first_state_of_a_client_that_started_after_a_failed_purge_is_accepted() {
     let mut writer = Writer::start(0);
     writer.cluster.purge_tenant(0);
@@ -325,7 +324,7 @@ fn first_state_of_a_client_that_started_after_a_failed_purge_is_accepted() {
     let state_time = writer.read_clock();
     assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
     writer.restart_nodes_in_turn();
-    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT, "known issue: the state is refused");
+    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT);
 }
 
 #[test]
@@ -345,16 +344,11 @@ fn state_from_after_a_purge_is_accepted_with_an_outage_limit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn state_from_the_return_of_a_purge_is_accepted_with_an_outage_limit() {
     for seed in 0..5 {
         let mut writer = Writer::start_with(seed, create_outage_settings(3));
         writer.complete_purge();
-        assert_eq!(
-            writer.store_prompt(writer.read_clock()),
-            BLOCK_COUNT,
-            "known issue: the state is refused"
-        );
+        assert_eq!(writer.store_prompt(writer.read_clock()), BLOCK_COUNT);
     }
 }
 
@@ -368,8 +362,7 @@ fn state_from_members_on_promises_is_refused_after_the_purge_is_complete() {
         writer.cluster.purge_tenant(0);
         writer.cluster.assert_no_node_is_fenced(19 * SECOND);
         let state_time = writer.read_clock();
-        writer.cluster.world.run_for(12 * SECOND);
-        assert_eq!(writer.cluster.world.get_counters().purge_count, 2);
+        writer.cluster.world.run_until(18 * SECOND, |world| world.get_counters().purge_count == 3).unwrap();
         assert_eq!([state_time, writer.read_clock()].map(|time| writer.store_prompt(time)), [0, BLOCK_COUNT]);
         writer.restart_nodes_in_turn();
         assert_eq!(writer.store_prompt(state_time), 0);

@@ -15,8 +15,8 @@ use crate::time::Timestamp;
 struct RemoverList {
     /// `None` stands for the store before the join. No promise satisfies it.
     removers: Option<Vec<u64>>,
-    /// A time after the store had replaced the list.
-    replaced_at: Option<Timestamp>,
+    /// The revision of the heartbeat that has replaced the list, and a time after it.
+    replacement: Option<(u64, Timestamp)>,
 }
 
 /// Computes a time before which no history of the store removes the epoch.
@@ -44,7 +44,7 @@ impl LeaseKeeper {
             is_store_restorable,
             renewed_at: sent_at,
             end_time: sent_at + subtract_drift_margin(timing.member_timeout),
-            lists: vec![RemoverList { removers: None, replaced_at: None }],
+            lists: vec![RemoverList { removers: None, replacement: None }],
             removers: BTreeMap::new(),
             next_round_at: sent_at,
         }
@@ -66,29 +66,30 @@ impl LeaseKeeper {
             self.removers.entry(member.epoch.incarnation).or_insert((member.address.clone(), None));
         }
         self.lists.retain(|list| list.removers.as_ref() != Some(&removers));
-        self.lists.push(RemoverList { removers: Some(removers.clone()), replaced_at: None });
+        self.lists.push(RemoverList { removers: Some(removers.clone()), replacement: None });
         removers
     }
 
-    /// Extends the lease after the store has applied the heartbeat with the last proposed removers.
-    pub fn renew_by_heartbeat(&mut self, sent_at: Timestamp, now: Timestamp) {
+    /// Extends the lease after the store has applied the heartbeat with the last proposed removers at `revision`.
+    pub fn renew_by_heartbeat(&mut self, sent_at: Timestamp, revision: u64, now: Timestamp) {
         assert!(now < self.end_time, "a lease that has ended is not renewed");
         self.renewed_at = sent_at;
         self.end_time = self.end_time.max(self.get_gap_time());
         // A restore of an older list then gives every other node a gap, and a remover with a gap does not vote.
         let current = self.lists.pop();
         self.lists.retain_mut(|list| {
-            self.is_store_restorable && sent_at < *list.replaced_at.get_or_insert(now) + MAX_MEMBER_TIMEOUT
+            self.is_store_restorable
+                && sent_at < list.replacement.get_or_insert((revision, now)).1 + MAX_MEMBER_TIMEOUT
         });
         self.lists.extend(current);
         let lists = self.lists.iter().filter_map(|list| list.removers.as_ref());
         self.removers.retain(|remover, _| lists.clone().any(|list| list.contains(remover)));
     }
 
-    /// Records that every member has read the join in an acknowledged heartbeat. A restore that hides the epoch then
-    /// ends all of theirs, so it leaves no witness.
-    pub fn confirm_join(&mut self) {
-        self.lists.retain(|list| list.removers.is_some());
+    /// Records that every member has had a heartbeat acknowledged at `revision` or later. A restore to an earlier one
+    /// then ends all of their epochs, so it leaves neither a voter nor a witness.
+    pub fn confirm_revision(&mut self, revision: u64) {
+        self.lists.retain(|list| list.replacement.is_none_or(|(replaced, _)| revision < replaced));
     }
 
     /// Returns the time of the next promise requests, unless a heartbeat renews the lease before it.

@@ -17,7 +17,7 @@ use kvfence_core::identity::Namespace;
 use kvfence_core::lease::Lease;
 use kvfence_core::membership::store::TransactionResult;
 use kvfence_core::membership::{
-    Config, Machine, Output, PeerCall, PeerReply, PurgePosition, PurgeScope, Timing,
+    Config, MAX_MEMBER_TIMEOUT, Machine, Output, PeerCall, PeerReply, PurgePosition, PurgeScope, Timing,
 };
 use kvfence_core::message::Request;
 use kvfence_core::message::purge::{PurgeReply, PurgeRequest};
@@ -72,6 +72,7 @@ impl Node {
     pub fn start(host: HostId, name: &str, context: &mut Context) -> Self {
         let timing = context.settings.mixed_timings.choose(&mut context.network.random);
         let (address, timing) = (host.to_string().into(), *timing.unwrap_or(&context.settings.timing));
+        let timing = Timing { member_timeout: timing.member_timeout.min(MAX_MEMBER_TIMEOUT), ..timing };
         let mut weights = context.node_hosts.iter().zip(context.settings.node_weights);
         let weight = weights.find(|&(&node_host, _)| node_host == host).map_or(1, |(_, &weight)| weight);
         let config =

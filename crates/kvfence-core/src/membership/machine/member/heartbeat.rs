@@ -197,7 +197,7 @@ impl Member {
         if now >= self.lease.get_gap_time() {
             (self.run, self.final_waits) = (GapFreeRun::new(result.revision, now), FinalWaits::default());
         }
-        self.lease.renew_by_heartbeat(sent_at, now);
+        self.lease.renew_by_heartbeat(sent_at, result.revision, now);
         self.apply_purges(snapshot, process, now)?;
         self.schedule.interval =
             (self.schedule.interval * 3 / 2).min(process.config.timing.heartbeat_interval());
@@ -205,9 +205,7 @@ impl Member {
             self.adopt_ring(process);
         }
         self.stored_progress = snapshot.progress;
-        if self.stored_progress.ring_read >= self.epoch.revision {
-            self.lease.confirm_join();
-        }
+        self.lease.confirm_revision(snapshot.progress.ring_read);
         let has_all_heartbeats =
             reads.view.heartbeats == HeartbeatSelection::All && self.view.cache.is_current();
         self.computed_progress =

@@ -99,6 +99,8 @@ pub(super) struct Member {
     log: PurgeLog,
     calls: PurgeCalls,
     handed_over_revision: u64,
+    /// While a member may wait for this one's handover: the time at which the driver should report it again.
+    handover_poll_at: Option<Timestamp>,
     /// The lowest progress of all members: as the store has it, and as this member has last computed it.
     stored_progress: Progress,
     computed_progress: Option<Progress>,
@@ -128,7 +130,7 @@ impl Member {
         let mut log = PurgeLog::new(snapshot, now);
         log.apply_snapshot(snapshot, now).ok()?;
         view.apply_snapshot(&reads, snapshot, process, now);
-        lease.renew_by_heartbeat(sent_at, now);
+        lease.renew_by_heartbeat(sent_at, epoch.revision, now);
         process.own_address.restart_timer(now);
         process.counters.epoch_count += 1;
         process.outputs.push_back(Output::BeginEpoch(epoch, log.get_history().clone()));
@@ -146,6 +148,7 @@ impl Member {
             log,
             calls: PurgeCalls::new(process.config.timing.member_timeout),
             handed_over_revision: 0,
+            handover_poll_at: None,
             stored_progress: Progress::default(),
             computed_progress: None,
             linked_fingerprints: Vec::new(),
@@ -197,6 +200,9 @@ impl Member {
         calls.extend(self.address_checks.plan_round(predecessors, self.epoch.incarnation, &timing, now));
         process.outputs.extend(calls.into_iter().map(Output::CallPeer));
         self.publish_lease(process);
+        let is_handing_over = self.handed_over_revision < self.view.cache.get_ring().version.member_revision;
+        self.handover_poll_at =
+            (self.standing.has_transition && is_handing_over).then(|| now + timing.retry_interval() / 2);
         if !self.calls.is_empty() {
             let wait = is_store_reachable.then(|| self.estimate_purge_wait(process, now));
             process.outputs.extend(self.calls.take_answers(wait, now));
@@ -205,8 +211,12 @@ impl Member {
 
     /// Returns the next time at which [`Member::poll`] has work, or the epoch ends.
     pub fn get_wake_time(&self) -> Timestamp {
-        let times =
-            [self.lease.get_round_time(), self.address_checks.get_round_time(), self.calls.get_wake_time()];
+        let times = [
+            self.handover_poll_at,
+            self.lease.get_round_time(),
+            self.address_checks.get_round_time(),
+            self.calls.get_wake_time(),
+        ];
         times.into_iter().flatten().fold(self.get_end_time(), Timestamp::min)
     }
 
