@@ -177,6 +177,20 @@ fn only_member_with_a_wrong_advertised_address_is_not_ready() {
 }
 
 #[test]
+fn first_node_that_no_member_reaches_is_not_ready_beside_several_members() {
+    let (mut cluster, listener) = (start_cluster(0), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut spec = cluster.create_node_spec(0).unwrap();
+    spec.arguments.push(format!("--advertise={}", listener.local_addr().unwrap()));
+    cluster.add_nodes(vec![spec]).unwrap();
+    cluster.wait_until_ready(0).unwrap();
+    cluster.add_nodes((1..4).map(|index| cluster.create_node_spec(index).unwrap()).collect()).unwrap();
+    wait_until("the members have reported the node", || {
+        fetch_page(&cluster.nodes[0].admin_address, "/readyz").is_err()
+    });
+    (1..4).for_each(|index| cluster.wait_until_ready(index).unwrap());
+}
+
+#[test]
 fn blocked_drain_shows_its_progress_and_ends_at_the_second_signal() {
     let (mut cluster, _) = start_node_with_blocked_moves("--drain-timeout=1h");
     cluster.add_node().unwrap();
