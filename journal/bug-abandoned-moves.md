@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # Moves were abandoned
 
 Found by three independent testers (models), in five scripts. Each case lost blocks in a planned change.

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # Queued age reports were dropped when their receiver began to drain
 
 Found by reading the code (a model). A draining member never got the [reports](bug-duplicate-age.md) that were queued for it, so its duplicates kept their lower age.

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # Young blocks expire early after millions of moves (open)
 
 Found by an independent tester (a model). After a rolling restart of 4 nodes with 1.5 million old blocks, about 440 of 50,000 young blocks missed

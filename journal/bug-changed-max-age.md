@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # Changing a maximum age node by node expired blocks with two copies
 
 Found by an independent tester (a model). After a pause of one of four nodes, a raised or lowered limit lost 102 of 400 prompts early.

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A complete drain lost its last commits
 
 Found by an independent tester (a model). With one slow store call that spanned a drain, 3 of 4 clusters lost 4 committed blocks, and the log said "the drain is complete".

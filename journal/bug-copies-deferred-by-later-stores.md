@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # Later stores on a substitute defer the copies of earlier ones
 
 Found by an independent tester (a model), as 7 `not_found` in a record of calls. **Open.** No block is lost.

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A drain soon after a join lost all blocks
 
 Found by two independent testers (models). SIGTERM 1 to 3 s after a join lost up to all 840 of the joiner's blocks, and the log said "the drain is complete".

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A drain lost the share of a member without outbound connections
 
 An independent tester (a model) suspected it, and a developer (a model) reproduced it. The drain timed out, and 203 of 2,000 reads missed, also after the firewall was repaired.

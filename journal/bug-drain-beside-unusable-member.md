@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A drain lost the share of a member that clients cannot use
 
 Found by two independent testers (models). Beside a member with a certificate for another name, a drain timed out and lost 344 of 2,000 blocks.

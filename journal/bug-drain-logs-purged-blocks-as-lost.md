@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A drain logged purged blocks as lost
 
 Found by an independent tester (a model). Six drains logged 5 to 235 lost blocks, although no tracked chain missed.

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A drain logged blocks as lost that substitutes held
 
 Found by an independent tester (a model). Beside a suspected joiner with a small quota, a drain logged 102 blocks as lost that were on substitutes.

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A duplicate outlived the maximum age
 
 Found by three independent testers (models), in four scripts. Blocks that were stored twice were hits up to 6 s after their maximum age, when the scripts stopped looking.

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A moved duplicate outlived a new maximum age
 
 Found by an independent tester (a model). A link was down for 3.5 s while an age of 14 s was set. After a drain, 80 blocks hit at an age of over 20 s; after a join, 8.

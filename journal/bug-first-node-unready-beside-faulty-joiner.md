@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A healthy first node was not ready beside a faulty joiner
 
 Found by an independent tester (a model). A node that served a client answered `/readyz` with 503 once a node joined that could not connect to it.

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A late age report expired fresh blocks
 
 Found by an independent tester (a model). After a link between two nodes was down for 13 s, 88 of 4,000 blocks missed at an age of under 5 s, with a maximum age of 12 s.

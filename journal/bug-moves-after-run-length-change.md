@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # Resizes lose blocks after a change of the run length (open)
 
 Found by an independent tester (a model). After a rolling restart with `--run-length 4`, all prompts were stored again and hit. A drain then shortened 22 of 200.

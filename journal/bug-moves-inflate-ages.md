@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # Moves made blocks expire early
 
 Found by an independent tester (a model), in [the exchange of ages](bug-duplicate-age.md). After three joins 0.6 s apart, 200 of 1,600 blocks missed at 18 s of a maximum age of 24 s.

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A node that could not connect to the members reported ready
 
 Found by an independent tester (a model). With a mistyped `--tls-server-name` or a wrong authority file, a node was ready after 60 s, and the rolling restart lost all 865 blocks.

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A node's own age report expired a put in progress
 
 Found by an independent tester (a model), as a regression of [the fix for moved duplicates](bug-duplicate-moves-to-reporter.md). A client stored each block again after its first miss under a new maximum age.

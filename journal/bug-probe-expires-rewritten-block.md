@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A delayed probe expires a block that was stored again
 
 **Open.** Found by an independent tester (a model). Blocks were stored on one node, and 15 s later as duplicates on its substitute. The link between the two was cut, and a new maximum age of 16 s expired the first copies.

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A purge counted moved blocks twice
 
 Found by an independent tester (a model). Beside a drain, a purge of 1,600 blocks printed 2,200.

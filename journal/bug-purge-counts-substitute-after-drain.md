@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A purge counts a block on its owner and on its substitute (open)
 
 Found by an independent tester (a model). After a drain beside a joiner that only one member could reach, a purge of 3,415 blocks reported up to 3,645.

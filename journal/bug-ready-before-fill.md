@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # Joiners of a large scale-up were ready without their blocks
 
 Found by an independent tester (a model). A ring grew from 2 to 24 nodes. Up to 6 joiners were ready with a tenth of their blocks, and a new client got `not_found` for up to 1,598 of 4,000.

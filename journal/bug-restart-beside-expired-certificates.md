@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A rolling restart beside expired certificates loses blocks
 
 Found by an independent tester (a model). The certificates of two or of all three nodes had expired, and each node restarted with a new one. None of 600 blocks remained.

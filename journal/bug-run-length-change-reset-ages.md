@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A change of the run length started new maximum ages
 
 Found by a fault script of an independent tester (a model): after a rolling restart with `--run-length 4`, 160 of 320 blocks were hits 2 s after their maximum age,

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # One late node delayed every store by 400 ms
 
 Found by an independent tester (a model). While one node answered 200 ms late, each store of a tenant with a maximum age took 400 ms on the healthy nodes.

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A joiner expired young blocks because of a retained age report
 
 Found by an independent tester (a model), as a regression of [the fix for moved duplicates](bug-duplicate-moves-to-reporter.md). A changed maximum age expired 400 blocks, a client stored them again, and a node joined 8 s after the change.

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # A node with other TLS settings was ready
 
 Found by an independent tester (a model). In a rolling restart that turned TLS on or replaced the authority, the first node reported ready after 60 s without a block.

@@ -1,3 +1,5 @@
+Replaced by [a proof that no fix exists](quota-and-unfinished-writes.md). The test that this entry names is in 78f19f5.
+
 # Unfinished writes fill a tenant's quota
 
 Found by reading the manual of b38aafd. **Open**; no fix was built.

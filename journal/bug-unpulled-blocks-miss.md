@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # Blocks missed while their owner could not pull them
 
 Found by a developer (a model). Beside a member [without outbound connections](bug-drain-beside-member-without-outbound-connections.md), 68 of 2,000 reads

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md). The code that this entry describes is in 78f19f5.
+
 # An unreachable node was ready and lost its share
 
 Found by two independent testers (models). A node with a wrong `--advertise` took 840 of 3,200 blocks and dropped them when it left. It reported ready, so the

@@ -1,3 +1,5 @@
+Replaced by [the handover](handover.md), except for the transfer and its priority. The code that this entry describes is in 78f19f5.
+
 # Drain and rebalance
 
 ## Problem

@@ -1,4 +1,4 @@
-//! Planned changes at the peak load, on the virtual clock. `--nocapture` prints the figures of `journal/moves.md`.
+//! Planned changes at the peak load, on the virtual clock. `--nocapture` prints the figures of `journal/handover.md`.
 //!
 //! Blocks and link rates are an eighth of the reference deployment's. No node is full, and no host has a cache.
 

@@ -104,7 +104,7 @@ impl Handover {
     pub fn poll(self: &Arc<Self>, now: Timestamp) -> Vec<Exchange> {
         self.state.lock().timers.expire(now);
         self.scan_if_due(now);
-        self.queue_unscanned_copies();
+        self.queue_unscanned_copies(now);
         let view = self.store.get_ring_view();
         let State { sender, receiver, timers, .. } = &mut *self.state.lock();
         let announcements = sender.poll_announcements(timers, now).into_iter();
@@ -133,13 +133,13 @@ impl Handover {
     }
 
     /// Queues the copies that the last scan has missed, and completes the handover if no further one can be required.
-    fn queue_unscanned_copies(&self) {
+    fn queue_unscanned_copies(&self, now: Timestamp) {
         let router = self.state.lock().sender.get_router();
         let unscanned = self.store.take_unscanned(router.view().targets_version());
         for handles in unscanned.copies.chunks(MAX_ENTRIES_PER_LOCK) {
             let plan = router.route_copies(&self.store, handles);
             let State { sender, timers, .. } = &mut *self.state.lock();
-            sender.handle_copies(plan, timers);
+            sender.handle_copies(plan, self.store.has_any_max_age(), timers, now);
         }
         if unscanned.older_reservations.into_iter().all(|placement| router.view().is_target(placement)) {
             self.state.lock().sender.try_complete();

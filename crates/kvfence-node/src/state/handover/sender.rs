@@ -19,6 +19,8 @@ const MAX_OFFER_BLOCKS: usize = 128;
 pub(super) const MAX_ENTRIES_PER_LOCK: usize = 2048;
 /// A target that has blocks waiting and asks for none is reminded after this time.
 pub(super) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(2);
+/// The most time from an urgent copy to its announcement. It bounds the rate of connections to each target.
+const URGENT_DELAY: Duration = Duration::from_millis(50);
 /// The time from a first failed announcement to the next one.
 const ANNOUNCEMENT_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RUNNING_ANNOUNCEMENTS: usize = 16;
@@ -122,20 +124,33 @@ impl Sender {
             self.destinations.extend(kept);
         }
         (self.router, self.required_count, self.depends_on_members) = (Arc::new(router), 0, false);
-        // A target that already waits for blocks needs no further announcement.
-        let is_announced = |epoch| previous.get(&epoch).is_some_and(|known| known.count_pending_blocks() > 0);
-        self.add_plan(plan, timers, is_announced);
+        for epoch in self.add_plan(plan) {
+            // A target that already waits for blocks needs no further announcement.
+            if previous.get(&epoch).is_none_or(|known| known.count_pending_blocks() == 0) {
+                timers.stop(Timer::Announcement(epoch));
+            }
+        }
         previous
     }
 
-    /// Appends copies that [`Self::get_router`] has routed.
-    pub(super) fn handle_copies(&mut self, plan: Plan, timers: &mut TimerTable) {
-        // A substitute's later commits share one announcement in each interval.
-        let is_urgent = plan.required_count > 0;
-        self.add_plan(plan, timers, |_| !is_urgent);
+    /// Appends copies that [`Self::get_router`] has routed. Those of a substitute share one announcement in each
+    /// interval, except with `has_max_age`: a duplicate inherits the first target's age only until that copy expires.
+    pub(super) fn handle_copies(
+        &mut self,
+        plan: Plan,
+        has_max_age: bool,
+        timers: &mut TimerTable,
+        now: Timestamp,
+    ) {
+        let is_urgent = has_max_age || plan.required_count > 0;
+        for epoch in self.add_plan(plan).into_iter().filter(|_| is_urgent) {
+            timers.shorten(Timer::Announcement(epoch), now + URGENT_DELAY);
+        }
     }
 
-    fn add_plan(&mut self, plan: Plan, timers: &mut TimerTable, keeps_timer: impl Fn(Epoch) -> bool) {
+    /// Returns the targets that had no blocks before.
+    fn add_plan(&mut self, plan: Plan) -> Vec<Epoch> {
+        let mut epochs = Vec::new();
         self.required_count += plan.required_count;
         self.depends_on_members |= plan.has_displaced_copies;
         for (index, mut queue) in plan.queues {
@@ -144,13 +159,12 @@ impl Sender {
                 self.destinations.entry(member.epoch).or_insert_with(|| Destination::new(member.clone(), 0));
             if destination.count_pending_blocks() == 0 {
                 destination.queue = queue;
-                if !keeps_timer(member.epoch) {
-                    timers.stop(Timer::Announcement(member.epoch));
-                }
+                epochs.push(member.epoch);
             } else {
                 destination.queue.append(&mut queue);
             }
         }
+        epochs
     }
 
     /// Completes the handover under the current router, unless a copy needs a receipt. The caller has passed all copies

@@ -24,6 +24,11 @@ impl TimerTable {
         self.0.insert(timer, end);
     }
 
+    /// Makes `timer` end by `end`, if it is running.
+    pub(super) fn shorten(&mut self, timer: Timer, end: Timestamp) {
+        self.0.entry(timer).and_modify(|known| *known = end.min(*known));
+    }
+
     pub(super) fn stop(&mut self, timer: Timer) {
         self.0.remove(&timer);
     }

@@ -63,6 +63,11 @@ impl StoreContext {
         self.policies.read().max_ages.get_limit(tenant)
     }
 
+    pub(super) fn has_any_max_age(&self) -> bool {
+        let max_ages = &self.policies.read().max_ages;
+        max_ages.default.is_some() || !max_ages.tenants.is_empty()
+    }
+
     pub(super) fn compute_version_id(&self, namespace: &Namespace) -> VersionId {
         let [tenant, model_version] =
             [&namespace.tenant, &namespace.model_version].map(|name| self.compute_hash(name));

@@ -60,6 +60,11 @@ impl BlockStore {
         self.state.lock().ring_view.clone()
     }
 
+    /// Whether some tenant has a maximum age.
+    pub(crate) fn has_any_max_age(&self) -> bool {
+        self.context.has_any_max_age()
+    }
+
     /// Returns a number that changes whenever a copy is added or gets another placement.
     pub fn get_copy_serial(&self) -> u64 {
         self.state.lock().index.get_copy_serial()

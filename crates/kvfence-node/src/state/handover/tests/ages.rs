@@ -38,6 +38,19 @@ fn offer_and_receipt_give_both_duplicates_the_older_age() {
 }
 
 #[test]
+fn duplicate_on_a_busy_substitute_inherits_the_age_before_the_first_copy_expires() {
+    let (mut cluster, first, second) = create_pair();
+    set_max_age(&cluster, &[first, second]);
+    cluster.put_block(first, 0);
+    cluster.now += 10 * SECOND;
+    cluster.put_block(second, (1..).find(|&number| cluster.list_targets(number)[0] == first).unwrap());
+    cluster.run_for(SECOND / 2);
+    cluster.put_block(second, 0);
+    cluster.run_for(SECOND * 3 / 10);
+    assert_eq!(cluster.find_age(second, 0), cluster.find_age(first, 0));
+}
+
+#[test]
 fn receipt_for_a_slow_move_does_not_make_the_senders_copy_older() {
     let (mut cluster, first, second) = create_pair();
     cluster.put_block(second, 0);
