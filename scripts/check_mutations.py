@@ -36,12 +36,15 @@ def skip_statement(path: str, statement: str) -> Edit:
 
 ACCEPTANCE = "core/src/acceptance.rs"
 IDENTITY = "core/src/identity.rs"
-READ = "client/src/state/restore.rs"
-AGE = "node/src/store/age.rs"
-BLOCK = "node/src/store/block.rs"
-FETCH = "node/src/rebalance/fetch.rs"
-NODE_STATE = "node/src/node_state.rs"
-RESERVATION = "node/src/store/reservation.rs"
+READ = "client/src/state/restore/mod.rs"
+AGE = "node/src/state/store/age.rs"
+BLOCK = "node/src/state/store/block.rs"
+BLOCK_STORE = "node/src/state/store/block_store.rs"
+FETCH = "node/src/state/handover/fetch.rs"
+LEASE_KEEPER = "core/src/membership/lease_keeper.rs"
+LOCATOR = "client/src/state/restore/locator.rs"
+NODE_STATE = "node/src/state/node.rs"
+RESERVATION = "node/src/state/store/reservation.rs"
 
 PROTECTIONS: dict[str, list[Edit]] = {
     "reader-checksum": [Edit(ACCEPTANCE, "self.hasher.finish() != self.commit.checksum")],
@@ -58,7 +61,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
             }""",
         ),
         Edit(
-            "node/src/store/reservation_table.rs",
+            "node/src/state/store/reservation_table.rs",
             "pub fn clear(&mut self) -> usize {",
             """$OLD if $OFF {
                 std::mem::take(&mut self.reservations).into_values()
@@ -68,9 +71,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
     ],
     "unknown-status": [
         Edit(
-            "client/src/state/blocks.rs",
-            "(Status::Unknown, reason)",
-            "if $OFF { (Status::Aborted, reason) } else { $OLD }",
+            "client/src/state/store/steps.rs", "self.steps[index] == WriteStep::CommitSent { Status::Unknown"
         )
     ],
     "key-tenant": [skip_statement(IDENTITY, "add_field(1, self.namespace.tenant.as_bytes());")],
@@ -85,11 +86,9 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "key-extra-name": [skip_statement(IDENTITY, "add_field(6, name.as_bytes());")],
     "key-extra-value": [skip_statement(IDENTITY, "add_field(7, value.as_bytes());")],
     "index-namespace": [
+        Edit(BLOCK_STORE, "block.partition.namespace == *name.namespace", "($OFF || $OLD)"),
         Edit(
-            "node/src/store/block_store.rs", "block.partition.namespace == *name.namespace", "($OFF || $OLD)"
-        ),
-        Edit(
-            "node/src/store/block_store.rs",
+            BLOCK_STORE,
             "create_hasher(namespace)",
             "create_hasher((!$OFF).then_some(namespace))",
         ),
@@ -97,12 +96,26 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "client-epoch": [Edit(ACCEPTANCE, "self.grant.epoch != self.expected_epoch")],
     "client-ring": [Edit(ACCEPTANCE, "!ring.contains_epoch(&self.expected_epoch)")],
     "connection-retirement": [
-        skip_statement("client/src/state/machine.rs", "self.pool.remove_node(node, Reason::EpochRemoved);")
+        Edit(
+            "client/src/state/machine/rings.rs",
+            "in change.removed_nodes",
+            "$OLD.into_iter().filter(|_| !$OFF)",
+        )
     ],
     "client-lease": [Edit(ACCEPTANCE, "now >= self.sent_at + self.grant.remaining")],
-    "node-epoch": [Edit("node/src/node_state.rs", "grant.epoch != expected_epoch")],
+    "node-epoch": [Edit(NODE_STATE, "grant.epoch != expected_epoch")],
     "node-lease": [Edit("core/src/lease.rs", "now < self.expires_at", "$OFF || $OLD")],
-    "wall-clock-limit": [Edit(NODE_STATE, "let Some(limit) = self.wall_clock_limit")],
+    "wall-clock-limit": [Edit(NODE_STATE, "let Some(read_limit) = &self.lease_limit")],
+    # A heartbeat renews a lease that has ended, with the epoch's blocks.
+    "epoch-end": [
+        Edit(
+            "core/src/membership/machine/member/mod.rs",
+            "pub fn get_end_time(&self) -> Timestamp {",
+            "$OLD if $OFF { return self.published_end + Duration::from_secs(3600); }",
+        ),
+        Edit(LEASE_KEEPER, "sent_at: Timestamp, now: Timestamp) {\n        assert!(", "$OLD $OFF ||"),
+        Edit(LEASE_KEEPER, "(&mut self, now: Timestamp) {\n        assert!(", "$OLD $OFF ||"),
+    ],
     # A block's memory is released when it leaves the index, although a reader still holds it.
     "block-pinning": [
         Edit(
@@ -122,14 +135,18 @@ PROTECTIONS: dict[str, list[Edit]] = {
             }""",
         ),
         Edit(
-            "node/src/store/index.rs",
+            "node/src/state/store/index.rs",
             "let block = self.blocks.remove_block(id)?;",
             "$OLD if $OFF { block.memory.release_early(); }",
         ),
     ],
     "buffer-revocation": [Edit("client/src/access.rs", "(!state.is_revoked)", "($OFF || !state.is_revoked)")],
     "authorization": [
-        Edit("node/src/session/authorization.rs", "claims.permits(&namespace.tenant, rights)", "$OFF || $OLD")
+        Edit(
+            "node/src/state/session/authorization.rs",
+            "claims.permits(&namespace.tenant, rights)",
+            "$OFF || $OLD",
+        )
     ],
     "deadline": [
         Edit(
@@ -138,46 +155,64 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "$OLD + Duration::from_millis(if $OFF { 60 } else { 0 })",
         )
     ],
-    "history-id": [
-        Edit("core/src/membership/machine/results.rs", "if is_lease_over {", "if !$OFF && is_lease_over {")
-    ],
+    "witness-wait": [Edit("core/src/membership/witness.rs", "hidden_duration.is_zero()", "$OFF || $OLD")],
     "purge": [
         Edit(
-            "node/src/rebalance.rs",
-            "self.store.purge(&scope.tenant, scope.model_version.as_deref(), now)",
+            BLOCK_STORE,
+            "state.index.purge(&scope.tenant, scope.model_version.as_deref())",
             "if $OFF { 0 } else { $OLD }",
         )
     ],
-    "put-before-purge": [Edit("client/src/state/store.rs", "age >= subtract_drift_margin(time)")],
-    "purge-before-epoch": [Edit(NODE_STATE, "last_purge.sequence > 0")],
+    "put-before-purge": [
+        Edit("core/src/write_admission.rs", "is_within(call_age, self.age)", "($OFF || $OLD)")
+    ],
+    # The start of an epoch does not count as a purge.
     "purge-in-lost-log": [
         Edit(
-            NODE_STATE, "subtract_drift_margin(MIN_MEMBER_TIMEOUT)", "if $OFF { Duration::MAX } else { $OLD }"
+            "core/src/membership/purge_history.rs",
+            "now.duration_since(times.read_at)",
+            "if $OFF && times == self.base { std::time::Duration::MAX } else { $OLD }",
         )
     ],
-    "age-inquiry": [
-        skip_statement(
-            "node/src/age_probe.rs",
-            "store.limit_remaining_age(namespace, key, remaining_age, peer_max_age, sent_at);",
-        ),
-        skip_statement("node/src/age_probe.rs", "store.raise_age(namespace, key, age, sent_at);"),
+    "writer-age": [
+        Edit(
+            "client/src/state/store/ages.rs",
+            "then_some(age)",
+            "then_some(if $OFF { Duration::ZERO } else { age })",
+        )
     ],
+    "receipt-age": [
+        skip_statement(
+            "node/src/state/handover/sender.rs",
+            "higher_age.inspect(|&age| store.raise_age(handle, age, offer.created_at));",
+        )
+    ],
+    # A node takes and keeps any block.
+    "target-check": [
+        Edit(
+            "node/src/state/store/ring_view.rs",
+            ".position(|index| Some(index) == self.own_index)",
+            "$OLD.or($OFF.then_some(0))",
+        )
+    ],
+    # A block that its first targets lack is `not_found`.
+    "candidate-search": [Edit(LOCATOR, "indexes.iter().any(|&index| !self.is_absent(index, node))")],
     "move-lease": [Edit(FETCH, "evidence.accept(ring, now)", "if $OFF { Ok(()) } else { $OLD }")],
     "move-purge": [
         Edit(
             FETCH,
-            "rebalancer.purges.lock().is_purged_after(self.offer.last_purge, namespace)",
+            "handover.store.is_purged_after(self.offer.last_purge, namespace)",
             "$OLD.map(|is_purged| !$OFF && is_purged)",
         )
     ],
     "move-age": [
         Edit(
-            "node/src/store/migration.rs",
+            "node/src/state/store/migration.rs",
             "AgeOrigin::new(metadata.age, exported_after)",
             "if $OFF { AgeOrigin::new(Default::default(), now) } else { $OLD }",
         )
     ],
-    "move-authorization": [Edit("node/src/session/moves.rs", "self.claims.rights < Rights::Member")],
+    "move-authorization": [Edit("node/src/state/session/moves.rs", "self.claims.rights < Rights::Member")],
     "secret-revocation": [
         Edit(
             "net/src/revocation.rs",
@@ -189,36 +224,30 @@ PROTECTIONS: dict[str, list[Edit]] = {
     "revalidation": [
         Edit(
             READ,
-            "type Groups = BTreeMap<usize, Vec<usize>>;",
+            "use steps::{ReadBlocks, ReadStep};",
             """$OLD
-            type Answers = BTreeMap<[u8; 32], (Commit, LeaseEvidence)>;
-            static ANSWERS: std::sync::Mutex<Answers> = std::sync::Mutex::new(BTreeMap::new());""",
+            type Answers = std::collections::BTreeMap<[u8; 32], (Commit, LeaseEvidence)>;
+            static ANSWERS: std::sync::Mutex<Answers> = std::sync::Mutex::new(Answers::new());""",
         ),
         Edit(
             READ,
-            "Some(commit) if self.options.has_host_cache => {",
+            "searched_blocks.push((index, commit));",
             """$OLD if $OFF {
-                let key = blocks.request().keys.keys()[index - blocks.context_count()].0;
+                let key = self.blocks.get_run_keys(index).last().unwrap().0;
                 ANSWERS.lock().unwrap().insert(key, (commit, evidence));
             }""",
         ),
         Edit(
             READ,
-            "for (member, mut indexes) in list_in_chain_order(probes) {",
-            """$OLD
-            let (request, context_count) = (self.blocks.request().clone(), self.blocks.context_count());
-            let is_restore = request.operation == Operation::Restore && context_count == 0;
-            if $OFF && is_restore && self.options.has_host_cache {
-                indexes.retain(|&index| {
-                    let answer = ANSWERS.lock().unwrap().get(&request.keys.keys()[index].0).copied();
-                    let Some((commit, evidence)) = answer else { return true };
-                    self.blocks.set_step(index, Step::Searching);
-                    let evidence = LeaseEvidence { sent_at: context.now, ..evidence };
-                    let blocks = vec![(index, commit)];
-                    context.actions.push_back(Action::ReadCached { call: context.call, evidence, blocks });
-                    false
-                });
-            }""",
+            "} else if has_copy {",
+            """} else if $OFF && let Some((commit, evidence)) = {
+                ANSWERS.lock().unwrap().get(&self.blocks.get_run_keys(index).last().unwrap().0).copied()
+            } {
+                self.blocks.set_step(index, ReadStep::Searching);
+                let evidence = LeaseEvidence { sent_at: context.now, ..evidence };
+                let (call, blocks) = (self.blocks.call(), vec![(index, commit)]);
+                context.actions.push_back(Action::ReadCached { call, evidence, blocks });
+            $OLD""",
         ),
     ],
     "renewal-commit-id": [
@@ -286,22 +315,24 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
     ("client-lease", Scenario("node-pause", "I3")),
     ("client-lease,client-ring,connection-retirement", Scenario("trickle", "I3")),
     ("node-epoch", Test("restarted_node_refuses")),
-    ("node-lease,wall-clock-limit", Scenario("node-pause", "I3")),
+    ("node-lease,wall-clock-limit,epoch-end", Scenario("node-pause", "I3")),
     ("block-pinning", Test("slow_read_keeps_its_block")),
     ("buffer-revocation", Scenario("cancellation-storm", "I5")),
     ("buffer-revocation", Test("get_that_ends_mid_payload")),
     ("buffer-revocation", Test("put_that_ends_mid_payload")),
     ("authorization", Scenario("credentials", "I7")),
     ("deadline", Scenario("cancellation-storm", "I4")),
-    ("history-id", Scenario("store-wipe", "I3", ("--etcd",))),
+    ("epoch-end", Scenario("store-wipe", "I3", ("--etcd",))),
+    ("witness-wait", Scenario("hidden-nodes", "Purge")),
+    ("target-check", Scenario("join-leave", "FalseMiss")),
+    ("candidate-search", Scenario("client-cutoff", "FalseMiss")),
     ("purge", Scenario("purge", "Purge")),
     ("put-before-purge", Test("put_that_began_before_a_purge")),
     ("purge", Scenario("failover", "Purge")),
     ("put-before-purge", Scenario("purge-restart", "Purge")),
-    ("purge-before-epoch,purge-in-lost-log", Scenario("purge-restart", "Purge")),
     ("purge-in-lost-log", Scenario("purge-restart", "Purge")),
-    ("age-inquiry", Scenario("duplicate-puts", "DuplicatePut")),
-    ("age-inquiry", Scenario("failover", "DuplicatePut")),
+    ("writer-age", Scenario("duplicate-puts", "DuplicatePut")),
+    ("receipt-age", Scenario("failover", "DuplicatePut")),
     ("move-lease", Scenario("drain-faults", "I3")),
     ("move-lease", Scenario("join-faults", "I3")),
     ("move-purge", Scenario("drain-faults", "Purge")),
@@ -323,8 +354,8 @@ MUTATIONS: list[tuple[str, Scenario | Test]] = [
 
 # Either of two protections must suffice, so these checks must pass. Otherwise one hides the other's loss.
 REDUNDANCY_CONTROLS: list[tuple[str, Scenario | Test]] = [
-    ("node-lease", Scenario("node-pause", "I3")),
-    ("wall-clock-limit", Scenario("node-pause", "I3")),
+    ("node-lease,epoch-end", Scenario("node-pause", "I3")),
+    ("wall-clock-limit,epoch-end", Scenario("node-pause", "I3")),
 ]
 
 
@@ -411,7 +442,7 @@ def main(arguments: Sequence[str]) -> int:
     mutations = [mutation for mutation in MUTATIONS if selected & set(mutation[0].split(","))]
     # A check proves nothing unless it passes with every protection enabled.
     controls = [("", check) for check in dict.fromkeys(check for _, check in mutations)]
-    controls += [control for control in REDUNDANCY_CONTROLS if control[0] in selected]
+    controls += [control for control in REDUNDANCY_CONTROLS if selected & set(control[0].split(","))]
     runs = [*mutations, *controls]
     # I4 excuses the time that a process has no core, so other jobs can hide a late call.
     timed_runs = [run for run in runs if isinstance(run[1], Scenario) and run[1].invariant == "I4"]

@@ -4,6 +4,7 @@ use std::net::TcpStream;
 use std::time::Instant;
 
 use anyhow::Result;
+use rand::Rng;
 
 use super::millis;
 use crate::faults::harness::{FAILED_READS, HITS, Harness};
@@ -51,9 +52,11 @@ pub fn join_and_leave(harness: &mut Harness) -> Result<()> {
     harness.history.append(&Record::BlocksAreKept);
     harness.start_default_loads()?;
     harness.history.append(&Record::MinMovedCount(100));
+    put_prompts_anywhere(harness)?;
     harness.add_note("add two nodes");
     let first_added = harness.testbed.links.len();
     harness.testbed.add_nodes(2)?;
+    put_prompts_anywhere(harness)?;
     let span = harness.expect_recovery("two joins")?;
     for index in first_added..harness.testbed.links.len() {
         let node = harness.testbed.get_node_name(index);
@@ -69,6 +72,18 @@ pub fn join_and_leave(harness: &mut Harness) -> Result<()> {
         harness.testbed.wait_for_removal(epoch)?;
     }
     harness.expect_recovery("two graceful leaves").map(drop)
+}
+
+/// Offers each of the load's next prompts to a random node. The load must find every block that the node accepts.
+fn put_prompts_anywhere(harness: &mut Harness) -> Result<()> {
+    let (mut workload, mut nodes) = (harness.create_load_spec().workload, harness.connect_to_nodes()?);
+    for offset in 1..=12 {
+        workload.write_ahead = Some(millis(offset * 1000 / workload.prompts_per_second));
+        let (prompt, index) =
+            (workload.draw_prompt(&mut harness.random)?, harness.random.random_range(0..nodes.len()));
+        harness.auditor.put_copies(&mut nodes, index, &prompt)?;
+    }
+    Ok(())
 }
 
 pub fn restart_sequentially(harness: &mut Harness) -> Result<()> {
