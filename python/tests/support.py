@@ -184,8 +184,6 @@ def start_proxied_node(is_serial: bool = False) -> Iterator[ProxiedNode]:
                 *("node", "--name", "proxied", "--memory", "256MiB", "--advertise", node.seeds[0]),
                 *("--membership", f"embedded://{coordinator_address}"),
                 *("--listen", f"127.0.0.1:{node_port}", "--admin-listen", "127.0.0.1:0"),
-                # A request's wait in the proxy counts against the lease.
-                *(["--member-timeout", "120s"] if is_serial else []),
             )
         )
 

@@ -74,9 +74,9 @@ def test_age_of_a_streamed_block_starts_at_submit(client, release_delay):
     assert client.lookup(keys) == 0
 
 
-def test_with_an_outage_limit_state_is_refused_only_until_a_purge_is_complete(identity):
+def test_earlier_state_is_refused_only_until_a_purge_is_complete(identity):
     with (
-        LocalCluster(1, "64MiB", ["--", "--member-timeout=2s", "--outage-limit=1m"]) as cluster,
+        LocalCluster(1, "64MiB", ["--", "--member-timeout=2s"]) as cluster,
         kvfence.Client(cluster.seeds) as client,
     ):
         keys, state = create_prompt(identity, 1)

@@ -5,6 +5,7 @@ import secrets
 import subprocess
 import tempfile
 import time
+import urllib.request
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 
@@ -15,8 +16,10 @@ FIRST_PORT, FIRST_ADMIN_PORT = 10_000, 20_000
 READY_TIMEOUT_SECONDS = 120
 
 
-def has_whole_ring(node: Json, node_count: int) -> bool:
+def is_ready(node: Json, node_count: int) -> bool:
+    """Return whether `node` is active and has all nodes in its ring."""
     try:
+        urllib.request.urlopen(f"http://{node['admin_address']}/readyz").close()
         return f"kvfence_ring_members {node_count}" in fetch_metrics(node)
     except OSError:
         return False
@@ -45,8 +48,8 @@ def start_pinned_cluster(node_count: int, memory: str, cores: Sequence[str]) -> 
             nodes.append({"address": f"localhost:{port}", "admin_address": admin_address, "pid": process.pid})
         deadline = time.monotonic() + READY_TIMEOUT_SECONDS
         for node in nodes:
-            while not has_whole_ring(node, node_count):
+            while not is_ready(node, node_count):
                 if time.monotonic() > deadline:
-                    raise TimeoutError(f"{node['address']} lacks the ring after {READY_TIMEOUT_SECONDS} s")
+                    raise TimeoutError(f"{node['address']} is not ready after {READY_TIMEOUT_SECONDS} s")
                 time.sleep(0.2)
         yield nodes
