@@ -65,7 +65,7 @@ PROTECTIONS: dict[str, list[Edit]] = {
             "pub fn clear(&mut self) -> usize {",
             """$OLD if $OFF {
                 std::mem::take(&mut self.reservations).into_values()
-                    .for_each(|(entry, _)| entry.commit_implicitly());
+                    .for_each(Reservation::commit_implicitly);
             }""",
         ),
     ],
