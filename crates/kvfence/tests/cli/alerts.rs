@@ -19,6 +19,7 @@ use kvfence_membership::{MembershipOptions, StoreClient};
 use kvfence_net::{ClientSecurity, Connection, connect};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
+use crate::proxy::NodeProxy;
 use crate::support::*;
 
 /// A healthy cluster under load, with its metrics before and after that load.
@@ -187,16 +188,19 @@ fn wrong_advertised_address() {
 }
 
 #[test]
-fn new_owner_whose_connections_are_closed() {
+fn draining_node_whose_connections_are_closed() {
     let mut scenario = Scenario::start(1, "");
     // Some of these chains belong to the new node.
     for model_version in 0..32 {
         store_blocks(&scenario.client, &derive_keys("acme", &model_version.to_string()).slice(..16));
     }
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let flags = format!("--advertise {}", listener.local_addr().unwrap());
-    std::thread::spawn(move || listener.incoming().for_each(drop));
-    let _process = scenario.add_node(&flags, |_| ());
+    let proxy = NodeProxy::start();
+    let mut process = scenario.add_node(&proxy.flags, |_| ());
+    wait_until("the new node is ready", || {
+        kvfence_local::fetch_page(&scenario.admin_addresses[1], "/readyz").is_ok()
+    });
+    proxy.replace_node(Vec::new());
+    process.request_termination().unwrap();
     scenario.expect_alerts_in(scenario.wait_for_sum("move_failures", 1.0), &["KvfenceMovesFailing"]);
 }
 

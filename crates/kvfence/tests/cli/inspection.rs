@@ -1,7 +1,5 @@
 //! `status`, `explain` and `top`.
 
-use std::io::{Read, Write};
-use std::net::TcpListener;
 use std::process::Command;
 use std::time::Duration;
 
@@ -10,6 +8,7 @@ use kvfence_core::frame::{HEADER_BYTES, PROTOCOL_VERSION, encode_frame, seal_hea
 use kvfence_local::Process;
 use kvfence_net::{Handshake, HandshakeRefusal};
 
+use crate::proxy::NodeProxy;
 use crate::support::{
     BLOCK_BYTES, EXECUTABLE, PROMPT_BLOCKS, PROMPT_TOKENS, SHORT_MEMBER_TIMEOUT, TIMEOUT, create_client,
     create_command, derive_keys, expect_json, expect_success, fetch_members, run_under_load, spawn_server,
@@ -47,26 +46,16 @@ fn status_shows_blocks_and_an_unreachable_member() {
 #[test]
 fn member_with_another_protocol_version_is_named() {
     let (cluster, directory) = (start_cluster(1), tempfile::tempdir().unwrap());
-    // The second member advertises a server that refuses every handshake under the next version.
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let proxy = NodeProxy::start();
     let _member = spawn_server(create_command(&format!(
-        "node --name newer --listen 127.0.0.1:0 --advertise {} --memory 2MiB --threads 1 --membership {} \
-         {SHORT_MEMBER_TIMEOUT}",
-        listener.local_addr().unwrap(),
-        cluster.membership_url
+        "node --name newer {} --memory 2MiB --threads 1 --membership {} {SHORT_MEMBER_TIMEOUT}",
+        proxy.flags, cluster.membership_url
     )));
+    // The second member's address now refuses every handshake under the next version.
     let mut refusal = Vec::new();
     encode_frame(&mut refusal, 0, &Handshake::Refused(HandshakeRefusal::VersionMismatch), 0);
     seal_header(&mut refusal[..HEADER_BYTES], PROTOCOL_VERSION + 1);
-    std::thread::spawn(move || {
-        for mut stream in listener.incoming().flatten() {
-            let refusal = refusal.clone();
-            std::thread::spawn(move || {
-                _ = stream.write_all(&refusal);
-                _ = stream.read_to_end(&mut Vec::new());
-            });
-        }
-    });
+    proxy.replace_node(refusal);
     let seed = &cluster.nodes[0].address;
     wait_until("status names the version", || {
         let output = expect_success(&mut create_command(&format!("status --seeds {seed}")));
@@ -83,6 +72,9 @@ fn member_with_another_protocol_version_is_named() {
         );
         expect_success(&mut create_command(&arguments)).contains("the node uses another protocol version")
     });
+    let purge =
+        create_command(&format!("purge --seeds {seed},{} --tenant acme", proxy.address)).output().unwrap();
+    assert_eq!(purge.status.code(), Some(3), "{purge:?}");
 }
 
 #[test]

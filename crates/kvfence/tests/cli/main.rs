@@ -13,6 +13,7 @@ mod logging;
 mod max_age;
 mod monitoring;
 mod moves;
+mod proxy;
 mod reservations;
 mod retransmission;
 mod rotation;
