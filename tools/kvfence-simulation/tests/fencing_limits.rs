@@ -40,14 +40,22 @@ fn node_that_joined_after_a_restored_snapshot_stops_at_its_next_heartbeat_or_wit
     }
 }
 
-/// The client is idle from the store to the restore, and the frozen node resumes without the membership store.
 #[test]
 fn running_client_gets_no_purged_block_from_a_node_whose_clock_was_frozen() {
+    assert_eq!(count_runs_with_purged_hits(true), 0);
+    // This shows that the runs depend on the other nodes.
+    assert!(count_runs_with_purged_hits(false) > 0);
+}
+
+/// Freezes each node in turn during a purge. The client is idle meanwhile, and the node resumes without the store.
+fn count_runs_with_purged_hits(reaches_other_nodes: bool) -> usize {
     const BLOCK_COUNT: usize = 4;
-    let mut holder_count = 0;
+    let (mut holder_count, mut hit_count) = (0, 0);
     for (seed, node_index) in (0..10).flat_map(|seed| (0..3).map(move |index| (seed, index))) {
         let mut cluster = Cluster::start(seed, Settings { client_count: 0, ..Settings::new(3) });
-        let group = cluster.world.add_clients(1, Workload::FEW_BLOCKS);
+        // The client must not store a missed block again.
+        let group =
+            cluster.world.add_clients(1, Workload { compute_time_per_block: HOUR, ..Workload::FEW_BLOCKS });
         cluster.world.set_load_factor(group, 0.0);
         let builder = Identity::builder("acme", "v1", "layout").block_tokens(1);
         let identity = builder.block_bytes(Workload::FEW_BLOCKS.block_bytes).build().unwrap();
@@ -60,16 +68,22 @@ fn running_client_gets_no_purged_block_from_a_node_whose_clock_was_frozen() {
 
         let (host, freeze_duration) = (cluster.hosts[node_index], SECOND * 17);
         holder_count += usize::from(cluster.world.count_blocks(host) > 0);
+        if !reaches_other_nodes {
+            let (client_host, others) =
+                (cluster.hosts[2] + 1, cluster.hosts.iter().copied().filter(|other| *other != host));
+            cluster.world.inject_fault(Fault::Cut(vec![client_host], others.collect(), HOUR));
+        }
         cluster.world.inject_fault(Fault::Freeze(host, freeze_duration));
         cluster.world.inject_fault(Fault::Cut(vec![host], vec![STORE_HOST], HOUR));
         let duration = cluster.complete_purge((node_index + 1) % 3, freeze_duration);
         cluster.world.run_for(freeze_duration - duration);
         assert_eq!(cluster.count_hidden(), 1);
-        assert_eq!(
-            cluster.world.run_call(group, Operation::Restore, keys).successful_blocks,
-            0,
-            "seed {seed}"
-        );
+        hit_count += usize::from((0..20).any(|_| {
+            let record = cluster.world.run_call(group, Operation::Restore, keys.clone());
+            cluster.world.run_for(SECOND / 5);
+            record.successful_blocks > 0
+        }));
     }
     assert_eq!(holder_count, 10);
+    hit_count
 }

@@ -224,18 +224,23 @@ fn new_node_accepts_state_from_between_a_purge_of_its_tenant_and_one_of_another(
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn state_that_is_older_than_its_client_and_a_node_is_accepted() {
-    let mut writer = Writer::start(0);
-    writer.cluster.apply_fault(Fault::Restart(writer.cluster.hosts[0]), SETTLING_TIME);
-    let started_at = writer.replace_client().duration_since(Timestamp::ZERO);
-    let state_time = Timestamp::from_origin(started_at - SETTLING_TIME);
-    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT, "known issue: the state is refused");
+    for (purged_tenant, expected) in [("other", BLOCK_COUNT), ("acme", 0)] {
+        let mut writer = Writer::start(0);
+        writer.purge_tenant("acme");
+        writer.cluster.world.run_for(SETTLING_TIME);
+        writer.purge_tenant(purged_tenant);
+        writer.restart_nodes_in_turn();
+        // The state dates from 10 s before the second purge.
+        let started_at = writer.replace_client().duration_since(Timestamp::ZERO);
+        let state_time = Timestamp::from_origin(started_at - 4 * SETTLING_TIME - 10 * SECOND);
+        assert_eq!(writer.store_prompt(state_time), expected);
+    }
 }
 
+/// The nodes have the inputs of [`state_from_before_a_purge_that_a_restore_lost_is_refused`].
 #[test]
-#[should_panic(expected = "known issue")]
-fn state_from_before_a_restart_of_all_nodes_is_accepted() {
+fn state_from_before_a_start_without_a_surviving_node_is_refused() {
     let mut writer = Writer::start(0);
     let state_time = writer.read_clock();
     for host in writer.cluster.hosts.clone() {
@@ -243,8 +248,7 @@ fn state_from_before_a_restart_of_all_nodes_is_accepted() {
     }
     writer.cluster.world.run_for(SETTLING_TIME);
     writer.restart_nodes_in_turn();
-    assert_eq!(writer.store_prompt(writer.read_clock()), BLOCK_COUNT);
-    assert_eq!(writer.store_prompt(state_time), BLOCK_COUNT, "known issue: the state is refused");
+    assert_eq!([state_time, writer.read_clock()].map(|time| writer.store_prompt(time)), [0, BLOCK_COUNT]);
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub use interface::{Config, Output, Phase, PurgeError, Statistics};
 pub use machine::Machine;
 pub use peer::{PeerCall, PeerReply, PeerRequest};
 pub use promise::{find_quorum_time, get_vote_quorum};
-pub use purge_history::{MAX_RETAINED_PURGE_COUNT, PurgeHistory};
+pub use purge_history::{CompletionAges, MAX_RETAINED_PURGE_COUNT, PurgeHistory};
 pub use records::{AddressReport, Fingerprint, PurgePosition, PurgeScope};
 pub use ring_cache::read_rings;
 pub use timing::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT, MIN_MEMBER_TIMEOUT, Timing};

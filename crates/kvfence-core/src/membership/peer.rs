@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::purge_history::CompletionAges;
 use crate::ring::Epoch;
 use crate::time::Timestamp;
 
@@ -35,20 +36,24 @@ pub enum PeerRequest {
         /// The incarnation under which the sender left.
         incarnation: u64,
     },
+    /// Asks an older member for [`PeerReply::CompletionAges`].
+    GetCompletionAges,
 }
 
 /// The answer to a [`PeerRequest`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerReply {
     /// The remover gives the promise.
     Promised,
-    /// The remover gives no promise. A driver also reports this when the peer refuses the handshake of an address
+    /// The remover gives no promise, or the peer has no lease. A driver also reports this when the peer refuses the handshake of an address
     /// check, as it may during a rotation of credentials.
     Declined,
     /// The process at the checked address does not have the incarnation.
     Absent,
     /// The checked address leads to the member.
     Reached,
+    /// What a member with a lease knows. A joiner can then accept state from before its own start.
+    CompletionAges(CompletionAges),
 }
 
 /// A request that the driver sends and then passes back with its reply.

@@ -2,6 +2,9 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use super::records::{PurgePosition, PurgeScope};
 use crate::identity::Namespace;
@@ -16,8 +19,24 @@ pub const MAX_RETAINED_PURGE_COUNT: usize = 4096;
 struct PurgeTimes {
     position: PurgePosition,
     read_at: Timestamp,
-    /// The time, and the revision of [`Completion`].
-    completion: Option<(Timestamp, u64)>,
+    /// A time, and the completion as it was then.
+    completion: Option<(Timestamp, Completion)>,
+}
+
+impl PurgeTimes {
+    fn describe_completion(&self, now: Timestamp) -> Option<Completion> {
+        self.completion
+            .map(|(time, then)| Completion { age: then.age.saturating_add(now.duration_since(time)), ..then })
+    }
+}
+
+/// For how long a member has known purges to be complete.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompletionAges {
+    /// The member's last purge. No later one had returned.
+    position: PurgePosition,
+    /// Ascending sequence numbers, each with the age of the completion of the purges through it.
+    ages: Vec<(u64, Duration)>,
 }
 
 /// The purge log as one epoch has read it.
@@ -33,7 +52,8 @@ pub struct PurgeHistory {
 impl PurgeHistory {
     /// Begins the history of an epoch at `now`. `base` is the last purge that the log has dropped.
     pub fn new(base: PurgePosition, now: Timestamp) -> Self {
-        let completion = (base.sequence == 0).then_some((now, 0));
+        let completion =
+            (base.sequence == 0).then_some((now, Completion { age: Duration::ZERO, revision: 0 }));
         Self { base: PurgeTimes { position: base, read_at: now, completion }, ..Self::default() }
     }
 
@@ -60,7 +80,7 @@ impl PurgeHistory {
         let newest_first = self.purges.iter_mut().rev().map(|(times, _)| times).chain([&mut self.base]);
         let covered = newest_first.skip_while(|times| times.position.sequence > sequence);
         for times in covered.take_while(|times| times.completion.is_none()) {
-            times.completion = Some((now, revision));
+            times.completion = Some((now, Completion { age: Duration::ZERO, revision }));
         }
     }
 
@@ -72,17 +92,45 @@ impl PurgeHistory {
     /// Returns what a writer must know about the last purge of `namespace`.
     pub fn describe_last_purge(&self, namespace: &Namespace, now: Timestamp) -> LastPurge {
         let times = self.find_last_purge(namespace);
-        let completion =
-            times.completion.map(|(time, revision)| Completion { age: now.duration_since(time), revision });
-        LastPurge { age: now.duration_since(times.read_at), completion }
+        LastPurge { age: now.duration_since(times.read_at), completion: times.describe_completion(now) }
+    }
+
+    /// The epoch must have a lease at `now`, so that no purge has returned without it.
+    pub(super) fn describe_completions(&self, now: Timestamp) -> CompletionAges {
+        let newest_first = self.purges.iter().rev().map(|(times, _)| times).chain([&self.base]);
+        let mut ages = Vec::from_iter(
+            newest_first
+                .filter_map(|times| Some((times.position.sequence, times.describe_completion(now)?.age))),
+        );
+        ages.dedup_by_key(|(_, age)| *age);
+        ages.reverse();
+        CompletionAges { position: self.get_last_position(), ages }
+    }
+
+    /// Raises the ages of the completions to those that a peer has sent before `now`. Returns `false`, and changes
+    /// nothing, unless this history has all of the peer's purges.
+    pub(super) fn inherit_completions(&mut self, peer: &CompletionAges, now: Timestamp) -> bool {
+        if !self.contains_position(peer.position) {
+            return false;
+        }
+        for times in self.purges.iter_mut().map(|(times, _)| times).chain([&mut self.base]) {
+            let index = peer.ages.partition_point(|(sequence, _)| *sequence < times.position.sequence);
+            if let Some((own, (_, age))) = times.describe_completion(now).zip(peer.ages.get(index)) {
+                times.completion = Some((now, Completion { age: own.age.max(*age), ..own }));
+            }
+        }
+        true
     }
 
     /// Returns whether a purge after `position` covers `namespace`, or `None` if `position` is unknown. A
     /// higher sequence number proves nothing, because it may come from before a restore of the membership store.
     pub fn is_purged_after(&self, position: PurgePosition, namespace: &Namespace) -> Option<bool> {
-        let known = self.get_purge(position.sequence).map_or(self.base, |(times, _)| *times);
-        (known.position == position)
+        self.contains_position(position)
             .then(|| self.find_last_purge(namespace).position.sequence > position.sequence)
+    }
+
+    fn contains_position(&self, position: PurgePosition) -> bool {
+        self.get_purge(position.sequence).map_or(self.base, |(times, _)| *times).position == position
     }
 
     fn get_purge(&self, sequence: u64) -> Option<&(PurgeTimes, PurgeScope)> {
@@ -96,5 +144,46 @@ impl PurgeHistory {
             scope.model_version.as_ref().is_none_or(|version| *version == namespace.model_version)
         });
         last.map_or(self.base, |(times, _)| *times)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Returns a history that began at time 0, and has read the purge of each tenant and its completion at that time.
+    fn create_history(purges: &[(&str, u64, u32)]) -> PurgeHistory {
+        let mut history = PurgeHistory::new(PurgePosition::default(), Timestamp::ZERO);
+        for (sequence, &(tenant, nonce, seconds)) in (1..).zip(purges) {
+            let (scope, now) = (
+                PurgeScope { tenant: tenant.into(), model_version: None },
+                Timestamp::ZERO + SECOND * seconds,
+            );
+            history.append_purge(PurgePosition { sequence, nonce }, scope, now);
+            history.record_completion(sequence, sequence, now);
+        }
+        history
+    }
+
+    fn list_ages(history: &PurgeHistory) -> Vec<u64> {
+        let all = [&history.base].into_iter().chain(history.purges.iter().map(|(times, _)| times));
+        all.map(|times| times.describe_completion(Timestamp::ZERO + SECOND).unwrap().age.as_secs()).collect()
+    }
+
+    #[test]
+    fn joiner_inherits_the_ages_of_only_those_purges_that_a_peer_of_its_history_has() {
+        let peer = create_history(&[("a", 1, 30), ("b", 2, 30), ("c", 3, 70)])
+            .describe_completions(Timestamp::ZERO + SECOND * 100);
+        for (purges, expected) in [
+            (vec![("a", 1, 0), ("b", 2, 0), ("c", 3, 0), ("a", 4, 0)], vec![101, 71, 71, 31, 1]),
+            (vec![("a", 1, 0), ("b", 2, 0)], vec![1; 3]),
+            (vec![("a", 1, 0), ("b", 2, 0), ("c", 9, 0)], vec![1; 4]),
+        ] {
+            let mut history = create_history(&purges);
+            assert_eq!(history.inherit_completions(&peer, Timestamp::ZERO), expected[0] > 1);
+            assert_eq!(list_ages(&history), expected);
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use super::keys::{self, RingKeys};
-use super::purge_history::{MAX_RETAINED_PURGE_COUNT, PurgeHistory};
+use super::purge_history::{CompletionAges, MAX_RETAINED_PURGE_COUNT, PurgeHistory};
 use super::records::{
     PurgePosition, PurgeRecord, PurgeScope, bump_version, encode_value, put_value, require_absence,
 };
@@ -87,6 +87,11 @@ impl PurgeLog {
             self.completed_sequence = sequence;
         }
         Ok(added)
+    }
+
+    /// See [`PurgeHistory::inherit_completions`].
+    pub fn inherit_completions(&mut self, peer: &CompletionAges, now: Timestamp) -> bool {
+        Arc::make_mut(&mut self.history).inherit_completions(peer, now)
     }
 
     pub fn get_history(&self) -> &Arc<PurgeHistory> {

@@ -31,6 +31,12 @@ impl Machine {
                 process.own_address.end_exclusion();
                 PeerReply::Reached
             }
+            PeerRequest::GetCompletionAges => match &self.role {
+                Role::Member(member) if now < member.get_end_time() => {
+                    PeerReply::CompletionAges(member.describe_completions(now))
+                }
+                _ => PeerReply::Declined,
+            },
             PeerRequest::RequestCheck { ref address, incarnation } => {
                 let request =
                     PeerRequest::CheckAddress { incarnation, checker: process.incarnations.get_last() };

@@ -98,6 +98,8 @@ pub(super) struct Member {
     final_waits: FinalWaits,
     log: PurgeLog,
     calls: PurgeCalls,
+    /// The time of the next [`PeerRequest::GetCompletionAges`], and the number so far, until one is answered.
+    age_inquiry: Option<(Timestamp, usize)>,
     handed_over_revision: u64,
     /// While a member may wait for this one's handover: the time at which the driver should report it again.
     handover_poll_at: Option<Timestamp>,
@@ -147,6 +149,7 @@ impl Member {
             final_waits: FinalWaits::default(),
             log,
             calls: PurgeCalls::new(process.config.timing.member_timeout),
+            age_inquiry: Some((now, 0)),
             handed_over_revision: 0,
             handover_poll_at: None,
             stored_progress: Progress::default(),
@@ -191,6 +194,7 @@ impl Member {
     pub fn poll(&mut self, is_store_reachable: bool, process: &mut Process, now: Timestamp) {
         let (timing, predecessors) = (process.config.timing, &self.view.neighbors.predecessors);
         let mut calls = self.lease.plan_round(self.epoch, now);
+
         calls.extend(self.address_checks.plan_joiner_checks(
             predecessors,
             self.epoch.incarnation,
@@ -198,6 +202,7 @@ impl Member {
             now,
         ));
         calls.extend(self.address_checks.plan_round(predecessors, self.epoch.incarnation, &timing, now));
+        calls.extend(self.plan_age_inquiry(process, now));
         process.outputs.extend(calls.into_iter().map(Output::CallPeer));
         self.publish_lease(process);
         let is_handing_over = self.handed_over_revision < self.view.cache.get_ring().version.member_revision;
@@ -227,7 +232,10 @@ impl Member {
         process: &mut Process,
         now: Timestamp,
     ) {
-        match (&call.request, reply) {
+        match (&call.request, &reply) {
+            (PeerRequest::GetCompletionAges, PeerReply::CompletionAges(ages)) => {
+                self.inherit_completions(ages, process, now)
+            }
             (PeerRequest::Promise { remover, epoch, .. }, PeerReply::Promised) if *epoch == self.epoch => {
                 self.lease.record_promise(*remover, call.sent_at, now);
                 self.publish_lease(process);

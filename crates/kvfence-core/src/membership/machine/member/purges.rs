@@ -6,7 +6,9 @@ use std::time::Duration;
 use super::{EpochEnd, Member};
 use crate::membership::interface::{Output, PurgeError};
 use crate::membership::machine::process::{Goal, Process};
+use crate::membership::peer::{PeerCall, PeerRequest};
 use crate::membership::purge_completion::FinalWaits;
+use crate::membership::purge_history::CompletionAges;
 use crate::membership::records::{PurgePosition, Stage};
 use crate::membership::ring_cache::Record;
 use crate::membership::snapshot::Snapshot;
@@ -53,6 +55,33 @@ impl Member {
             .outputs
             .extend(purges.into_iter().map(|purge| Output::ApplyPurge(purge.position, purge.scope)));
         Ok(())
+    }
+
+    /// Asks the older members in turn, the oldest first, since when they have known the purges to be complete.
+    pub(super) fn plan_age_inquiry(&mut self, process: &Process, now: Timestamp) -> Option<PeerCall> {
+        let (_, attempt_count) = self.age_inquiry.take_if(|(time, _)| *time <= now)?;
+        let members = self.view.cache.get_ring().members.iter();
+        let mut older = Vec::from_iter(members.filter(|member| member.epoch.revision < self.epoch.revision));
+        older.sort_unstable_by_key(|member| member.epoch.revision);
+        let address = older[attempt_count.checked_rem(older.len())?].address.clone();
+        self.age_inquiry = Some((now + process.config.timing.heartbeat_interval(), attempt_count + 1));
+        Some(PeerCall { address, request: PeerRequest::GetCompletionAges, sent_at: now })
+    }
+
+    pub fn describe_completions(&self, now: Timestamp) -> CompletionAges {
+        self.log.get_history().describe_completions(now)
+    }
+
+    pub(super) fn inherit_completions(
+        &mut self,
+        ages: &CompletionAges,
+        process: &mut Process,
+        now: Timestamp,
+    ) {
+        if self.log.inherit_completions(ages, now) {
+            self.age_inquiry = None;
+            process.outputs.push_back(Output::SetPurgeHistory(Arc::clone(self.log.get_history())));
+        }
     }
 
     pub(super) fn completes_purges(&self) -> bool {
