@@ -1,3 +1,5 @@
+Fixed by [the rule of location](block-location.md#slow-and-paused-nodes). The code that this entry describes is in 78f19f5.
+
 # Readers do not ask a node that drains over a slow link
 
 The wrong reason is fixed. The missing fallback is open.
