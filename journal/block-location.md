@@ -52,6 +52,9 @@ their unacknowledged bytes held the link's window. The figures are the settled p
 | No moves at all | 107 | 96 | 121 | 127 |
 | Moves in flight do not count against gets (chosen) | 93 | 102 | 145 | 130 |
 
+The changed timing also exposed an older fault. As clients left a link of 1 MB/s, its queue fell to 25 to 35 ms before the node knew its rate. Two pings then passed
+the threshold of 40 ms and closed a breaker, on 2 of 6 seeds (1 of 12 on 78f19f5). After a late ping, the next must now have queued for under 20 ms. No breaker closed on 12 seeds.
+
 ## Maximum age
 
 The writer asks the candidates once for each run, at its first grant, and holds the commits for at most `stall_timeout` or half of the remaining time.

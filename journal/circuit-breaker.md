@@ -1,4 +1,4 @@
-Its failover and fallback are replaced by [the rule of location](block-location.md), and their code is in 78f19f5. The breaker is unchanged.
+Its failover and fallback are replaced by [the rule of location](block-location.md), and their code is in 78f19f5.
 
 # Circuit breaker, failover and fallback
 

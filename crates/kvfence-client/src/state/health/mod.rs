@@ -20,6 +20,8 @@ use crate::outcome::Reason;
 
 /// A reply is late if it takes the stall timeout divided by this, 40 ms by default, longer than the baseline.
 const LATE_DIVISOR: u32 = 5;
+/// After a late ping, an open breaker needs one that has queued for less than the threshold divided by this.
+const RECOVERY_DIVISOR: u32 = 2;
 /// The round trips in which TCP opens its window for a get. That time says nothing about the link's rate.
 const SLOW_START_ROUND_TRIPS: u32 = 4;
 /// A link is slow if the baseline is this many times as fast. A get cannot be faster than its node's link, so a
@@ -170,7 +172,7 @@ impl Health {
         (node.round_trip, node.wait) = (round_trip, wait);
         self.record_get_delay(id, wait, timers, now);
         self.round_trip_seconds.record_cost(id, round_trip.as_secs_f64(), now);
-        if self.is_late(id, round_trip) && !self.overload.is_overloaded(now) {
+        if self.is_late(id, round_trip, self.late_threshold) && !self.overload.is_overloaded(now) {
             self.update_breaker(id, timers, |breaker| breaker.request_ping(false, now));
         }
     }
@@ -180,8 +182,8 @@ impl Health {
         self.seconds_per_byte.record_cost(id, (elapsed + BURST_TIME).as_secs_f64() / byte_count as f64, now);
     }
 
-    fn is_late(&self, id: NodeId, round_trip: Duration) -> bool {
-        let Some(excess) = round_trip.checked_sub(self.late_threshold) else { return false };
+    fn is_late(&self, id: NodeId, round_trip: Duration, threshold: Duration) -> bool {
+        let Some(excess) = round_trip.checked_sub(threshold) else { return false };
         self.round_trip_seconds.compute_median(id).is_some_and(|usual| excess.as_secs_f64() > usual)
     }
 
@@ -190,6 +192,7 @@ impl Health {
         &mut self,
         id: NodeId,
         round_trip: Duration,
+        min_round_trip: Duration,
         bytes_per_second: Option<u64>,
         now: Timestamp,
     ) -> Verdict {
@@ -203,10 +206,14 @@ impl Health {
         } else {
             self.seconds_per_byte.compute_recent_median(id, MAX_GET_AGE)
         };
+        // A queue that shrinks as clients leave a slow link is no recovery, and its node may not know the rate yet.
+        let is_queue_draining = self.find_cause(id) == Some(Cause::Degraded(Verdict::Late))
+            && round_trip > min_round_trip + self.late_threshold / RECOVERY_DIVISOR;
+        let threshold = self.late_threshold / if is_queue_draining { RECOVERY_DIVISOR } else { 1 };
         let rates = bytes_per_second.zip(usual_cost);
         if rates.is_some_and(|(rate, usual_cost)| rate as f64 * usual_cost * SLOW_LINK_FACTOR < 1.0) {
             Verdict::SlowLink
-        } else if self.is_late(id, round_trip) && !self.overload.is_overloaded(now) {
+        } else if self.is_late(id, round_trip, threshold) && !self.overload.is_overloaded(now) {
             Verdict::Late
         } else {
             Verdict::Passed
@@ -255,7 +262,24 @@ mod tests {
         IDS.iter().for_each(|&id| health.record_get(id, byte_count, second / 100, START));
         for (now, expected) in [(START + second, Verdict::SlowLink), (START + 3 * second, Verdict::Passed)] {
             health.record_get(IDS[0], byte_count, second, now);
-            assert_eq!(health.judge_ping(IDS[0], Duration::ZERO, Some(byte_count as u64), now), expected);
+            assert_eq!(
+                health.judge_ping(IDS[0], Duration::ZERO, Duration::ZERO, Some(byte_count as u64), now),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn late_node_recovers_with_a_longer_route_but_not_with_a_shorter_queue() {
+        let (mut health, round_trip) = (create_health(), Duration::from_millis(30));
+        health.judge_ping(IDS[1], Duration::ZERO, Duration::ZERO, None, START);
+        assert_eq!(health.judge_ping(IDS[0], round_trip, Duration::ZERO, None, START), Verdict::Passed);
+        health.update_breaker(IDS[0], &mut Timers::default(), |breaker| {
+            breaker.handle_unreachable(Reason::NodeStalled, START, START);
+            breaker.handle_pong(Verdict::Late, true, Duration::ZERO, START);
+        });
+        for (min_round_trip, expected) in [(Duration::ZERO, Verdict::Late), (round_trip, Verdict::Passed)] {
+            assert_eq!(health.judge_ping(IDS[0], round_trip, min_round_trip, None, START), expected);
         }
     }
 
@@ -264,7 +288,10 @@ mod tests {
         let mut health = create_health();
         IDS.iter().for_each(|&id| health.record_get(id, 100_000, Duration::from_micros(200), START));
         for (rate, expected) in [(50_000_000, Verdict::Passed), (5_000_000, Verdict::SlowLink)] {
-            assert_eq!(health.judge_ping(IDS[0], Duration::ZERO, Some(rate), START), expected);
+            assert_eq!(
+                health.judge_ping(IDS[0], Duration::ZERO, Duration::ZERO, Some(rate), START),
+                expected
+            );
         }
     }
 }

@@ -268,7 +268,8 @@ impl State {
         let (now, previous_cause) = (self.context.now, self.context.health.find_cause(node));
         let round_trip = self.record_round_trip(origin);
         let verdict = if may_have_lease {
-            self.context.health.judge_ping(node, round_trip, bytes_per_second, now)
+            let min_round_trip = self.context.pool.get_min_round_trip(node);
+            self.context.health.judge_ping(node, round_trip, min_round_trip, bytes_per_second, now)
         } else {
             Verdict::NoLease
         };
