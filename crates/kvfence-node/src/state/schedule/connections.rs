@@ -35,6 +35,7 @@ impl Scheduler {
         Self {
             configured_link_rate: link_bytes_per_second,
             link: Path::new(MIN_LINK_HOST_COUNT, TARGET_DELAY),
+            move_bytes: 0,
             uploads: Uploads::default(),
             hosts: Slab::new(),
             host_indexes: BTreeMap::new(),

@@ -88,7 +88,7 @@ impl Scheduler {
         if let (FlowState::Ready, [queue]) = (flow.state, &flow.queues[..])
             && queue.share != ShareId::MOVES
             && queue.byte_count < SMALL_TRANSFER_BYTES
-            && !self.link.is_window_full(now)
+            && !self.link.is_window_full_without(self.move_bytes, now)
             && self.get_open_window(flow.host_index, now).is_some()
         {
             let transfer = queue.transfers[0].0;
@@ -106,10 +106,13 @@ impl Scheduler {
             let virtual_bytes = self.shares.get_virtual_bytes(flow.charged_share?);
             Some(Choice { virtual_bytes, transfer: grant.transfer, connection })
         });
-        if self.link.is_window_full(now) {
+        // Moves to a distant node would hold the window for their round trip, so they delay no get.
+        if self.link.is_window_full_without(self.move_bytes, now) {
             return resuming.min();
         }
+        let may_move = !self.link.is_window_full(now);
         let groups = idle_threads.flat_map(Thread::iter_candidates);
+        let groups = groups.filter(|candidates| may_move || candidates[0].share != ShareId::MOVES);
         let leading_shares = self.list_leading_shares(now);
         resuming
             .chain(groups.filter_map(|candidates| self.choose_candidate(candidates, &leading_shares, now)))

@@ -39,6 +39,8 @@ pub(super) struct Flow {
     pub(super) is_stalled: bool,
     /// The bytes that the windows count for this flow.
     pub(super) counted_bytes: u64,
+    /// Those of them that are moves on the link.
+    pub(super) counted_move_bytes: u64,
     pub(super) progress_at: Timestamp,
     /// When the next report is due; `None` if no payload is in flight.
     pub(super) report_at: Option<Timestamp>,
@@ -61,6 +63,7 @@ impl Flow {
             open_transfer: None,
             is_stalled: false,
             counted_bytes: 0,
+            counted_move_bytes: 0,
             progress_at: Timestamp::ZERO,
             report_at: None,
             is_listed: false,

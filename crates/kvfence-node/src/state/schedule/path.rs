@@ -140,6 +140,11 @@ impl Path {
         self.in_flight_bytes >= self.get_window_bytes(now)
     }
 
+    /// Whether the window is full even without `ignored_bytes` of the payload in flight.
+    pub(super) fn is_window_full_without(&self, ignored_bytes: u64, now: Timestamp) -> bool {
+        self.in_flight_bytes - ignored_bytes >= self.get_window_bytes(now)
+    }
+
     pub(super) fn add_backlogged_host(&mut self) {
         self.backlogged_host_count += 1;
     }

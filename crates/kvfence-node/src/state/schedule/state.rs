@@ -10,7 +10,7 @@ use slab::Slab;
 
 use super::flow::Flow;
 use super::path::Path;
-use super::shares::Shares;
+use super::shares::{ShareId, Shares};
 use super::thread::Thread;
 use super::types::{ConnectionId, TransferId};
 use super::uploads::Uploads;
@@ -43,6 +43,8 @@ impl IndexMut<ConnectionId> for Slab<Flow> {
 pub struct Scheduler {
     pub(super) configured_link_rate: Option<f64>,
     pub(super) link: Path,
+    /// The bytes of moves in the link's window.
+    pub(super) move_bytes: u64,
     pub(super) uploads: Uploads,
     pub(super) hosts: Slab<Host>,
     pub(super) host_indexes: BTreeMap<IpAddr, usize>,
@@ -73,6 +75,10 @@ impl Scheduler {
         let byte_count = if flow.is_stalled { 0 } else { flow.in_flight_bytes() };
         let (previous_bytes, host_index) =
             (std::mem::replace(&mut flow.counted_bytes, byte_count), flow.host_index);
+        let is_move = flow.charged_share == Some(ShareId::MOVES) && !self.hosts[host_index].is_same_host;
+        let move_bytes = if is_move { byte_count } else { 0 };
+        self.move_bytes =
+            self.move_bytes - std::mem::replace(&mut flow.counted_move_bytes, move_bytes) + move_bytes;
         let is_backlogged = !flow.queues.is_empty() || flow.in_flight_bytes() > 0;
         match (std::mem::replace(&mut flow.is_listed, is_backlogged), is_backlogged) {
             (false, true) => self.insert_backlogged(connection, host_index),
