@@ -57,6 +57,11 @@ duration to the sender's copy.
 
 **A substitute announces its copies every 2 s, or at once with a maximum age.** Each announcement and each pull opens a connection, to a node that clients have just found slow.
 The first version had only the interval. The scenario `failover` then found 345 duplicates that outlived their first copy, because that expired before the offer.
+With the prompt announcement, one run still had 23. Those come from split runs: the two copies have different anchors, so each is on its first target and neither is offered, and the writer was cut off from the
+older one. With splits disabled for such tenants, three runs had none. That was not kept, because without splits one node takes 5.9 times the mean of the writes in the design's model. The manual states the case.
+
+**Moves in flight do not count against gets.** A substitute's moves to a target with a round trip of 100 ms held the link's window. In the simulation's test of a slow node, settled restore p99 on four seeds
+was 136, 140, 176 and 218 ms with that, and 93, 102, 145 and 130 ms without it.
 
 **A drain that is short of time refuses reads.** Reads have priority over moves, and [took the link from a slow drain](bug-misses-during-slow-drain.md). The node now refuses them while its
 remaining blocks need more than half of the link's measured rate to move within 80% of the timeout. Only a unit test covers this rule here.
