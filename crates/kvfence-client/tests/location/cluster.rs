@@ -79,6 +79,8 @@ pub enum Fault {
     /// Each connection fails with this reason.
     Unreachable(Reason),
     Silent,
+    /// It closes the connection of its next request.
+    ClosesOnce,
     /// It does not answer a request for its ring.
     WithholdsRing,
     /// It reports a slow link.
@@ -268,6 +270,10 @@ impl Cluster {
     fn send_request(&mut self, connection: ConnectionId, request_id: u64, request: Request) {
         let Some(&index) = self.connections.get(&connection) else { return };
         let node = &mut self.nodes[index];
+        if node.fault.take_if(|fault| *fault == Fault::ClosesOnce).is_some() {
+            self.connections.remove(&connection);
+            return self.state.handle_closed(self.now, connection, Reason::ConnectionFailed);
+        }
         let (reply, ring_version) = (node.answer_request(index, &request), node.ring.version);
         node.requests.push(request);
         if let Some(reply) = reply {

@@ -123,6 +123,15 @@ fn commit_has_the_age_of_the_oldest_copy_on_any_candidate() {
 }
 
 #[test]
+fn lost_request_for_ages_is_repeated() {
+    let (ring, keys) = (create_ring(1, &[Active; 2]), derive_keys(0, 1));
+    let (mut cluster, index) = (start_with_max_age(&ring), list_run_targets(&ring, &keys)[1]);
+    cluster.add_blocks(index, &keys, HOUR);
+    cluster.nodes[index].fault = Some(Fault::ClosesOnce);
+    assert_eq!(store_and_get_age(&mut cluster, &keys), HOUR);
+}
+
+#[test]
 fn store_asks_for_no_ages_without_a_maximum_age() {
     let mut cluster = Cluster::start(&create_ring(1, &[Active; 8]));
     assert_eq!(cluster.store(&derive_keys(0, 20)).prefix_blocks, 20);

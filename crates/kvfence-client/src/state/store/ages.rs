@@ -10,8 +10,8 @@ use kvfence_core::message::Request;
 use kvfence_core::time::Timestamp;
 
 use crate::state::action::NodeId;
-use crate::state::blocks::Blocks;
-use crate::state::context::{Context, Responder};
+use crate::state::blocks::{Blocks, MAX_RETRY_COUNT};
+use crate::state::context::{Context, Failure, Recovery, Responder};
 use crate::state::pool::Pending;
 use crate::state::ring::ViewId;
 use crate::state::timers::Timer;
@@ -28,6 +28,7 @@ struct Inquiry {
     has_newer_ring: bool,
     /// One entry for each unanswered request.
     silent_nodes: Vec<NodeId>,
+    retry_count: u8,
     is_complete: bool,
 }
 
@@ -66,6 +67,7 @@ impl AgeInquiries {
                 view_id: None,
                 has_newer_ring: responder.has_newer_ring,
                 silent_nodes: Vec::new(),
+                retry_count: 0,
                 is_complete: false,
             }
         });
@@ -117,6 +119,18 @@ impl AgeInquiries {
             inquiry.silent_nodes.swap_remove(position);
         }
         blocks.mark_run_changed(run_index);
+    }
+
+    /// Handles the failure of a request about the blocks from `first_index` on. A lost one starts the run's inquiry again.
+    pub(super) fn handle_failure(&mut self, first_index: usize, failure: Failure, blocks: &mut Blocks) {
+        self.record_ages(first_index, &[], Duration::ZERO, failure.responder, blocks);
+        if let Some(inquiry) = self.inquiries.get_mut(&blocks.find_run(first_index))
+            && failure.recovery == Recovery::Repeat
+            && inquiry.retry_count < MAX_RETRY_COUNT
+            && inquiry.view_id.take().is_some()
+        {
+            inquiry.retry_count += 1;
+        }
     }
 
     /// Ends the inquiries that are due.

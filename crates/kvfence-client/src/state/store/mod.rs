@@ -135,9 +135,7 @@ impl Store {
     pub(super) fn handle_failure(&mut self, awaited: &AwaitedBlocks, failure: Failure) {
         let (blocks, indexes) = (&mut self.blocks, awaited.indexes.iter().copied());
         match awaited.kind {
-            RequestKind::Ages => {
-                self.ages.record_ages(awaited.indexes[0], &[], Duration::ZERO, failure.responder, blocks)
-            }
+            RequestKind::Ages => self.ages.handle_failure(awaited.indexes[0], failure, blocks),
             RequestKind::Reserve => {
                 indexes.for_each(|index| self.reserver.handle_failure(index, failure, blocks))
             }
