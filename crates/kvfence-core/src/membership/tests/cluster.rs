@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::lease::Lease;
 use crate::membership::records::{KEY_PREFIX, build_new_cluster_transaction};
-use crate::membership::store::{MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction};
+use crate::membership::store::{MAX_OPERATION_COUNT, MemoryStore, Selector, Transaction, TransactionResult};
 use crate::membership::{
     Config, Fingerprint, Machine, Output, PurgeError, PurgeHistory, Statistics, Timing, read_rings,
 };
@@ -27,12 +27,15 @@ pub struct Node {
     pub is_reachable: bool,
     /// Whether the node hands its blocks over as soon as it has a ring.
     pub hands_over: bool,
+    /// The time for which the node is paused between each transaction and its result.
+    pub result_delay: Duration,
     pub lease: Option<Lease>,
     pub ring: Arc<Ring>,
     pub history: Arc<PurgeHistory>,
     pub linked_fingerprints: Vec<Fingerprint>,
     pub answers: VecDeque<Result<PurgeReply, PurgeError>>,
     transaction: Option<Transaction>,
+    delayed_result: Option<(Timestamp, TransactionResult)>,
     poll_at: Timestamp,
 }
 
@@ -91,6 +94,8 @@ impl Cluster {
             reaches_store: true,
             is_reachable: true,
             hands_over: true,
+            result_delay: Duration::ZERO,
+            delayed_result: None,
             lease: None,
             ring: Arc::default(),
             history: Arc::default(),
@@ -126,7 +131,8 @@ impl Cluster {
         self.now += STEP;
         for index in 0..self.nodes.len() {
             let node = &mut self.nodes[index];
-            if !node.is_running || (node.transaction.is_none() && self.now < node.poll_at) {
+            let is_waiting = node.transaction.is_some() || node.delayed_result.is_some();
+            if !node.is_running || (!is_waiting && self.now < node.poll_at) {
                 continue;
             }
             match node.transaction.take() {
@@ -136,9 +142,14 @@ impl Cluster {
                     self.load.transaction_count += 1;
                     self.load.conflict_count += u64::from(!result.succeeded);
                     self.load.entry_count += result.entries.len() as u64;
-                    node.machine.handle_result(&result, self.now).unwrap();
+                    node.delayed_result = Some((self.now + node.result_delay, result));
                 }
                 Some(_) => node.machine.handle_store_error(self.now),
+                None => {}
+            }
+            match node.delayed_result.take_if(|(time, _)| *time <= self.now) {
+                Some((_, result)) => node.machine.handle_result(&result, self.now).unwrap(),
+                None if node.delayed_result.is_some() => continue,
                 None => {}
             }
             self.drain_outputs(index);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::cluster::{Cluster, SECOND};
 use crate::membership::promise::PromiseLedger;
 use crate::membership::store::{Selector, Transaction, Write};
-use crate::membership::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT, Phase};
+use crate::membership::{DEFAULT_OUTAGE_LIMIT, MAX_MEMBER_TIMEOUT, PeerReply, PeerRequest, Phase, Timing};
 use crate::time::Timestamp;
 
 #[test]
@@ -145,4 +145,48 @@ fn remover_never_votes_during_a_promise_and_never_promises_after_a_vote() {
         assert!(!ledger.grant_promise(1, MAX_MEMBER_TIMEOUT, get_time(seconds)));
     }
     assert!(ledger.grant_promise(2, MAX_MEMBER_TIMEOUT, get_time(1000)));
+}
+
+#[test]
+fn member_timeout_above_the_maximum_is_lowered() {
+    let timing = Timing { member_timeout: SECOND * 60, ..Timing::default() };
+    let cluster = Cluster { timing, ..Cluster::default() }.start(2);
+    assert!(cluster.nodes[0].lease.unwrap().expires_at < cluster.now + MAX_MEMBER_TIMEOUT);
+}
+
+#[test]
+fn replaced_remover_list_counts_until_a_restore_of_it_would_leave_no_voter() {
+    for (delay, is_epoch_kept) in [(SECOND * 4, false), (SECOND * 8, true)] {
+        let mut cluster = Cluster::default().start(3);
+        cluster.nodes[2].is_running = false;
+        cluster.wait_until(SECOND * 9, |cluster| cluster.nodes[0].ring.members.len() == 2);
+        cluster.run_for(delay);
+        cluster.set_store_reachable(false);
+        cluster.run_for(SECOND * 10);
+        assert_eq!(cluster.nodes[0].lease.is_some(), is_epoch_kept);
+    }
+}
+
+#[test]
+fn node_without_a_lease_vouches_for_no_purge_history() {
+    let mut cluster = Cluster::default().start(1);
+    for (delay, is_declined) in [(Duration::ZERO, false), (MAX_MEMBER_TIMEOUT, true)] {
+        let reply = cluster.nodes[0]
+            .machine
+            .handle_peer_request(&PeerRequest::GetCompletionAges, cluster.now + delay);
+        assert_eq!(reply == PeerReply::Declined, is_declined);
+    }
+}
+
+#[test]
+fn join_whose_result_arrives_after_its_lease_begins_no_epoch() {
+    let mut cluster = Cluster::default().start(1);
+    let joiner = cluster.add_node("joiner");
+    cluster.nodes[joiner].result_delay = MAX_MEMBER_TIMEOUT;
+    cluster.wait_until(SECOND * 30, |cluster| cluster.read_ring().members.len() == 2);
+    let late_epoch = cluster.read_ring().members[0].epoch;
+    cluster.nodes[joiner].result_delay = Duration::ZERO;
+    cluster.wait_until_active(SECOND * 10);
+    assert_eq!(cluster.get_statistics(joiner).epoch_count, 1);
+    assert!(!cluster.list_serving_epochs().contains(&late_epoch));
 }

@@ -122,3 +122,30 @@ fn keys_of_earlier_releases_stay_untouched() {
     check_new_generation(&mut cluster, &snapshot);
     assert_eq!(list_old_entries(&cluster.store), old_entries);
 }
+
+#[test]
+fn restore_that_undoes_one_heartbeat_removes_no_node_during_its_lease() {
+    let mut cluster = Cluster::default().start(2);
+    let epoch = cluster.nodes[0].lease.unwrap().epoch;
+    cluster.nodes[0].reaches_store = false;
+    cluster.run_for(SECOND * 4);
+    let (snapshot, lease) = (cluster.store.clone(), cluster.nodes[0].lease);
+    (cluster.nodes[0].reaches_store, cluster.nodes[1].is_running) = (true, false);
+    cluster.wait_until(SECOND / 2, |cluster| cluster.nodes[0].lease != lease);
+    (cluster.nodes[0].reaches_store, cluster.nodes[1].is_running) = (false, true);
+    cluster.restore_store(&snapshot);
+    cluster.wait_until(SECOND * 9, |cluster| !cluster.read_ring().contains_epoch(&epoch));
+    assert!(!cluster.list_serving_epochs().contains(&epoch));
+}
+
+#[test]
+fn node_that_has_seen_a_wipe_gives_no_promise_for_the_old_generation() {
+    let mut cluster = Cluster::default().start(2);
+    cluster.set_store_reachable(false);
+    cluster.run_for(SECOND * 10);
+    cluster.nodes[1].reaches_store = true;
+    cluster.restore_store(&MemoryStore::default());
+    cluster.run_for(SECOND);
+    cluster.wait_until(SECOND * 7, |cluster| cluster.nodes[1].lease.is_some());
+    assert_eq!(cluster.nodes[0].lease, None);
+}
