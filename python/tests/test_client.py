@@ -11,6 +11,7 @@ import socket
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -260,10 +261,24 @@ def test_memoryview_of_a_ctypes_array_gives_the_keys_of_its_tokens(item_type: An
         identity.derive_keys(memoryview((ctypes.c_float * 4)(*tokens)))
 
 
-@pytest.mark.xfail(strict=True, raises=OverflowError, reason="arguments are converted to 128 bits first")
-def test_integer_argument_beyond_128_bits_raises_value_error() -> None:
-    with pytest.raises(ValueError, match="block_tokens"):
-        kvfence.Identity("acme", "v1", "layout", block_tokens=1 << 200)
+@pytest.mark.parametrize(
+    "value", [1 << 200, -1 << 200, 1 << 20000], ids=["large", "negative", "beyond float"]
+)
+def test_integer_argument_beyond_128_bits_raises_value_error(
+    client: kvfence.Client, identity: kvfence.Identity, value: int
+) -> None:
+    keys, _ = create_prompt(identity, 1)
+    calls: dict[str, Callable[[], object]] = {
+        "block_tokens": lambda: kvfence.Identity("acme", "v1", "layout", block_tokens=value),
+        "thread_count": lambda: kvfence.Client(["127.0.0.1:1"], thread_count=value),
+        "slot_bytes": lambda: kvfence.SlotRing(client, "restore", bytearray(8), value),
+        "tokens": lambda: identity.derive_keys([value]),
+        "block index": lambda: identity.derive_keys([1], {value: b"digest"}),
+        "timeout": lambda: client.lookup(keys, value),
+    }
+    for name, call in calls.items():
+        with pytest.raises(ValueError, match=name):
+            call()
 
 
 def test_negative_ring_arguments_raise_value_error(client: kvfence.Client) -> None:

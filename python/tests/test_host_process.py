@@ -56,7 +56,6 @@ assert [len(handle.result().statuses) for handle in handles] == [1, 1, 1]
 """)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a ring owns the threads of its client")
 def test_live_ring_keeps_no_descriptor_of_a_closed_client(run_program):
     run_program("""
 descriptors, client = list_entries("fd"), use_client()

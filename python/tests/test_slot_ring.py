@@ -187,3 +187,22 @@ def test_buffer_is_not_written_after_the_client_is_closed(cluster, client, tenan
         buffer[::stride] = zeros
         time.sleep(0.005)
         assert buffer[::stride] == zeros, trial_index
+
+
+@pytest.mark.parametrize("operation", ["restore", "store"])
+def test_stream_ends_after_the_client_is_closed(cluster, client, tenant, operation):
+    keys = kvfence.Identity(tenant, "v1", "layout", 1, 64).derive_keys(range(8))
+    if operation == "restore":
+        assert client.store(keys, bytes(8 * 64), LONG_TIMEOUT).prefix_blocks == 8
+    owner = kvfence.Client(cluster.seeds, thread_count=1)
+    assert owner.wait_until_ready(LONG_TIMEOUT)
+    ring = kvfence.SlotRing(owner, operation, bytearray(128), 64)
+    ring.submit(keys, LONG_TIMEOUT)
+    batches, ends = ring.receive(LONG_TIMEOUT)
+    owner.close()
+    while not ends:
+        ring.release([each[1] for each in batches])
+        batches, ends = ring.receive(LONG_TIMEOUT)
+        assert batches or ends
+    assert ends[0][1].prefix_blocks <= 2
+    assert "cancelled" in [each.reason for each in ends[0][1].blocks]

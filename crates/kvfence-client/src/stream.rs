@@ -94,7 +94,8 @@ struct Shared<B> {
 }
 
 struct State<B> {
-    client: Arc<Client>,
+    /// `None` after [`SlotRing::release_client`].
+    client: Option<Arc<Client>>,
     direction: Direction,
     slot_bytes: usize,
     max_slots_per_stream: usize,
@@ -166,7 +167,7 @@ impl<B: Slot> SlotRing<B> {
     pub fn new(client: Arc<Client>, direction: Direction, slots: Vec<B>, slot_bytes: usize) -> Self {
         assert!(!slots.is_empty(), "a ring needs at least one slot");
         let state = State {
-            client,
+            client: Some(client),
             direction,
             slot_bytes,
             max_slots_per_stream: slots.len() - slots.len() / 4,
@@ -255,6 +256,12 @@ impl<B: Slot> SlotRing<B> {
             }
             state.index_stream(id);
         });
+    }
+
+    /// Lets go of a closed client, so that its threads can end before the ring. Later calls count as cancelled.
+    pub fn release_client(&self) {
+        let client = self.0.state.lock().client.take();
+        drop(client);
     }
 }
 
@@ -364,15 +371,25 @@ impl<B: Slot> State<B> {
 
     fn start_call(&mut self, Batch { stream: id, blocks, slot_index, buffer }: Batch<B>) {
         let stream = self.streams.get_mut(&id).expect("a stream outlives its slots");
+        let Some(client) = &self.client else {
+            let cancelled = self.direction.create_result(Reason::Cancelled);
+            if self.direction == Direction::Store {
+                stream.results[blocks].fill(cancelled);
+            } else {
+                stream.results[blocks.start] = cancelled;
+                stream.stop_at(blocks.start);
+            }
+            return self.free_slot(id, slot_index, buffer);
+        };
         self.clock.start_call();
         let timeout = stream.deadline.saturating_sub(self.clock.get_time());
         let keys = stream.keys.slice(blocks.clone());
         let pending = match self.direction {
-            Direction::Restore => self.client.submit_restore(&keys, buffer, timeout),
+            Direction::Restore => client.submit_restore(&keys, buffer, timeout),
             // Every call has the start time of the stream, because a purge must cover a put that began before it.
             Direction::Store => {
                 let timeout = timeout.saturating_add(stream.submitted_at.elapsed());
-                self.client.submit_store_since(&keys, buffer, timeout.into(), stream.submitted_at)
+                client.submit_store_since(&keys, buffer, timeout.into(), stream.submitted_at)
             }
         };
         let pending = pending.expect("a slot keeps the length that the ring has set");

@@ -23,13 +23,47 @@ pub(crate) fn convert_timeout(name: &str, seconds: f64) -> PyResult<Duration> {
     })
 }
 
-fn create_range_error<T>(name: &str, value: impl Display) -> PyErr {
-    create_value_error(format!("{name} has the value {value}, which is outside {}", type_name::<T>()))
+/// Reads a number. One beyond the range of `T` becomes the nearer of `limits`, which every later check refuses.
+fn extract_saturating<'a, 'py, T: FromPyObject<'a, 'py>>(
+    object: &'a Bound<'py, PyAny>,
+    limits: (T, T),
+) -> PyResult<T> {
+    match object.extract().map_err(Into::<PyErr>::into) {
+        Err(error) if error.is_instance_of::<PyOverflowError>(object.py()) => {
+            let integer = call_function(&import_module(object.py(), "operator")?.getattr("index")?, object)?;
+            Ok(if integer.lt(0)? { limits.0 } else { limits.1 })
+        }
+        result => result,
+    }
+}
+
+/// Reads an argument for [`convert_integer`], which knows its name.
+pub(crate) fn extract_integer(object: &Bound<'_, PyAny>) -> PyResult<i128> {
+    extract_saturating(object, (i128::MIN, i128::MAX))
+}
+
+pub(crate) fn extract_optional_integer(object: &Bound<'_, PyAny>) -> PyResult<Option<i128>> {
+    (!object.is_none()).then(|| extract_integer(object)).transpose()
+}
+
+/// Reads an argument for [`convert_timeout`].
+pub(crate) fn extract_seconds(object: &Bound<'_, PyAny>) -> PyResult<f64> {
+    extract_saturating(object, (f64::NEG_INFINITY, f64::INFINITY))
+}
+
+pub(crate) fn extract_optional_seconds(object: &Bound<'_, PyAny>) -> PyResult<Option<f64>> {
+    (!object.is_none()).then(|| extract_seconds(object)).transpose()
 }
 
 /// Converts a signed argument, so that a negative one is a `ValueError` and not an `OverflowError`.
 pub(crate) fn convert_integer<T: TryFrom<i128>>(name: &str, value: i128) -> PyResult<T> {
-    T::try_from(value).map_err(|_| create_range_error::<T>(name, value))
+    T::try_from(value).map_err(|_| {
+        let value = match value {
+            i128::MIN | i128::MAX => "a value of at least 127 bits".to_owned(),
+            _ => format!("the value {value}"),
+        };
+        create_value_error(format!("{name} has {value}, which is outside {}", type_name::<T>()))
+    })
 }
 
 /// Reads a sequence of `int` or a one-dimensional integer array.
@@ -102,13 +136,9 @@ fn unpack_items<'py>(view: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyList>> {
 fn convert_list<T: TryFrom<i128>>(name: &str, list: &Bound<'_, PyList>) -> PyResult<Vec<T>> {
     let mut values = Vec::with_capacity(list.len());
     for item in list {
-        values.push(match item.extract::<i64>() {
-            Ok(value) => convert_integer(name, value.into())?,
-            Err(error) if error.is_instance_of::<PyOverflowError>(list.py()) => {
-                return Err(create_range_error::<T>(name, item));
-            }
-            Err(error) => return Err(error),
-        });
+        // The stable ABI has a fast conversion only for 64 bits.
+        let value = item.extract::<i64>().map(i128::from).or_else(|_| extract_integer(&item))?;
+        values.push(convert_integer(name, value)?);
     }
     Ok(values)
 }

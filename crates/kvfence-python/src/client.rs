@@ -13,7 +13,10 @@ use kvfence_core::identity::check_range;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 
-use crate::arguments::{convert_integer, convert_timeout, create_value_error};
+use crate::arguments::{
+    convert_integer, convert_timeout, create_value_error, extract_integer, extract_optional_integer,
+    extract_optional_seconds, extract_seconds,
+};
 use crate::background::release_copy;
 use crate::completion::CompletionQueue;
 use crate::handle::{Handle, Submission};
@@ -229,12 +232,12 @@ impl Client {
         cluster_name: Option<String>,
         tls_authority_file: Option<PathBuf>,
         tls_server_name: Option<String>,
-        default_timeout: f64,
-        stall_timeout: Option<f64>,
-        max_background_bytes: i128,
-        connections_per_node: Option<i128>,
-        thread_count: Option<i128>,
-        host_cache_bytes: Option<i128>,
+        #[pyo3(from_py_with = extract_seconds)] default_timeout: f64,
+        #[pyo3(from_py_with = extract_optional_seconds)] stall_timeout: Option<f64>,
+        #[pyo3(from_py_with = extract_integer)] max_background_bytes: i128,
+        #[pyo3(from_py_with = extract_optional_integer)] connections_per_node: Option<i128>,
+        #[pyo3(from_py_with = extract_optional_integer)] thread_count: Option<i128>,
+        #[pyo3(from_py_with = extract_optional_integer)] host_cache_bytes: Option<i128>,
         host_cache_directory: Option<PathBuf>,
     ) -> PyResult<Self> {
         check_seeds(&seeds)?;
@@ -297,7 +300,7 @@ impl Client {
         &self,
         keys: &KeyChain,
         buffer: &Bound<'_, PyAny>,
-        timeout: Option<f64>,
+        #[pyo3(from_py_with = extract_optional_seconds)] timeout: Option<f64>,
         allow_holes: bool,
     ) -> PyResult<Py<Outcome>> {
         self.start_restore(keys, buffer, self.create_options(timeout, allow_holes)?)?.result(buffer.py())
@@ -309,14 +312,18 @@ impl Client {
         &self,
         keys: &KeyChain,
         buffer: &Bound<'_, PyAny>,
-        timeout: Option<f64>,
+        #[pyo3(from_py_with = extract_optional_seconds)] timeout: Option<f64>,
     ) -> PyResult<Py<Outcome>> {
         self.start_store(keys, buffer, self.create_options(timeout, false)?)?.result(buffer.py())
     }
 
     /// Return the prefix length; for several chains (one per shard), the shortest. Reserves nothing.
     #[pyo3(signature = (keys, timeout = None))]
-    fn lookup(&self, keys: &Bound<'_, PyAny>, timeout: Option<f64>) -> PyResult<usize> {
+    fn lookup(
+        &self,
+        keys: &Bound<'_, PyAny>,
+        #[pyo3(from_py_with = extract_optional_seconds)] timeout: Option<f64>,
+    ) -> PyResult<usize> {
         let (options, started_at) = (self.create_options(timeout, false)?, Instant::now());
         let chains: Vec<Bound<'_, KeyChain>> = match keys.cast::<KeyChain>() {
             Ok(chain) => vec![chain.clone()],
@@ -345,7 +352,12 @@ impl Client {
 
     /// Look up every block, also those behind a hole.
     #[pyo3(signature = (keys, timeout = None))]
-    fn lookup_blocks(&self, py: Python<'_>, keys: &KeyChain, timeout: Option<f64>) -> PyResult<Py<Outcome>> {
+    fn lookup_blocks(
+        &self,
+        py: Python<'_>,
+        keys: &KeyChain,
+        #[pyo3(from_py_with = extract_optional_seconds)] timeout: Option<f64>,
+    ) -> PyResult<Py<Outcome>> {
         self.start_lookup(&keys.0, self.create_options(timeout, true)?, Instant::now())?.result(py)
     }
 
@@ -355,7 +367,7 @@ impl Client {
         &self,
         keys: &KeyChain,
         buffer: &Bound<'_, PyAny>,
-        timeout: Option<f64>,
+        #[pyo3(from_py_with = extract_optional_seconds)] timeout: Option<f64>,
         allow_holes: bool,
         completion_queue: Option<&CompletionQueue>,
     ) -> PyResult<Py<Handle>> {
@@ -369,7 +381,7 @@ impl Client {
         &self,
         keys: &KeyChain,
         buffer: &Bound<'_, PyAny>,
-        timeout: Option<f64>,
+        #[pyo3(from_py_with = extract_optional_seconds)] timeout: Option<f64>,
         completion_queue: Option<&CompletionQueue>,
     ) -> PyResult<Py<Handle>> {
         let handle = self.start_store(keys, buffer, self.create_options(timeout, false)?)?;
@@ -382,7 +394,7 @@ impl Client {
         &self,
         py: Python<'_>,
         keys: &KeyChain,
-        timeout: Option<f64>,
+        #[pyo3(from_py_with = extract_optional_seconds)] timeout: Option<f64>,
         allow_holes: bool,
         completion_queue: Option<&CompletionQueue>,
     ) -> PyResult<Py<Handle>> {
@@ -399,7 +411,7 @@ impl Client {
         &self,
         keys: &KeyChain,
         buffer: &Bound<'_, PyAny>,
-        timeout: Option<f64>,
+        #[pyo3(from_py_with = extract_optional_seconds)] timeout: Option<f64>,
         copy: bool,
         completion_queue: Option<&CompletionQueue>,
     ) -> PyResult<Py<Handle>> {
@@ -409,7 +421,11 @@ impl Client {
 
     /// Wait until the client has a ring; return whether it has.
     #[pyo3(signature = (timeout = None))]
-    fn wait_until_ready(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<bool> {
+    fn wait_until_ready(
+        &self,
+        py: Python<'_>,
+        #[pyo3(from_py_with = extract_optional_seconds)] timeout: Option<f64>,
+    ) -> PyResult<bool> {
         let ring = run_interruptibly(py, self.create_options(timeout, false)?.timeout, |interval| {
             let session = self.get_session()?;
             Ok(py.detach(move || session.client.wait_until_ready(interval)).then_some(()))

@@ -10,7 +10,9 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBytes, PyMapping, PySlice, PyTuple, PyType};
 
-use crate::arguments::{convert_integer, create_value_error, extract_integers};
+use crate::arguments::{
+    convert_integer, create_value_error, extract_integer, extract_integers, extract_seconds,
+};
 
 /// Below this count, hashing takes less time than regaining a contended GIL.
 const MIN_TOKENS_TO_RELEASE_GIL: usize = 1 << 16;
@@ -31,8 +33,8 @@ impl Identity {
         tenant: &str,
         model_version: &str,
         layout: &str,
-        block_tokens: i128,
-        block_bytes: i128,
+        #[pyo3(from_py_with = extract_integer)] block_tokens: i128,
+        #[pyo3(from_py_with = extract_integer)] block_bytes: i128,
         extras: Option<&Bound<'_, PyMapping>>,
     ) -> PyResult<Self> {
         let mut builder = identity::Identity::builder(tenant, model_version, layout)
@@ -91,7 +93,8 @@ impl Identity {
         let tokens = extract_integers::<u32>("tokens", tokens)?;
         let mut digests = BTreeMap::new();
         for item in attachments.map(|mapping| mapping.items()).transpose()?.into_iter().flatten() {
-            let (index, digest): (i128, PyBackedBytes) = item.extract()?;
+            let (index, digest): (Bound<'_, PyAny>, PyBackedBytes) = item.extract()?;
+            let index = extract_integer(&index)?;
             digests.insert(convert_integer("an attachment's block index", index)?, digest.to_vec());
         }
         let derive = || self.0.derive_keys_with_attachments(&tokens, &digests);
@@ -161,7 +164,7 @@ impl KeyChain {
     }
 
     /// Return these keys for state that dates from `seconds` of `time.monotonic()`. A later purge covers its stores.
-    fn with_state_time(&self, seconds: f64) -> PyResult<Self> {
+    fn with_state_time(&self, #[pyo3(from_py_with = extract_seconds)] seconds: f64) -> PyResult<Self> {
         let time = Duration::try_from_secs_f64(seconds).map_err(|_| {
             create_value_error(format!("seconds is {seconds}; expected a value of time.monotonic()"))
         })?;

@@ -6,7 +6,7 @@ use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyList, PyTuple};
 
-use crate::arguments::{convert_integer, create_value_error, extract_integers};
+use crate::arguments::{convert_integer, create_value_error, extract_integer, extract_integers};
 use crate::memory::{Exports, Segments};
 
 /// Long-lived buffers, registered once. Selections are bounds-checked and keep the buffers alive.
@@ -26,7 +26,11 @@ impl Regions {
     }
 
     /// For each page index in turn, select that page of every region, in region order.
-    fn select_pages(&self, page_indices: &Bound<'_, PyAny>, page_bytes: i128) -> PyResult<Segments> {
+    fn select_pages(
+        &self,
+        page_indices: &Bound<'_, PyAny>,
+        #[pyo3(from_py_with = extract_integer)] page_bytes: i128,
+    ) -> PyResult<Segments> {
         let page_bytes: usize = convert_integer("page_bytes", page_bytes)?;
         let region_count = self.0.list_ranges().len();
         let selections =
@@ -43,7 +47,7 @@ impl Regions {
         offsets: &Bound<'_, PyAny>,
         lengths: &Bound<'_, PyAny>,
         region_indices: Option<&Bound<'_, PyAny>>,
-        repeat_count: i128,
+        #[pyo3(from_py_with = extract_integer)] repeat_count: i128,
     ) -> PyResult<Segments> {
         let offsets = extract_integers::<usize>("offsets", offsets)?;
         let lengths = extract_column("lengths", lengths, offsets.len())?;

@@ -6,7 +6,9 @@ use std::sync::{Arc, Mutex};
 use kvfence_client::stream::{self, Batch, Direction, Event, StreamId};
 use pyo3::prelude::*;
 
-use crate::arguments::{convert_integer, convert_timeout, create_value_error, extract_integers};
+use crate::arguments::{
+    convert_integer, convert_timeout, create_value_error, extract_integer, extract_integers, extract_seconds,
+};
 use crate::client::{Client, CloseFlag};
 use crate::handle_registry::BufferOwner;
 use crate::interrupt::run_interruptibly;
@@ -22,21 +24,25 @@ type Events = (Vec<BatchFields>, Vec<(StreamId, Outcome)>);
 /// Restores or stores through a bounded ring of slots in the caller's buffer.
 #[pyclass(module = "kvfence", frozen)]
 pub(crate) struct SlotRing {
-    // Fields drop in order: the calls let go of the memory before it is unexported.
-    ring: ProcessLocal<stream::SlotRing<SlotAddresses>>,
+    resources: Arc<RingResources>,
     /// By slot index: the batches that the caller holds.
     batches: Mutex<BTreeMap<usize, Batch<SlotAddresses>>>,
     close_flag: CloseFlag,
-    _buffer: Arc<RingBuffer>,
 }
 
-/// The export of a ring's slots, until the client is closed.
-struct RingBuffer(Mutex<Option<Segments>>);
+/// The ring's reference to its client, and the export of its slots. Both end when the client is closed.
+struct RingResources {
+    // Fields drop in order: the calls let go of the memory before it is unexported.
+    ring: ProcessLocal<stream::SlotRing<SlotAddresses>>,
+    buffer: Mutex<Option<Segments>>,
+}
 
-impl BufferOwner for RingBuffer {
-    /// The ring may still start calls, but a closed client ends each of them without accessing its memory.
+impl BufferOwner for RingResources {
     fn release_buffer(&self, _: Python<'_>) {
-        let buffer = acquire_lock(&self.0).take();
+        if let Some(ring) = self.ring.get() {
+            ring.release_client();
+        }
+        let buffer = acquire_lock(&self.buffer).take();
         // Releasing a buffer can run Python code, so it happens after the lock is released.
         drop(buffer);
     }
@@ -52,38 +58,47 @@ pub(crate) fn parse_direction(operation: &str) -> PyResult<Direction> {
 
 impl SlotRing {
     fn get_ring(&self) -> PyResult<&stream::SlotRing<SlotAddresses>> {
-        self.ring.get().ok_or_else(|| create_value_error("a SlotRing cannot be used after fork"))
+        self.resources.ring.get().ok_or_else(|| create_value_error("a SlotRing cannot be used after fork"))
     }
 }
 
 #[pymethods]
 impl SlotRing {
     #[new]
-    fn new(client: &Client, operation: &str, buffer: &Bound<'_, PyAny>, slot_bytes: i128) -> PyResult<Self> {
+    fn new(
+        client: &Client,
+        operation: &str,
+        buffer: &Bound<'_, PyAny>,
+        #[pyo3(from_py_with = extract_integer)] slot_bytes: i128,
+    ) -> PyResult<Self> {
         let direction = parse_direction(operation)?;
         let buffer = Segments::from_argument(buffer)?;
         let slot_bytes = convert_integer("slot_bytes", slot_bytes)?;
         let slots = buffer.split_slots(slot_bytes)?;
         let session = client.get_session()?;
         let ring = stream::SlotRing::new(session.client.clone(), direction, slots, slot_bytes);
-        let buffer = Arc::new(RingBuffer(Mutex::new(Some(buffer))));
-        session.handles.add_state(&buffer);
-        Ok(Self {
-            ring: ProcessLocal::new(ring),
-            batches: Mutex::default(),
-            close_flag: client.close_flag.clone(),
-            _buffer: buffer,
-        })
+        let resources =
+            Arc::new(RingResources { ring: ProcessLocal::new(ring), buffer: Mutex::new(Some(buffer)) });
+        session.handles.add_state(&resources);
+        Ok(Self { resources, batches: Mutex::default(), close_flag: client.close_flag.clone() })
     }
 
     /// Start a stream and return its id.
-    fn submit(&self, keys: &KeyChain, timeout: f64) -> PyResult<StreamId> {
+    fn submit(
+        &self,
+        keys: &KeyChain,
+        #[pyo3(from_py_with = extract_seconds)] timeout: f64,
+    ) -> PyResult<StreamId> {
         self.close_flag.check_open()?;
         self.get_ring()?.submit(&keys.0, convert_timeout("timeout", timeout)?).map_err(create_value_error)
     }
 
     /// Wait up to `timeout` for an event, and return the new batches and the ended streams.
-    fn receive(&self, py: Python<'_>, timeout: f64) -> PyResult<Events> {
+    fn receive(
+        &self,
+        py: Python<'_>,
+        #[pyo3(from_py_with = extract_seconds)] timeout: f64,
+    ) -> PyResult<Events> {
         let events = run_interruptibly(py, convert_timeout("timeout", timeout)?, |interval| {
             let ring = self.get_ring()?;
             // Regaining a contended GIL takes milliseconds, so it is released only to wait.
@@ -120,7 +135,7 @@ impl SlotRing {
     }
 
     /// End the stream's calls and start no more.
-    fn cancel(&self, stream: i128) -> PyResult<()> {
+    fn cancel(&self, #[pyo3(from_py_with = extract_integer)] stream: i128) -> PyResult<()> {
         self.get_ring()?.cancel(convert_integer("stream", stream)?);
         Ok(())
     }
